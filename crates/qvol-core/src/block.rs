@@ -1,0 +1,138 @@
+//! Blocks, and the log entries that write them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, LogIndex};
+
+/// The unit of versions, checksums and write atomicity, in bytes.
+pub const BLOCK_SIZE: usize = 4096;
+/// The most blocks in one data entry or one read (256 KiB), so that no volume holds up another.
+pub const MAX_ENTRY_BLOCKS: u64 = 64;
+
+/// Returns the CRC32C of `bytes`.
+pub fn compute_checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// Whole blocks with one CRC32C each, computed once where the data enters the cluster.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockData {
+    pub bytes: Bytes,
+    pub checksums: Vec<u32>,
+}
+
+impl BlockData {
+    /// Computes the checksums of `bytes`, whose length is a multiple of [`BLOCK_SIZE`].
+    pub fn new(bytes: Bytes) -> Self {
+        let checksums = bytes.chunks(BLOCK_SIZE).map(compute_checksum).collect();
+        Self { bytes, checksums }
+    }
+
+    pub fn get_block_count(&self) -> u64 {
+        self.checksums.len() as u64
+    }
+
+    /// Whether there is at least one block, and exactly one checksum for each.
+    pub fn is_well_formed(&self) -> bool {
+        !self.checksums.is_empty() && self.bytes.len() == self.checksums.len() * BLOCK_SIZE
+    }
+
+    /// Returns the blocks at the relative positions `blocks` without copying their bytes.
+    pub fn slice(&self, blocks: Range<usize>) -> Self {
+        Self {
+            bytes: self.bytes.slice(blocks.start * BLOCK_SIZE..blocks.end * BLOCK_SIZE),
+            checksums: self.checksums[blocks].to_vec(),
+        }
+    }
+}
+
+impl std::fmt::Debug for BlockData {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "BlockData({:08x?})", self.checksums)
+    }
+}
+
+/// What an entry does to the volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    /// Writes at most [`MAX_ENTRY_BLOCKS`] blocks.
+    Write { first_block: u64, data: BlockData },
+    /// Discards any number of blocks. They read as zeroes and keep the entry's index as version.
+    Zero { first_block: u64, block_count: u64 },
+}
+
+impl Operation {
+    pub fn get_blocks(&self) -> Range<u64> {
+        let (first_block, block_count) = match self {
+            Self::Write { first_block, data } => (*first_block, data.get_block_count()),
+            Self::Zero { first_block, block_count } => (*first_block, *block_count),
+        };
+        first_block..first_block.saturating_add(block_count)
+    }
+
+    pub fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Write { data, .. } => data.bytes.len(),
+            Self::Zero { .. } => 0,
+        }
+    }
+}
+
+/// One write in a volume's log. `(epoch, index)` identifies it for all time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    /// The epoch that first appended the entry. A takeover that recovers it leaves this unchanged.
+    pub epoch: Epoch,
+    pub index: LogIndex,
+    pub operation: Operation,
+}
+
+/// The value of the blocks in a [`BlockRun`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BlockContent {
+    Data(BlockData),
+    /// Discarded, or never written if the version is 0.
+    Zero,
+    /// The data of this version failed its checksum. An older version must not be served instead.
+    Corrupt,
+}
+
+/// Consecutive blocks that share a version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockRun {
+    pub first_block: u64,
+    pub block_count: u64,
+    /// The index of the entry that wrote the blocks.
+    pub version: LogIndex,
+    pub content: BlockContent,
+}
+
+impl BlockRun {
+    pub fn get_blocks(&self) -> Range<u64> {
+        self.first_block..self.first_block.saturating_add(self.block_count)
+    }
+
+    /// Returns the part of the run that lies in `blocks`, which must be inside it.
+    pub fn slice(&self, blocks: Range<u64>) -> Self {
+        let start = (blocks.start - self.first_block) as usize;
+        let block_count = blocks.end - blocks.start;
+        let content = match &self.content {
+            BlockContent::Data(data) => {
+                BlockContent::Data(data.slice(start..start + block_count as usize))
+            }
+            other => other.clone(),
+        };
+        Self { first_block: blocks.start, block_count, version: self.version, content }
+    }
+}
+
+/// Consecutive bytes of a volume that are all holes or all allocated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub length: u64,
+    /// True only if every byte reads as zero. False is always a safe answer.
+    pub is_zero: bool,
+}

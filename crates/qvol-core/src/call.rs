@@ -1,0 +1,127 @@
+//! Administrative calls. Any node carries them to their target over peer links, without the store.
+//!
+//! Every call is idempotent. The node retransmits it until it is answered or its timeout passes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CatalogSnapshot, HostStatus, NodeId, ReplicaId, ResyncLimits, VolumeConfig, VolumeId,
+    VolumeLocation, VolumeStatus,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Call {
+    /// Returns [`Reply::Catalog`]: the local node's copy, its own host record included.
+    GetCatalog,
+    /// Merges the hosts by version and replaces the volume locations. Returns [`Reply::Done`].
+    SetCatalog(CatalogSnapshot),
+    /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`].
+    FindVolume(String),
+    Host(NodeId, HostCall),
+    /// Finds the volume's controller, and calls it.
+    Volume(VolumeLocation, VolumeCall),
+}
+
+/// Each returns [`Reply::Done`], once its effect is durable, unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum HostCall {
+    /// Returns [`Reply::Host`].
+    GetStatus,
+    /// Makes a pending replica, or finds the one already pending for `volume`, if the host is not
+    /// draining and has `required_bytes` free. Returns [`Reply::Replica`]. A pending replica that
+    /// no config names within an hour is deleted.
+    CreateReplica {
+        volume: VolumeId,
+        required_bytes: u64,
+    },
+    /// Gives the first config ([`VolumeConfig::new`]) to the pending replica that it names here, and
+    /// deletes one that it does not name. Creates nothing: fails with [`CallError::NotFound`] if the
+    /// named replica is gone. The volume starts once a majority is activated.
+    ActivateVolume(Box<VolumeConfig>),
+    /// Deletes the volume's pending replica, if there is one.
+    DiscardPendingReplica(VolumeId),
+    /// Makes `replica` the only voter of `new_volume`, under the same name, and tombstones its old
+    /// volume here. The new controller then adds replicas.
+    RecoverReplica {
+        replica: ReplicaId,
+        new_volume: VolumeId,
+    },
+    /// Tombstones a volume that a recovery superseded, and deletes its replicas here.
+    TombstoneVolume(VolumeId),
+    SetDraining(bool),
+    /// Overrides the configured limits, across restarts. `None` returns to them.
+    SetResyncLimits(Option<ResyncLimits>),
+    /// Verifies the volume's replica here now, at the resync rate. Returns when it has started.
+    StartScrub(VolumeId),
+}
+
+/// Each returns [`Reply::Volume`], from a controller that has a quorum, once its config is committed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VolumeCall {
+    GetStatus,
+    /// Grows the volume. Shrinking is refused.
+    Resize {
+        size_bytes: u64,
+    },
+    /// Starts to replace the voter on `from`, and returns when the learner is in the config or
+    /// `from` holds no voter. Without `to`, the controller picks the host.
+    Move {
+        from: NodeId,
+        to: Option<NodeId>,
+    },
+    /// Abandons the membership change in progress.
+    AbortMove,
+    /// Drains and releases the writer, clears the fenced clients, and for a while lets only `to`
+    /// (or, without it, any other frontend) become the writer.
+    Handover {
+        to: Option<NodeId>,
+    },
+    /// Refused while a frontend has the volume open, unless `force` is set. Returns [`Reply::Done`]
+    /// or, if the volume is already deleted, [`CallError::Deleted`].
+    Delete {
+        force: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Catalog(CatalogSnapshot),
+    Location(VolumeLocation),
+    Host(Box<HostStatus>),
+    Replica(ReplicaId),
+    Volume(Box<VolumeStatus>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    /// The call may or may not have taken effect.
+    #[error("no answer within the timeout")]
+    Timeout,
+    #[error("not found")]
+    NotFound,
+    #[error("the volume was deleted")]
+    Deleted,
+    /// May succeed later, such as after the membership change in progress.
+    #[error("{0}")]
+    Busy(String),
+    #[error("{0}")]
+    Refused(String),
+}
+
+pub type CallResult = Result<Reply, CallError>;
+
+/// Reaches the event loop from another thread, through a bounded queue.
+pub trait NodeClient: Send + Sync + 'static {
+    fn get_node_id(&self) -> NodeId;
+
+    /// Invokes `on_result` exactly once, on any thread; with [`CallError::Busy`] if the queue is full.
+    fn start_call(
+        &self,
+        call: Call,
+        timeout: Duration,
+        on_result: Box<dyn FnOnce(CallResult) + Send>,
+    );
+}

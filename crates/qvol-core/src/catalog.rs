@@ -1,0 +1,56 @@
+//! A node's advisory copy of the catalog. No decision about safety depends on it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, VolumeConfig, VolumeId};
+
+/// A host as it describes itself. Peers pass on the record with the highest `version`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HostInfo {
+    pub name: String,
+    /// Empty if the host has no rack label.
+    pub rack: String,
+    /// `HOST:PORT` for peers.
+    pub peer_address: String,
+    /// `HOST:PORT` of the admin API.
+    pub admin_address: String,
+    /// Where the node serves NBD, for `qvol volume uri`.
+    pub nbd_socket: Option<String>,
+    pub nbd_address: Option<String>,
+    /// The host admits no new replica.
+    pub is_draining: bool,
+    /// Raised by the host itself whenever it sees a record of itself that is untrue.
+    pub version: u64,
+}
+
+impl HostInfo {
+    pub fn get_id(&self) -> NodeId {
+        NodeId::from_name(&self.name)
+    }
+}
+
+/// Where to start looking for a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeLocation {
+    pub volume: VolumeId,
+    pub nodes: Vec<NodeId>,
+}
+
+impl From<&VolumeConfig> for VolumeLocation {
+    fn from(config: &VolumeConfig) -> Self {
+        Self {
+            volume: config.volume,
+            nodes: config.get_members().map(|member| member.node).collect(),
+        }
+    }
+}
+
+/// The maps are shared, so cloning is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CatalogSnapshot {
+    pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
+    /// By volume name.
+    pub volumes: Arc<BTreeMap<String, VolumeLocation>>,
+}

@@ -1,0 +1,72 @@
+//! The requests that the frontend takes from NBD connections.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Extent;
+
+/// Chosen by the caller, and never reused within a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Offsets and lengths are in bytes, of any alignment. There is no flush: an answered write is durable.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum IoRequest {
+    Read {
+        offset: u64,
+        length: u64,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    /// Trim and write-zeroes alike: the range reads as zeroes afterwards.
+    Zero {
+        offset: u64,
+        length: u64,
+    },
+    /// Block status.
+    Extents {
+        offset: u64,
+        length: u64,
+    },
+}
+
+/// A part of the data of a read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Segment {
+    Data(Bytes),
+    /// This many zero bytes.
+    Zero(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum IoReply {
+    Written,
+    /// Covers the requested range exactly, in order.
+    Data(Vec<Segment>),
+    /// Covers a non-empty prefix of the requested range, in order.
+    Extents(Vec<Extent>),
+}
+
+/// Every error is final. A transient condition blocks the request instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum IoError {
+    #[error("the request is empty or extends past the end of the volume")]
+    OutOfRange,
+    /// EPERM. A write that was in flight may or may not have been applied.
+    #[error("another client is the volume's writer; see `qvol volume handover`")]
+    NotWriter,
+    #[error("no majority of the volume's replicas has free disk space")]
+    NoSpace,
+    #[error("every copy of a requested block fails its checksum")]
+    Corrupt,
+    #[error("the volume was deleted")]
+    Deleted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum OpenError {
+    #[error("no reachable host has a volume of this name; see `qvol volume list`")]
+    UnknownVolume,
+}

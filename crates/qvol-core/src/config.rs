@@ -1,0 +1,154 @@
+//! A volume's membership and epoch history, as its replicas hold them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttachmentId, BLOCK_SIZE, ClientId, Epoch, LogIndex, NodeId, ReplicaId, Stamp, VolumeId,
+};
+
+/// The number of voters that a volume has, and returns to after `qvol volume recover`.
+pub const REPLICA_COUNT: usize = 3;
+/// Leaves room below the 16 TiB that ext4 allows a file.
+pub const MAX_VOLUME_BYTES: u64 = 8 << 40;
+pub const MAX_NAME_LENGTH: usize = 63;
+
+/// Checks that `name` is usable for a volume, host or rack in URIs, paths, keys and certificates.
+pub fn validate_name(name: &str) -> Result<(), String> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.chars().all(|next| next.is_ascii_alphanumeric() || "-_.".contains(next));
+    is_valid.then_some(()).ok_or_else(|| {
+        format!(
+            "invalid name {name:.80?}: use 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '_' \
+             or '.', starting with a letter or digit"
+        )
+    })
+}
+
+/// Checks that `size_bytes` is a whole number of sectors within [`MAX_VOLUME_BYTES`].
+pub fn validate_size(size_bytes: u64) -> Result<(), String> {
+    let is_valid = (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(512);
+    is_valid.then_some(()).ok_or_else(|| {
+        format!(
+            "invalid size of {size_bytes} bytes: use a multiple of 512 bytes, from 512 B to 8 TiB"
+        )
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub replica: ReplicaId,
+    pub node: NodeId,
+}
+
+/// The one attachment that may write, and the clients that write through it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Writer {
+    pub attachment: AttachmentId,
+    pub clients: Vec<ClientId>,
+}
+
+/// Says which epoch's entry is valid at each index: `(epoch, first index)`, both increasing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EpochHistory(pub Vec<(Epoch, LogIndex)>);
+
+impl EpochHistory {
+    /// Epochs kept regardless of pruning, so that a returning replica can detect divergence.
+    const MIN_EPOCH_COUNT: usize = 8;
+
+    /// Returns the epoch whose entry is valid at `index`, or `None` below the pruned history.
+    pub fn get_epoch(&self, index: LogIndex) -> Option<Epoch> {
+        self.0.iter().rev().find(|(_, first_index)| *first_index <= index).map(|(epoch, _)| *epoch)
+    }
+
+    pub fn is_valid(&self, epoch: Epoch, index: LogIndex) -> bool {
+        self.get_epoch(index) == Some(epoch)
+    }
+
+    /// Invalidates every entry past `cut`, and gives those indexes to `epoch`.
+    pub fn start_epoch(&mut self, epoch: Epoch, cut: LogIndex) {
+        self.0.retain(|(_, first_index)| *first_index <= cut);
+        self.0.push((epoch, cut + 1));
+    }
+
+    /// Forgets old epochs that end at or below `complete_index`, through which a quorum must be
+    /// durably complete.
+    pub fn prune(&mut self, complete_index: LogIndex) {
+        while self.0.len() > Self::MIN_EPOCH_COUNT && self.0[1].1 <= complete_index + 1 {
+            self.0.remove(0);
+        }
+    }
+}
+
+/// A change to a volume, kept for `qvol volume show`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ConfigEvent {
+    /// Seconds since 1970 on the controller's clock. For display only.
+    pub unix_time: u64,
+    pub epoch: u64,
+    pub generation: u64,
+    pub description: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeConfig {
+    pub volume: VolumeId,
+    pub stamp: Stamp,
+    pub name: String,
+    pub size_bytes: u64,
+    pub voters: Vec<Member>,
+    /// Not empty only during the joint step of a membership change.
+    pub next_voters: Vec<Member>,
+    pub learners: Vec<Member>,
+    /// The voter that the learner replaces, so that a successor finishes the change.
+    pub outgoing_voter: Option<ReplicaId>,
+    pub writer: Option<Writer>,
+    /// Counts changes of `writer` and `fenced_clients`; frontends compare and swap on it.
+    pub writer_generation: u64,
+    pub fenced_clients: Vec<ClientId>,
+    pub epoch_history: EpochHistory,
+    /// The most recent takeovers and membership changes, oldest first.
+    pub events: Vec<ConfigEvent>,
+    pub is_deleted: bool,
+    /// The volume that `qvol volume recover` made this one from.
+    pub recovered_from: Option<VolumeId>,
+}
+
+impl VolumeConfig {
+    /// Returns the first config of a new volume.
+    pub fn new(volume: VolumeId, name: String, size_bytes: u64, voters: Vec<Member>) -> Self {
+        Self { volume, name, size_bytes, voters, ..Self::default() }
+    }
+
+    pub fn get_block_count(&self) -> u64 {
+        self.size_bytes.div_ceil(BLOCK_SIZE as u64)
+    }
+
+    pub fn is_joint(&self) -> bool {
+        !self.next_voters.is_empty()
+    }
+
+    /// Returns each voter, next voter and learner once.
+    pub fn get_members(&self) -> impl Iterator<Item = Member> + '_ {
+        let incoming = self.next_voters.iter().filter(|member| !self.voters.contains(member));
+        self.voters.iter().chain(incoming).chain(&self.learners).copied()
+    }
+
+    pub fn has_member(&self, replica: ReplicaId) -> bool {
+        self.get_members().any(|member| member.replica == replica)
+    }
+
+    pub fn has_voter(&self, replica: ReplicaId) -> bool {
+        self.voters.iter().chain(&self.next_voters).any(|member| member.replica == replica)
+    }
+
+    /// Whether `predicate` holds for a majority of the voters and, while joint, of the next voters.
+    pub fn has_quorum(&self, predicate: impl Fn(Member) -> bool) -> bool {
+        has_majority(&self.voters, &predicate)
+            && (!self.is_joint() || has_majority(&self.next_voters, &predicate))
+    }
+}
+
+pub(crate) fn has_majority(members: &[Member], predicate: impl Fn(Member) -> bool) -> bool {
+    members.iter().filter(|member| predicate(**member)).count() * 2 > members.len()
+}

@@ -1,0 +1,126 @@
+//! Identifiers. Addresses are only hints; every message names its subject by one of these.
+
+use std::{fmt, num::ParseIntError, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// Defines a 64-bit id that is hexadecimal in text formats, because JavaScript rounds large numbers.
+macro_rules! define_id {
+    ($(#[$documentation:meta])* $name:ident) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{:016x}", self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                u64::from_str_radix(text, 16).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.to_le_bytes().serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+                } else {
+                    <[u8; 8]>::deserialize(deserializer).map(u64::from_le_bytes).map(Self)
+                }
+            }
+        }
+    };
+}
+
+define_id!(
+    /// Random, made by `qvol init`.
+    ClusterId
+);
+define_id!(
+    /// A node or a standalone frontend. Derived from its name, so it survives a wiped disk.
+    NodeId
+);
+define_id!(
+    /// Random and never reused. A deleted name comes back under a new id.
+    VolumeId
+);
+define_id!(
+    /// Random, made by the replica's host, and never reused.
+    ReplicaId
+);
+define_id!(
+    /// Random. Changes when a disk is empty or is found to have lost writes.
+    DiskId
+);
+define_id!(
+    /// Random at each start of a process.
+    Incarnation
+);
+
+impl NodeId {
+    /// Returns the id of the node called `name`: its CRC-64/NVME.
+    pub fn from_name(name: &str) -> Self {
+        Self(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes()))
+    }
+}
+
+/// A position in one volume's order of writes. The first write has index 1; 0 means "never written".
+pub type LogIndex = u64;
+
+/// The authority of one controller over one volume. Compared field by field.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch {
+    pub number: u64,
+    /// The node that runs the controller.
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+/// Orders the configs of one volume: by epoch first, then by generation.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Stamp {
+    pub epoch: Epoch,
+    pub generation: u64,
+}
+
+/// One frontend's use of one volume, shared by its connections to that volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttachmentId {
+    pub frontend: NodeId,
+    pub incarnation: Incarnation,
+    pub counter: u64,
+}
+
+/// Identifies an NBD client across its reconnections, so that a superseded VM stays fenced.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ClientId {
+    /// A process on a Unix socket. `start_time` is field 22 of `/proc/PID/stat`.
+    Process { boot_id: String, pid: u32, start_time: u64 },
+    /// A TCP client: its source address, and the `ID` of an export name `NAME@ID`.
+    Remote { address: std::net::IpAddr, label: Option<String> },
+}

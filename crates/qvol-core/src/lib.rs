@@ -1,0 +1,30 @@
+//! The qvol protocol: frontend, controller and replica state machines, with no I/O, clock or thread.
+//!
+//! [`Node`] is the entry point. `docs/architecture.md` describes the protocol.
+#![forbid(unsafe_code)]
+
+mod block;
+mod call;
+mod catalog;
+mod client;
+mod config;
+mod ids;
+mod message;
+mod node;
+mod placement;
+mod settings;
+mod status;
+mod storage;
+
+pub use block::*;
+pub use call::*;
+pub use catalog::*;
+pub use client::*;
+pub use config::*;
+pub use ids::*;
+pub use message::*;
+pub use node::*;
+pub use placement::*;
+pub use settings::*;
+pub use status::*;
+pub use storage::*;

@@ -1,0 +1,51 @@
+//! The protocol's tunable values. They decide when to retry, never what is correct.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Settings {
+    /// A controller that reports no progress for this long is replaced.
+    pub failure_timeout: Duration,
+    /// A writer whose frontend is silent for this long can be displaced by force.
+    pub writer_timeout: Duration,
+    /// A write that has waited this long for another writer fails with EPERM.
+    pub writer_wait: Duration,
+    /// A member that is unreachable, full or skipped for this long is replaced.
+    pub replace_delay: Duration,
+    /// Bytes a second that the scrubber verifies on each host. 0 turns it off.
+    pub scrub_rate: ByteSize,
+    pub resync: ResyncLimits,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            failure_timeout: Duration::from_secs(1),
+            writer_timeout: Duration::from_secs(3),
+            writer_wait: Duration::from_secs(20),
+            replace_delay: Duration::from_secs(600),
+            scrub_rate: ByteSize::mib(4),
+            resync: ResyncLimits::default(),
+        }
+    }
+}
+
+/// Applies to each host, separately as a source and as a target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResyncLimits {
+    /// Resyncs that run at once.
+    pub concurrency: u32,
+    /// Bytes a second while guest latency is normal.
+    pub max_rate: ByteSize,
+    /// Bytes a second below which the rate never backs off, so that a resync finishes.
+    pub min_rate: ByteSize,
+}
+
+impl Default for ResyncLimits {
+    fn default() -> Self {
+        Self { concurrency: 4, max_rate: ByteSize::mib(300), min_rate: ByteSize::mib(16) }
+    }
+}

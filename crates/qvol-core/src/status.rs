@@ -1,0 +1,145 @@
+//! What a node reports about itself, from completed I/O and without the store.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DiskSpace, HostInfo, LogIndex, Member, NodeId, ReplicaId, ResyncLimits, VolumeConfig, VolumeId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub host: HostInfo,
+    pub uptime: Duration,
+    pub space: DiskSpace,
+    /// The volumes whose controller runs here.
+    pub volumes: Vec<VolumeStatus>,
+    pub replicas: Vec<ReplicaStatus>,
+    pub attachments: Vec<AttachmentStatus>,
+    /// Volumes that this node knows to be deleted or superseded by a recovery.
+    pub deleted_volumes: Vec<VolumeId>,
+    pub resync_limits: ResyncLimits,
+    /// So many peers are down that absence starts no replacement.
+    pub is_replacement_suspended: bool,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VolumeState {
+    /// Every voter is complete and follows the writes.
+    Healthy,
+    /// Writable, and a replica is being resynced or replaced.
+    Rebuilding,
+    /// Writable, with a replica unreachable, full or lost.
+    Degraded,
+    /// Requests block.
+    Unavailable,
+    /// No node that could tell has answered. Never reported by a controller.
+    Unknown,
+}
+
+/// A volume as its controller sees it. Of two reports, the higher `config.stamp` is the newer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeStatus {
+    /// The committed config. The controller's node is `config.stamp.epoch.node`.
+    pub config: Arc<VolumeConfig>,
+    pub state: VolumeState,
+    /// How long this controller has seen the volume in `state`.
+    pub state_age: Duration,
+    pub commit_index: LogIndex,
+    pub members: Vec<MemberStatus>,
+    /// The frontends that have the volume open.
+    pub frontends: Vec<NodeId>,
+    /// Reads that failed, under this controller, because every copy was corrupt.
+    pub failed_read_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    Complete,
+    /// Reachable, and misses writes.
+    Stale,
+    /// Reachable, and skipped because its disk is full.
+    Full,
+    Unreachable,
+    /// Its host reports it wiped, rolled back or damaged. It does not vote.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub member: Member,
+    pub is_voter: bool,
+    pub state: MemberState,
+    pub complete_index: LogIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaCondition {
+    Intact,
+    /// May have lost acknowledged state, for this reason. Its data is kept until it is replaced.
+    Lost(String),
+    /// Holds commits that the volume's history lacks. Its data is kept until the volume is deleted.
+    Diverged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica: ReplicaId,
+    pub volume: VolumeId,
+    /// The newest config adopted, which may not be committed. `None` while the replica is pending.
+    pub config: Option<Arc<VolumeConfig>>,
+    pub condition: ReplicaCondition,
+    pub commit_index: LogIndex,
+    pub complete_index: LogIndex,
+    pub allocated_bytes: u64,
+    /// How long the replica has had no controller that makes progress.
+    pub controller_absence: Option<Duration>,
+    pub resync: Option<ResyncStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResyncStatus {
+    /// False while the resync waits for admission.
+    pub is_running: bool,
+    /// The scan has reached this offset of the volume.
+    pub scanned_bytes: u64,
+    pub copied_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttachmentStatus {
+    pub volume: VolumeId,
+    pub name: String,
+    pub connection_count: u32,
+    pub is_writer: bool,
+    pub is_displaced: bool,
+    /// The age of the oldest unanswered request.
+    pub oldest_request_age: Option<Duration>,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Counters {
+    /// Takeovers that this node completed.
+    pub takeovers: u64,
+    /// Entries that a replica here rejected because their epoch was superseded.
+    pub stale_entries_rejected: u64,
+    /// Writes that a controller here rejected for their epoch, attachment or request number.
+    pub stale_requests_rejected: u64,
+    pub entries_committed: u64,
+    pub entries_stored: u64,
+    pub members_skipped: u64,
+    pub reads_hedged: u64,
+    pub resyncs_completed: u64,
+    pub resync_bytes_sent: u64,
+    pub resync_bytes_received: u64,
+    pub scrubbed_bytes: u64,
+    pub corrupt_blocks_found: u64,
+    pub blocks_repaired: u64,
+    pub replicas_lost: u64,
+    pub replacements_started: u64,
+}

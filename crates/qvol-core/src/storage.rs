@@ -1,0 +1,179 @@
+//! What the protocol requires of a node's disk.
+//!
+//! # Crash contract
+//!
+//! The `&mut self` methods that change state are *mutations*. Each takes effect at once for every
+//! getter and for reads started afterwards. After a crash the state is that of some prefix of the
+//! mutations, in call order across all replicas and records, and that prefix includes every mutation
+//! at or below a position that [`Storage::get_durable_position`] has returned. A replica for which
+//! this cannot be guaranteed is reported with [`StorageEvent::ReplicaDamaged`]. A power loss alone
+//! never causes that.
+//!
+//! No mutation has to start disk I/O by itself; [`Storage::request_sync`] does.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockRun, Entry, Epoch, Extent, LogIndex, NodeId, ReplicaId, VolumeId};
+
+/// Grows with the mutations of one disk, and never goes back across restarts: right after opening,
+/// the durable position is at least every durable position returned before, and it is below every
+/// position of a lost mutation that a sync had covered (which only a rolled-back disk has).
+pub type WalPosition = u64;
+
+/// Names a small opaque value (under 64 KiB) that the protocol keeps beside the blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RecordKey {
+    /// The disk's identity and history.
+    Node,
+    /// The disk positions that a peer has reported.
+    Witness(NodeId),
+    /// A replica's promise and config. Losing an update of it damages that replica.
+    Replica(ReplicaId),
+    /// The last known config of a volume that left this node.
+    Tombstone(VolumeId),
+}
+
+/// Which committed writes a replica holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Progress {
+    /// The highest index known to be committed.
+    pub commit_index: LogIndex,
+    /// The indexes whose write, or a newer write to each of its blocks, is in the blocks.
+    pub applied: RangeSet<LogIndex>,
+}
+
+impl Progress {
+    /// Bounds `applied`. Forgetting a range is safe: a resync copies its blocks again.
+    const MAX_RANGE_COUNT: usize = 256;
+
+    /// Returns the highest index through which no write is missing.
+    pub fn get_complete_index(&self) -> LogIndex {
+        self.applied.get(&1).map_or(0, |indexes| indexes.end - 1)
+    }
+
+    /// Records that `indexes` are applied.
+    pub fn insert_applied(&mut self, indexes: Range<LogIndex>) {
+        if indexes.is_empty() {
+            return;
+        }
+        self.applied.insert(indexes);
+        if self.applied.len() > Self::MAX_RANGE_COUNT
+            && let Some(second_range) = self.applied.iter().nth(1).cloned()
+        {
+            self.applied.remove(second_range);
+        }
+    }
+}
+
+/// A read of applied blocks. Tail entries are invisible to it.
+///
+/// Each block's result is a value that it had at some instant between the start and the completion.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Query {
+    /// Returns [`QueryResult::Blocks`] that cover the range exactly, in order, with checksums
+    /// verified. At most [`crate::MAX_ENTRY_BLOCKS`] blocks.
+    Blocks(Range<u64>),
+    /// Returns [`QueryResult::Extents`] that cover a non-empty prefix of the range of blocks.
+    Extents(Range<u64>),
+    /// Returns [`QueryResult::Changes`]: in order, every block of a non-empty prefix of `blocks`
+    /// whose version is neither 0 nor in `excluded_versions`, discarded and corrupt blocks included.
+    /// The prefix ends at about `max_bytes` of data, or after a bounded amount of other work.
+    Changes { blocks: Range<u64>, excluded_versions: RangeSet<LogIndex>, max_bytes: u32 },
+}
+
+/// The answer to the [`Query`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum QueryResult {
+    Blocks(Vec<BlockRun>),
+    Extents(Vec<Extent>),
+    Changes { runs: Vec<BlockRun>, next_block: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum StorageError {
+    #[error("the disk has no space left")]
+    NoSpace,
+    #[error("the storage queue is full")]
+    Busy,
+    #[error("the replica is damaged or deleted")]
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum StorageEvent {
+    /// Exactly one follows each [`Storage::start_query`].
+    QueryCompleted { token: u64, result: Result<QueryResult, StorageError> },
+    /// The replica may have lost acknowledged state. Damage is remembered, and is reported again
+    /// among the first events of every later start, before any I/O completes, until the replica is
+    /// deleted or [`Storage::clear_damage`] is called. It precedes any durable position that the
+    /// damage makes untrue.
+    ReplicaDamaged { replica: ReplicaId, reason: String },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    /// Only the reserve is left. Controllers stop sending new data; entries that they still send,
+    /// discards, records and deletions are accepted out of the reserve.
+    pub is_full: bool,
+}
+
+/// One node's replicas and records. See the module documentation for the crash contract.
+///
+/// A method given an unknown replica does nothing or returns [`StorageError::Unavailable`].
+pub trait Storage {
+    fn list_records(&self) -> Vec<(RecordKey, Bytes)>;
+    fn put_record(&mut self, key: RecordKey, value: Bytes);
+    fn delete_record(&mut self, key: RecordKey);
+
+    fn list_replicas(&self) -> Vec<ReplicaId>;
+    /// Creates an empty replica. It has no fixed size, up to [`crate::MAX_VOLUME_BYTES`].
+    fn create_replica(&mut self, replica: ReplicaId) -> Result<(), StorageError>;
+    fn delete_replica(&mut self, replica: ReplicaId);
+    /// Accepts what is left of a damaged replica as its content, for `qvol volume recover`.
+    fn clear_damage(&mut self, replica: ReplicaId);
+
+    /// Puts `entry` in the tail, replacing any entry at its index, which may be below the commit index.
+    fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError>;
+    /// Removes the tail entry at `index` without applying it.
+    fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex);
+    /// Raises the commit index to at least `commit_index`, then moves every tail entry at or below
+    /// the commit index into the blocks and into [`Progress::applied`]. An entry never overwrites a
+    /// block of a higher version. Called for most messages, so it is cheap when nothing changes.
+    fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex);
+    /// Stores each block of `runs` over a lower version, and, unless it is corrupt, over an equal one.
+    fn repair_blocks(
+        &mut self,
+        replica: ReplicaId,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError>;
+    /// Adds the indexes `1..=index` to [`Progress::applied`]. `index` is at most the commit index.
+    fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex);
+
+    fn get_progress(&self, replica: ReplicaId) -> Option<&Progress>;
+    /// Returns the tail in index order.
+    fn get_tail(&self, replica: ReplicaId) -> Vec<Entry>;
+    fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch>;
+    /// Returns an estimate of the disk space that the replica's blocks take.
+    fn get_allocated_bytes(&self, replica: ReplicaId) -> u64;
+    fn get_space(&self) -> DiskSpace;
+
+    fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query);
+
+    /// Returns a position that covers every mutation so far, and makes it durable without a batching
+    /// delay, starting at the next [`Storage::submit`]. Cheap, and free if nothing is pending.
+    fn request_sync(&mut self) -> WalPosition;
+    fn get_durable_position(&self) -> WalPosition;
+
+    /// Processes finished disk I/O without blocking. `now` is monotonic. The node calls it at the
+    /// start of each poll, and at least every 50 ms.
+    fn complete(&mut self, now: Duration);
+    /// Starts all disk I/O that is due, without blocking. The node calls it at the end of each poll.
+    fn submit(&mut self);
+    fn pop_event(&mut self) -> Option<StorageEvent>;
+}

@@ -1,0 +1,61 @@
+//! The config file: what it accepts, and how it reports errors.
+
+mod common;
+
+use std::{fs, process::Command};
+
+use common::*;
+use tempfile::TempDir;
+
+const MINIMAL: &str = "seeds = [\"a:7400\"]\n[store]\nkind = \"sqlite\"\npath = \"catalog.db\"\n";
+
+fn build_config_command(directory: &TempDir, text: &str) -> Command {
+    let path = directory.path().join("qvol.toml");
+    fs::write(&path, text).unwrap();
+    let mut command = build_qvol_command();
+    command.args(["config", "--json", "--node", "b", "--config"]).arg(path);
+    command
+}
+
+#[test]
+fn host_table_overrides_node_table_and_paths_resolve_against_the_file() {
+    let directory = TempDir::new().unwrap();
+    let text = format!(
+        "{MINIMAL}[node]\nrack = \"r1\"\nreplace_delay = \"90s\"\ndata_directory = \"data\"\n\
+         [hosts.b]\nrack = \"r2\"\n"
+    );
+    let output = run_command(&mut build_config_command(&directory, &text));
+    let config: serde_json::Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(config["node"]["rack"], "r2");
+    assert_eq!(config["node"]["replace_delay"], "1m 30s");
+    assert_eq!(config["node"]["data_directory"], directory.path().join("data").to_str().unwrap());
+    assert_eq!(config["store"]["path"], directory.path().join("catalog.db").to_str().unwrap());
+
+    let windows_text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    assert_eq!(run_command(&mut build_config_command(&directory, &windows_text)), output);
+}
+
+#[test]
+fn errors_name_the_key() {
+    let directory = TempDir::new().unwrap();
+    let etcd = "seeds = [\"a:1\"]\n[store]\nkind = \"etcd\"\n";
+    for (text, expected) in [
+        (format!("sedes = 1\n{MINIMAL}"), "sedes"),
+        (format!("{MINIMAL}endpoint = \"x\"\n"), "endpoint"),
+        (format!("{MINIMAL}[node]\nreplace_dealy = \"5s\"\n"), "replace_dealy"),
+        (format!("{MINIMAL}[hosts.other]\nrak = \"r\"\n"), "rak"),
+        (format!("{MINIMAL}[node]\nreplace_delay = 5\n"), "replace_delay"),
+        (format!("{MINIMAL}[node]\nfailure_timeout = \"0s\"\n"), "failure_timeout"),
+        (format!("{MINIMAL}[node]\nwal_size = \"large\"\n"), "wal_size"),
+        (format!("{MINIMAL}[node]\nresync_max_rate = \"1MiB\"\n"), "resync_max_rate"),
+        (format!("{MINIMAL}[node]\npeer_listen = \"7400\"\n"), "peer_listen"),
+        (format!("{MINIMAL}[node]\nadvertise_host = \"a:7400\"\n"), "advertise_host"),
+        (MINIMAL.replace("a:7400", "a"), "seeds"),
+        (format!("{etcd}endpoints = [\"https://a:2379\"]\n"), "ca_file"),
+        (format!("{etcd}endpoints = [\"http://a:2379\"]\nca_file = \"ca.pem\"\n"), "must be https"),
+    ] {
+        let error = run_failing_command(&mut build_config_command(&directory, &text));
+        assert_contains(&error, expected);
+        assert_contains(&error, "qvol.toml");
+    }
+}

@@ -79,9 +79,17 @@ define_id!(
 );
 
 impl NodeId {
-    /// Returns the id of the node called `name`: its CRC-64/NVME.
+    /// Set in the id of a standalone frontend and clear in a host's, so the two never collide.
+    pub const FRONTEND_BIT: u64 = 1 << 63;
+
+    /// Returns the id of the host called `name`: the low 63 bits of its CRC-64/NVME.
     pub fn from_name(name: &str) -> Self {
-        Self(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes()))
+        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes());
+        Self(checksum & !Self::FRONTEND_BIT)
+    }
+
+    pub fn is_frontend(self) -> bool {
+        self.0 & Self::FRONTEND_BIT != 0
     }
 }
 

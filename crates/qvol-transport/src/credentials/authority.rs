@@ -1,0 +1,165 @@
+//! Creates a cluster's CA and issues certificates.
+
+use std::path::Path;
+
+use qvol_core::ClusterId;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+};
+use ring::rand::SystemRandom;
+use rustls::pki_types::ServerName;
+use time::{Duration, OffsetDateTime};
+
+use super::{
+    files::{PRIVATE_MODE, PUBLIC_MODE},
+    *,
+};
+
+/// Expiry stops a host's I/O, so it must not be what forces a rotation.
+const CERTIFICATE_LIFETIME: Duration = Duration::days(10 * 365);
+const CA_LIFETIME: Duration = Duration::days(30 * 365);
+/// The limit that X.509 sets on a common name.
+const MAX_NAME_BYTES: usize = 64;
+
+/// The signing CA of one cluster: `ca-key.pem`, and the certificate in `ca-cert.pem` that has this
+/// key. The file's other certificates are CAs that are still trusted during a rotation.
+pub struct Authority {
+    cluster: ClusterId,
+    issuer: Issuer<'static, KeyPair>,
+    bundle: String,
+}
+
+impl Authority {
+    /// Creates the CA of a new cluster in `directory`. Never overwrites one.
+    pub fn create(directory: &Path) -> Result<Self, CredentialsError> {
+        Self::generate(directory, ClusterId(generate_random_id()?), "")
+    }
+
+    pub fn open(directory: &Path) -> Result<Self, CredentialsError> {
+        let (bundle_path, key_path) =
+            (directory.join(CA_CERTIFICATE_FILE), directory.join(CA_KEY_FILE));
+        let key = KeyPair::try_from(&files::read_key(&key_path)?)
+            .map_err(|error| CredentialsError::invalid_file(&key_path, error))?;
+        let reject_bundle = |reason: String| CredentialsError::invalid_file(&bundle_path, reason);
+        let certificate = files::read_certificates(&bundle_path)?
+            .into_iter()
+            .find(|der| {
+                x509_parser::parse_x509_certificate(der).is_ok_and(|(_, certificate)| {
+                    certificate.public_key().raw == key.subject_public_key_info()
+                })
+            })
+            .ok_or_else(|| reject_bundle(format!("no certificate in it matches {CA_KEY_FILE}")))?;
+        Ok(Self {
+            cluster: identity::parse_cluster(&certificate).map_err(reject_bundle)?,
+            issuer: Issuer::from_ca_cert_der(&certificate, key)?,
+            bundle: files::read_text(&bundle_path)?,
+        })
+    }
+
+    /// Creates this cluster's next CA in another `directory`. Its `ca-cert.pem` lists the new CA
+    /// first and then those trusted so far. To rotate, install that file everywhere, reissue every
+    /// certificate, and then cut the file down to its first certificate.
+    pub fn create_successor(&self, directory: &Path) -> Result<Self, CredentialsError> {
+        Self::generate(directory, self.cluster, &self.bundle)
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// Writes a new key, its certificate and the CA bundle to `output_directory`, replacing any
+    /// there. `alternative_names` are the DNS names and IP addresses under which NBD clients and
+    /// browsers reach a host; `name` is added if it is a DNS name. Peers do not check them.
+    pub fn issue(
+        &self,
+        role: Role,
+        name: &str,
+        alternative_names: &[String],
+        output_directory: &Path,
+    ) -> Result<(), CredentialsError> {
+        if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
+            let reason = "it must have 1 to 64 bytes and no control characters";
+            return Err(CredentialsError::InvalidName { name: name.to_owned(), reason });
+        }
+        let mut parameters = build_parameters(self.cluster, name, CERTIFICATE_LIFETIME);
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.as_str());
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.use_authority_key_identifier_extension = true;
+        // QEMU 7 refuses a certificate whose key usage lacks key encipherment.
+        parameters.key_usages =
+            vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::KeyEncipherment];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if role == Role::Host {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            parameters.subject_alt_names =
+                CertificateParams::new(list_server_names(name, alternative_names)?)?
+                    .subject_alt_names;
+        }
+        let key = KeyPair::generate()?;
+        let certificate = parameters.signed_by(&key, &self.issuer)?;
+
+        let (certificate_file, key_file) = match role {
+            Role::NbdClient => (NBD_CLIENT_CERTIFICATE_FILE, NBD_CLIENT_KEY_FILE),
+            _ => (CERTIFICATE_FILE, KEY_FILE),
+        };
+        files::write_file(output_directory, CA_CERTIFICATE_FILE, &self.bundle, PUBLIC_MODE)?;
+        files::write_file(output_directory, key_file, &key.serialize_pem(), PRIVATE_MODE)?;
+        files::write_file(output_directory, certificate_file, &certificate.pem(), PUBLIC_MODE)
+    }
+
+    fn generate(
+        directory: &Path,
+        cluster: ClusterId,
+        previous_bundle: &str,
+    ) -> Result<Self, CredentialsError> {
+        let paths = [CA_KEY_FILE, CA_CERTIFICATE_FILE].map(|file_name| directory.join(file_name));
+        if let Some(path) = paths.into_iter().find(|path| path.exists()) {
+            return Err(CredentialsError::AuthorityExists { path });
+        }
+        // The name is unique, because verifiers look up an issuer by name.
+        let name = format!("qvol CA {:016x}", generate_random_id()?);
+        let mut parameters = build_parameters(cluster, &name, CA_LIFETIME);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate()?;
+        let bundle = parameters.self_signed(&key)?.pem() + previous_bundle;
+        files::write_file(directory, CA_KEY_FILE, &key.serialize_pem(), PRIVATE_MODE)?;
+        files::write_file(directory, CA_CERTIFICATE_FILE, &bundle, PUBLIC_MODE)?;
+        Self::open(directory)
+    }
+}
+
+fn build_parameters(cluster: ClusterId, name: &str, lifetime: Duration) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::OrganizationName, cluster.to_string());
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    // A host that boots with a reset clock after a power cut must still accept its peers.
+    parameters.not_before = OffsetDateTime::UNIX_EPOCH;
+    parameters.not_after = OffsetDateTime::now_utc() + lifetime;
+    parameters
+}
+
+fn list_server_names(
+    name: &str,
+    alternative_names: &[String],
+) -> Result<Vec<String>, CredentialsError> {
+    let mut names = Vec::from_iter(ServerName::try_from(name).is_ok().then(|| name.to_owned()));
+    for alternative in alternative_names {
+        let unbracketed = alternative.trim_matches(['[', ']']).to_owned();
+        if ServerName::try_from(unbracketed.as_str()).is_err() {
+            let reason = "it must be a DNS name or an IP address, without a port";
+            return Err(CredentialsError::InvalidName { name: alternative.clone(), reason });
+        }
+        if !names.contains(&unbracketed) {
+            names.push(unbracketed);
+        }
+    }
+    Ok(names)
+}
+
+fn generate_random_id() -> Result<u64, rcgen::Error> {
+    let bytes = ring::rand::generate(&SystemRandom::new());
+    Ok(u64::from_le_bytes(bytes.map_err(|_| rcgen::Error::RingUnspecified)?.expose()))
+}

@@ -1,0 +1,153 @@
+//! The cluster's certificate authority, the certificates that it issues, and TLS configs.
+//!
+//! A credentials directory holds one identity: `ca-cert.pem` (every trusted CA), `cert.pem` and
+//! `key.pem`. An NBD client's has `client-cert.pem` and `client-key.pem` instead, which is the
+//! layout that libnbd and QEMU read.
+
+mod authority;
+mod files;
+mod identity;
+mod tls;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, PoisonError, RwLock},
+    time::SystemTime,
+};
+
+use rustls::{
+    RootCertStore,
+    pki_types::{CertificateDer, UnixTime},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    sign::CertifiedKey,
+};
+
+pub use self::{
+    authority::Authority,
+    identity::{Identity, Role},
+};
+
+pub const CA_CERTIFICATE_FILE: &str = "ca-cert.pem";
+pub const CA_KEY_FILE: &str = "ca-key.pem";
+pub const CERTIFICATE_FILE: &str = "cert.pem";
+pub const KEY_FILE: &str = "key.pem";
+pub const NBD_CLIENT_CERTIFICATE_FILE: &str = "client-cert.pem";
+pub const NBD_CLIENT_KEY_FILE: &str = "client-key.pem";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error("cannot {action} {path}: {error}")]
+    Io { action: &'static str, path: PathBuf, error: io::Error },
+    #[error(
+        "the private key {path} has mode {mode:04o}, open to other users; run `chmod 600` on it"
+    )]
+    ExposedKey { path: PathBuf, mode: u32 },
+    #[error("{path} is invalid: {reason}")]
+    InvalidFile { path: PathBuf, reason: String },
+    #[error("{path} already exists; a new CA would lock out the cluster that uses it")]
+    AuthorityExists { path: PathBuf },
+    #[error("the name {name:?} is invalid: {reason}")]
+    InvalidName { name: String, reason: &'static str },
+    #[error("cannot generate a certificate: {0}")]
+    Generation(#[from] rcgen::Error),
+}
+
+impl CredentialsError {
+    fn invalid_file(path: &Path, reason: impl ToString) -> Self {
+        Self::InvalidFile { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// The contents of a credentials directory at one time.
+#[derive(Debug)]
+struct Snapshot {
+    identity: Identity,
+    expiry: SystemTime,
+    certified_key: Arc<CertifiedKey>,
+    roots: Arc<RootCertStore>,
+    client_verifier: Arc<dyn ClientCertVerifier>,
+}
+
+impl Snapshot {
+    fn load(directory: &Path) -> Result<Self, CredentialsError> {
+        let ca_path = directory.join(CA_CERTIFICATE_FILE);
+        let certificate_path = directory.join(CERTIFICATE_FILE);
+        let key_path = directory.join(KEY_FILE);
+        let reject_certificate =
+            |reason: String| CredentialsError::invalid_file(&certificate_path, reason);
+
+        let mut roots = RootCertStore::empty();
+        for root in files::read_certificates(&ca_path)? {
+            roots.add(root).map_err(|error| CredentialsError::invalid_file(&ca_path, error))?;
+        }
+        let roots = Arc::new(roots);
+        let provider = tls::PROVIDER.clone();
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+                .build()
+                .map_err(|error| CredentialsError::invalid_file(&ca_path, error))?;
+
+        let chain = files::read_certificates(&certificate_path)?;
+        client_verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map_err(
+            |error| reject_certificate(format!("{error} under {CA_CERTIFICATE_FILE}; reissue it")),
+        )?;
+        let (identity, expiry) =
+            identity::parse_certificate(&chain[0]).map_err(reject_certificate)?;
+        let certified_key = CertifiedKey::from_der(chain, files::read_key(&key_path)?, &provider)
+            .map_err(|error| {
+            let reason = format!("it is not the key of {CERTIFICATE_FILE} ({error})");
+            CredentialsError::invalid_file(&key_path, reason)
+        })?;
+        Ok(Self { identity, expiry, certified_key: certified_key.into(), roots, client_verifier })
+    }
+}
+
+/// One process's certificate, key and trusted CAs. Clones, and every TLS config built from them,
+/// follow [`Credentials::reload`].
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    directory: Arc<Path>,
+    snapshot: Arc<RwLock<Arc<Snapshot>>>,
+}
+
+impl Credentials {
+    pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
+        let snapshot = Arc::new(RwLock::new(Arc::new(Snapshot::load(directory)?)));
+        Ok(Self { directory: directory.into(), snapshot })
+    }
+
+    /// Reads the directory again. After an error the previous credentials stay in use.
+    pub fn reload(&self) -> Result<(), CredentialsError> {
+        let snapshot = Snapshot::load(&self.directory)?;
+        let identity = self.get_identity();
+        if snapshot.identity != identity {
+            return Err(CredentialsError::invalid_file(
+                &self.directory.join(CERTIFICATE_FILE),
+                format!("it names {}, but this process is {identity}", snapshot.identity),
+            ));
+        }
+        *self.snapshot.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(snapshot);
+        Ok(())
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.get_snapshot().identity.clone()
+    }
+
+    /// Returns the time at which the certificate expires.
+    pub fn get_expiry(&self) -> SystemTime {
+        self.get_snapshot().expiry
+    }
+
+    /// Checks that `chain`, leaf first, is valid now under the trusted CAs.
+    pub fn verify_chain(&self, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {
+        let (leaf, issuers) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        self.get_snapshot().client_verifier.verify_client_cert(leaf, issuers, UnixTime::now())?;
+        Ok(())
+    }
+
+    fn get_snapshot(&self) -> Arc<Snapshot> {
+        self.snapshot.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}

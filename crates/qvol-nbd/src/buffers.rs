@@ -1,0 +1,148 @@
+//! The bytes received from a client, and those queued for it.
+
+use std::{
+    collections::VecDeque,
+    io::{self, IoSlice, Write},
+};
+
+use bytes::{Buf, Bytes, BytesMut};
+
+/// Takes 31 writes of 4 KiB in one system call. Pages that no read has reached cost no memory.
+const INPUT_CAPACITY: usize = 128 << 10;
+/// Smaller data is copied, so that many replies leave in one slice and pin no larger buffer.
+const MIN_SHARED_BYTES: usize = 32 << 10;
+const MAX_WRITE_SLICES: usize = 32;
+
+/// Returns `length` zero bytes, or 1 MiB of them if that is less, without allocating.
+pub fn get_zeroes(length: u64) -> Bytes {
+    static ZEROES: [u8; 1 << 20] = [0; 1 << 20];
+    Bytes::from_static(&ZEROES[..length.min(ZEROES.len() as u64) as usize])
+}
+
+#[derive(Debug, Default)]
+pub struct Input {
+    buffer: Vec<u8>,
+    consumed_bytes: usize,
+    /// The payload of a refused option or write that is still to be dropped.
+    pub(crate) skip_bytes: u64,
+    /// The payload of the current write. Its capacity is its final length.
+    pub(crate) payload: Vec<u8>,
+}
+
+impl Input {
+    /// Returns a vector with spare capacity. The caller appends received bytes, within that
+    /// capacity. The vector grows only if the caller receives without decoding.
+    pub fn get_receive_buffer(&mut self) -> &mut Vec<u8> {
+        let missing_bytes = self.payload.capacity() - self.payload.len();
+        if missing_bytes >= MIN_SHARED_BYTES && self.get_unread().is_empty() {
+            return &mut self.payload;
+        }
+        self.buffer.drain(..std::mem::take(&mut self.consumed_bytes));
+        if self.buffer.len() == self.buffer.capacity() {
+            self.buffer.reserve_exact(INPUT_CAPACITY);
+        }
+        &mut self.buffer
+    }
+
+    pub(crate) fn get_unread(&self) -> &[u8] {
+        &self.buffer[self.consumed_bytes..]
+    }
+
+    pub(crate) fn consume(&mut self, length: usize) {
+        self.consumed_bytes += length;
+    }
+
+    /// Drops unread bytes up to `skip_bytes`, and returns whether none is left to drop.
+    pub(crate) fn finish_skip(&mut self) -> bool {
+        let length = self.skip_bytes.min(self.get_unread().len() as u64);
+        self.consume(length as usize);
+        self.skip_bytes -= length;
+        self.skip_bytes == 0
+    }
+
+    /// Moves unread bytes to the payload, and takes it once it has `length` bytes.
+    pub(crate) fn take_payload(&mut self, length: usize) -> Option<Bytes> {
+        let missing_bytes = length - self.payload.len();
+        self.payload.reserve_exact(missing_bytes);
+        let unread = &self.buffer[self.consumed_bytes..];
+        let part = &unread[..missing_bytes.min(unread.len())];
+        self.payload.extend_from_slice(part);
+        self.consumed_bytes += part.len();
+        (self.payload.len() == length).then(|| std::mem::take(&mut self.payload).into())
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Output {
+    chunks: VecDeque<Bytes>,
+    chunk_bytes: usize,
+    /// Follows the chunks.
+    pub(crate) tail: BytesMut,
+}
+
+impl Output {
+    pub fn len(&self) -> usize {
+        self.chunk_bytes + self.tail.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Calls `writer` once, and returns whether it took all the bytes offered.
+    pub fn write_to(&mut self, writer: &mut impl Write) -> io::Result<bool> {
+        let mut slices = [IoSlice::new(&[]); MAX_WRITE_SLICES];
+        let parts = self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]);
+        let (mut slice_count, mut offered_bytes) = (0, 0);
+        for (slice, part) in slices.iter_mut().zip(parts) {
+            *slice = IoSlice::new(part);
+            slice_count += 1;
+            offered_bytes += part.len();
+        }
+        let written_bytes = match &slices[..slice_count] {
+            [slice] => writer.write(slice)?,
+            slices => writer.write_vectored(slices)?,
+        };
+        self.advance(written_bytes);
+        Ok(written_bytes == offered_bytes)
+    }
+
+    fn advance(&mut self, mut length: usize) {
+        while let Some(chunk) = self.chunks.front_mut() {
+            let part_length = length.min(chunk.len());
+            chunk.advance(part_length);
+            self.chunk_bytes -= part_length;
+            length -= part_length;
+            if !chunk.is_empty() {
+                return;
+            }
+            self.chunks.pop_front();
+        }
+        self.tail.advance(length);
+        if self.tail.is_empty() && self.tail.try_reclaim(8 * INPUT_CAPACITY) {
+            // Return the memory of a burst.
+            self.tail = BytesMut::new();
+        }
+    }
+
+    pub(crate) fn push_data(&mut self, data: Bytes) {
+        if data.len() < MIN_SHARED_BYTES {
+            self.tail.extend_from_slice(&data);
+            return;
+        }
+        for chunk in [self.tail.split().freeze(), data] {
+            if !chunk.is_empty() {
+                self.chunk_bytes += chunk.len();
+                self.chunks.push_back(chunk);
+            }
+        }
+    }
+
+    pub(crate) fn push_zeroes(&mut self, mut length: u64) {
+        while length > 0 {
+            let zeroes = get_zeroes(length);
+            length -= zeroes.len() as u64;
+            self.push_data(zeroes);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Encoding of the replies of the transmission phase.
+
+use bytes::{BufMut, Bytes};
+
+use crate::{Output, RequestHeader, Session, wire::*};
+
+/// The most extents in one block status reply. The client asks again for the rest.
+pub const MAX_EXTENT_COUNT: usize = 8192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errno {
+    Permission = 1,
+    Io = 5,
+    Invalid = 22,
+    NoSpace = 28,
+    NotSupported = 95,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadSegment {
+    Data(Bytes),
+    /// This many zero bytes.
+    Hole(u64),
+}
+
+impl ReadSegment {
+    fn get_length(&self) -> u64 {
+        match self {
+            Self::Data(data) => data.len() as u64,
+            Self::Hole(length) => *length,
+        }
+    }
+
+    fn push_to(self, output: &mut Output) {
+        match self {
+            Self::Data(data) => output.push_data(data),
+            Self::Hole(length) => output.push_zeroes(length),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u64,
+    /// Unallocated, and reads as zeroes.
+    pub is_hole: bool,
+}
+
+impl Session {
+    /// Answers any request but a read or a block status.
+    pub fn put_success(&self, request: &RequestHeader, output: &mut Output) {
+        put_simple_header(request, 0, output);
+    }
+
+    pub fn put_error(
+        &self,
+        request: &RequestHeader,
+        errno: Errno,
+        text: &str,
+        output: &mut Output,
+    ) {
+        if !self.has_structured_replies {
+            return put_simple_header(request, errno as u32, output);
+        }
+        let text = &text[..text.floor_char_boundary(MAX_STRING_BYTES)];
+        put_chunk_header(request, REPLY_TYPE_ERROR, true, 6 + text.len() as u64, output);
+        output.tail.put_u32(errno as u32);
+        output.tail.put_u16(text.len() as u16);
+        output.tail.put_slice(text.as_bytes());
+    }
+
+    /// `segments` cover the range of `request` exactly, in order.
+    pub fn put_data(
+        &self,
+        request: &RequestHeader,
+        segments: impl IntoIterator<Item = ReadSegment>,
+        output: &mut Output,
+    ) {
+        let segments = segments.into_iter().filter(|segment| segment.get_length() > 0);
+        if !self.has_structured_replies {
+            put_simple_header(request, 0, output);
+        } else if request.flags & CMD_FLAG_DF != 0 {
+            put_data_header(request, request.offset, request.length.into(), output);
+        } else {
+            return put_sparse_data(request, segments, output);
+        }
+        segments.for_each(|segment| segment.push_to(output));
+    }
+
+    /// `extents` cover a non-empty prefix of the range of `request`, in order.
+    pub fn put_extents(
+        &self,
+        request: &RequestHeader,
+        extents: impl IntoIterator<Item = Extent>,
+        output: &mut Output,
+    ) {
+        let max_count = if request.flags & CMD_FLAG_REQ_ONE != 0 { 1 } else { MAX_EXTENT_COUNT };
+        let mut merged: Vec<Extent> = Vec::new();
+        for extent in extents.into_iter().filter(|extent| extent.length > 0) {
+            let is_full = merged.len() == max_count;
+            match merged.last_mut() {
+                Some(last) if last.is_hole == extent.is_hole => last.length += extent.length,
+                _ if is_full => break,
+                _ => merged.push(extent),
+            }
+        }
+        let length = 4 + 8 * merged.len() as u64;
+        put_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, true, length, output);
+        output.tail.put_u32(ALLOCATION_CONTEXT_ID);
+        for extent in merged {
+            output.tail.put_u32(extent.length as u32);
+            output.tail.put_u32(if extent.is_hole { STATE_HOLE | STATE_ZERO } else { 0 });
+        }
+    }
+}
+
+/// Sends one chunk for each run of data or of holes, because clients pay system calls per chunk.
+fn put_sparse_data(
+    request: &RequestHeader,
+    segments: impl Iterator<Item = ReadSegment>,
+    output: &mut Output,
+) {
+    let is_hole = |segment: &ReadSegment| matches!(segment, ReadSegment::Hole(_));
+    let mut segments = segments.peekable();
+    let mut offset = request.offset;
+    while let Some(first) = segments.next() {
+        let rest: Vec<_> =
+            std::iter::from_fn(|| segments.next_if(|next| is_hole(next) == is_hole(&first)))
+                .collect();
+        let length = first.get_length() + rest.iter().map(ReadSegment::get_length).sum::<u64>();
+        if is_hole(&first) {
+            let is_last = segments.peek().is_none();
+            put_chunk_header(request, REPLY_TYPE_OFFSET_HOLE, is_last, 12, output);
+            output.tail.put_u64(offset);
+            output.tail.put_u32(length as u32);
+        } else {
+            put_data_header(request, offset, length, output);
+            [first].into_iter().chain(rest).for_each(|segment| segment.push_to(output));
+        }
+        offset += length;
+    }
+}
+
+fn put_data_header(request: &RequestHeader, offset: u64, length: u64, output: &mut Output) {
+    let is_last = offset + length == request.offset + u64::from(request.length);
+    put_chunk_header(request, REPLY_TYPE_OFFSET_DATA, is_last, 8 + length, output);
+    output.tail.put_u64(offset);
+}
+
+fn put_simple_header(request: &RequestHeader, errno: u32, output: &mut Output) {
+    output.tail.put_u32(SIMPLE_REPLY_MAGIC);
+    output.tail.put_u32(errno);
+    output.tail.put_u64(request.cookie);
+}
+
+fn put_chunk_header(
+    request: &RequestHeader,
+    reply_type: u16,
+    is_last: bool,
+    length: u64,
+    output: &mut Output,
+) {
+    output.tail.put_u32(STRUCTURED_REPLY_MAGIC);
+    output.tail.put_u16(if is_last { REPLY_FLAG_DONE } else { 0 });
+    output.tail.put_u16(reply_type);
+    output.tail.put_u64(request.cookie);
+    output.tail.put_u32(length as u32);
+}

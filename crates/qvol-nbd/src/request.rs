@@ -1,0 +1,182 @@
+//! Decoding and validation of the requests of the transmission phase.
+
+use bytes::{Buf, Bytes};
+
+use crate::{Errno, Export, Input, MAX_PAYLOAD_BYTES, ProtocolError, wire::*};
+
+/// A request as the client sent it, which the functions that reply take back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHeader {
+    pub flags: u16,
+    pub command_type: u16,
+    pub cookie: u64,
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl RequestHeader {
+    /// Returns `None` if `bytes` is shorter than a header.
+    fn parse(bytes: &[u8]) -> Result<Option<Self>, ProtocolError> {
+        let Some(mut bytes) = bytes.get(..REQUEST_HEADER_BYTES) else { return Ok(None) };
+        match bytes.get_u32() {
+            REQUEST_MAGIC => Ok(Some(Self {
+                flags: bytes.get_u16(),
+                command_type: bytes.get_u16(),
+                cookie: bytes.get_u64(),
+                offset: bytes.get_u64(),
+                length: bytes.get_u32(),
+            })),
+            magic => Err(ProtocolError::RequestMagic(magic)),
+        }
+    }
+
+    fn get_payload_bytes(&self) -> u64 {
+        if self.command_type == CMD_WRITE { self.length.into() } else { 0 }
+    }
+}
+
+/// The range of each command that has one is non-empty and inside the export.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    Read,
+    Write(Bytes),
+    Flush,
+    /// Trim, or write-zeroes that may leave a hole.
+    Discard,
+    /// Write-zeroes that must leave the range allocated.
+    AllocateZeroes,
+    BlockStatus,
+    /// Answer with [`Session::put_error`]. Any payload is dropped as it arrives.
+    Invalid(Errno, &'static str),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub header: RequestHeader,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decoded {
+    Request(Request),
+    NeedInput,
+    /// The next request was not admitted, and stays in the input.
+    Blocked,
+    /// NBD_CMD_DISC: answer the earlier requests, then close the connection.
+    Disconnect,
+}
+
+/// The transmission phase of one connection.
+#[derive(Debug)]
+pub struct Session {
+    export: Export,
+    pub(crate) has_structured_replies: bool,
+    has_allocation_context: bool,
+    /// An admitted write whose payload is incomplete.
+    partial_write: Option<RequestHeader>,
+}
+
+impl Session {
+    pub fn new(export: Export, has_structured_replies: bool, has_allocation_context: bool) -> Self {
+        Self { export, has_structured_replies, has_allocation_context, partial_write: None }
+    }
+
+    /// Decodes the next request. Before it allocates anything for a request, it asks `admit`, with
+    /// the bytes of data that the request or its reply will hold. Each request is admitted once.
+    pub fn decode_request(
+        &mut self,
+        input: &mut Input,
+        admit: impl FnOnce(usize) -> bool,
+    ) -> Result<Decoded, ProtocolError> {
+        if let Some(header) = self.partial_write {
+            return Ok(self.continue_write(header, input));
+        }
+        input.finish_skip();
+        let Some(header) = RequestHeader::parse(input.get_unread())? else {
+            return Ok(Decoded::NeedInput);
+        };
+        if header.command_type == CMD_DISC {
+            return Ok(Decoded::Disconnect);
+        }
+        let command = self.validate(&header);
+        let has_data = matches!(command, Command::Read | Command::Write(_));
+        if !admit(if has_data { header.length as usize } else { 0 }) {
+            return Ok(Decoded::Blocked);
+        }
+        input.consume(REQUEST_HEADER_BYTES);
+        if let Command::Write(_) = command {
+            return Ok(self.continue_write(header, input));
+        }
+        input.skip_bytes = header.get_payload_bytes();
+        Ok(Decoded::Request(Request { header, command }))
+    }
+
+    /// Whether the undecoded part of `input` is complete requests followed by NBD_CMD_DISC.
+    pub fn has_queued_disconnect(&self, input: &Input) -> bool {
+        let mut unread = input.get_unread();
+        let mut payload_bytes = match self.partial_write {
+            Some(header) => header.get_payload_bytes() - input.payload.len() as u64,
+            None => input.skip_bytes,
+        };
+        while let Some(rest) = unread.get(payload_bytes as usize..)
+            && let Ok(Some(header)) = RequestHeader::parse(rest)
+        {
+            if header.command_type == CMD_DISC {
+                return true;
+            }
+            unread = &rest[REQUEST_HEADER_BYTES..];
+            payload_bytes = header.get_payload_bytes();
+        }
+        false
+    }
+
+    fn continue_write(&mut self, header: RequestHeader, input: &mut Input) -> Decoded {
+        let payload = input.take_payload(header.length as usize);
+        self.partial_write = payload.is_none().then_some(header);
+        payload.map_or(Decoded::NeedInput, |data| {
+            Decoded::Request(Request { header, command: Command::Write(data) })
+        })
+    }
+
+    /// Returns the command of `header`, with an empty payload if it is a write.
+    fn validate(&self, header: &RequestHeader) -> Command {
+        let has_flag = |flag: u16| header.flags & flag != 0;
+        let zero_flags = CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO;
+        let (command, allowed_flags) = match header.command_type {
+            CMD_READ if self.has_structured_replies => (Command::Read, CMD_FLAG_DF),
+            CMD_READ => (Command::Read, 0),
+            CMD_WRITE => (Command::Write(Bytes::new()), 0),
+            CMD_FLUSH => (Command::Flush, 0),
+            CMD_TRIM => (Command::Discard, 0),
+            CMD_WRITE_ZEROES if has_flag(CMD_FLAG_NO_HOLE) => (Command::AllocateZeroes, zero_flags),
+            CMD_WRITE_ZEROES => (Command::Discard, zero_flags),
+            CMD_BLOCK_STATUS if self.has_allocation_context => {
+                (Command::BlockStatus, CMD_FLAG_REQ_ONE)
+            }
+            _ => return Command::Invalid(Errno::Invalid, "the command was not negotiated"),
+        };
+        let is_write = matches!(header.command_type, CMD_WRITE | CMD_WRITE_ZEROES);
+        let end = header.offset.saturating_add(header.length.into());
+        let (errno, message) = if has_flag(!(allowed_flags | CMD_FLAG_FUA)) {
+            (Errno::Invalid, "a flag is not valid for this command")
+        } else if command == Command::Flush {
+            return command;
+        } else if self.export.is_read_only && (is_write || header.command_type == CMD_TRIM) {
+            (Errno::Permission, "the export is read-only")
+        } else if header.length == 0 {
+            (Errno::Invalid, "the length is 0")
+        } else if header.length > MAX_PAYLOAD_BYTES
+            && matches!(command, Command::Read | Command::Write(_))
+        {
+            (Errno::Invalid, "the length exceeds 32 MiB")
+        } else if end > self.export.size_bytes {
+            let errno = if is_write { Errno::NoSpace } else { Errno::Invalid };
+            (errno, "the range extends past the end of the export")
+        } else if command == Command::AllocateZeroes && has_flag(CMD_FLAG_FAST_ZERO) {
+            (Errno::NotSupported, "allocating zeroes is no faster than writing them")
+        } else {
+            return command;
+        };
+        Command::Invalid(errno, message)
+    }
+}

@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use qvol_transport::credentials::{Credentials, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::node::*;
@@ -22,7 +23,7 @@ pub struct Config {
     pub path: PathBuf,
     /// `HOST:PORT` peer addresses that a node dials to find the other hosts.
     pub seeds: Vec<String>,
-    /// Holds this machine's certificates and keys.
+    /// Holds one subdirectory for each of this machine's certificates, named after its role.
     pub credentials_directory: PathBuf,
     pub store: StoreConfig,
     /// The `[node]` table.
@@ -122,6 +123,22 @@ impl Config {
     /// Returns the settings of the host called `name`.
     pub fn get_node(&self, name: &str) -> &NodeConfig {
         self.hosts.get(name).unwrap_or(&self.node)
+    }
+
+    pub fn get_ca_directory(&self) -> PathBuf {
+        self.credentials_directory.join("ca")
+    }
+
+    pub fn get_credentials_directory(&self, role: Role) -> PathBuf {
+        self.credentials_directory.join(role.as_str())
+    }
+
+    /// Loads this machine's certificate and key for `role`.
+    pub fn load_credentials(&self, role: Role) -> anyhow::Result<Credentials> {
+        Credentials::load(&self.get_credentials_directory(role)).with_context(|| match role {
+            Role::Host => "no usable host certificate (see `qvol invite` and `qvol join`)".into(),
+            _ => format!("no usable {role} certificate (see `qvol cert issue`)"),
+        })
     }
 
     /// Returns the `HOST:PORT` of admin APIs, in the order in which a client should try them.

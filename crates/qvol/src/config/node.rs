@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub advertise_host: Option<String>,
     pub peer_listen: SocketAddr,
     pub admin_listen: SocketAddr,
+    /// Serves the status page and the metrics over plain HTTP, without authentication.
+    pub status_listen: Option<SocketAddr>,
     pub nbd_socket: PathBuf,
     pub nbd_listen: Option<SocketAddr>,
     /// TCP clients in these networks need no certificate.
@@ -74,6 +76,7 @@ impl Default for NodeConfig {
             peer_listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
             admin_listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_ADMIN_PORT).into(),
             nbd_socket: "/run/qvol/nbd.sock".into(),
+            status_listen: None,
             nbd_listen: None,
             nbd_allowed_networks: Vec::new(),
             wal_size: ByteSize::mib(256),

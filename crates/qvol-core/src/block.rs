@@ -12,6 +12,24 @@ pub const BLOCK_SIZE: usize = 4096;
 /// The most blocks in one data entry or one read (256 KiB), so that no volume holds up another.
 pub const MAX_ENTRY_BLOCKS: u64 = 64;
 
+/// [`BLOCK_SIZE`], for arithmetic on offsets.
+pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+pub(crate) const MAX_VOLUME_BLOCKS: u64 = crate::MAX_VOLUME_BYTES / BLOCK_BYTES;
+
+/// Returns the blocks that the bytes `offset..offset + length` touch.
+pub(crate) fn get_covering_blocks(offset: u64, length: u64) -> Range<u64> {
+    offset / BLOCK_BYTES..offset.saturating_add(length).div_ceil(BLOCK_BYTES)
+}
+
+pub(crate) fn is_overlapping(left: &Range<u64>, right: &Range<u64>) -> bool {
+    left.start < right.end && right.start < left.end
+}
+
+/// Whether `blocks` is not empty, and fits in the largest volume.
+pub(crate) fn is_valid_range(blocks: &Range<u64>) -> bool {
+    !blocks.is_empty() && blocks.end <= MAX_VOLUME_BLOCKS
+}
+
 /// Returns the CRC32C of `bytes`.
 pub fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
@@ -79,6 +97,16 @@ impl Operation {
             Self::Zero { .. } => 0,
         }
     }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        is_valid_range(&self.get_blocks())
+            && match self {
+                Self::Write { data, .. } => {
+                    data.is_well_formed() && data.get_block_count() <= MAX_ENTRY_BLOCKS
+                }
+                Self::Zero { .. } => true,
+            }
+    }
 }
 
 /// One write in a volume's log. `(epoch, index)` identifies it for all time.
@@ -113,6 +141,24 @@ pub struct BlockRun {
 impl BlockRun {
     pub fn get_blocks(&self) -> Range<u64> {
         self.first_block..self.first_block.saturating_add(self.block_count)
+    }
+
+    pub fn get_payload_bytes(&self) -> usize {
+        if let BlockContent::Data(data) = &self.content { data.bytes.len() } else { 0 }
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        matches!(self.content, BlockContent::Corrupt)
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        is_valid_range(&self.get_blocks())
+            && match &self.content {
+                BlockContent::Data(data) => {
+                    data.is_well_formed() && data.get_block_count() == self.block_count
+                }
+                BlockContent::Zero | BlockContent::Corrupt => true,
+            }
     }
 
     /// Returns the part of the run that lies in `blocks`, which must be inside it.

@@ -65,6 +65,11 @@ impl EpochHistory {
         self.get_epoch(index) == Some(epoch)
     }
 
+    /// Whether the histories disagree at the committed `index`, which takes an unwitnessed rollback.
+    pub fn is_diverged_from(&self, other: &Self, index: LogIndex) -> bool {
+        matches!((self.get_epoch(index), other.get_epoch(index)), (Some(own), Some(their)) if own != their)
+    }
+
     /// Invalidates every entry past `cut`, and gives those indexes to `epoch`.
     pub fn start_epoch(&mut self, epoch: Epoch, cut: LogIndex) {
         self.0.retain(|(_, first_index)| *first_index <= cut);
@@ -109,6 +114,9 @@ pub struct VolumeConfig {
     pub epoch_history: EpochHistory,
     /// The most recent takeovers and membership changes, oldest first.
     pub events: Vec<ConfigEvent>,
+    /// Takeovers after a failure, in close succession. Each doubles the wait before the controller
+    /// returns to its preferred node, so that a flapping link causes no takeover loop.
+    pub failover_streak: u32,
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
@@ -122,6 +130,15 @@ impl VolumeConfig {
 
     pub fn get_block_count(&self) -> u64 {
         self.size_bytes.div_ceil(BLOCK_SIZE as u64)
+    }
+
+    /// Appends to `events`, under the current stamp.
+    pub(crate) fn record_event(&mut self, unix_time: u64, description: String) {
+        const MAX_EVENT_COUNT: usize = 12;
+        tracing::info!(volume = self.name, epoch = self.stamp.epoch.number, "{description}");
+        let Stamp { epoch, generation } = self.stamp;
+        self.events.push(ConfigEvent { unix_time, epoch: epoch.number, generation, description });
+        self.events.drain(..self.events.len().saturating_sub(MAX_EVENT_COUNT));
     }
 
     pub fn is_joint(&self) -> bool {

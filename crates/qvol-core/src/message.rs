@@ -1,6 +1,16 @@
 //! Messages between nodes. Any may be lost, duplicated, delayed or reordered.
 
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttachmentId, BlockRun, CallResult, CatalogSnapshot, ClientId, DiskHistory, DiskPosition,
+    Entry, Epoch, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
+    Operation, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, VolumeCall, VolumeConfig,
+    VolumeId,
+};
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,22 +25,387 @@ pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
-    Append { entry: crate::Entry },
+    ToReplica(ReplicaAddress, ReplicaRequest),
+    FromReplica(ReplicaAddress, ReplicaReply),
+    /// A node other than `epoch.node` relays it there.
+    ToController(SessionAddress, FrontendMessage),
+    /// A node other than `attachment.frontend` relays it there.
+    ToFrontend(SessionAddress, ControllerMessage),
+    /// Asks the receiver to take the volume over from the live controller of `config.stamp.epoch`.
+    TakeOver(Arc<VolumeConfig>),
+
+    Heartbeat(Box<Heartbeat>),
+    /// The receiver's disk positions as the sender saw them. It answers a heartbeat of `incarnation`.
+    WitnessReport {
+        incarnation: Option<Incarnation>,
+        positions: Vec<DiskPosition>,
+    },
+
+    /// Asks for the parts of the catalog whose digest differs. `None` asks for no volumes.
+    GetCatalog {
+        host_digest: u64,
+        volume_digest: Option<u64>,
+    },
+    Catalog(CatalogSnapshot),
+    Locate(VolumeId),
+    Location(Location),
+    FindName(String),
+    NameFound {
+        name: String,
+        location: Option<Location>,
+    },
+
+    /// A controller asks for a pending replica, to add it as a learner.
+    Recruit {
+        volume: VolumeId,
+        token: u64,
+        required_bytes: u64,
+    },
+    Recruited {
+        volume: VolumeId,
+        token: u64,
+        result: Result<ReplicaId, String>,
+    },
+
+    CallHost {
+        token: u64,
+        call: HostCall,
+    },
+    CallVolume {
+        token: u64,
+        volume: VolumeId,
+        call: VolumeCall,
+    },
+    CallReply {
+        token: u64,
+        result: CallResult,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub incarnation: Incarnation,
+    pub disk_position: Option<DiskPosition>,
+    /// Present until the sender has checked the receiver's [`Message::WitnessReport`], and asks for it.
+    pub introduction: Option<HostInfo>,
+    pub host_digest: u64,
+    pub free_bytes: u64,
+}
+
+/// The newest that one node knows of a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub config: Arc<VolumeConfig>,
+    /// `config` is known to be on a quorum, so a replica that it omits may delete its data.
+    pub is_committed: bool,
+    /// The controller of `config.stamp.epoch` has recently reported progress.
+    pub has_controller: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaAddress {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    /// The epoch of the request. A reply repeats it.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaRequest {
+    /// Asks whether a prepare would be welcome. `handover_from` names a controller that consents.
+    PreVote {
+        handover_from: Option<Epoch>,
+    },
+    Prepare,
+    Configure(Arc<VolumeConfig>),
+    Append {
+        entry: Entry,
+        commit_index: LogIndex,
+    },
+    /// The controller's repeated state. Answered by [`ReplicaReply::Report`].
+    Lease(Box<Lease>),
+    /// Asks whether the epoch is still the promised one, on behalf of reads.
+    Confirm {
+        round: u64,
+    },
+    /// Reads after applying the tail through `commit_index`.
+    Query {
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+    },
+    /// A resync target's [`Query::Changes`], which the source admits by `complete_copies`.
+    Scan {
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+        complete_copies: u8,
+    },
+    Repair(Vec<BlockRun>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lease {
+    /// The controller hears a quorum, and commits if anything is pending.
+    pub has_progress: bool,
+    pub commit_index: LogIndex,
+    pub resync: Option<ResyncOrder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResyncOrder {
+    pub sources: Vec<Member>,
+    /// The sources form a quorum with the target. Otherwise the one source must be complete.
+    pub is_quorum: bool,
+    /// Volumes with fewer complete copies go first.
+    pub complete_copies: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaReply {
+    PreVote {
+        is_granted: bool,
+        promised: Epoch,
+        config: Arc<VolumeConfig>,
+    },
+    Promise(Box<Promise>),
+    /// The config `stamp` and the entries at `indexes` are durable.
+    Ack {
+        stamp: Stamp,
+        indexes: Vec<Range<LogIndex>>,
+        disk_position: DiskPosition,
+    },
+    Report(ReplicaReport),
+    Confirmed {
+        round: u64,
+    },
+    /// `is_complete` holds through the request's `commit_index`, from before the read started.
+    QueryResult {
+        token: u64,
+        is_complete: bool,
+        result: QueryResult,
+    },
+    ScanRefused {
+        token: u64,
+    },
+    /// These blocks fail their checksum here.
+    Corrupt(Range<u64>),
+    /// The request's epoch is below `promised`.
+    Refused {
+        promised: Epoch,
+        config: Arc<VolumeConfig>,
+    },
+    /// The replica has not adopted a config of the request's epoch.
+    NeedsConfig,
+    /// The host has no such replica, or one that may have lost acknowledged state. This is final.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    pub config: Arc<VolumeConfig>,
+    pub commit_index: LogIndex,
+    pub complete_index: LogIndex,
+    pub tail: Vec<Entry>,
+    pub disk_history: DiskHistory,
+    /// What the promising host has seen of the other members' disks.
+    pub witnessed: Vec<(NodeId, DiskPosition)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub commit_index: LogIndex,
+    pub complete_index: LogIndex,
+    /// Kept current only during a membership change, because it costs a sync.
+    pub durable_complete_index: LogIndex,
+    pub allocated_bytes: u64,
+    pub is_full: bool,
+    /// The disk is not keeping up, or has just refused an entry.
+    pub is_stalled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SessionAddress {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub attachment: AttachmentId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FrontendMessage {
+    /// The attachment's repeated state. Answered by [`ControllerMessage::Status`].
+    Report(Box<AttachmentReport>),
+    Read {
+        number: u64,
+        kind: ReadKind,
+        offset: u64,
+        length: u64,
+        is_retry: bool,
+    },
+    /// `watermark` is the lowest unanswered write number.
+    Write {
+        number: u64,
+        watermark: u64,
+        write: Write,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReadKind {
+    Data,
+    Extents,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Write {
+    Blocks(Operation),
+    /// Changes part of one block.
+    Patch {
+        offset: u64,
+        bytes: Bytes,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttachmentReport {
+    pub is_open: bool,
+    pub preferred_controller: Option<NodeId>,
+    /// A request takes effect only if this is still the config's `writer_generation`.
+    pub writer_generation: u64,
+    pub request: Option<WriterRequest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WriterRequest {
+    /// Become or stay the writer, with these clients.
+    Acquire(Vec<ClientId>),
+    /// The writer has no write in flight, and starts none.
+    Release,
+    /// These fenced clients are known to be dead.
+    Unfence(Vec<ClientId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ControllerMessage {
+    Status(SessionStatus),
+    Reply { number: u64, result: Result<IoReply, IoError> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SessionStatus {
+    /// The committed config.
+    pub config: Arc<VolumeConfig>,
+    /// A handover asks the writer to drain and release.
+    pub must_release: bool,
+    /// The frontend's preferred node may take over.
+    pub is_invitation: bool,
 }
 
 impl Message {
     pub fn get_channel(&self) -> Channel {
-        Channel::Data
+        use {ReplicaReply as Reply, ReplicaRequest as Request};
+        match self {
+            Self::ToReplica(_, Request::Scan { .. })
+            | Self::FromReplica(
+                _,
+                Reply::ScanRefused { .. }
+                | Reply::QueryResult { result: QueryResult::Changes { .. }, .. },
+            ) => Channel::Resync,
+            Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
+            | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_))
+            | Self::ToController(_, FrontendMessage::Report(_))
+            | Self::ToFrontend(_, ControllerMessage::Status(_)) => Channel::Control,
+            Self::ToReplica(..)
+            | Self::FromReplica(..)
+            | Self::ToController(..)
+            | Self::ToFrontend(..) => Channel::Data,
+            _ => Channel::Control,
+        }
     }
 
     /// Returns the approximate encoded size, for queue limits and simulated links.
     pub fn estimate_bytes(&self) -> usize {
-        let Self::Append { entry } = self;
-        64 + entry.operation.get_payload_bytes()
+        const HEADER_BYTES: usize = 64;
+        const CONFIG_BYTES: usize = 512;
+        let measure_runs = |runs: &[BlockRun]| -> usize {
+            runs.iter().map(|run| 16 + run.get_payload_bytes()).sum()
+        };
+        let measure_entry = |entry: &Entry| 32 + entry.operation.get_payload_bytes();
+        let body_bytes = match self {
+            Self::ToReplica(_, ReplicaRequest::Append { entry, .. }) => measure_entry(entry),
+            Self::ToReplica(_, ReplicaRequest::Repair(runs)) => measure_runs(runs),
+            Self::FromReplica(_, ReplicaReply::Promise(promise)) => {
+                CONFIG_BYTES + promise.tail.iter().map(measure_entry).sum::<usize>()
+            }
+            Self::FromReplica(
+                _,
+                ReplicaReply::QueryResult {
+                    result: QueryResult::Blocks(runs) | QueryResult::Changes { runs, .. },
+                    ..
+                },
+            ) => measure_runs(runs),
+            Self::ToController(_, FrontendMessage::Write { write, .. }) => {
+                write.get_payload_bytes()
+            }
+            Self::ToFrontend(
+                _,
+                ControllerMessage::Reply { result: Ok(IoReply::Data(segments)), .. },
+            ) => segments
+                .iter()
+                .map(|segment| if let Segment::Data(bytes) = segment { bytes.len() } else { 8 })
+                .sum(),
+            Self::Catalog(catalog) => 128 * catalog.hosts.len() + 64 * catalog.volumes.len(),
+            Self::CallReply { result: Ok(Reply::Host(status)), .. } => {
+                CONFIG_BYTES * (status.volumes.len() + status.replicas.len())
+            }
+            Self::ToReplica(_, ReplicaRequest::Configure(_))
+            | Self::ToFrontend(_, ControllerMessage::Status(_))
+            | Self::Location(_)
+            | Self::TakeOver(_) => CONFIG_BYTES,
+            _ => 0,
+        };
+        HEADER_BYTES + body_bytes
     }
 
     /// Whether a standalone frontend may send this message. The others need a node's certificate.
     pub fn is_allowed_from_frontend(&self) -> bool {
-        false
+        matches!(
+            self,
+            Self::ToController(..)
+                | Self::TakeOver(_)
+                | Self::GetCatalog { .. }
+                | Self::Locate(_)
+                | Self::FindName(_)
+        )
+    }
+}
+
+impl ReplicaRequest {
+    /// Whether the request comes from a resync target, and not from the epoch's own node.
+    pub fn is_scan(&self) -> bool {
+        matches!(self, Self::Scan { .. })
+    }
+}
+
+impl Write {
+    pub fn get_blocks(&self) -> Range<u64> {
+        match self {
+            Self::Blocks(operation) => operation.get_blocks(),
+            Self::Patch { offset, bytes } => {
+                crate::get_covering_blocks(*offset, bytes.len() as u64)
+            }
+        }
+    }
+
+    pub fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Blocks(operation) => operation.get_payload_bytes(),
+            Self::Patch { bytes, .. } => bytes.len(),
+        }
+    }
+
+    /// Whether the write needs disk space, which a discard does not.
+    pub fn is_allocating(&self) -> bool {
+        self.get_payload_bytes() > 0
     }
 }

@@ -49,3 +49,20 @@ impl Default for ResyncLimits {
         Self { concurrency: 4, max_rate: ByteSize::mib(300), min_rate: ByteSize::mib(16) }
     }
 }
+
+impl ResyncLimits {
+    /// Checks that a resync can finish under these limits.
+    pub fn validate(&self) -> Result<(), String> {
+        let Self { concurrency, max_rate, min_rate } = *self;
+        if !(1..=1024).contains(&concurrency) {
+            return Err(format!("the resync concurrency is {concurrency}: use 1 to 1024"));
+        }
+        if min_rate < ByteSize::kib(64) || min_rate > max_rate {
+            return Err(format!(
+                "the resync rates are {min_rate} to {max_rate} a second: use a minimum of at least \
+                 64 KiB that is not above the maximum"
+            ));
+        }
+        Ok(())
+    }
+}

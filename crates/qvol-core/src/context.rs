@@ -1,0 +1,103 @@
+//! What every role of a node shares: time, randomness, the outbox and the hints about other nodes.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::{
+    Counters, Epoch, Event, Incarnation, Member, Message, NodeId, ReplicaAddress, ReplicaRequest,
+    Settings, VolumeId, directory::Directory, peers::Peers, routes::Routes,
+};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Context {
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    pub settings: Settings,
+    /// Monotonic, and nearly still while the process is paused, so that a resumed node does not
+    /// take its own silence for that of its peers.
+    pub now: Duration,
+    pub unix_time: u64,
+    pub rng: fastrand::Rng,
+    pub counters: Counters,
+    pub directory: Directory,
+    pub routes: Routes,
+    pub peers: Peers,
+    /// The sum and count of write latencies since the resync throttle last looked.
+    pub guest_latency: (Duration, u32),
+    pub is_stopping: bool,
+    /// Set by a role that waits on a timer finer than the slow tick.
+    pub needs_fast_tick: bool,
+    pub events: VecDeque<Event>,
+    /// Messages to this node, which are handled within the same poll.
+    pub loopback: VecDeque<Message>,
+    last_token: u64,
+    last_epoch_number: u64,
+}
+
+impl Context {
+    pub fn new(id: NodeId, settings: Settings, seed: u64, directory: Directory) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        Self {
+            id,
+            incarnation: Incarnation(rng.u64(..)),
+            settings,
+            now: Duration::ZERO,
+            unix_time: 0,
+            // Random, so that a late reply to an earlier incarnation matches nothing.
+            last_token: rng.u64(..1 << 62),
+            rng,
+            counters: Counters::default(),
+            directory,
+            routes: Routes::default(),
+            peers: Peers::default(),
+            guest_latency: (Duration::ZERO, 0),
+            is_stopping: false,
+            needs_fast_tick: false,
+            events: VecDeque::new(),
+            loopback: VecDeque::new(),
+            last_epoch_number: 0,
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.id {
+            self.loopback.push_back(message);
+        } else {
+            self.events.push_back(Event::Send { to, message });
+        }
+    }
+
+    pub fn send_to_replica(
+        &mut self,
+        volume: VolumeId,
+        epoch: Epoch,
+        member: Member,
+        request: ReplicaRequest,
+    ) {
+        let address = ReplicaAddress { volume, replica: member.replica, epoch };
+        self.send(member.node, Message::ToReplica(address, request));
+    }
+
+    pub fn get_elapsed(&self, since: Duration) -> Duration {
+        self.now.saturating_sub(since)
+    }
+
+    pub fn draw_jitter(&mut self, max_jitter: Duration) -> Duration {
+        Duration::from_micros(self.rng.u64(..=max_jitter.as_micros() as u64))
+    }
+
+    pub fn allocate_token(&mut self) -> u64 {
+        self.last_token += 1;
+        self.last_token
+    }
+
+    /// Returns an epoch above `highest_number` that this incarnation has used for no volume.
+    pub fn allocate_epoch(&mut self, highest_number: u64) -> Epoch {
+        self.last_epoch_number = self.last_epoch_number.max(highest_number).saturating_add(1);
+        Epoch { number: self.last_epoch_number, node: self.id, incarnation: self.incarnation }
+    }
+
+    pub fn record_guest_latency(&mut self, started_at: Duration) {
+        self.guest_latency.0 += self.get_elapsed(started_at);
+        self.guest_latency.1 = self.guest_latency.1.saturating_add(1);
+    }
+}

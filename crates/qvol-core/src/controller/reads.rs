@@ -1,0 +1,353 @@
+//! Reads the committed blocks: from one complete replica, or else merged from a quorum.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+
+use super::{
+    Controller,
+    follower::Follower,
+    merge::{cut_extents, cut_segments, is_exact_cover, merge_runs},
+};
+use crate::{
+    AttachmentId, BlockRun, IoError, IoReply, LogIndex, MAX_ENTRY_BLOCKS, Member, MemberState,
+    Query, QueryResult, ReadKind, ReplicaRequest, VolumeConfig, Write,
+    context::Context,
+    get_covering_blocks, is_overlapping,
+    timing::{RETRANSMIT_INTERVAL, from_millis},
+};
+
+/// Each time that a read has waited this long, one more member is asked.
+pub(super) const HEDGE_DELAY: Duration = from_millis(25);
+/// A member that made a read wait is asked last for this long.
+const SLOW_PENALTY: Duration = Duration::from_secs(2);
+/// Beyond these, a read is dropped: its frontend retries, and the next scrub finds a block again.
+const MAX_READ_COUNT: usize = 4096;
+const MAX_READ_COUNT_FOR_REPAIR: usize = 1024;
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Hash)]
+pub(super) enum Purpose {
+    /// The reply also waits until a quorum has confirmed the epoch in `round`.
+    Client { attachment: AttachmentId, number: u64, bytes: Range<u64>, round: u64 },
+    /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
+    Patch { number: u64, offset: u64, bytes: Bytes },
+    /// Goes on until the member that reported corruption has answered.
+    Repair { reporter: Member, started_at: Duration },
+}
+
+#[derive(Clone, Debug, Hash)]
+struct MemberReply {
+    member: Member,
+    is_complete: bool,
+    runs: Vec<BlockRun>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Read {
+    purpose: Purpose,
+    query: Query,
+    commit_index: LogIndex,
+    /// A quorum of this config held every write through `commit_index` before any member was asked.
+    config: Arc<VolumeConfig>,
+    asked: Vec<Member>,
+    asked_at: Duration,
+    replies: Vec<MemberReply>,
+}
+
+impl Read {
+    fn get_blocks(&self) -> Range<u64> {
+        let (Query::Blocks(blocks) | Query::Extents(blocks) | Query::Changes { blocks, .. }) =
+            &self.query;
+        blocks.clone()
+    }
+
+    fn has_reply(&self, member: Member) -> bool {
+        self.replies.iter().any(|reply| reply.member == member)
+    }
+
+    fn ask_member(&mut self, context: &mut Context, token: u64, member: Member) {
+        if !self.asked.contains(&member) {
+            self.asked.push(member);
+        }
+        self.asked_at = context.now;
+        let request = ReplicaRequest::Query {
+            token,
+            commit_index: self.commit_index,
+            query: self.query.clone(),
+        };
+        context.send_to_replica(self.config.volume, self.config.stamp.epoch, member, request);
+    }
+}
+
+impl Follower {
+    /// Lower is the better member to ask: responsive, then local.
+    pub(super) fn get_response_rank(&self, context: &Context) -> impl Ord + use<> {
+        let slow_at = self.slow_at.filter(|at| context.get_elapsed(*at) < SLOW_PENALTY);
+        (!self.is_reachable(context), slow_at, self.member.node != context.id)
+    }
+}
+
+/// Returns the best member that `read` has not asked yet.
+fn choose_member(context: &Context, followers: &[Follower], read: &Read) -> Option<Member> {
+    let candidates = followers
+        .iter()
+        .filter(|follower| !follower.is_lost && !read.asked.contains(&follower.member));
+    let get_rank = |follower: &&Follower| {
+        (follower.get_state(context) != MemberState::Complete, follower.get_response_rank(context))
+    };
+    candidates.min_by_key(get_rank).map(|follower| follower.member)
+}
+
+impl Controller {
+    pub(super) fn handle_read(
+        &mut self,
+        context: &mut Context,
+        attachment: AttachmentId,
+        number: u64,
+        kind: ReadKind,
+        bytes: Range<u64>,
+        is_retry: bool,
+    ) {
+        let is_same = |read: &Read| {
+            matches!(read.purpose, Purpose::Client { attachment: other, number: other_number, .. }
+                if (other, other_number) == (attachment, number))
+        };
+        if self.reads.len() + self.confirmations.get_waiting_count() >= MAX_READ_COUNT
+            || (is_retry && self.reads.values().any(is_same))
+        {
+            return;
+        }
+        let blocks = get_covering_blocks(bytes.start, bytes.end - bytes.start);
+        let is_too_long = kind == ReadKind::Data && blocks.end - blocks.start > MAX_ENTRY_BLOCKS;
+        if bytes.is_empty() || bytes.end > self.config.size_bytes || is_too_long {
+            return self.confirmations.hold_reply(0, attachment, number, Err(IoError::OutOfRange));
+        }
+        let query = match kind {
+            ReadKind::Data => Query::Blocks(blocks),
+            ReadKind::Extents => Query::Extents(blocks),
+        };
+        let round = self.confirmations.request_round();
+        self.start_read(context, query, Purpose::Client { attachment, number, bytes, round });
+    }
+
+    pub(super) fn handle_corruption(
+        &mut self,
+        context: &mut Context,
+        reporter: Member,
+        blocks: Range<u64>,
+    ) {
+        let end = blocks.end.min(self.config.get_block_count());
+        for first_block in (blocks.start..end).step_by(MAX_ENTRY_BLOCKS as usize) {
+            if self.reads.len() >= MAX_READ_COUNT_FOR_REPAIR || !self.is_serving() {
+                break;
+            }
+            let query = Query::Blocks(first_block..end.min(first_block + MAX_ENTRY_BLOCKS));
+            self.start_read(context, query, Purpose::Repair { reporter, started_at: context.now });
+        }
+    }
+
+    pub(super) fn start_read(&mut self, context: &mut Context, query: Query, purpose: Purpose) {
+        let Some(config) = self.committed_config.clone() else { return };
+        let mut read = Read {
+            purpose,
+            query,
+            commit_index: self.commit_index,
+            config,
+            asked: Vec::new(),
+            asked_at: context.now,
+            replies: Vec::new(),
+        };
+        let token = context.allocate_token();
+        let member = match read.purpose {
+            Purpose::Repair { reporter, .. } => Some(reporter),
+            _ => choose_member(context, &self.followers, &read),
+        };
+        if let Some(member) = member {
+            read.ask_member(context, token, member);
+        }
+        self.reads.insert(token, read);
+    }
+
+    pub(super) fn restart_overlapping_patches(&mut self, blocks: &Range<u64>) {
+        let is_affected = |_: &u64, read: &mut Read| {
+            matches!(read.purpose, Purpose::Patch { .. })
+                && is_overlapping(&read.get_blocks(), blocks)
+        };
+        for (_, read) in self.reads.extract_if(.., is_affected) {
+            if let Purpose::Patch { number, offset, bytes } = read.purpose {
+                self.writes.requeue(number, Write::Patch { offset, bytes });
+            }
+        }
+    }
+
+    pub(super) fn handle_query_result(
+        &mut self,
+        context: &mut Context,
+        follower_index: usize,
+        token: u64,
+        is_complete: bool,
+        result: QueryResult,
+    ) {
+        let follower = &mut self.followers[follower_index];
+        let member = follower.member;
+        let Some(mut read) = self.reads.remove(&token) else { return };
+        if !is_complete {
+            follower.missed_index = follower.missed_index.max(read.commit_index);
+        }
+        match (result, &read.query, &read.purpose) {
+            (QueryResult::Extents(extents), Query::Extents(_), Purpose::Client { bytes, .. }) => {
+                // A stale replica cannot tell a hole from a write that it missed.
+                let extents = cut_extents(if is_complete { &extents } else { &[] }, bytes.clone());
+                return self.finish_client_read(read.purpose, Ok(IoReply::Extents(extents)));
+            }
+            (QueryResult::Blocks(runs), Query::Blocks(blocks), purpose)
+                if is_exact_cover(&runs, blocks) && !read.has_reply(member) =>
+            {
+                let is_repair = matches!(purpose, Purpose::Repair { .. });
+                if is_complete
+                    && !is_repair
+                    && read.replies.is_empty()
+                    && !runs.iter().any(BlockRun::is_corrupt)
+                {
+                    return self.finish_read(context, read.purpose, runs);
+                }
+                read.replies.push(MemberReply { member, is_complete, runs });
+            }
+            _ => {}
+        }
+        self.advance_read(context, token, read);
+    }
+
+    /// Finishes `read` if its replies suffice, and otherwise asks every other member.
+    fn advance_read(&mut self, context: &mut Context, token: u64, mut read: Read) {
+        let has_all_writes = read.replies.iter().any(|reply| reply.is_complete)
+            || read.config.has_quorum(|member| read.has_reply(member));
+        let has_reporter =
+            !matches!(read.purpose, Purpose::Repair { reporter, .. } if !read.has_reply(reporter));
+        if has_all_writes && has_reporter {
+            let merged =
+                merge_runs(read.replies.iter().map(|reply| &reply.runs[..]), read.get_blocks());
+            let has_all_replies = self
+                .followers
+                .iter()
+                .all(|follower| follower.is_lost || read.has_reply(follower.member));
+            let newest_corrupt =
+                merged.iter().filter(|run| run.is_corrupt()).map(|run| run.version).max();
+            if newest_corrupt.is_none() || has_all_replies {
+                self.send_repairs(context, &read, &merged);
+                return match newest_corrupt {
+                    None => self.finish_read(context, read.purpose, merged),
+                    // The other members may hold that version in their tails.
+                    Some(version) if version > read.commit_index => {
+                        self.start_read(context, read.query, read.purpose);
+                    }
+                    Some(_) => self.fail_read(context, read),
+                };
+            }
+        }
+        while let Some(member) = choose_member(context, &self.followers, &read) {
+            read.ask_member(context, token, member);
+        }
+        self.reads.insert(token, read);
+    }
+
+    fn send_repairs(&self, context: &mut Context, read: &Read, merged: &[BlockRun]) {
+        for reply in &read.replies {
+            let corrupt: Vec<Range<u64>> = reply
+                .runs
+                .iter()
+                .filter(|run| run.is_corrupt())
+                .map(BlockRun::get_blocks)
+                .collect();
+            let is_repair = |run: &&BlockRun| {
+                !run.is_corrupt() && corrupt.iter().any(|blocks| blocks.contains(&run.first_block))
+            };
+            let repairs: Vec<BlockRun> = merged.iter().filter(is_repair).cloned().collect();
+            if !repairs.is_empty() {
+                let host = context.directory.get_host_name(reply.member.node);
+                tracing::warn!(
+                    volume = self.config.name,
+                    host,
+                    ?corrupt,
+                    "repairing corrupt blocks"
+                );
+                self.send_to_member(context, reply.member, ReplicaRequest::Repair(repairs));
+            }
+        }
+    }
+
+    fn finish_read(&mut self, context: &mut Context, purpose: Purpose, runs: Vec<BlockRun>) {
+        match &purpose {
+            Purpose::Client { bytes, .. } => {
+                let segments = cut_segments(runs, bytes.clone());
+                self.finish_client_read(purpose, Ok(IoReply::Data(segments)));
+            }
+            Purpose::Patch { number, offset, bytes } => {
+                self.finish_patch(context, *number, *offset, bytes, &runs[0]);
+            }
+            Purpose::Repair { .. } => {}
+        }
+    }
+
+    fn fail_read(&mut self, context: &mut Context, read: Read) {
+        tracing::error!(volume = self.config.name, blocks = ?read.get_blocks(), "every copy of a block is corrupt");
+        self.failed_read_count += 1;
+        match read.purpose {
+            Purpose::Patch { number, .. } => {
+                self.finish_write(context, number, Err(IoError::Corrupt))
+            }
+            purpose => self.finish_client_read(purpose, Err(IoError::Corrupt)),
+        }
+    }
+
+    fn finish_client_read(&mut self, purpose: Purpose, result: Result<IoReply, IoError>) {
+        if let Purpose::Client { attachment, number, round, .. } = purpose {
+            self.confirmations.hold_reply(round, attachment, number, result);
+        }
+    }
+
+    pub(super) fn tick_reads(&mut self, context: &mut Context) {
+        let is_late = |_: &u64, read: &mut Read| context.get_elapsed(read.asked_at) >= HEDGE_DELAY;
+        for (token, mut read) in self.reads.extract_if(.., is_late).collect::<Vec<_>>() {
+            let is_abandoned = match &read.purpose {
+                Purpose::Client { attachment, .. } => !self.has_session(*attachment),
+                Purpose::Repair { started_at, .. } => {
+                    context.get_elapsed(*started_at) > REPAIR_TIMEOUT
+                }
+                Purpose::Patch { .. } => false,
+            };
+            if is_abandoned {
+                continue;
+            }
+            if let Some(member) = choose_member(context, &self.followers, &read) {
+                for follower in &mut self.followers {
+                    if read.asked.contains(&follower.member) && !read.has_reply(follower.member) {
+                        follower.slow_at = Some(context.now);
+                    }
+                }
+                context.counters.reads_hedged += 1;
+                read.ask_member(context, token, member);
+            } else if context.get_elapsed(read.asked_at) >= RETRANSMIT_INTERVAL {
+                if self
+                    .committed_config
+                    .as_ref()
+                    .is_some_and(|config| config.stamp != read.config.stamp)
+                {
+                    // The old members may be gone, and their replies do not count under the new config.
+                    self.start_read(context, read.query, read.purpose);
+                    continue;
+                }
+                for follower in self.followers.iter().filter(|follower| !follower.is_lost) {
+                    if !read.has_reply(follower.member) {
+                        read.ask_member(context, token, follower.member);
+                    }
+                }
+                read.asked_at = context.now;
+                self.advance_read(context, token, read);
+                continue;
+            }
+            self.reads.insert(token, read);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Admits the writer's requests: each at most once per epoch, and never below its watermark.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
+
+use bytes::{Bytes, BytesMut};
+
+use super::{Controller, reads::Purpose};
+use crate::{
+    AttachmentId, BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, ControllerMessage,
+    IoError, IoReply, Operation, Query, Write, context::Context, frontend::MAX_WRITE_NUMBER_SPAN,
+    is_overlapping,
+};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct WriteQueue {
+    /// The writer has had an answer for every lower number, so such a request is a stale copy.
+    watermark: u64,
+    /// Every number seen from the watermark on, with its result once there is one.
+    results: BTreeMap<u64, Option<Result<IoReply, IoError>>>,
+    queued: VecDeque<(u64, Write)>,
+}
+
+impl WriteQueue {
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    pub fn requeue(&mut self, number: u64, write: Write) {
+        self.queued.push_back((number, write));
+    }
+}
+
+impl Controller {
+    /// Returns the attachment whose writes are admitted. There is none while the writer changes.
+    fn get_admitted_writer(&self) -> Option<AttachmentId> {
+        let proposed = self.config.writer.as_ref()?.attachment;
+        let committed = self.committed_config.as_ref()?.writer.as_ref()?.attachment;
+        (proposed == committed && !self.config.is_deleted).then_some(committed)
+    }
+
+    pub(super) fn handle_write(
+        &mut self,
+        context: &mut Context,
+        attachment: AttachmentId,
+        number: u64,
+        watermark: u64,
+        write: Write,
+    ) {
+        if self.get_admitted_writer() != Some(attachment) || number < self.writes.watermark {
+            context.counters.stale_requests_rejected += 1;
+            return;
+        }
+        self.writes.watermark = self.writes.watermark.max(watermark);
+        while let Some(first) =
+            self.writes.results.first_entry().filter(|first| *first.key() < watermark)
+        {
+            first.remove();
+        }
+        if number.wrapping_sub(self.writes.watermark) >= MAX_WRITE_NUMBER_SPAN {
+            return;
+        }
+        match self.writes.results.get(&number) {
+            Some(Some(result)) => self.finish_write(context, number, result.clone()),
+            Some(None) => {}
+            None => {
+                self.writes.results.insert(number, None);
+                self.writes.queued.push_back((number, write));
+            }
+        }
+    }
+
+    pub(super) fn finish_write(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        result: Result<IoReply, IoError>,
+    ) {
+        if let Some(stored) = self.writes.results.get_mut(&number) {
+            *stored = Some(result.clone());
+        }
+        if let Some(writer) = &self.config.writer {
+            self.send_to_frontend(
+                context,
+                writer.attachment,
+                ControllerMessage::Reply { number, result },
+            );
+        }
+    }
+
+    fn is_valid_write(&self, write: &Write) -> bool {
+        let blocks = write.get_blocks();
+        blocks.end <= self.config.get_block_count()
+            && match write {
+                Write::Blocks(operation) => operation.is_well_formed(),
+                Write::Patch { bytes, .. } => !bytes.is_empty() && blocks.end - blocks.start == 1,
+            }
+    }
+
+    /// Gives indexes to the queued writes that can go now. The others stay queued, in order.
+    pub(super) fn admit_writes(&mut self, context: &mut Context) {
+        if !self.writes.has_queued() || !self.is_serving() || self.get_admitted_writer().is_none() {
+            return;
+        }
+        let is_any_full = self.followers.iter().any(|follower| follower.is_full());
+        let is_out_of_space = is_any_full && !self.has_quorum(|follower| !follower.is_full());
+        // The member with room may come back, so this blocks and is no error.
+        let must_wait_for_space = is_any_full
+            && !self.has_quorum(|follower| !follower.is_full() && follower.is_reachable(context));
+        let mut waiting = Vec::new();
+        while self.can_append()
+            && let Some((number, write)) = self.writes.queued.pop_front()
+        {
+            let blocks = write.get_blocks();
+            if number < self.writes.watermark {
+                context.counters.stale_requests_rejected += 1;
+            } else if !self.is_valid_write(&write) {
+                self.finish_write(context, number, Err(IoError::OutOfRange));
+            } else if write.is_allocating() && is_out_of_space {
+                self.finish_write(context, number, Err(IoError::NoSpace));
+            } else if write.is_allocating() && must_wait_for_space {
+                waiting.push((number, write));
+            } else {
+                match write {
+                    Write::Blocks(operation) => self.append_operation(context, number, operation),
+                    // The base of a patch is read from the committed blocks, so none may be pending.
+                    patch if self.has_uncommitted_write(&blocks) => waiting.push((number, patch)),
+                    Write::Patch { offset, bytes } => {
+                        self.start_read(
+                            context,
+                            Query::Blocks(blocks),
+                            Purpose::Patch { number, offset, bytes },
+                        );
+                    }
+                }
+            }
+        }
+        waiting.into_iter().rev().for_each(|write| self.writes.queued.push_front(write));
+    }
+
+    fn has_uncommitted_write(&self, blocks: &Range<u64>) -> bool {
+        self.log.iter().any(|pending| is_overlapping(&pending.entry.operation.get_blocks(), blocks))
+    }
+
+    /// Appends the block `base` with `bytes` written at `offset`. An entry appended to that block
+    /// since the read began would have restarted the patch.
+    pub(super) fn finish_patch(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        offset: u64,
+        bytes: &Bytes,
+        base: &BlockRun,
+    ) {
+        if number < self.writes.watermark || self.get_admitted_writer().is_none() {
+            context.counters.stale_requests_rejected += 1;
+            return;
+        }
+        let mut block = match &base.content {
+            BlockContent::Data(data) => BytesMut::from(&data.bytes[..]),
+            BlockContent::Zero | BlockContent::Corrupt => BytesMut::zeroed(BLOCK_SIZE),
+        };
+        block[(offset % BLOCK_BYTES) as usize..][..bytes.len()].copy_from_slice(bytes);
+        let data = BlockData::new(block.freeze());
+        self.append_operation(
+            context,
+            number,
+            Operation::Write { first_block: base.first_block, data },
+        );
+    }
+
+    /// Drops the old writer's requests. None of them has an index that is not committed.
+    pub(super) fn reset_writes(&mut self) {
+        debug_assert!(self.log.is_empty());
+        self.restart_overlapping_patches(&(0..u64::MAX));
+        self.writes = WriteQueue::default();
+    }
+}

@@ -1,0 +1,135 @@
+//! The frontend role: it holds each client request until it is answered. It has no durable state.
+
+mod attachment;
+mod pieces;
+mod queue;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use self::attachment::Attachment;
+pub(crate) use self::queue::MAX_WRITE_NUMBER_SPAN;
+use crate::{
+    AttachmentStatus, ClientId, ConnectionId, ControllerMessage, IoRequest, NodeId, SessionAddress,
+    VolumeConfig, VolumeId, context::Context,
+};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Frontend {
+    /// The node that should run the controllers of the volumes written through here.
+    pub preferred_controller: Option<NodeId>,
+    attachments: BTreeMap<VolumeId, Attachment>,
+    connections: BTreeMap<ConnectionId, VolumeId>,
+    dirty: BTreeSet<VolumeId>,
+}
+
+impl Frontend {
+    pub fn add_connection(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        client: ClientId,
+        config: Arc<VolumeConfig>,
+    ) {
+        let volume = config.volume;
+        let attachment =
+            self.attachments.entry(volume).or_insert_with(|| Attachment::new(context, config));
+        attachment.add_connection(context, id, client);
+        self.connections.insert(id, volume);
+        self.dirty.insert(volume);
+    }
+
+    pub fn remove_connection(&mut self, context: &Context, id: ConnectionId) {
+        if let Some(attachment) =
+            self.connections.remove(&id).and_then(|volume| self.mark_dirty(volume))
+        {
+            attachment.remove_connection(context, id);
+        }
+    }
+
+    pub fn submit(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        cookie: u64,
+        request: IoRequest,
+    ) {
+        if let Some(attachment) =
+            self.connections.get(&id).copied().and_then(|volume| self.mark_dirty(volume))
+        {
+            attachment.submit(context, id, cookie, request);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        address: SessionAddress,
+        message: ControllerMessage,
+    ) {
+        let preferred = self.preferred_controller;
+        if let Some(attachment) = self.mark_dirty(address.volume) {
+            attachment.handle_message(context, from, address, message, preferred);
+        }
+    }
+
+    /// Has the volume's attachment, if there is one, flushed in this poll.
+    pub fn mark_dirty(&mut self, volume: VolumeId) -> Option<&mut Attachment> {
+        let attachment = self.attachments.get_mut(&volume)?;
+        self.dirty.insert(volume);
+        Some(attachment)
+    }
+
+    /// Returns the connections whose handshake must look their name up again, with that name.
+    pub fn handle_deletion(
+        &mut self,
+        context: &mut Context,
+        volume: VolumeId,
+    ) -> Vec<(ConnectionId, ClientId, String)> {
+        let Some(attachment) = self.attachments.get_mut(&volume) else { return Vec::new() };
+        let opening = attachment.handle_deletion(context);
+        self.connections.retain(|id, _| opening.iter().all(|(other, _)| other != id));
+        opening
+            .into_iter()
+            .map(|(id, client)| (id, client, attachment.get_config().name.clone()))
+            .collect()
+    }
+
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        self.attachments.values_mut().for_each(|attachment| attachment.handle_link_change(node));
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        while let Some(volume) = self.dirty.pop_first() {
+            if let Some(attachment) = self.attachments.get_mut(&volume) {
+                attachment.flush(context, self.preferred_controller);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context, is_report_due: bool) {
+        self.attachments.retain(|_, attachment| !attachment.is_finished(context));
+        for attachment in self.attachments.values_mut() {
+            attachment.tick(context, self.preferred_controller, is_report_due);
+        }
+    }
+
+    pub fn list_fenced_clients(&self) -> Vec<ClientId> {
+        self.attachments
+            .values()
+            .flat_map(|attachment| attachment.get_config().fenced_clients.clone())
+            .collect()
+    }
+
+    pub fn forget_client(&mut self, client: &ClientId) {
+        self.attachments.values_mut().for_each(|attachment| attachment.forget_client(client));
+    }
+
+    pub fn list_statuses(&self, context: &Context) -> Vec<AttachmentStatus> {
+        let statuses = self.attachments.values().map(|attachment| attachment.build_status(context));
+        statuses.filter(|status| status.connection_count > 0).collect()
+    }
+}

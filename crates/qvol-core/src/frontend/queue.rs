@@ -1,0 +1,310 @@
+//! Holds an attachment's requests until they are answered, and retries them across controllers.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use super::pieces::{ReadPiece, Request, WritePiece, check_range, split_read, split_write};
+use crate::{
+    ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind, Write,
+    context::Context, is_overlapping,
+};
+
+/// Writes in flight span fewer numbers than this, which bounds what the controller remembers.
+pub(crate) const MAX_WRITE_NUMBER_SPAN: u64 = 4096;
+/// In flight, for reads and for writes each. Enough for a 10 Gb link at 3 ms.
+const WINDOW_BYTES: u64 = 4 << 20;
+const WINDOW_COUNT: usize = 256;
+
+#[derive(Clone, Debug, Hash)]
+struct InFlight<Piece> {
+    piece: Piece,
+    /// `None` if the piece must be sent again at once.
+    sent_at: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct RequestQueue {
+    requests: BTreeMap<u64, Request>,
+    queued_reads: VecDeque<ReadPiece>,
+    queued_writes: VecDeque<WritePiece>,
+    reads: BTreeMap<u64, InFlight<ReadPiece>>,
+    writes: BTreeMap<u64, InFlight<WritePiece>>,
+    read_bytes: u64,
+    write_bytes: u64,
+    last_request: u64,
+    /// Reads take the odd numbers and writes the even, so that reads do not widen the writes' span.
+    read_count: u64,
+    write_count: u64,
+}
+
+impl ReadPiece {
+    fn get_reply_bytes(&self) -> u64 {
+        if self.kind == ReadKind::Data { self.bytes.end - self.bytes.start } else { 0 }
+    }
+
+    fn to_message(&self, number: u64, is_retry: bool) -> FrontendMessage {
+        let (offset, length) = (self.bytes.start, self.bytes.end - self.bytes.start);
+        FrontendMessage::Read { number, kind: self.kind, offset, length, is_retry }
+    }
+}
+
+impl RequestQueue {
+    pub fn submit(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        cookie: u64,
+        io: IoRequest,
+        size_bytes: u64,
+    ) {
+        let Some(bytes) = check_range(&io, size_bytes) else {
+            return context.events.push_back(Event::Completed {
+                connection,
+                cookie,
+                result: Err(IoError::OutOfRange),
+            });
+        };
+        self.last_request += 1;
+        let id = self.last_request;
+        let mut request = Request::new(connection, cookie, context.now);
+        let mut queue_read = |kind, bytes| {
+            self.queued_reads.push_back(ReadPiece {
+                request: id,
+                index: request.unanswered_count,
+                kind,
+                bytes,
+            });
+            request.unanswered_count += 1;
+        };
+        match io {
+            IoRequest::Read { .. } => {
+                split_read(bytes).for_each(|bytes| queue_read(ReadKind::Data, bytes))
+            }
+            IoRequest::Extents { .. } => queue_read(ReadKind::Extents, bytes),
+            IoRequest::Write { .. } | IoRequest::Zero { .. } => {
+                let data = if let IoRequest::Write { data, .. } = io { Some(data) } else { None };
+                for write in split_write(bytes, data) {
+                    request.unanswered_count += 1;
+                    self.queue_write(id, connection, write);
+                }
+            }
+        }
+        self.requests.insert(id, request);
+    }
+
+    /// A write replaces a queued one to the same blocks, which is then answered with it and counts as
+    /// ordered just before it. Otherwise a hot block would take one round trip for each write.
+    fn queue_write(&mut self, request: u64, connection: ConnectionId, write: Write) {
+        let blocks = write.get_blocks();
+        let mut recent = self.queued_writes.iter_mut().rev().take(WINDOW_COUNT);
+        match recent.find(|queued| is_overlapping(&queued.blocks, &blocks)) {
+            Some(queued)
+                if queued.blocks == blocks
+                    && queued.connection == connection
+                    && matches!(write, Write::Blocks(_)) =>
+            {
+                queued.superseded.push(std::mem::replace(&mut queued.request, request));
+                queued.write = write;
+            }
+            _ => self.queued_writes.push_back(WritePiece {
+                request,
+                superseded: Vec::new(),
+                connection,
+                blocks,
+                write,
+            }),
+        }
+    }
+
+    pub fn start_reads(&mut self, now: Duration, mut send: impl FnMut(FrontendMessage)) {
+        while self.reads.len() < WINDOW_COUNT
+            && self.read_bytes < WINDOW_BYTES
+            && let Some(piece) = self.queued_reads.pop_front()
+        {
+            self.read_count += 1;
+            let number = self.read_count * 2 + 1;
+            self.read_bytes += piece.get_reply_bytes();
+            send(piece.to_message(number, false));
+            self.reads.insert(number, InFlight { piece, sent_at: Some(now) });
+        }
+    }
+
+    /// Starts the queued writes of the connections that `may_write`, but never a second write to a
+    /// block: a retry of the first could then overwrite it.
+    pub fn start_writes(
+        &mut self,
+        now: Duration,
+        may_write: impl Fn(ConnectionId) -> bool,
+        mut send: impl FnMut(FrontendMessage),
+    ) {
+        // The writes passed over keep their order against later ones, so that none starves.
+        let mut passed_over: Vec<Range<u64>> = Vec::new();
+        let mut index = 0;
+        while let Some(piece) = self.queued_writes.get(index) {
+            let number = (self.write_count + 1) * 2;
+            let watermark = self.writes.first_key_value().map_or(number, |(first, _)| *first);
+            if self.writes.len() >= WINDOW_COUNT
+                || self.write_bytes >= WINDOW_BYTES
+                || number - watermark >= MAX_WRITE_NUMBER_SPAN
+                || passed_over.len() >= WINDOW_COUNT
+            {
+                break;
+            }
+            if !may_write(piece.connection) {
+                index += 1;
+                continue;
+            }
+            let mut busy =
+                passed_over.iter().chain(self.writes.values().map(|sent| &sent.piece.blocks));
+            if busy.any(|blocks| is_overlapping(blocks, &piece.blocks)) {
+                passed_over.push(piece.blocks.clone());
+                index += 1;
+            } else if let Some(piece) = self.queued_writes.remove(index) {
+                self.write_count += 1;
+                self.write_bytes += piece.write.get_payload_bytes() as u64;
+                send(FrontendMessage::Write { number, watermark, write: piece.write.clone() });
+                self.writes.insert(number, InFlight { piece, sent_at: Some(now) });
+            }
+        }
+    }
+
+    /// Makes the next [`Self::retransmit`] send everything in flight.
+    pub fn mark_unsent(&mut self) {
+        self.reads.values_mut().for_each(|sent| sent.sent_at = None);
+        self.writes.values_mut().for_each(|sent| sent.sent_at = None);
+    }
+
+    pub fn retransmit(
+        &mut self,
+        now: Duration,
+        interval: Duration,
+        mut send: impl FnMut(FrontendMessage),
+    ) {
+        let try_attempt = |sent_at: &mut Option<Duration>| {
+            let is_due = sent_at.is_none_or(|at| now >= at + interval);
+            if is_due {
+                *sent_at = Some(now);
+            }
+            is_due
+        };
+        let watermark = self.writes.first_key_value().map_or(0, |(first, _)| *first);
+        for (number, sent) in &mut self.writes {
+            if try_attempt(&mut sent.sent_at) {
+                send(FrontendMessage::Write {
+                    number: *number,
+                    watermark,
+                    write: sent.piece.write.clone(),
+                });
+            }
+        }
+        for (number, sent) in &mut self.reads {
+            if try_attempt(&mut sent.sent_at) {
+                send(sent.piece.to_message(*number, true));
+            }
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        result: Result<IoReply, IoError>,
+    ) {
+        if let Some(InFlight { piece, .. }) = self.writes.remove(&number) {
+            self.write_bytes -= piece.write.get_payload_bytes() as u64;
+            self.finish_write(context, piece, result);
+        } else if let Some(InFlight { piece, .. }) = self.reads.remove(&number) {
+            self.read_bytes -= piece.get_reply_bytes();
+            self.finish_piece(context, piece.request, piece.index, result);
+        }
+    }
+
+    fn finish_write(
+        &mut self,
+        context: &mut Context,
+        piece: WritePiece,
+        result: Result<IoReply, IoError>,
+    ) {
+        for request in piece.superseded.into_iter().chain([piece.request]) {
+            self.finish_piece(context, request, 0, result.clone());
+        }
+    }
+
+    fn finish_piece(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        index: usize,
+        result: Result<IoReply, IoError>,
+    ) {
+        if let Some(request) = self.requests.get_mut(&id)
+            && let Some(result) = request.finish_piece(index, result)
+        {
+            let (connection, cookie) = (request.connection, request.cookie);
+            context.events.push_back(Event::Completed { connection, cookie, result });
+            self.requests.remove(&id);
+        }
+    }
+
+    /// Fails the queued writes for which `must_fail` holds, given their connection and submission time.
+    pub fn refuse_queued_writes(
+        &mut self,
+        context: &mut Context,
+        must_fail: impl Fn(ConnectionId, Duration) -> bool,
+    ) {
+        for piece in std::mem::take(&mut self.queued_writes) {
+            let oldest = piece.superseded.first().unwrap_or(&piece.request);
+            if self
+                .requests
+                .get(oldest)
+                .is_none_or(|request| must_fail(piece.connection, request.submitted_at))
+            {
+                self.finish_write(context, piece, Err(IoError::NotWriter));
+            } else {
+                self.queued_writes.push_back(piece);
+            }
+        }
+    }
+
+    /// Fails every request. What is in flight is never sent again.
+    pub fn fail_all(&mut self, context: &mut Context, error: IoError) {
+        let old = std::mem::take(self);
+        (self.read_count, self.write_count) = (old.read_count, old.write_count);
+        for Request { connection, cookie, .. } in old.requests.into_values() {
+            context.events.push_back(Event::Completed { connection, cookie, result: Err(error) });
+        }
+    }
+
+    /// Forgets the connection's requests. Its writes in flight go on until their outcome is known.
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.requests.retain(|_, request| request.connection != connection);
+        self.queued_writes.retain(|piece| piece.connection != connection);
+        self.queued_reads.retain(|piece| self.requests.contains_key(&piece.request));
+        for (_, sent) in
+            self.reads.extract_if(.., |_, sent| !self.requests.contains_key(&sent.piece.request))
+        {
+            self.read_bytes -= sent.piece.get_reply_bytes();
+        }
+    }
+
+    pub fn has_writes_in_flight(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Whether a closed connection has a write in flight.
+    pub fn has_orphaned_writes(&self) -> bool {
+        self.writes.values().any(|sent| !self.requests.contains_key(&sent.piece.request))
+    }
+
+    /// Returns the connection of each queued write, with repeats.
+    pub fn list_waiting_writers(&self) -> impl Iterator<Item = ConnectionId> {
+        self.queued_writes.iter().map(|piece| piece.connection)
+    }
+
+    pub fn get_oldest_submission(&self) -> Option<Duration> {
+        self.requests.first_key_value().map(|(_, request)| request.submitted_at)
+    }
+}

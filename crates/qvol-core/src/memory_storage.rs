@@ -1,0 +1,267 @@
+//! The plainest implementation of [`Storage`]. It is the reference that the engine is tested against,
+//! and the empty disk of a standalone frontend.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rangemap::{RangeMap, RangeSet};
+
+use crate::{
+    BLOCK_BYTES, BlockContent, BlockRun, DiskSpace, Entry, Epoch, Extent, LogIndex, Operation,
+    Progress, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent,
+    WalPosition,
+};
+
+/// A block's version and content. Data is a single block, so only the other kinds span a range.
+type BlockValue = (LogIndex, BlockContent);
+
+#[derive(Clone, Debug, Default, Hash)]
+struct MemoryReplica {
+    progress: Progress,
+    tail: BTreeMap<LogIndex, Entry>,
+    blocks: RangeMap<u64, BlockValue>,
+}
+
+impl MemoryReplica {
+    /// Returns runs that cover `blocks`, lazily. A run of data is a single block.
+    fn get_runs(&self, blocks: Range<u64>) -> impl Iterator<Item = BlockRun> + '_ {
+        let mut first_block = blocks.start;
+        std::iter::from_fn(move || {
+            let rest = first_block..blocks.end;
+            if rest.is_empty() {
+                return None;
+            }
+            let (end, (version, content)) = match self.blocks.overlapping(&rest).next() {
+                Some((range, _)) if range.start > rest.start => {
+                    (range.start, (0, BlockContent::Zero))
+                }
+                Some((_, value @ (_, BlockContent::Data(_)))) => (rest.start + 1, value.clone()),
+                Some((range, value)) => (range.end.min(rest.end), value.clone()),
+                None => (rest.end, (0, BlockContent::Zero)),
+            };
+            first_block = end;
+            Some(BlockRun {
+                first_block: rest.start,
+                block_count: end - rest.start,
+                version,
+                content,
+            })
+        })
+    }
+
+    fn store_run(&mut self, run: &BlockRun) {
+        let is_replaced = |old: &BlockRun| {
+            old.version < run.version || (old.version == run.version && !run.is_corrupt())
+        };
+        let replaced: Vec<BlockRun> = self.get_runs(run.get_blocks()).filter(is_replaced).collect();
+        for blocks in replaced.iter().map(BlockRun::get_blocks) {
+            if run.get_payload_bytes() == 0 {
+                self.blocks.insert(blocks, (run.version, run.content.clone()));
+                continue;
+            }
+            for block in blocks {
+                self.blocks
+                    .insert(block..block + 1, (run.version, run.slice(block..block + 1).content));
+            }
+        }
+    }
+
+    fn find_changes(
+        &self,
+        blocks: Range<u64>,
+        excluded_versions: &RangeSet<LogIndex>,
+        max_bytes: u32,
+    ) -> QueryResult {
+        let mut runs = Vec::new();
+        let mut total_bytes = 0;
+        for run in self.get_runs(blocks.clone()) {
+            if total_bytes >= max_bytes as usize && !runs.is_empty() {
+                return QueryResult::Changes { runs, next_block: run.first_block };
+            }
+            if run.version != 0 && !excluded_versions.contains(&run.version) {
+                total_bytes += run.get_payload_bytes();
+                runs.push(run);
+            }
+        }
+        QueryResult::Changes { runs, next_block: blocks.end }
+    }
+}
+
+/// A sync completes at the next [`Storage::complete`] or [`Storage::submit`], and nothing is ever lost.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct MemoryStorage {
+    records: BTreeMap<RecordKey, Bytes>,
+    replicas: BTreeMap<ReplicaId, MemoryReplica>,
+    events: VecDeque<StorageEvent>,
+    is_dirty: bool,
+    requested_position: WalPosition,
+    durable_position: WalPosition,
+}
+
+impl MemoryStorage {
+    fn mutate_replica(&mut self, replica: ReplicaId) -> Result<&mut MemoryReplica, StorageError> {
+        self.is_dirty = true;
+        self.replicas.get_mut(&replica).ok_or(StorageError::Unavailable)
+    }
+
+    /// Makes a written block fail its checksum. Returns false if the block holds no data.
+    pub fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool {
+        let Some(state) = self.replicas.get_mut(&replica) else { return false };
+        let Some(&(version, BlockContent::Data(_))) = state.blocks.get(&block) else {
+            return false;
+        };
+        state.blocks.insert(block..block + 1, (version, BlockContent::Corrupt));
+        true
+    }
+}
+
+impl Storage for MemoryStorage {
+    fn list_records(&self) -> Vec<(RecordKey, Bytes)> {
+        self.records.iter().map(|(key, value)| (*key, value.clone())).collect()
+    }
+
+    fn put_record(&mut self, key: RecordKey, value: Bytes) {
+        self.is_dirty = true;
+        self.records.insert(key, value);
+    }
+
+    fn delete_record(&mut self, key: RecordKey) {
+        self.is_dirty = true;
+        self.records.remove(&key);
+    }
+
+    fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.replicas.keys().copied().collect()
+    }
+
+    fn create_replica(&mut self, replica: ReplicaId) -> Result<(), StorageError> {
+        self.is_dirty = true;
+        self.replicas.entry(replica).or_default();
+        Ok(())
+    }
+
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        self.is_dirty = true;
+        self.replicas.remove(&replica);
+    }
+
+    fn clear_damage(&mut self, _replica: ReplicaId) {}
+
+    fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
+        self.mutate_replica(replica)?.tail.insert(entry.index, entry);
+        Ok(())
+    }
+
+    fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex) {
+        if let Ok(state) = self.mutate_replica(replica) {
+            state.tail.remove(&index);
+        }
+    }
+
+    fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex) {
+        let Some(state) = self.replicas.get_mut(&replica) else { return };
+        self.is_dirty |= commit_index > state.progress.commit_index;
+        let commit_index = commit_index.max(state.progress.commit_index);
+        state.progress.commit_index = commit_index;
+        while let Some(first) =
+            state.tail.first_entry().filter(|first| *first.key() <= commit_index)
+        {
+            let Entry { index, operation, .. } = first.remove();
+            let blocks = operation.get_blocks();
+            let content = match operation {
+                Operation::Write { data, .. } => BlockContent::Data(data),
+                Operation::Zero { .. } => BlockContent::Zero,
+            };
+            let block_count = blocks.end - blocks.start;
+            state.store_run(&BlockRun {
+                first_block: blocks.start,
+                block_count,
+                version: index,
+                content,
+            });
+            state.progress.insert_applied(index..index + 1);
+            self.is_dirty = true;
+        }
+    }
+
+    fn repair_blocks(
+        &mut self,
+        replica: ReplicaId,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
+        let state = self.mutate_replica(replica)?;
+        runs.iter().for_each(|run| state.store_run(run));
+        Ok(())
+    }
+
+    fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex) {
+        if let Ok(state) = self.mutate_replica(replica) {
+            state.progress.insert_applied(1..index + 1);
+        }
+    }
+
+    fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {
+        self.replicas.get(&replica).map(|state| &state.progress)
+    }
+
+    fn get_tail(&self, replica: ReplicaId) -> Vec<Entry> {
+        self.replicas
+            .get(&replica)
+            .map_or_else(Vec::new, |state| state.tail.values().cloned().collect())
+    }
+
+    fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch> {
+        Some(self.replicas.get(&replica)?.tail.get(&index)?.epoch)
+    }
+
+    fn get_allocated_bytes(&self, replica: ReplicaId) -> u64 {
+        self.replicas.get(&replica).map_or(0, |state| state.blocks.len() as u64 * BLOCK_BYTES)
+    }
+
+    fn get_space(&self) -> DiskSpace {
+        DiskSpace { capacity_bytes: 1 << 50, free_bytes: 1 << 50, is_full: false }
+    }
+
+    fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
+        let state = self.replicas.get(&replica).ok_or(StorageError::Unavailable);
+        let result = state.map(|state| match query {
+            Query::Blocks(blocks) => QueryResult::Blocks(state.get_runs(blocks).collect()),
+            Query::Extents(blocks) => {
+                let to_extent = |run: BlockRun| Extent {
+                    length: run.block_count * BLOCK_BYTES,
+                    is_zero: run.content == BlockContent::Zero,
+                };
+                QueryResult::Extents(state.get_runs(blocks).map(to_extent).collect())
+            }
+            Query::Changes { blocks, excluded_versions, max_bytes } => {
+                state.find_changes(blocks, &excluded_versions, max_bytes)
+            }
+        });
+        self.events.push_back(StorageEvent::QueryCompleted { token, result });
+    }
+
+    fn request_sync(&mut self) -> WalPosition {
+        self.requested_position += u64::from(std::mem::take(&mut self.is_dirty));
+        self.requested_position
+    }
+
+    fn get_durable_position(&self) -> WalPosition {
+        self.durable_position
+    }
+
+    fn complete(&mut self, _now: Duration) {
+        self.submit();
+    }
+
+    fn submit(&mut self) {
+        self.durable_position = self.requested_position;
+    }
+
+    fn pop_event(&mut self) -> Option<StorageEvent> {
+        self.events.pop_front()
+    }
+}

@@ -1,0 +1,158 @@
+//! Carries administrative calls to their target, and answers those addressed to this host.
+
+use std::time::Duration;
+
+use super::{Node, lookup::Waiter};
+use crate::{
+    Call, CallError, CallResult, Epoch, Event, HostCall, HostStatus, Message, NodeId, Reply,
+    Storage, VolumeId, timing::RETRANSMIT_INTERVAL,
+};
+
+const MAX_CALL_COUNT: usize = 1 << 15;
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct OutgoingCall {
+    caller_token: u64,
+    call: Call,
+    deadline: Duration,
+    sent_at: Option<Duration>,
+    /// The controller that a volume call was last sent to.
+    epoch: Option<Epoch>,
+}
+
+impl<S: Storage> Node<S> {
+    /// Answered by [`Event::CallCompleted`], which echoes `token`.
+    pub fn start_call(&mut self, token: u64, call: Call, timeout: Duration) {
+        let context = &mut self.context;
+        let result = match call {
+            Call::GetCatalog => Ok(Reply::Catalog(context.directory.get_catalog().clone())),
+            Call::SetCatalog(catalog) => {
+                context.directory.merge_hosts(&catalog.hosts);
+                context.directory.set_volumes(catalog.volumes);
+                Ok(Reply::Done)
+            }
+            _ if self.calls.len() >= MAX_CALL_COUNT => {
+                Err(CallError::Busy("the node has too many calls in progress".to_owned()))
+            }
+            _ => {
+                let wire_token = context.allocate_token();
+                let deadline = context.now.saturating_add(timeout);
+                let name =
+                    if let Call::FindVolume(name) = &call { Some(name.clone()) } else { None };
+                self.calls.insert(
+                    wire_token,
+                    OutgoingCall {
+                        caller_token: token,
+                        call,
+                        deadline,
+                        sent_at: None,
+                        epoch: None,
+                    },
+                );
+                return match name {
+                    Some(name) => self.start_lookup(&name, Waiter::Call(wire_token)),
+                    None => self.advance_call(wire_token),
+                };
+            }
+        };
+        context.events.push_back(Event::CallCompleted { token, result });
+    }
+
+    pub(super) fn finish_call(&mut self, wire_token: u64, result: CallResult) {
+        if let Some(call) = self.calls.remove(&wire_token) {
+            self.context
+                .events
+                .push_back(Event::CallCompleted { token: call.caller_token, result });
+        }
+    }
+
+    /// Advances the calls to `volume`, or all calls.
+    pub(super) fn advance_calls(&mut self, volume: Option<VolumeId>) {
+        let is_selected = |outgoing: &OutgoingCall| {
+            volume.is_none()
+                || matches!(&outgoing.call, Call::Volume(location, _) if Some(location.volume) == volume)
+        };
+        let tokens: Vec<u64> = self
+            .calls
+            .iter()
+            .filter(|(_, outgoing)| is_selected(outgoing))
+            .map(|(token, _)| *token)
+            .collect();
+        tokens.into_iter().for_each(|token| self.advance_call(token));
+    }
+
+    fn advance_call(&mut self, token: u64) {
+        let context = &mut self.context;
+        let Some(outgoing) = self.calls.get_mut(&token) else { return };
+        if context.now > outgoing.deadline {
+            self.lookups
+                .remove_waiters(|waiter| matches!(waiter, Waiter::Call(other) if *other == token));
+            return self.finish_call(token, Err(CallError::Timeout));
+        }
+        let is_due =
+            outgoing.sent_at.is_none_or(|at| context.get_elapsed(at) >= RETRANSMIT_INTERVAL);
+        match &outgoing.call {
+            Call::Host(node, call) if is_due => {
+                context.send(*node, Message::CallHost { token, call: call.clone() })
+            }
+            Call::Volume(location, call) => {
+                let route = context.routes.add_hint(location, context.now);
+                let (controller, volume) = (route.controller, location.volume);
+                if route.is_deleted {
+                    let is_own_result = outgoing.sent_at.is_some()
+                        && matches!(call, crate::VolumeCall::Delete { .. });
+                    return self.finish_call(
+                        token,
+                        if is_own_result { Ok(Reply::Done) } else { Err(CallError::Deleted) },
+                    );
+                }
+                if controller.is_none() || outgoing.sent_at.is_some() {
+                    context.locate_volume(volume);
+                }
+                let Some(epoch) = controller.filter(|_| is_due || controller != outgoing.epoch)
+                else {
+                    return;
+                };
+                outgoing.epoch = controller;
+                context.send(epoch.node, Message::CallVolume { token, volume, call: call.clone() });
+            }
+            _ => return,
+        }
+        outgoing.sent_at = Some(context.now);
+    }
+
+    pub(super) fn answer_host_call(&mut self, from: NodeId, token: u64, call: HostCall) {
+        if call == HostCall::GetStatus {
+            let result = self
+                .build_status()
+                .map(|status| Reply::Host(Box::new(status)))
+                .ok_or(CallError::NotFound);
+            return self.context.send(from, Message::CallReply { token, result });
+        }
+        if let HostCall::TombstoneVolume(volume) = call {
+            self.controllers.remove(&volume);
+        }
+        let result = self.replicas.handle_call(&mut self.context, call);
+        self.replicas.send_after_sync(&self.context, from, Message::CallReply { token, result });
+    }
+
+    fn build_status(&self) -> Option<HostStatus> {
+        let context = &self.context;
+        Some(HostStatus {
+            host: context.directory.get_own_host()?.clone(),
+            uptime: self.external_now,
+            space: self.replicas.get_storage().get_space(),
+            volumes: self
+                .controllers
+                .values()
+                .filter_map(|controller| controller.build_status(context))
+                .collect(),
+            replicas: self.replicas.list_statuses(context),
+            attachments: self.frontend.list_statuses(context),
+            deleted_volumes: self.replicas.list_deleted_volumes(),
+            resync_limits: self.replicas.get_resync_limits(context),
+            is_replacement_suspended: context.peers.is_mass_outage(context.now),
+            counters: context.counters.clone(),
+        })
+    }
+}

@@ -1,0 +1,209 @@
+//! Routes each message to the role that it addresses.
+
+use super::{Node, lookup::Waiter};
+use crate::{
+    FrontendMessage, Location, Message, NodeId, QueryResult, ReplicaAddress, ReplicaReply,
+    SessionAddress, Storage, VolumeId, controller::Controller,
+};
+
+impl<S: Storage> Node<S> {
+    /// `from` is authenticated by the transport.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        let is_host = self.is_host();
+        let context = &mut self.context;
+        match message {
+            Message::ToFrontend(address, message) if address.attachment.frontend == context.id => {
+                self.frontend.handle_message(context, from, address, message);
+            }
+            Message::Location(location) => self.handle_location(from, location),
+            Message::NameFound { name, location } => self.handle_name_found(from, &name, location),
+            Message::Catalog(catalog) => self.handle_catalog(catalog),
+            Message::CallReply { token, result } => self.finish_call(token, result),
+            _ if !is_host => {}
+
+            Message::ToReplica(address, request)
+                if from == address.epoch.node || request.is_scan() =>
+            {
+                self.replicas.handle_request(context, from, address, request);
+            }
+            Message::ToReplica(..) => {}
+            Message::FromReplica(address, reply) => self.handle_replica_reply(from, address, reply),
+            Message::ToController(address, message) => {
+                self.handle_frontend_message(from, address, message)
+            }
+            Message::ToFrontend(address, _) => context.send(address.attachment.frontend, message),
+            Message::TakeOver(config) => self.start_candidacy(&config, Some(config.stamp.epoch)),
+
+            Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
+            Message::WitnessReport { incarnation, positions } => {
+                self.replicas.handle_witness_report(context, from, incarnation, &positions);
+            }
+            Message::GetCatalog { host_digest, volume_digest } => {
+                self.answer_catalog_request(from, host_digest, volume_digest)
+            }
+            Message::Locate(volume) => self.send_location(from, volume),
+            Message::FindName(name) => self.answer_name_query(from, name),
+
+            Message::Recruit { volume, token, required_bytes } => {
+                let result = self.replicas.create_replica(context, volume, required_bytes);
+                self.replicas.send_after_sync(
+                    context,
+                    from,
+                    Message::Recruited { volume, token, result },
+                );
+            }
+            Message::Recruited { volume, token, result } => {
+                if let Some(controller) = self.controllers.get_mut(&volume) {
+                    controller.handle_recruited(token, result);
+                    self.dirty_controllers.insert(volume);
+                }
+            }
+            Message::CallHost { token, call } => self.answer_host_call(from, token, call),
+            Message::CallVolume { token, volume, call } => {
+                match self.controllers.get_mut(&volume) {
+                    Some(controller) => {
+                        controller.handle_call(context, from, token, call);
+                        self.dirty_controllers.insert(volume);
+                    }
+                    None => self.send_location(from, volume),
+                }
+            }
+        }
+    }
+
+    fn handle_replica_reply(&mut self, from: NodeId, address: ReplicaAddress, reply: ReplicaReply) {
+        let context = &mut self.context;
+        let volume = address.volume;
+        match &reply {
+            ReplicaReply::ScanRefused { .. }
+            | ReplicaReply::QueryResult { result: QueryResult::Changes { .. }, .. } => {
+                return self.replicas.handle_scan_reply(context, address, reply);
+            }
+            ReplicaReply::Ack { disk_position, .. } if from != context.id => {
+                self.replicas.record_witness(from, *disk_position)
+            }
+            _ => {}
+        }
+        if let Some(controller) = self
+            .controllers
+            .get_mut(&volume)
+            .filter(|controller| controller.get_epoch() == address.epoch)
+        {
+            controller.handle_reply(context, from, address.replica, reply);
+            self.dirty_controllers.insert(volume);
+        } else if let Some(candidate) = self
+            .candidates
+            .get_mut(&volume)
+            .filter(|candidate| candidate.get_epoch() == address.epoch)
+            && let Some(takeover) = candidate.handle_reply(
+                context,
+                from,
+                address,
+                reply,
+                self.replicas.get_witnessed(from),
+            )
+        {
+            self.candidates.remove(&volume);
+            self.controllers.insert(volume, Controller::new(context, takeover));
+        }
+    }
+
+    fn handle_frontend_message(
+        &mut self,
+        from: NodeId,
+        address: SessionAddress,
+        message: FrontendMessage,
+    ) {
+        let context = &mut self.context;
+        let is_relayed = from != address.attachment.frontend;
+        if is_relayed && !context.directory.get_catalog().hosts.contains_key(&from) {
+            return;
+        }
+        if address.epoch.node != context.id {
+            if !is_relayed {
+                context.send(address.epoch.node, Message::ToController(address, message));
+            }
+            return;
+        }
+        match self.controllers.get_mut(&address.volume) {
+            Some(controller)
+                if controller.get_epoch() == address.epoch && controller.is_serving() =>
+            {
+                controller.handle_frontend_message(context, from, address.attachment, message);
+                self.dirty_controllers.insert(address.volume);
+            }
+            _ => {
+                context.counters.stale_requests_rejected +=
+                    u64::from(matches!(message, FrontendMessage::Write { .. }));
+                if matches!(message, FrontendMessage::Report(_)) {
+                    self.send_location(from, address.volume);
+                }
+            }
+        }
+    }
+
+    /// Returns the newest that this node holds or controls of `volume`.
+    pub(super) fn get_location(&self, volume: VolumeId) -> Option<Location> {
+        let controller = self
+            .controllers
+            .get(&volume)
+            .and_then(|controller| controller.get_location(&self.context));
+        // A serving controller's committed config is more use than the next one, which it has proposed.
+        let get_rank = |location: &Location| {
+            let Location { config, is_committed, .. } = location;
+            (
+                *is_committed && config.is_deleted,
+                config.stamp.epoch,
+                *is_committed && location.has_controller,
+                config.stamp,
+                *is_committed,
+            )
+        };
+        self.replicas
+            .list_locations(volume, self.context.now)
+            .chain(controller)
+            .max_by_key(get_rank)
+    }
+
+    fn send_location(&mut self, to: NodeId, volume: VolumeId) {
+        // A node that was only the volume's controller still knows its successor.
+        let remembered = || {
+            let route = self.context.routes.get(volume).filter(|_| to != self.context.id)?;
+            let config = route.config.clone()?;
+            Some(Location {
+                is_committed: route.is_deleted && config.is_deleted,
+                config,
+                has_controller: false,
+            })
+        };
+        if let Some(location) = self.get_location(volume).or_else(remembered) {
+            self.context.send(to, Message::Location(location));
+        }
+    }
+
+    pub(super) fn handle_location(&mut self, from: NodeId, location: Location) {
+        let context = &mut self.context;
+        let (volume, epoch) = (location.config.volume, location.config.stamp.epoch);
+        self.replicas.retire_replicas(&location);
+        self.lookups.is_dirty = true;
+        let is_deleted = location.is_committed && location.config.is_deleted;
+        if self
+            .controllers
+            .get(&volume)
+            .is_some_and(|controller| is_deleted || controller.get_epoch() < epoch)
+        {
+            self.controllers.remove(&volume);
+        }
+        let is_news = context.routes.learn(from, &location, context.now);
+        if is_deleted {
+            self.candidates.remove(&volume);
+            for (connection, client, name) in self.frontend.handle_deletion(context, volume) {
+                self.start_lookup(&name, Waiter::Connection(connection, client));
+            }
+        }
+        if is_news {
+            self.frontend.mark_dirty(volume);
+            self.advance_calls(Some(volume));
+        }
+    }
+}

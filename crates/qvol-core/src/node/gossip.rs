@@ -1,0 +1,125 @@
+//! Heartbeats between hosts, and the exchange of catalogs that they trigger.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::Node;
+use crate::{CatalogSnapshot, Heartbeat, Message, NodeId, Storage, timing::LEASE_INTERVAL};
+
+/// Each peer gets a heartbeat in one of this many lease rounds, so once a second.
+pub(super) const HEARTBEAT_ROUNDS: u64 = 4;
+/// A node with fewer peers than this may not hear of changes through them, so it also asks strangers.
+const MIN_PEER_COUNT: usize = 4;
+const STRANGER_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Gossip {
+    pulled_at: Option<Duration>,
+    /// The last host table pulled. Its owner may simply be behind, so it is not pulled again.
+    pulled_digest: u64,
+    stranger_asked_at: Duration,
+}
+
+impl<S: Storage> Node<S> {
+    pub(super) fn send_heartbeats(&mut self, round: u64) {
+        let context = &mut self.context;
+        let members =
+            self.controllers.values().flat_map(|controller| controller.get_config().get_members());
+        let mut peers: BTreeSet<NodeId> =
+            members.map(|member| member.node).chain(self.replicas.list_peers()).collect();
+        peers.remove(&context.id);
+        context.peers.set_nodes(&peers, context.now);
+        for node in
+            peers.iter().filter(|node| node.0 % HEARTBEAT_ROUNDS == round % HEARTBEAT_ROUNDS)
+        {
+            self.replicas.send_heartbeat(context, *node);
+        }
+        if peers.len() < MIN_PEER_COUNT
+            && context.get_elapsed(self.gossip.stranger_asked_at) >= STRANGER_INTERVAL
+        {
+            self.gossip.stranger_asked_at = context.now;
+            for node in context.directory.sample_hosts(1, &mut context.rng) {
+                self.greet_node(node);
+            }
+        }
+    }
+
+    /// Introduces this host to `node`, and pulls its catalog if that differs.
+    pub(super) fn greet_node(&mut self, node: NodeId) {
+        if node == self.context.id {
+            return;
+        }
+        if self.is_host() {
+            self.replicas.send_heartbeat(&mut self.context, node);
+        }
+        if !self.is_host() || self.context.peers.get_free_bytes(node).is_none() {
+            self.pull_catalog(node);
+        }
+    }
+
+    fn pull_catalog(&mut self, node: NodeId) {
+        let context = &self.context;
+        let has_hosts = context.directory.get_catalog().hosts.len() > usize::from(self.is_host());
+        if has_hosts
+            && self.gossip.pulled_at.is_some_and(|at| context.get_elapsed(at) < LEASE_INTERVAL)
+        {
+            return;
+        }
+        self.gossip.pulled_at = Some(context.now);
+        let directory = &context.directory;
+        let volume_digest =
+            self.is_taking_volumes_from_peers().then(|| directory.compute_volume_digest());
+        self.context.send(
+            node,
+            Message::GetCatalog { host_digest: directory.get_host_digest(), volume_digest },
+        );
+    }
+
+    /// A host that has volume locations gets their updates from the store.
+    fn is_taking_volumes_from_peers(&self) -> bool {
+        !self.is_host() || self.context.directory.get_catalog().volumes.is_empty()
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, from: NodeId, heartbeat: &Heartbeat) {
+        let context = &mut self.context;
+        context.peers.record_heartbeat(from, heartbeat.free_bytes, context.now);
+        if let Some(host) = &heartbeat.introduction {
+            context.directory.merge_host(from, host);
+        }
+        self.replicas.handle_heartbeat(context, from, heartbeat);
+        if ![context.directory.get_host_digest(), self.gossip.pulled_digest]
+            .contains(&heartbeat.host_digest)
+        {
+            self.pull_catalog(from);
+            if self.gossip.pulled_at == Some(self.context.now) {
+                self.gossip.pulled_digest = heartbeat.host_digest;
+            }
+        }
+    }
+
+    pub(super) fn answer_catalog_request(
+        &mut self,
+        from: NodeId,
+        host_digest: u64,
+        volume_digest: Option<u64>,
+    ) {
+        let directory = &self.context.directory;
+        let mut catalog = CatalogSnapshot::default();
+        if host_digest != directory.get_host_digest() {
+            catalog.hosts = directory.get_catalog().hosts.clone();
+        }
+        if volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest()) {
+            catalog.volumes = directory.get_catalog().volumes.clone();
+        }
+        if !catalog.hosts.is_empty() || !catalog.volumes.is_empty() {
+            self.context.send(from, Message::Catalog(catalog));
+        }
+    }
+
+    pub(super) fn handle_catalog(&mut self, catalog: CatalogSnapshot) {
+        self.context.directory.merge_hosts(&catalog.hosts);
+        if self.is_taking_volumes_from_peers() && !catalog.volumes.is_empty() {
+            self.context.directory.set_volumes(catalog.volumes);
+        }
+        self.lookups.is_dirty = true;
+    }
+}

@@ -1,0 +1,194 @@
+//! Resolves a volume's name: from this node's replicas and catalog first, then by asking every host.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use super::Node;
+use crate::{
+    CallError, ClientId, ConnectionId, Event, Location, Message, NodeId, OpenError, Reply, Storage,
+    VolumeConfig, VolumeId, VolumeLocation,
+    timing::{RETRANSMIT_INTERVAL, from_millis},
+};
+
+/// How long the hints have to lead to a config before every host is asked.
+const HINT_TIMEOUT: Duration = from_millis(300);
+/// How long a lookup waits for a live controller, before it settles for any config.
+const CONFIRMATION_TIMEOUT: Duration = from_millis(500);
+/// How long a host has to say that it knows a name.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Queries to all hosts share this cost per message, which allows 2,000 messages a second.
+const QUERY_COST: Duration = Duration::from_micros(500);
+const MAX_QUERY_BURST: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Hash)]
+pub(super) enum Waiter {
+    Connection(ConnectionId, ClientId),
+    Call(u64),
+}
+
+#[derive(Clone, Debug, Hash)]
+struct HostQuery {
+    started_at: Duration,
+    sent_at: Duration,
+    unanswered: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Lookup {
+    waiters: Vec<Waiter>,
+    started_at: Duration,
+    query: Option<HostQuery>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Lookups {
+    by_name: BTreeMap<String, Lookup>,
+    next_query_at: Duration,
+    pub is_dirty: bool,
+}
+
+impl Lookups {
+    pub fn remove_waiters(&mut self, predicate: impl Fn(&Waiter) -> bool) {
+        self.by_name.retain(|_, lookup| {
+            lookup.waiters.retain(|waiter| !predicate(waiter));
+            !lookup.waiters.is_empty()
+        });
+    }
+}
+
+impl<S: Storage> Node<S> {
+    pub(super) fn start_lookup(&mut self, name: &str, waiter: Waiter) {
+        if crate::validate_name(name).is_err() {
+            return self.finish_lookup(waiter, None);
+        }
+        let lookup = Lookup { waiters: Vec::new(), started_at: self.context.now, query: None };
+        self.lookups.by_name.entry(name.to_owned()).or_insert(lookup).waiters.push(waiter);
+        self.lookups.is_dirty = true;
+    }
+
+    pub(super) fn advance_lookups(&mut self) {
+        for (name, mut lookup) in std::mem::take(&mut self.lookups.by_name) {
+            match self.advance_lookup(&name, &mut lookup) {
+                Some(config) => lookup
+                    .waiters
+                    .into_iter()
+                    .for_each(|waiter| self.finish_lookup(waiter, config.clone())),
+                None => drop(self.lookups.by_name.insert(name, lookup)),
+            }
+        }
+    }
+
+    /// Returns the volumes that may have `name`, and are not known to be deleted.
+    fn list_candidates(&mut self, name: &str) -> BTreeSet<VolumeId> {
+        let context = &mut self.context;
+        let configs = self.replicas.get_configs().chain(context.routes.get_configs());
+        let mut hints: Vec<VolumeLocation> = configs
+            .filter(|config| config.name == name)
+            .map(|config| VolumeLocation::from(&**config))
+            .collect();
+        hints.extend(context.directory.get_catalog().volumes.get(name).cloned());
+        hints.retain(|hint| !context.routes.add_hint(hint, context.now).is_deleted);
+        hints.iter().map(|hint| hint.volume).collect()
+    }
+
+    /// Returns `Some` when the lookup is over, with the config if the volume exists.
+    fn advance_lookup(
+        &mut self,
+        name: &str,
+        lookup: &mut Lookup,
+    ) -> Option<Option<Arc<VolumeConfig>>> {
+        let candidates = self.list_candidates(name);
+        let elapsed = self.context.get_elapsed(lookup.started_at);
+        let routes = candidates.iter().filter_map(|volume| self.context.routes.get(*volume));
+        let best =
+            routes.filter(|route| route.config.is_some()).max_by_key(|route| route.confirmed_at);
+        if let Some(route) = best
+            && (route.confirmed_at >= Some(lookup.started_at) || elapsed >= CONFIRMATION_TIMEOUT)
+        {
+            return Some(route.config.clone());
+        }
+        let has_config = best.is_some();
+        candidates.iter().for_each(|volume| self.context.locate_volume(*volume));
+        if has_config || (!candidates.is_empty() && elapsed < HINT_TIMEOUT) {
+            return None;
+        }
+        // A volume that the catalog lists exists even if its hosts are down, so its clients wait.
+        let is_exhausted = self.advance_host_query(name, lookup) || elapsed > QUERY_TIMEOUT * 2;
+        (is_exhausted && candidates.is_empty()).then_some(None)
+    }
+
+    /// Asks every host, within the rate limit. Returns whether they have all had their say.
+    fn advance_host_query(&mut self, name: &str, lookup: &mut Lookup) -> bool {
+        let context = &mut self.context;
+        let now = context.now;
+        let is_due = lookup.query.as_ref().is_none_or(|query| {
+            now >= query.sent_at + RETRANSMIT_INTERVAL && now < query.started_at + QUERY_TIMEOUT
+        });
+        let hosts = &context.directory.get_catalog().hosts;
+        // A new frontend knows no host until a seed has answered.
+        if is_due && self.lookups.next_query_at <= now + MAX_QUERY_BURST && !hosts.is_empty() {
+            let query = lookup.query.get_or_insert_with(|| HostQuery {
+                started_at: now,
+                sent_at: now,
+                unanswered: hosts.keys().copied().collect(),
+            });
+            query.sent_at = now;
+            self.lookups.next_query_at =
+                self.lookups.next_query_at.max(now) + QUERY_COST * query.unanswered.len() as u32;
+            query
+                .unanswered
+                .iter()
+                .for_each(|node| context.send(*node, Message::FindName(name.to_owned())));
+        }
+        lookup.query.as_ref().is_some_and(|query| {
+            query.unanswered.is_empty() || now >= query.started_at + QUERY_TIMEOUT
+        })
+    }
+
+    fn finish_lookup(&mut self, waiter: Waiter, config: Option<Arc<VolumeConfig>>) {
+        match (waiter, config) {
+            (Waiter::Connection(connection, client), Some(config)) => {
+                self.frontend.add_connection(&mut self.context, connection, client, config);
+            }
+            (Waiter::Connection(connection, _), None) => {
+                self.context
+                    .events
+                    .push_back(Event::Opened { connection, result: Err(OpenError::UnknownVolume) });
+            }
+            (Waiter::Call(token), config) => {
+                let location = config.map(|config| Reply::Location(VolumeLocation::from(&*config)));
+                self.finish_call(token, location.ok_or(CallError::NotFound));
+            }
+        }
+    }
+
+    pub(super) fn answer_name_query(&mut self, from: NodeId, name: String) {
+        let controlled = self.controllers.values().map(|controller| controller.get_config());
+        let configs =
+            controlled.chain(self.replicas.get_configs()).filter(|config| config.name == name);
+        let locations = configs.filter_map(|config| self.get_location(config.volume));
+        let location =
+            locations.max_by_key(|location| (!location.config.is_deleted, location.has_controller));
+        self.context.send(from, Message::NameFound { name, location });
+    }
+
+    pub(super) fn handle_name_found(
+        &mut self,
+        from: NodeId,
+        name: &str,
+        location: Option<Location>,
+    ) {
+        if let Some(query) =
+            self.lookups.by_name.get_mut(name).and_then(|lookup| lookup.query.as_mut())
+        {
+            query.unanswered.remove(&from);
+            self.lookups.is_dirty = true;
+        }
+        if let Some(location) = location {
+            self.handle_location(from, location);
+        }
+    }
+}

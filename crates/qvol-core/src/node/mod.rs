@@ -1,0 +1,281 @@
+//! All roles of one process, as one state machine.
+
+mod calls;
+mod dispatch;
+mod gossip;
+mod lookup;
+mod timers;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use self::{
+    calls::OutgoingCall,
+    gossip::Gossip,
+    lookup::{Lookups, Waiter},
+    timers::Timers,
+};
+use crate::{
+    CallResult, CatalogSnapshot, Channel, ClientId, ConnectionId, HostInfo, IoError, IoReply,
+    IoRequest, Message, NodeId, OpenError, Settings, Storage, VolumeId, context::Context,
+    controller::Controller, directory::Directory, frontend::Frontend, replica::ReplicaSet,
+    takeover::Candidate,
+};
+
+/// A longer gap between two polls means that the process was paused, and counts as only this much.
+const MAX_TIME_STEP: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug)]
+pub enum Role {
+    /// Stores replicas, runs controllers and serves clients. `version` and `is_draining` are ignored.
+    Host(HostInfo),
+    /// Only serves clients (`qvol attach`). It accepts no peer connection, and its storage stays empty.
+    Frontend { id: NodeId, preferred_controller: Option<NodeId> },
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub role: Role,
+    pub settings: Settings,
+    /// Source of the incarnation, of new ids and of jitter. Must differ at each start.
+    pub seed: u64,
+    /// The wall clock when `now` is zero, since 1970. For display only.
+    pub start_time: Duration,
+    /// The copy saved after the last [`Event::CatalogChanged`], or an empty one.
+    pub catalog: CatalogSnapshot,
+}
+
+/// What the caller must do on the node's behalf.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// Send on [`Message::get_channel`], dialing if need be. Dropping it is safe. Never to oneself.
+    Send { to: NodeId, message: Message },
+    /// Answers [`Node::open_connection`] with the volume's size in bytes.
+    Opened { connection: ConnectionId, result: Result<u64, OpenError> },
+    /// Answers [`Node::submit_request`].
+    Completed { connection: ConnectionId, cookie: u64, result: Result<IoReply, IoError> },
+    /// Answers [`Node::start_call`].
+    CallCompleted { token: u64, result: CallResult },
+    /// [`Node::get_catalog`] has changed: update peer addresses, and save it soon.
+    CatalogChanged,
+}
+
+/// One iteration of the caller's loop is: [`Node::set_time`], every input that is ready,
+/// [`Node::poll`], then [`Node::pop_event`] until it returns `None`. The caller then sleeps until an
+/// input, a disk completion or [`Node::get_deadline`].
+#[derive(Clone, Debug)]
+pub struct Node<S> {
+    context: Context,
+    frontend: Frontend,
+    replicas: ReplicaSet<S>,
+    controllers: BTreeMap<VolumeId, Controller>,
+    dirty_controllers: BTreeSet<VolumeId>,
+    candidates: BTreeMap<VolumeId, Candidate>,
+    lookups: Lookups,
+    calls: BTreeMap<u64, OutgoingCall>,
+    gossip: Gossip,
+    timers: Timers,
+    start_time: Duration,
+    /// The caller's time, which includes pauses.
+    external_now: Duration,
+}
+
+impl<S: Storage> Node<S> {
+    /// Starts from the recovered `storage`, with `now` at zero.
+    pub fn new(options: NodeOptions, storage: S) -> Self {
+        let NodeOptions { role, settings, seed, start_time, catalog } = options;
+        let (id, preferred_controller) = match &role {
+            Role::Host(host) => (host.get_id(), Some(host.get_id())),
+            Role::Frontend { id, preferred_controller } => (*id, *preferred_controller),
+        };
+        let mut context = Context::new(id, settings, seed, Directory::new(catalog));
+        context.unix_time = start_time.as_secs();
+        let replicas = ReplicaSet::open(&mut context, storage);
+        if let Role::Host(host) = role {
+            let host = HostInfo { is_draining: replicas.is_draining(), ..host };
+            context.directory.set_own_host(host, context.unix_time);
+        }
+        let mut frontend = Frontend::default();
+        frontend.preferred_controller = preferred_controller;
+        Self {
+            context,
+            frontend,
+            replicas,
+            controllers: BTreeMap::new(),
+            dirty_controllers: BTreeSet::new(),
+            candidates: BTreeMap::new(),
+            lookups: Lookups::default(),
+            calls: BTreeMap::new(),
+            gossip: Gossip::default(),
+            timers: Timers::default(),
+            start_time,
+            external_now: Duration::ZERO,
+        }
+    }
+
+    pub fn get_id(&self) -> NodeId {
+        self.context.id
+    }
+
+    fn is_host(&self) -> bool {
+        self.context.directory.get_own_host().is_some()
+    }
+
+    /// `now` is the monotonic time since [`Node::new`].
+    pub fn set_time(&mut self, now: Duration) {
+        self.context.now += now.saturating_sub(self.external_now).min(MAX_TIME_STEP);
+        self.external_now = self.external_now.max(now);
+        self.context.unix_time = (self.start_time + self.external_now).as_secs();
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.external_now + self.get_next_tick().saturating_sub(self.context.now)
+    }
+
+    /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.
+    pub fn poll(&mut self) {
+        self.replicas.get_storage_mut().complete(self.external_now);
+        self.replicas.process_completions(&mut self.context);
+        self.run_timers();
+        loop {
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.handle_message(self.context.id, message);
+            }
+            self.flush_roles();
+            if !self.context.loopback.is_empty() {
+                continue;
+            }
+            // Last, so that everything from this poll shares one WAL write.
+            self.replicas.flush(&mut self.context);
+            if self.replicas.process_completions(&mut self.context)
+                || !self.context.loopback.is_empty()
+            {
+                continue;
+            }
+            self.replicas.get_storage_mut().submit();
+            if !self.replicas.process_completions(&mut self.context) {
+                break;
+            }
+        }
+        if self.context.directory.take_change() {
+            self.context.events.push_back(Event::CatalogChanged);
+        }
+    }
+
+    fn flush_roles(&mut self) {
+        if std::mem::take(&mut self.replicas.needs_election) {
+            self.run_elections();
+        }
+        if std::mem::take(&mut self.lookups.is_dirty) {
+            self.advance_lookups();
+        }
+        self.frontend.flush(&mut self.context);
+        while let Some(volume) = self.dirty_controllers.pop_first() {
+            if let Some(controller) = self.controllers.get_mut(&volume) {
+                controller.flush(&mut self.context);
+                if controller.is_finished(&self.context) {
+                    self.controllers.remove(&volume);
+                }
+            }
+        }
+    }
+
+    pub fn pop_event(&mut self) -> Option<Event> {
+        self.context.events.pop_front()
+    }
+
+    /// A connection to `peer` was established, by either side; a seed is introduced this way.
+    pub fn handle_link_up(&mut self, peer: NodeId, channel: Channel) {
+        if channel == Channel::Control {
+            self.greet_node(peer);
+        }
+        for controller in self.controllers.values_mut() {
+            controller.handle_link_change(&mut self.context, peer, channel, true);
+        }
+    }
+
+    /// A connection to `peer` broke or was refused. Only a hint that speeds up retries.
+    pub fn handle_link_down(&mut self, peer: NodeId, channel: Channel) {
+        match channel {
+            Channel::Control => self.replicas.handle_link_down(&mut self.context, peer),
+            Channel::Data => self.frontend.handle_link_change(peer),
+            Channel::Resync => {}
+        }
+        for controller in self.controllers.values_mut() {
+            controller.handle_link_change(&mut self.context, peer, channel, false);
+        }
+    }
+
+    /// `name` excludes any `@ID`. Always followed by [`Node::close_connection`], even if it fails.
+    pub fn open_connection(&mut self, connection: ConnectionId, name: &str, client: ClientId) {
+        self.start_lookup(name, Waiter::Connection(connection, client));
+    }
+
+    /// `cookie` is only echoed. The caller bounds the number and bytes of unanswered requests.
+    pub fn submit_request(&mut self, connection: ConnectionId, cookie: u64, request: IoRequest) {
+        self.frontend.submit(&mut self.context, connection, cookie, request);
+    }
+
+    /// Requests not yet started never start, and no more events name the connection. After
+    /// NBD_CMD_DISC, wait for the answers first. After a hangup, call this before the next
+    /// [`Node::poll`], and submit nothing that is still unread.
+    pub fn close_connection(&mut self, connection: ConnectionId) {
+        self.lookups.remove_waiters(
+            |waiter| matches!(waiter, Waiter::Connection(other, _) if *other == connection),
+        );
+        self.frontend.remove_connection(&self.context, connection);
+        self.context.events.retain(|event| {
+            !matches!(event, Event::Opened { connection: other, .. } | Event::Completed { connection: other, .. } if *other == connection)
+        });
+    }
+
+    /// Returns the fenced clients of the volumes open here, for the caller to check for being dead.
+    pub fn list_fenced_clients(&self) -> Vec<ClientId> {
+        self.frontend.list_fenced_clients()
+    }
+
+    /// `client` is known to be dead, so it can leave the fenced clients.
+    pub fn forget_client(&mut self, client: &ClientId) {
+        self.frontend.forget_client(client);
+    }
+
+    pub fn get_catalog(&self) -> &CatalogSnapshot {
+        self.context.directory.get_catalog()
+    }
+
+    /// Returns the names known here, for NBD_OPT_LIST.
+    pub fn list_volume_names(&self) -> Vec<String> {
+        let configs = self.replicas.get_configs().chain(self.context.routes.get_configs());
+        let names = configs.filter(|config| !config.is_deleted).map(|config| &config.name);
+        let names: BTreeSet<&String> = names.chain(self.get_catalog().volumes.keys()).collect();
+        names.into_iter().cloned().collect()
+    }
+
+    /// Hands the controllers to other nodes before an orderly exit. Keep polling until
+    /// [`Node::is_stopped`], for a second or two at most.
+    pub fn start_shutdown(&mut self) {
+        self.context.is_stopping = true;
+        self.frontend.preferred_controller = None;
+        self.hand_over_controllers(0);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.controllers
+            .values()
+            .all(|controller| controller.list_successors(&self.context).is_empty())
+    }
+
+    pub fn get_storage(&self) -> &S {
+        self.replicas.get_storage()
+    }
+
+    pub fn get_storage_mut(&mut self) -> &mut S {
+        self.replicas.get_storage_mut()
+    }
+
+    pub fn into_storage(self) -> S {
+        self.replicas.into_storage()
+    }
+}

@@ -1,0 +1,119 @@
+//! The node's one timer, and the elections that it starts.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::{Node, gossip::HEARTBEAT_ROUNDS};
+use crate::{
+    Epoch, Message, Storage, VolumeConfig, VolumeId,
+    takeover::Candidate,
+    timing::{FAST_TICK, LEASE_INTERVAL, SLOW_TICK},
+};
+
+/// Invitations come from frontends, so their number needs a bound.
+const MAX_CANDIDATE_COUNT: usize = 1 << 16;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Timers {
+    fast_at: Duration,
+    slow_at: Option<Duration>,
+    next_lease_at: Duration,
+    lease_round: u64,
+}
+
+impl<S: Storage> Node<S> {
+    pub(super) fn get_next_tick(&self) -> Duration {
+        let slow = self
+            .timers
+            .slow_at
+            .map_or(Duration::ZERO, |at| at + SLOW_TICK)
+            .min(self.timers.next_lease_at);
+        if self.context.needs_fast_tick { slow.min(self.timers.fast_at + FAST_TICK) } else { slow }
+    }
+
+    pub(super) fn run_timers(&mut self) {
+        let now = self.context.now;
+        if now < self.get_next_tick() {
+            return;
+        }
+        let context = &mut self.context;
+        context.needs_fast_tick = false;
+        // A longer gap says only that nothing was pending.
+        let elapsed = (now - std::mem::replace(&mut self.timers.fast_at, now)).min(FAST_TICK * 2);
+        self.controllers.values_mut().for_each(|controller| controller.tick_fast(context, elapsed));
+        self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
+        self.replicas.tick(context);
+
+        let is_lease_due = now >= self.timers.next_lease_at;
+        let elapsed = self.timers.slow_at.map_or(SLOW_TICK, |at| now - at);
+        if elapsed < SLOW_TICK && !is_lease_due {
+            return;
+        }
+        self.timers.slow_at = Some(now);
+        self.controllers.retain(|_, controller| {
+            controller.tick_slow(context, elapsed);
+            !controller.is_finished(context)
+        });
+        self.frontend.tick(context, is_lease_due);
+        self.lookups.is_dirty = true;
+        self.advance_calls(None);
+        self.run_elections();
+        if is_lease_due {
+            self.timers.next_lease_at = now + LEASE_INTERVAL;
+            self.timers.lease_round += 1;
+            self.run_lease_round(self.timers.lease_round);
+        }
+    }
+
+    fn run_lease_round(&mut self, round: u64) {
+        self.controllers.values().for_each(|controller| controller.send_leases(&mut self.context));
+        self.send_heartbeats(round);
+        if round.is_multiple_of(HEARTBEAT_ROUNDS) {
+            self.replicas.run_housekeeping(&mut self.context);
+            self.context.routes.remove_idle(self.context.now);
+        }
+        if self.context.is_stopping {
+            self.hand_over_controllers(round as usize);
+        }
+    }
+
+    /// Starts the candidacies that are due, and ends those that no longer are.
+    pub(super) fn run_elections(&mut self) {
+        let mut elections = self.replicas.list_due_elections(&self.context);
+        // A controller here that is still storing its takeover is not helped by a rival.
+        elections.retain(|(config, _)| {
+            self.controllers
+                .get(&config.volume)
+                .is_none_or(|controller| controller.get_epoch() < config.stamp.epoch)
+        });
+        for controller in
+            self.controllers.values().filter(|controller| controller.needs_new_epoch(&self.context))
+        {
+            elections.push((controller.get_config().clone(), Some(controller.get_epoch())));
+        }
+        let due: BTreeSet<VolumeId> = elections.iter().map(|(config, _)| config.volume).collect();
+        self.candidates
+            .retain(|volume, candidate| candidate.is_viable(&self.context, due.contains(volume)));
+        for (config, handover_from) in elections {
+            self.start_candidacy(&config, handover_from);
+        }
+    }
+
+    pub(super) fn start_candidacy(&mut self, config: &VolumeConfig, handover_from: Option<Epoch>) {
+        if !self.context.is_stopping && self.candidates.len() < MAX_CANDIDATE_COUNT {
+            let candidate = self.candidates.entry(config.volume);
+            candidate
+                .or_insert_with(|| Candidate::new(&self.context, config, handover_from))
+                .retransmit(&mut self.context);
+        }
+    }
+
+    /// Each `attempt` asks the next possible successor.
+    pub(super) fn hand_over_controllers(&mut self, attempt: usize) {
+        for controller in self.controllers.values() {
+            let successors = controller.list_successors(&self.context);
+            if let Some(node) = successors.get(attempt % successors.len().max(1)) {
+                self.context.send(*node, Message::TakeOver(controller.get_config().clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! One replica: it accepts or rejects requests by epoch.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use super::{
+    disk::{AfterSync, Disk, QueryOwner},
+    records::{ReplicaRecord, save_record},
+    resync::Resync,
+};
+use crate::{
+    BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query,
+    RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport,
+    ReplicaRequest, Storage, VolumeConfig, context::Context, is_valid_range, timing::from_millis,
+};
+
+/// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
+const RANK_DELAY: Duration = from_millis(150);
+const MAX_ELECTION_JITTER: Duration = from_millis(50);
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Replica {
+    pub id: ReplicaId,
+    pub record: ReplicaRecord,
+    /// Until then, pre-votes are refused in favor of the promised epoch.
+    pub lease_expiry: Duration,
+    /// The controller of the adopted config has reported progress since the last promise.
+    pub has_served: bool,
+    /// How long after `lease_expiry` this replica's node becomes a candidate.
+    pub election_delay: Duration,
+    pub is_promise_pending: bool,
+    pub durable_complete_index: LogIndex,
+    pub resync: Option<Resync>,
+    /// Entries accepted in this poll. They share one sync and one acknowledgement.
+    unacknowledged: Vec<Range<LogIndex>>,
+}
+
+impl Replica {
+    pub fn new(id: ReplicaId, record: ReplicaRecord, now: Duration) -> Self {
+        Self {
+            id,
+            record,
+            lease_expiry: now,
+            has_served: false,
+            election_delay: Duration::ZERO,
+            is_promise_pending: false,
+            durable_complete_index: 0,
+            resync: None,
+            unacknowledged: Vec::new(),
+        }
+    }
+
+    pub fn save(&self, disk: &mut Disk<impl Storage>) {
+        save_record(&mut disk.storage, RecordKey::Replica(self.id), &self.record);
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.record.condition == ReplicaCondition::Intact
+    }
+
+    pub fn has_lease(&self, now: Duration) -> bool {
+        self.is_promise_pending || now < self.lease_expiry
+    }
+
+    pub fn has_controller(&self, now: Duration) -> bool {
+        self.is_intact() && self.has_served && now < self.lease_expiry
+    }
+
+    pub fn get_address(&self) -> ReplicaAddress {
+        ReplicaAddress { volume: self.record.volume, replica: self.id, epoch: self.record.promised }
+    }
+
+    /// Ends the replica's votes and answers for good.
+    pub fn set_condition(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        condition: ReplicaCondition,
+    ) {
+        if !self.is_intact() {
+            return;
+        }
+        let volume = self.record.config.as_ref().map(|config| config.name.as_str());
+        tracing::error!(volume, replica = %self.id, ?condition, "the replica stops voting");
+        context.counters.replicas_lost += 1;
+        self.record.condition = condition;
+        self.resync = None;
+        self.unacknowledged.clear();
+        self.save(disk);
+        disk.storage.request_sync();
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        from: NodeId,
+        address: ReplicaAddress,
+        request: ReplicaRequest,
+    ) -> Option<ReplicaReply> {
+        let (epoch, promised) = (address.epoch, self.record.promised);
+        if let Some(config) = &self.record.config {
+            if let ReplicaRequest::PreVote { handover_from } = request {
+                let is_free = !self.has_lease(context.now) || handover_from == Some(promised);
+                let is_granted = is_free && !disk.is_stalled(context);
+                return Some(ReplicaReply::PreVote {
+                    is_granted,
+                    promised,
+                    config: config.clone(),
+                });
+            }
+            if epoch < promised {
+                let is_entry = matches!(request, ReplicaRequest::Append { .. });
+                context.counters.stale_entries_rejected += u64::from(is_entry);
+                return Some(ReplicaReply::Refused { promised, config: config.clone() });
+            }
+        }
+        let is_adopted = self.record.config.as_ref().is_some_and(|own| own.stamp.epoch == epoch);
+        match request {
+            // A pending replica has no vote.
+            ReplicaRequest::PreVote { .. } => {}
+            ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
+            ReplicaRequest::Configure(config) => self.handle_config(context, disk, address, config),
+            _ if !is_adopted => return Some(ReplicaReply::NeedsConfig),
+            ReplicaRequest::Append { entry, commit_index } => {
+                return self.handle_append(context, disk, entry, commit_index);
+            }
+            ReplicaRequest::Lease(lease) => return Some(self.handle_lease(context, disk, *lease)),
+            ReplicaRequest::Confirm { round } => return Some(ReplicaReply::Confirmed { round }),
+            ReplicaRequest::Query { token, commit_index, query }
+            | ReplicaRequest::Scan { token, commit_index, query, .. } => {
+                self.start_query(context, disk, from, token, commit_index, query);
+            }
+            ReplicaRequest::Repair(runs) => {
+                let block_count: u64 = runs.iter().map(|run| run.block_count).sum();
+                if runs.iter().all(BlockRun::is_well_formed)
+                    && disk.storage.repair_blocks(self.id, runs).is_ok()
+                {
+                    context.counters.blocks_repaired += block_count;
+                    disk.storage.request_sync();
+                }
+            }
+        }
+        None
+    }
+
+    /// Queues the acknowledgement of the entries accepted since the last call.
+    pub fn flush_acks(&mut self, context: &Context, disk: &mut Disk<impl Storage>) {
+        if !self.unacknowledged.is_empty() {
+            self.queue_ack(context, disk);
+        }
+    }
+
+    fn queue_ack(&mut self, context: &Context, disk: &mut Disk<impl Storage>) {
+        let Some(config) = &self.record.config else { return };
+        let indexes = std::mem::take(&mut self.unacknowledged);
+        let address = self.get_address();
+        disk.run_after_sync(context, AfterSync::Ack { address, stamp: config.stamp, indexes });
+    }
+
+    fn raise_promise(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        epoch: Epoch,
+    ) {
+        // The accepted entries belong to the old epoch, and must be acknowledged under it.
+        self.flush_acks(context, disk);
+        self.record.promised = epoch;
+        self.has_served = false;
+        self.resync = None;
+        self.extend_lease(context);
+    }
+
+    pub fn extend_lease(&mut self, context: &Context) {
+        self.lease_expiry = context.now + context.settings.failure_timeout;
+    }
+
+    fn handle_prepare(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        from: NodeId,
+        address: ReplicaAddress,
+    ) {
+        let Some(config) = self.record.config.clone() else { return };
+        let is_fresh = address.epoch > self.record.promised;
+        if is_fresh {
+            self.raise_promise(context, disk, address.epoch);
+            self.save(disk);
+        } else if self.is_promise_pending {
+            return;
+        }
+        let (commit_index, complete_index) = disk.get_indexes(self.id);
+        let witnessed = config
+            .get_members()
+            .flat_map(|member| {
+                disk.witnesses.get(member.node).iter().map(move |at| (member.node, *at))
+            })
+            .collect();
+        let promise = Promise {
+            config,
+            commit_index,
+            complete_index,
+            tail: disk.storage.get_tail(self.id),
+            disk_history: disk.record.history.clone(),
+            witnessed,
+        };
+        let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));
+        // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
+        if is_fresh {
+            let action = AfterSync::Promise { replica: self.id, to: from, message };
+            self.is_promise_pending = disk.run_after_sync(context, action);
+        } else if !disk.is_stalled(context) {
+            disk.run_after_sync(context, AfterSync::Send { to: from, message });
+        }
+    }
+
+    fn handle_config(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        address: ReplicaAddress,
+        config: Arc<VolumeConfig>,
+    ) {
+        if config.stamp.epoch != address.epoch || config.volume != address.volume {
+            return;
+        }
+        if self.record.config.as_ref().is_none_or(|own| own.stamp < config.stamp) {
+            let (commit_index, _) = disk.get_indexes(self.id);
+            if self.record.config.as_ref().is_some_and(|own| {
+                own.epoch_history.is_diverged_from(&config.epoch_history, commit_index)
+            }) {
+                return self.set_condition(context, disk, ReplicaCondition::Diverged);
+            }
+            if address.epoch > self.record.promised {
+                self.raise_promise(context, disk, address.epoch);
+            }
+            self.adopt_config(context, disk, config);
+        }
+        self.queue_ack(context, disk);
+    }
+
+    pub fn adopt_config(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        config: Arc<VolumeConfig>,
+    ) {
+        self.record.config = Some(config);
+        self.save(disk);
+        self.restore_invariants(context, disk);
+    }
+
+    /// Derives what follows from the config. Also run at start, since a crash may have come between
+    /// saving the config and dropping the entries that it invalidates.
+    pub fn restore_invariants(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
+        let Some(config) = &self.record.config else { return };
+        for entry in disk.storage.get_tail(self.id) {
+            if !config.epoch_history.is_valid(entry.epoch, entry.index) {
+                disk.storage.drop_entry(self.id, entry.index);
+            }
+        }
+        // A member on the controller's node is likely to fail with it, so it takes no rank.
+        let rank = config
+            .get_members()
+            .take_while(|member| member.replica != self.id)
+            .filter(|member| member.node != config.stamp.epoch.node)
+            .count();
+        self.election_delay = RANK_DELAY * rank as u32;
+        if config.stamp.epoch != Epoch::default() {
+            self.election_delay += context.draw_jitter(MAX_ELECTION_JITTER);
+        }
+    }
+
+    fn handle_append(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        entry: Entry,
+        commit_index: LogIndex,
+    ) -> Option<ReplicaReply> {
+        let index = entry.index;
+        let history = &self.record.config.as_ref()?.epoch_history;
+        if !history.is_valid(entry.epoch, index) || !entry.operation.is_well_formed() {
+            return None;
+        }
+        let progress = disk.storage.get_progress(self.id)?;
+        let is_held = (index <= progress.commit_index && progress.applied.contains(&index))
+            || disk.storage.get_tail_epoch(self.id, index) == Some(entry.epoch);
+        if !is_held {
+            if disk.storage.append_entry(self.id, entry).is_err() {
+                let report = ReplicaReport { is_stalled: true, ..self.build_report(context, disk) };
+                return Some(ReplicaReply::Report(report));
+            }
+            context.counters.entries_stored += 1;
+        }
+        disk.storage.commit_entries(self.id, commit_index);
+        match self.unacknowledged.last_mut() {
+            Some(indexes) if indexes.end == index => indexes.end += 1,
+            _ => self.unacknowledged.push(index..index + 1),
+        }
+        None
+    }
+
+    fn handle_lease(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        lease: Lease,
+    ) -> ReplicaReply {
+        if lease.has_progress {
+            self.has_served = true;
+            self.extend_lease(context);
+        }
+        disk.storage.commit_entries(self.id, lease.commit_index);
+        self.follow_resync_order(context, disk, lease);
+        let report = self.build_report(context, disk);
+        if self.record.config.as_ref().is_some_and(|config| config.is_joint())
+            && report.complete_index > self.durable_complete_index
+        {
+            let index = report.complete_index;
+            disk.run_after_sync(
+                context,
+                AfterSync::MarkDurablyComplete { replica: self.id, index },
+            );
+        }
+        ReplicaReply::Report(report)
+    }
+
+    pub fn build_report(&self, context: &Context, disk: &Disk<impl Storage>) -> ReplicaReport {
+        let (commit_index, complete_index) = disk.get_indexes(self.id);
+        ReplicaReport {
+            commit_index,
+            complete_index,
+            durable_complete_index: self.durable_complete_index,
+            allocated_bytes: disk.storage.get_allocated_bytes(self.id),
+            is_full: disk.storage.get_space().is_full,
+            is_stalled: disk.is_stalled(context),
+        }
+    }
+
+    fn start_query(
+        &self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        node: NodeId,
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+    ) {
+        let (Query::Blocks(blocks) | Query::Extents(blocks) | Query::Changes { blocks, .. }) =
+            &query;
+        if !is_valid_range(blocks)
+            || (matches!(query, Query::Blocks(_)) && blocks.end - blocks.start > MAX_ENTRY_BLOCKS)
+        {
+            return;
+        }
+        disk.storage.commit_entries(self.id, commit_index);
+        let is_complete = disk.get_indexes(self.id).1 >= commit_index;
+        let is_scan = matches!(query, Query::Changes { .. });
+        let owner =
+            QueryOwner::Peer { node, address: self.get_address(), token, is_complete, is_scan };
+        disk.start_query(context, self.id, query, owner);
+    }
+
+    /// Asks the controller to repair the corrupt blocks among `runs`.
+    pub fn report_corrupt_blocks(&self, context: &mut Context, runs: &[BlockRun]) {
+        let address = self.get_address();
+        for run in runs.iter().filter(|run| run.is_corrupt()) {
+            let reply = ReplicaReply::Corrupt(run.get_blocks());
+            context.send(address.epoch.node, Message::FromReplica(address, reply));
+        }
+    }
+}

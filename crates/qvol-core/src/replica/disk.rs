@@ -1,0 +1,159 @@
+//! The storage that a host's replicas share, with the replies that wait for it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use super::records::{NodeRecord, save_record};
+use crate::{
+    DiskPosition, LogIndex, Message, NodeId, Query, RecordKey, ReplicaAddress, ReplicaId, Stamp,
+    Storage, WalPosition, context::Context, timing::from_millis, witness::Witnesses,
+};
+
+/// Beyond these, a request goes unanswered, and its sender retries or asks another replica.
+const MAX_SYNC_WAITERS: usize = 1 << 16;
+const MAX_QUERY_COUNT: usize = 4096;
+/// A disk that has not finished a sync for this long takes no new work from controllers or resyncs.
+const STALL_TIMEOUT: Duration = from_millis(500);
+
+/// What to do once every earlier mutation is durable.
+#[derive(Clone, Debug, Hash)]
+pub(super) enum AfterSync {
+    Ack {
+        address: ReplicaAddress,
+        stamp: Stamp,
+        indexes: Vec<Range<LogIndex>>,
+    },
+    /// Sends a promise, and starts its grace period.
+    Promise {
+        replica: ReplicaId,
+        to: NodeId,
+        message: Message,
+    },
+    MarkDurablyComplete {
+        replica: ReplicaId,
+        index: LogIndex,
+    },
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Only publishes the position.
+    Publish,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct SyncWaiter {
+    position: WalPosition,
+    started_at: Duration,
+    action: AfterSync,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) enum QueryOwner {
+    Peer { node: NodeId, address: ReplicaAddress, token: u64, is_complete: bool, is_scan: bool },
+    Scrubber,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Disk<S> {
+    pub storage: S,
+    pub record: NodeRecord,
+    pub witnesses: Witnesses,
+    pub queries: BTreeMap<u64, QueryOwner>,
+    /// The last durable position that the protocol relies on. Saving witnesses does not advance
+    /// it, or idle peers would keep each other's disks busy for ever.
+    published_position: Option<WalPosition>,
+    sync_waiters: VecDeque<SyncWaiter>,
+}
+
+impl<S: Storage> Disk<S> {
+    pub fn new(storage: S, record: NodeRecord, witnesses: Witnesses) -> Self {
+        Self {
+            storage,
+            record,
+            witnesses,
+            queries: BTreeMap::new(),
+            published_position: None,
+            sync_waiters: VecDeque::new(),
+        }
+    }
+
+    /// Adds this incarnation to the disk's history. Positions are published once that is durable.
+    pub fn record_boot(&mut self, context: &Context) {
+        let recovered = self.storage.get_durable_position();
+        self.record.history.record_boot(context.incarnation, recovered);
+        self.published_position = None;
+        self.save_node_record();
+        self.run_after_sync(context, AfterSync::Publish);
+    }
+
+    /// Forgets the replies that wait for a sync, because what they would acknowledge is in doubt.
+    pub fn cancel_sync_waiters(&mut self) {
+        self.sync_waiters.clear();
+    }
+
+    pub fn save_node_record(&mut self) {
+        save_record(&mut self.storage, RecordKey::Node, &self.record);
+    }
+
+    pub fn save_witnesses(&mut self) {
+        for node in self.witnesses.take_unsaved() {
+            save_record(&mut self.storage, RecordKey::Witness(node), &self.witnesses.get(node));
+            self.storage.request_sync();
+        }
+    }
+
+    pub fn get_published_position(&self) -> Option<DiskPosition> {
+        self.record.history.get_position(self.published_position?)
+    }
+
+    /// Returns false, and drops `action`, if too many are waiting.
+    pub fn run_after_sync(&mut self, context: &Context, action: AfterSync) -> bool {
+        let position = self.storage.request_sync();
+        let has_room = self.sync_waiters.len() < MAX_SYNC_WAITERS;
+        if has_room {
+            self.sync_waiters.push_back(SyncWaiter { position, started_at: context.now, action });
+        }
+        has_room
+    }
+
+    /// Returns the next action whose sync has finished, with the time at which it was requested.
+    pub fn pop_synced(&mut self) -> Option<(AfterSync, Duration)> {
+        let durable_position = self.storage.get_durable_position();
+        let waiter =
+            self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
+        self.published_position = Some(waiter.position);
+        Some((waiter.action, waiter.started_at))
+    }
+
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        let oldest = self.sync_waiters.front();
+        oldest.is_some_and(|waiter| context.get_elapsed(waiter.started_at) > STALL_TIMEOUT)
+    }
+
+    /// Returns false, and starts nothing, if too many queries are running.
+    pub fn start_query(
+        &mut self,
+        context: &mut Context,
+        replica: ReplicaId,
+        query: Query,
+        owner: QueryOwner,
+    ) -> bool {
+        let has_room = self.queries.len() < MAX_QUERY_COUNT;
+        if has_room {
+            let token = context.allocate_token();
+            self.queries.insert(token, owner);
+            self.storage.start_query(token, replica, query);
+        }
+        has_room
+    }
+
+    /// Returns the commit index and the complete index of `replica`.
+    pub fn get_indexes(&self, replica: ReplicaId) -> (LogIndex, LogIndex) {
+        let progress = self.storage.get_progress(replica);
+        progress.map_or((0, 0), |progress| (progress.commit_index, progress.get_complete_index()))
+    }
+}

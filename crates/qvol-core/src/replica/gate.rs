@@ -1,0 +1,178 @@
+//! Holds requests to the replicas until the disk's history has been checked against its witnesses.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::ReplicaSet;
+use crate::{
+    DiskHistory, DiskId, DiskPosition, Heartbeat, Incarnation, Message, NodeId, ReplicaAddress,
+    ReplicaCondition, ReplicaRequest, Storage,
+    context::Context,
+    timing::{Backoff, LEASE_INTERVAL, from_millis},
+};
+
+/// How long a starting node waits for peers that neither answer nor refuse the connection.
+const STARTUP_WAIT: Duration = from_millis(500);
+/// Beyond these, a held request is dropped and its sender retries.
+const MAX_HELD_BYTES: usize = 16 << 20;
+const MAX_HOLD_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Hash)]
+struct HeldRequest {
+    from: NodeId,
+    message: Message,
+    held_at: Duration,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Gate {
+    /// Peers whose witness report this incarnation has checked.
+    checked: BTreeSet<NodeId>,
+    asking: BTreeMap<NodeId, Backoff>,
+    /// Peers that the start still waits for. No replica answers until this is empty.
+    awaited: BTreeSet<NodeId>,
+    held: Vec<HeldRequest>,
+    held_bytes: usize,
+}
+
+impl Gate {
+    pub fn new(awaited: BTreeSet<NodeId>) -> Self {
+        Self { awaited, ..Self::default() }
+    }
+
+    pub fn is_starting(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+}
+
+impl<S: Storage> ReplicaSet<S> {
+    /// Passes the request on, or holds it until `from`, which would rely on the answer, has said
+    /// what it saw of this disk.
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        address: ReplicaAddress,
+        request: ReplicaRequest,
+    ) {
+        let is_checked = from == context.id || self.gate.checked.contains(&from);
+        if is_checked && !self.gate.is_starting() {
+            return match request {
+                ReplicaRequest::Scan { .. } => self.queue_scan(context, from, address, request),
+                _ => self.run_request(context, from, address, request),
+            };
+        }
+        if !is_checked {
+            self.ask_witness(context, from);
+        }
+        let message = Message::ToReplica(address, request);
+        if self.gate.held_bytes < MAX_HELD_BYTES {
+            self.gate.held_bytes += message.estimate_bytes();
+            self.gate.held.push(HeldRequest { from, message, held_at: context.now });
+        }
+    }
+
+    fn ask_witness(&mut self, context: &mut Context, node: NodeId) {
+        if self.gate.asking.entry(node).or_default().try_attempt(context.now, LEASE_INTERVAL) {
+            self.send_heartbeat(context, node);
+        }
+    }
+
+    pub fn send_heartbeat(&self, context: &mut Context, node: NodeId) {
+        let own_host = context.directory.get_own_host();
+        let heartbeat = Heartbeat {
+            incarnation: context.incarnation,
+            disk_position: self.disk.get_published_position(),
+            introduction: own_host.filter(|_| !self.gate.checked.contains(&node)).cloned(),
+            host_digest: context.directory.get_host_digest(),
+            free_bytes: self.disk.storage.get_space().free_bytes,
+        };
+        context.send(node, Message::Heartbeat(Box::new(heartbeat)));
+    }
+
+    pub fn handle_heartbeat(&mut self, context: &mut Context, from: NodeId, heartbeat: &Heartbeat) {
+        let is_checked = heartbeat.introduction.is_none();
+        if !is_checked {
+            let positions = self.disk.witnesses.get(from).to_vec();
+            let incarnation = Some(heartbeat.incarnation);
+            context.send(from, Message::WitnessReport { incarnation, positions });
+        }
+        if let Some(position) = heartbeat.disk_position {
+            self.disk.witnesses.record(from, position, is_checked);
+        }
+    }
+
+    pub fn record_witness(&mut self, node: NodeId, position: DiskPosition) {
+        self.disk.witnesses.record(node, position, false);
+    }
+
+    pub fn get_witnessed(&self, node: NodeId) -> &[DiskPosition] {
+        self.disk.witnesses.get(node)
+    }
+
+    pub fn handle_witness_report(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        incarnation: Option<Incarnation>,
+        positions: &[DiskPosition],
+    ) {
+        if positions.iter().any(|position| self.disk.record.history.is_contradicted_by(position)) {
+            let witness = context.directory.get_host_name(from);
+            self.renounce_disk(context, format!("the disk lacks writes that host {witness} saw"));
+        }
+        if incarnation == Some(context.incarnation) && self.gate.checked.insert(from) {
+            self.gate.asking.remove(&from);
+            self.gate.awaited.remove(&from);
+            self.release_held_requests(context);
+        }
+    }
+
+    /// Takes a new disk id. That one record disqualifies every replica, and makes the evidence
+    /// irrelevant to the replicas that replace them.
+    fn renounce_disk(&mut self, context: &mut Context, reason: String) {
+        self.disk.cancel_sync_waiters();
+        self.disk.record.history = DiskHistory::new(DiskId(context.rng.u64(..)));
+        self.disk.record_boot(context);
+        for replica in self.replicas.values_mut() {
+            replica.set_condition(context, &mut self.disk, ReplicaCondition::Lost(reason.clone()));
+        }
+    }
+
+    /// The start need not wait for `node`, because it is down.
+    pub(super) fn stop_awaiting(&mut self, context: &mut Context, node: NodeId) {
+        if self.gate.awaited.remove(&node) {
+            self.release_held_requests(context);
+        }
+    }
+
+    pub(super) fn tick_gate(&mut self, context: &mut Context) {
+        if context.now >= STARTUP_WAIT {
+            self.gate.awaited.clear();
+        }
+        for node in self.gate.awaited.clone() {
+            self.ask_witness(context, node);
+        }
+        self.release_held_requests(context);
+    }
+
+    fn release_held_requests(&mut self, context: &mut Context) {
+        if self.gate.is_starting() {
+            return;
+        }
+        for held in std::mem::take(&mut self.gate.held) {
+            let is_checked = held.from == context.id || self.gate.checked.contains(&held.from);
+            if !is_checked && context.get_elapsed(held.held_at) < MAX_HOLD_TIME {
+                self.ask_witness(context, held.from);
+                self.gate.held.push(held);
+                continue;
+            }
+            self.gate.held_bytes -= held.message.estimate_bytes();
+            if is_checked && let Message::ToReplica(address, request) = held.message {
+                self.handle_request(context, held.from, address, request);
+            }
+        }
+    }
+}

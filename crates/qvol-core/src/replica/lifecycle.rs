@@ -1,0 +1,231 @@
+//! Creates, activates, recovers and deletes the replicas of a host.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    ReplicaSet,
+    acceptor::Replica,
+    disk::AfterSync,
+    records::{ReplicaRecord, save_record},
+};
+use crate::{
+    CallError, CallResult, Epoch, EpochHistory, HostCall, HostInfo, Location, Member, Message,
+    NodeId, RecordKey, ReplicaCondition, ReplicaId, Reply, Storage, VolumeConfig, VolumeId,
+    context::Context,
+};
+
+/// A pending replica has never voted, so deleting one too early costs a replacement, not data.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
+
+impl<S: Storage> ReplicaSet<S> {
+    /// Sends `message` once everything that this host has done so far is durable.
+    pub fn send_after_sync(&mut self, context: &Context, to: NodeId, message: Message) {
+        self.disk.run_after_sync(context, AfterSync::Send { to, message });
+    }
+
+    pub fn handle_call(&mut self, context: &mut Context, call: HostCall) -> CallResult {
+        match call {
+            HostCall::GetStatus => return Err(CallError::NotFound),
+            HostCall::CreateReplica { volume, required_bytes } => {
+                let result = self.create_replica(context, volume, required_bytes);
+                return result.map(Reply::Replica).map_err(CallError::Refused);
+            }
+            HostCall::ActivateVolume(config) => self.activate_volume(context, Arc::from(config))?,
+            HostCall::DiscardPendingReplica(volume) => {
+                self.delete_replicas(|replica| replica.is_pending(volume));
+            }
+            HostCall::RecoverReplica { replica, new_volume } => {
+                self.recover_replica(context, replica, new_volume)?;
+            }
+            HostCall::TombstoneVolume(volume) => self.tombstone_volume(volume),
+            HostCall::SetDraining(is_draining) => {
+                self.disk.record.is_draining = is_draining;
+                self.disk.save_node_record();
+                if let Some(host) = context.directory.get_own_host().cloned() {
+                    context
+                        .directory
+                        .set_own_host(HostInfo { is_draining, ..host }, context.unix_time);
+                }
+            }
+            HostCall::SetResyncLimits(limits) => {
+                limits
+                    .as_ref()
+                    .map_or(Ok(()), |limits| limits.validate())
+                    .map_err(CallError::Refused)?;
+                self.disk.record.resync_limits = limits;
+                self.disk.save_node_record();
+            }
+            HostCall::StartScrub(volume) => {
+                let replica = self.find_replicas(volume).find(|replica| replica.is_intact());
+                let replica = replica.ok_or(CallError::NotFound)?.id;
+                self.scrubber.request_scrub(replica);
+                self.needs_admission = true;
+            }
+        }
+        Ok(Reply::Done)
+    }
+
+    pub fn create_replica(
+        &mut self,
+        context: &mut Context,
+        volume: VolumeId,
+        required_bytes: u64,
+    ) -> Result<ReplicaId, String> {
+        if let Some(pending) = self.replicas.values().find(|replica| replica.is_pending(volume)) {
+            return Ok(pending.id);
+        }
+        let host = context.directory.get_host_name(context.id);
+        let space = self.disk.storage.get_space();
+        if self.disk.record.is_draining || context.is_stopping {
+            return Err(format!("host {host} is draining or stopping"));
+        }
+        if space.is_full || space.free_bytes < required_bytes {
+            return Err(format!(
+                "host {host} has too little disk space: {} bytes free, {required_bytes} required",
+                space.free_bytes
+            ));
+        }
+        let id = ReplicaId(context.rng.u64(..));
+        self.disk.storage.create_replica(id).map_err(|error| format!("host {host}: {error}"))?;
+        let record = ReplicaRecord {
+            volume,
+            disk: self.disk.record.history.get_disk(),
+            promised: Epoch::default(),
+            config: None,
+            condition: ReplicaCondition::Intact,
+            resync_cursor: None,
+        };
+        let replica = Replica::new(id, record, context.now);
+        replica.save(&mut self.disk);
+        self.replicas.insert(id, replica);
+        Ok(id)
+    }
+
+    fn activate_volume(
+        &mut self,
+        context: &mut Context,
+        config: Arc<VolumeConfig>,
+    ) -> Result<(), CallError> {
+        crate::validate_name(&config.name)
+            .and(crate::validate_size(config.size_bytes))
+            .map_err(CallError::Refused)?;
+        if self.tombstones.get(&config.volume).is_some_and(|tombstone| tombstone.is_deleted) {
+            return Err(CallError::Deleted);
+        }
+        self.delete_replicas(|replica| {
+            replica.is_pending(config.volume) && !config.has_member(replica.id)
+        });
+        let Some(member) = config.voters.iter().find(|member| member.node == context.id) else {
+            return Ok(());
+        };
+        let replica = self.replicas.get_mut(&member.replica).ok_or(CallError::NotFound)?;
+        if replica.is_pending(config.volume) {
+            replica.lease_expiry = context.now;
+            replica.adopt_config(context, &mut self.disk, config);
+            self.needs_election = true;
+        }
+        Ok(())
+    }
+
+    fn recover_replica(
+        &mut self,
+        context: &mut Context,
+        id: ReplicaId,
+        new_volume: VolumeId,
+    ) -> Result<(), CallError> {
+        let replica = self.replicas.get_mut(&id).ok_or(CallError::NotFound)?;
+        let old = replica.record.config.clone().ok_or(CallError::NotFound)?;
+        if old.volume == new_volume {
+            return Ok(());
+        }
+        // A crash below must not leave a voter of the old volume with the indexes of the new one.
+        let reason = "the replica is being recovered".to_owned();
+        replica.set_condition(context, &mut self.disk, ReplicaCondition::Lost(reason));
+        // Any entry in the tail may have been acknowledged, and this is its last copy.
+        let storage = &mut self.disk.storage;
+        storage.clear_damage(id);
+        let last_index = storage.get_tail(id).last().map_or(0, |entry| entry.index);
+        // A resync may have copied versions from beyond the commit index; new writes must win.
+        let commit_index = storage.get_progress(id).map_or(0, |progress| progress.commit_index);
+        let commit_index = commit_index.max(last_index) + (1 << 40);
+        storage.commit_entries(id, commit_index);
+        storage.mark_complete(id, commit_index);
+
+        let voters = vec![Member { replica: id, node: context.id }];
+        let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
+        config.recovered_from = Some(old.volume);
+        config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
+        let record = ReplicaRecord {
+            volume: new_volume,
+            disk: self.disk.record.history.get_disk(),
+            promised: Epoch::default(),
+            config: Some(Arc::new(config)),
+            condition: ReplicaCondition::Intact,
+            resync_cursor: None,
+        };
+        *replica = Replica::new(id, record, context.now);
+        replica.save(&mut self.disk);
+        self.tombstone_volume(old.volume);
+        self.needs_election = true;
+        Ok(())
+    }
+
+    fn tombstone_volume(&mut self, volume: VolumeId) {
+        self.save_tombstone(&VolumeConfig { volume, is_deleted: true, ..VolumeConfig::default() });
+        self.delete_replicas(|replica| replica.record.volume == volume);
+    }
+
+    /// Deletes the replicas that `location` proves to be obsolete.
+    pub fn retire_replicas(&mut self, location: &Location) {
+        let config = &location.config;
+        let is_obsolete = |replica: &Replica| {
+            let is_removed = replica.record.condition != ReplicaCondition::Diverged
+                && !config.has_member(replica.id)
+                && replica.record.config.as_ref().is_some_and(|own| own.stamp <= config.stamp);
+            replica.record.volume == config.volume && (config.is_deleted || is_removed)
+        };
+        if location.is_committed && self.replicas.values().any(is_obsolete) {
+            tracing::info!(
+                volume = config.name,
+                "deleting a replica that the volume no longer has"
+            );
+            self.save_tombstone(config);
+            self.delete_replicas(is_obsolete);
+        }
+    }
+
+    fn save_tombstone(&mut self, config: &VolumeConfig) {
+        let known = self.tombstones.get(&config.volume);
+        if known
+            .is_none_or(|known| (known.is_deleted, known.stamp) < (config.is_deleted, config.stamp))
+        {
+            let tombstone = VolumeConfig {
+                epoch_history: EpochHistory::default(),
+                events: Vec::new(),
+                ..config.clone()
+            };
+            save_record(&mut self.disk.storage, RecordKey::Tombstone(config.volume), &tombstone);
+            self.tombstones.insert(config.volume, Arc::new(tombstone));
+        }
+    }
+
+    pub(super) fn delete_expired_pending_replicas(&mut self, now: Duration) {
+        self.delete_replicas(|replica| {
+            replica.record.config.is_none() && now > replica.lease_expiry + PENDING_TIMEOUT
+        });
+    }
+
+    fn delete_replicas(&mut self, predicate: impl Fn(&Replica) -> bool) {
+        for (id, _) in self.replicas.extract_if(.., |_, replica| predicate(replica)) {
+            self.disk.storage.delete_replica(id);
+            self.disk.storage.delete_record(RecordKey::Replica(id));
+            self.disk.storage.request_sync();
+        }
+    }
+}
+
+impl Replica {
+    fn is_pending(&self, volume: VolumeId) -> bool {
+        self.record.volume == volume && self.record.config.is_none() && self.is_intact()
+    }
+}

@@ -1,0 +1,398 @@
+//! The replica role: all replicas of one host, on their shared disk.
+
+mod acceptor;
+mod admission;
+mod disk;
+mod gate;
+mod lifecycle;
+mod records;
+mod resync;
+mod scrub;
+mod throttle;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use self::{
+    acceptor::Replica,
+    admission::QueuedScan,
+    disk::{AfterSync, Disk, QueryOwner},
+    gate::Gate,
+    records::{NodeRecord, ReplicaRecord, decode_record},
+    scrub::Scrubber,
+    throttle::Throttle,
+};
+use crate::{
+    BlockRun, DiskHistory, DiskId, Epoch, Location, Message, NodeId, QueryResult, RecordKey,
+    ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest, ReplicaStatus,
+    Storage, StorageError, StorageEvent, VolumeConfig, VolumeId, VolumeLocation,
+    context::Context,
+    timing::{LEASE_INTERVAL, SLOW_TICK},
+    witness::Witnesses,
+};
+
+/// A replica that no controller has claimed for this long asks whether it is still a member.
+const ORPHAN_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub(crate) struct ReplicaSet<S> {
+    disk: Disk<S>,
+    replicas: BTreeMap<ReplicaId, Replica>,
+    /// The last committed config of each volume that left this host. It redirects.
+    tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
+    gate: Gate,
+    scans: Vec<QueuedScan>,
+    throttle: Throttle,
+    scrubber: Scrubber,
+    /// Replicas that accepted entries in this poll.
+    dirty: BTreeSet<ReplicaId>,
+    needs_admission: bool,
+    /// A volume is new, so its first election should not wait for a tick.
+    pub needs_election: bool,
+}
+
+impl<S: Storage> ReplicaSet<S> {
+    pub fn open(context: &mut Context, mut storage: S) -> Self {
+        let mut node_record = None;
+        let mut witnesses = Witnesses::default();
+        let mut tombstones = BTreeMap::new();
+        let mut records: BTreeMap<ReplicaId, Option<ReplicaRecord>> = BTreeMap::new();
+        for (key, bytes) in storage.list_records() {
+            match key {
+                RecordKey::Node => node_record = decode_record(key, &bytes),
+                RecordKey::Witness(node) => {
+                    witnesses.restore(node, decode_record(key, &bytes).unwrap_or_default());
+                }
+                RecordKey::Replica(id) => drop(records.insert(id, decode_record(key, &bytes))),
+                RecordKey::Tombstone(volume) => {
+                    tombstones.extend(decode_record(key, &bytes).map(|config| (volume, config)));
+                }
+            }
+        }
+        // A crash can separate a replica from its record, at its creation or at its deletion.
+        let stored: BTreeSet<ReplicaId> = storage.list_replicas().into_iter().collect();
+        for id in stored.iter().filter(|id| !records.contains_key(id)) {
+            if storage.get_allocated_bytes(*id) == 0 {
+                storage.delete_replica(*id);
+            } else {
+                tracing::error!(replica = %id, "keeping the data of a replica that has no record");
+            }
+        }
+        let node_record = node_record.unwrap_or_else(|| NodeRecord {
+            history: DiskHistory::new(DiskId(context.rng.u64(..))),
+            ..NodeRecord::default()
+        });
+        let mut disk = Disk::new(storage, node_record, witnesses);
+        disk.record_boot(context);
+
+        let mut replicas = BTreeMap::new();
+        for (id, record) in records.into_iter().filter_map(|(id, record)| Some((id, record?))) {
+            // A live controller gets one lease interval to claim the replica.
+            let mut replica = Replica::new(id, record, context.now);
+            if replica.record.promised.node != context.id {
+                replica.lease_expiry += LEASE_INTERVAL + SLOW_TICK;
+            }
+            if replica.record.disk != disk.record.history.get_disk() || !stored.contains(&id) {
+                let reason = "the replica's data is missing, or belongs to another disk".to_owned();
+                replica.set_condition(context, &mut disk, ReplicaCondition::Lost(reason));
+            }
+            replica.restore_invariants(context, &mut disk);
+            replicas.insert(id, replica);
+        }
+        let mut set = Self {
+            disk,
+            replicas,
+            tombstones,
+            gate: Gate::default(),
+            scans: Vec::new(),
+            throttle: Throttle::default(),
+            scrubber: Scrubber::default(),
+            dirty: BTreeSet::new(),
+            needs_admission: false,
+            needs_election: false,
+        };
+        set.gate = Gate::new(set.list_peers().filter(|node| *node != context.id).collect());
+        set.process_completions(context);
+        set
+    }
+
+    pub fn get_storage(&self) -> &S {
+        &self.disk.storage
+    }
+
+    pub fn get_storage_mut(&mut self) -> &mut S {
+        &mut self.disk.storage
+    }
+
+    pub fn into_storage(self) -> S {
+        self.disk.storage
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.disk.record.is_draining
+    }
+
+    pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        self.replicas.values().filter_map(|replica| replica.record.config.as_ref())
+    }
+
+    /// Returns the nodes of the replicas' fellow members and controllers, with repeats.
+    pub fn list_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.get_configs().flat_map(|config| {
+            let controller = Some(config.stamp.epoch).filter(|epoch| *epoch != Epoch::default());
+            config.get_members().map(|member| member.node).chain(controller.map(|epoch| epoch.node))
+        })
+    }
+
+    fn find_replicas(&self, volume: VolumeId) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().filter(move |replica| replica.record.volume == volume)
+    }
+
+    /// Returns what this host's replicas and tombstones say about `volume`.
+    pub fn list_locations(
+        &self,
+        volume: VolumeId,
+        now: Duration,
+    ) -> impl Iterator<Item = Location> {
+        let tombstone = self.tombstones.get(&volume).map(|config| Location {
+            config: config.clone(),
+            is_committed: true,
+            has_controller: false,
+        });
+        let replicas = self.find_replicas(volume).filter_map(move |replica| {
+            let config = replica.record.config.clone()?;
+            Some(Location {
+                config,
+                is_committed: false,
+                has_controller: replica.has_controller(now),
+            })
+        });
+        replicas.chain(tombstone)
+    }
+
+    /// Returns the config of each volume that this node should try to take over, and the epoch of
+    /// the node's own earlier incarnation if that was the controller.
+    pub fn list_due_elections(&self, context: &Context) -> Vec<(Arc<VolumeConfig>, Option<Epoch>)> {
+        if self.gate.is_starting() {
+            return Vec::new();
+        }
+        let is_due = |replica: &&Replica| {
+            replica.is_intact()
+                && !replica.is_promise_pending
+                && context.now >= replica.lease_expiry + replica.election_delay
+        };
+        let to_election = |replica: &Replica| {
+            let promised = replica.record.promised;
+            let is_own = promised.node == context.id && promised.incarnation != context.incarnation;
+            Some((replica.record.config.clone()?, is_own.then_some(promised)))
+        };
+        self.replicas.values().filter(is_due).filter_map(to_election).collect()
+    }
+
+    fn run_request(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        address: ReplicaAddress,
+        request: ReplicaRequest,
+    ) {
+        let is_append = matches!(request, ReplicaRequest::Append { .. });
+        let reply = match self.replicas.get_mut(&address.replica) {
+            Some(replica) if replica.is_intact() && replica.record.volume == address.volume => {
+                if is_append {
+                    self.dirty.insert(replica.id);
+                }
+                let had_resync = replica.resync.is_some();
+                let reply = replica.handle_request(context, &mut self.disk, from, address, request);
+                self.needs_admission |= !had_resync && replica.resync.is_some();
+                reply
+            }
+            _ => Some(ReplicaReply::Lost),
+        };
+        if let Some(reply) = reply {
+            context.send(from, Message::FromReplica(address, reply));
+        }
+    }
+
+    /// A control connection to `node` broke, so its process has probably ended. A controller that
+    /// is still there renews its lease in time.
+    pub fn handle_link_down(&mut self, context: &mut Context, node: NodeId) {
+        self.stop_awaiting(context, node);
+        let expiry = context.now + LEASE_INTERVAL + SLOW_TICK * 2;
+        for replica in
+            self.replicas.values_mut().filter(|replica| replica.record.promised.node == node)
+        {
+            replica.lease_expiry = replica.lease_expiry.min(expiry);
+        }
+    }
+
+    /// Queues the acknowledgements and starts the background work that this poll made due.
+    pub fn flush(&mut self, context: &mut Context) {
+        while let Some(id) = self.dirty.pop_first() {
+            if let Some(replica) = self.replicas.get_mut(&id) {
+                replica.flush_acks(context, &mut self.disk);
+            }
+        }
+        if std::mem::take(&mut self.needs_admission) {
+            let limits = self.get_resync_limits(context);
+            self.throttle.adjust_rate(context, limits);
+            self.admit_resyncs(context);
+            self.advance_scrub(context);
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        self.needs_admission = true;
+        self.tick_gate(context);
+    }
+
+    /// Runs about once a second.
+    pub fn run_housekeeping(&mut self, context: &mut Context) {
+        self.disk.save_witnesses();
+        self.delete_expired_pending_replicas(context.now);
+        for replica in self.replicas.values() {
+            if let Some(config) = &replica.record.config
+                && context.now > replica.lease_expiry + ORPHAN_DELAY
+            {
+                context.routes.add_hint(&VolumeLocation::from(&**config), context.now);
+                context.locate_volume(config.volume);
+            }
+        }
+    }
+
+    /// Handles the storage's events, then the replies whose sync has finished. Returns whether there
+    /// were any.
+    pub fn process_completions(&mut self, context: &mut Context) -> bool {
+        let mut has_completions = false;
+        while let Some(event) = self.disk.storage.pop_event() {
+            has_completions = true;
+            match event {
+                StorageEvent::QueryCompleted { token, result } => {
+                    self.finish_query(context, token, result)
+                }
+                StorageEvent::ReplicaDamaged { replica, reason } => {
+                    if let Some(replica) = self.replicas.get_mut(&replica) {
+                        replica.set_condition(
+                            context,
+                            &mut self.disk,
+                            ReplicaCondition::Lost(reason),
+                        );
+                    }
+                }
+            }
+        }
+        while let Some((action, started_at)) = self.disk.pop_synced() {
+            has_completions = true;
+            self.run_synced_action(context, action, started_at);
+        }
+        has_completions
+    }
+
+    fn run_synced_action(
+        &mut self,
+        context: &mut Context,
+        action: AfterSync,
+        started_at: Duration,
+    ) {
+        let id = match &action {
+            AfterSync::Ack { address, .. }
+            | AfterSync::Send { message: Message::FromReplica(address, _), .. } => address.replica,
+            AfterSync::Promise { replica, .. } | AfterSync::MarkDurablyComplete { replica, .. } => {
+                *replica
+            }
+            AfterSync::Send { to, message } => return context.send(*to, message.clone()),
+            AfterSync::Publish => return,
+        };
+        let Some(replica) = self.replicas.get_mut(&id).filter(|replica| replica.is_intact()) else {
+            return;
+        };
+        match action {
+            AfterSync::Ack { address, stamp, indexes } => {
+                if !indexes.is_empty() {
+                    context.record_guest_latency(started_at);
+                } else if !replica.has_served && address.epoch == replica.record.promised {
+                    // The takeover is still under way, and has waited for this disk.
+                    replica.lease_expiry += context.get_elapsed(started_at);
+                }
+                if let Some(disk_position) = self.disk.get_published_position() {
+                    let reply = ReplicaReply::Ack { stamp, indexes, disk_position };
+                    context.send(address.epoch.node, Message::FromReplica(address, reply));
+                }
+            }
+            AfterSync::Promise { to, message, .. } => {
+                replica.is_promise_pending = false;
+                replica.extend_lease(context);
+                context.send(to, message);
+            }
+            AfterSync::MarkDurablyComplete { index, .. } => {
+                replica.durable_complete_index = index;
+                let address = replica.get_address();
+                let reply = ReplicaReply::Report(replica.build_report(context, &self.disk));
+                context.send(address.epoch.node, Message::FromReplica(address, reply));
+            }
+            AfterSync::Send { to, message } => context.send(to, message),
+            AfterSync::Publish => {}
+        }
+    }
+
+    fn finish_query(
+        &mut self,
+        context: &mut Context,
+        token: u64,
+        result: Result<QueryResult, StorageError>,
+    ) {
+        if let Ok(QueryResult::Blocks(runs) | QueryResult::Changes { runs, .. }) = &result {
+            let corrupt = runs.iter().filter(|run| run.is_corrupt());
+            context.counters.corrupt_blocks_found +=
+                corrupt.map(|run| run.block_count).sum::<u64>();
+        }
+        match self.disk.queries.remove(&token) {
+            Some(QueryOwner::Peer { node, address, token, is_complete, is_scan }) => {
+                self.needs_admission |= is_scan;
+                let replica =
+                    self.replicas.get(&address.replica).filter(|replica| replica.is_intact());
+                let (Some(replica), Ok(result)) = (replica, result) else { return };
+                if let QueryResult::Changes { runs, .. } = &result {
+                    replica.report_corrupt_blocks(context, runs);
+                    let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+                    context.counters.resync_bytes_sent += bytes;
+                    self.throttle.charge_outbound(context.now, bytes);
+                }
+                let reply = ReplicaReply::QueryResult { token, is_complete, result };
+                context.send(node, Message::FromReplica(address, reply));
+            }
+            Some(QueryOwner::Scrubber) => self.finish_scrub_query(context, result),
+            None => {}
+        }
+    }
+
+    pub fn list_statuses(&self, context: &Context) -> Vec<ReplicaStatus> {
+        let to_status = |replica: &Replica| {
+            let (commit_index, complete_index) = self.disk.get_indexes(replica.id);
+            ReplicaStatus {
+                replica: replica.id,
+                volume: replica.record.volume,
+                config: replica.record.config.clone(),
+                condition: replica.record.condition.clone(),
+                commit_index,
+                complete_index,
+                allocated_bytes: self.disk.storage.get_allocated_bytes(replica.id),
+                controller_absence: (!replica.has_controller(context.now))
+                    .then(|| context.get_elapsed(replica.lease_expiry)),
+                resync: replica.resync.as_ref().map(|resync| resync.get_status(context.now)),
+            }
+        };
+        self.replicas.values().map(to_status).collect()
+    }
+
+    pub fn list_deleted_volumes(&self) -> Vec<VolumeId> {
+        self.tombstones
+            .values()
+            .filter(|config| config.is_deleted)
+            .map(|config| config.volume)
+            .collect()
+    }
+}

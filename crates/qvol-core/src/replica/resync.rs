@@ -1,0 +1,204 @@
+//! The target's side of a resync: it pulls the blocks whose versions it lacks, one chunk at a time.
+
+use std::time::Duration;
+
+use super::{
+    acceptor::Replica,
+    disk::{AfterSync, Disk},
+    records::ResyncCursor,
+};
+use crate::{
+    BLOCK_BYTES, BlockRun, Lease, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
+    ResyncOrder, ResyncStatus, Storage, context::Context, timing::from_millis,
+};
+
+/// About 1 ms of a 10 Gb link: large enough to be efficient, small enough not to delay a guest.
+pub(super) const CHUNK_BYTES: u32 = 1 << 20;
+/// A chunk can wait behind others at a source that is throttled to its minimum rate.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = from_millis(100);
+
+#[derive(Clone, Debug, Hash)]
+struct Chunk {
+    token: u64,
+    started_at: Duration,
+    unanswered: Vec<ReplicaId>,
+    is_quorum: bool,
+    /// Every source that has answered has scanned at least this far.
+    next_block: u64,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Resync {
+    order: ResyncOrder,
+    cursor: ResyncCursor,
+    chunk: Option<Chunk>,
+    retry_at: Duration,
+    advanced_at: Option<Duration>,
+    copied_bytes: u64,
+}
+
+impl Resync {
+    pub fn is_running(&self, now: Duration) -> bool {
+        self.chunk.as_ref().is_some_and(|chunk| now < chunk.started_at + CHUNK_TIMEOUT)
+    }
+
+    pub fn is_ready(&self, now: Duration) -> bool {
+        !self.is_running(now) && now >= self.retry_at
+    }
+
+    pub fn is_waiting_for(&self, token: u64) -> bool {
+        self.chunk.as_ref().is_some_and(|chunk| chunk.token == token)
+    }
+
+    pub fn get_priority(&self) -> impl Ord + use<> {
+        get_priority(self.order.complete_copies, self.cursor.next_block)
+    }
+
+    pub fn get_status(&self, now: Duration) -> ResyncStatus {
+        ResyncStatus {
+            is_running: self.advanced_at.is_some_and(|at| now < at + CHUNK_TIMEOUT),
+            scanned_bytes: self.cursor.next_block * BLOCK_BYTES,
+            copied_bytes: self.copied_bytes,
+        }
+    }
+
+    pub fn postpone(&mut self, context: &mut Context) {
+        self.chunk = None;
+        self.retry_at = context.now + RETRY_DELAY + context.draw_jitter(RETRY_DELAY);
+    }
+}
+
+/// Lower goes first: the most endangered volume, then the resync that is furthest along, so that a
+/// few finish soon and not all of them late.
+pub(super) fn get_priority(complete_copies: u8, next_block: u64) -> impl Ord + use<> {
+    (complete_copies, std::cmp::Reverse(next_block))
+}
+
+impl Replica {
+    pub fn follow_resync_order(
+        &mut self,
+        context: &Context,
+        disk: &Disk<impl Storage>,
+        lease: Lease,
+    ) {
+        let (commit_index, complete_index) = disk.get_indexes(self.id);
+        let Some(order) = lease.resync.filter(|_| complete_index < commit_index) else {
+            self.resync = None;
+            return;
+        };
+        match &mut self.resync {
+            // A quorum is only known to hold what was committed when the controller named it.
+            Some(resync) if resync.cursor.commit_index > lease.commit_index && order.is_quorum => {}
+            Some(resync) => {
+                if resync.order.sources != order.sources {
+                    resync.chunk = None;
+                }
+                resync.order = order;
+            }
+            None => {
+                let is_useful = |cursor: &ResyncCursor| cursor.commit_index > complete_index;
+                let fresh = ResyncCursor { commit_index: lease.commit_index, next_block: 0 };
+                let cursor = self.record.resync_cursor.filter(is_useful).unwrap_or(fresh);
+                if is_useful(&cursor) && cursor.commit_index <= lease.commit_index {
+                    self.resync = Some(Resync {
+                        order,
+                        cursor,
+                        chunk: None,
+                        retry_at: context.now,
+                        advanced_at: None,
+                        copied_bytes: 0,
+                    });
+                }
+            }
+        }
+    }
+
+    pub fn request_chunk(&mut self, context: &mut Context, disk: &Disk<impl Storage>) {
+        let (Some(resync), Some(progress)) = (&mut self.resync, disk.storage.get_progress(self.id))
+        else {
+            return;
+        };
+        // The scan ignores the size in this replica's config, which may predate a resize.
+        let blocks = resync.cursor.next_block..crate::MAX_VOLUME_BLOCKS;
+        let token = context.allocate_token();
+        resync.chunk = Some(Chunk {
+            token,
+            started_at: context.now,
+            unanswered: resync.order.sources.iter().map(|source| source.replica).collect(),
+            is_quorum: resync.order.is_quorum,
+            next_block: blocks.end,
+        });
+        // Versions above the cursor's commit index are copied too: such a block may hide a missing
+        // version below it, and a delayed read could otherwise be served the one before that.
+        let excluded_versions = progress.applied.clone();
+        let request = ReplicaRequest::Scan {
+            token,
+            commit_index: resync.cursor.commit_index,
+            query: Query::Changes { blocks, excluded_versions, max_bytes: CHUNK_BYTES },
+            complete_copies: resync.order.complete_copies,
+        };
+        for source in &resync.order.sources {
+            context.send_to_replica(
+                self.record.volume,
+                self.record.promised,
+                *source,
+                request.clone(),
+            );
+        }
+    }
+
+    /// Stores what `source` sent for the chunk in flight.
+    pub fn store_chunk(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        source: ReplicaId,
+        is_complete: bool,
+        runs: Vec<BlockRun>,
+        next_block: u64,
+    ) {
+        self.report_corrupt_blocks(context, &runs);
+        let Some(resync) = &mut self.resync else { return };
+        let Some(chunk) = &mut resync.chunk else { return };
+        let payload_bytes: usize = runs.iter().map(BlockRun::get_payload_bytes).sum();
+        if !(is_complete || chunk.is_quorum)
+            || !runs.iter().all(BlockRun::is_well_formed)
+            || (!runs.is_empty() && disk.storage.repair_blocks(self.id, runs).is_err())
+        {
+            return resync.postpone(context);
+        }
+        resync.copied_bytes += payload_bytes as u64;
+        chunk.next_block = chunk.next_block.min(next_block);
+        chunk.unanswered.retain(|replica| *replica != source);
+        if !chunk.unanswered.is_empty() {
+            return;
+        }
+        resync.cursor.next_block = chunk.next_block;
+        resync.chunk = None;
+        resync.advanced_at = Some(context.now);
+        if resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS {
+            self.finish_resync(context, disk);
+        } else if payload_bytes > 0 {
+            self.record.resync_cursor = Some(resync.cursor);
+            self.save(disk);
+            disk.run_after_sync(context, AfterSync::Publish);
+        }
+    }
+
+    fn finish_resync(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
+        let Some(resync) = self.resync.take() else { return };
+        // Not the latest commit index: a later write may have skipped a block already scanned.
+        disk.storage.mark_complete(self.id, resync.cursor.commit_index);
+        if self.record.resync_cursor.take().is_some() {
+            self.save(disk);
+        }
+        disk.run_after_sync(context, AfterSync::Publish);
+        context.counters.resyncs_completed += 1;
+        let volume = self.record.config.as_ref().map(|config| config.name.as_str());
+        tracing::info!(volume, copied_bytes = resync.copied_bytes, "resync finished");
+        let address = self.get_address();
+        let report = ReplicaReply::Report(self.build_report(context, disk));
+        context.send(address.epoch.node, Message::FromReplica(address, report));
+    }
+}

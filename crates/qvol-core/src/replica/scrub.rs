@@ -1,0 +1,98 @@
+//! Reads every written block in the background, so that bit rot is repaired while good copies exist.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rangemap::RangeSet;
+
+use super::{ReplicaSet, disk::QueryOwner, resync::CHUNK_BYTES, throttle::ByteBudget};
+use crate::{
+    BLOCK_BYTES, BlockRun, Query, QueryResult, ReplicaId, Storage, StorageError, context::Context,
+};
+
+/// The pause before each pass. It keeps the scrubber out of a boot storm, and small hosts idle.
+const PASS_DELAY: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Debug, Hash)]
+struct ScrubJob {
+    replica: ReplicaId,
+    next_block: u64,
+    is_requested: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Scrubber {
+    jobs: VecDeque<ScrubJob>,
+    /// The job whose query is running.
+    running: Option<ScrubJob>,
+    budget: ByteBudget,
+    idle_since: Duration,
+}
+
+impl Scrubber {
+    /// Scrubs `replica` next, at the resync rate.
+    pub fn request_scrub(&mut self, replica: ReplicaId) {
+        self.jobs.retain(|job| job.replica != replica);
+        self.jobs.push_front(ScrubJob { replica, next_block: 0, is_requested: true });
+        self.budget = ByteBudget::default();
+    }
+}
+
+impl<S: Storage> ReplicaSet<S> {
+    pub(super) fn advance_scrub(&mut self, context: &mut Context) {
+        let scrubber = &mut self.scrubber;
+        if scrubber.running.is_some() || !scrubber.budget.is_available(context.now) {
+            return;
+        }
+        let Some(job) = scrubber.jobs.pop_front() else {
+            if context.get_elapsed(scrubber.idle_since) > PASS_DELAY
+                && context.settings.scrub_rate.as_u64() > 0
+            {
+                scrubber.idle_since = context.now;
+                // In random order, so that frequent restarts do not leave the same replicas out.
+                let mut replicas: Vec<ReplicaId> = self.replicas.keys().copied().collect();
+                context.rng.shuffle(&mut replicas);
+                let to_job = |replica| ScrubJob { replica, next_block: 0, is_requested: false };
+                scrubber.jobs.extend(replicas.into_iter().map(to_job));
+            }
+            return;
+        };
+        scrubber.idle_since = context.now;
+        let replica = self.replicas.get(&job.replica).filter(|replica| replica.is_intact());
+        let Some(config) = replica.and_then(|replica| replica.record.config.as_ref()) else {
+            return;
+        };
+        let query = Query::Changes {
+            blocks: job.next_block..config.get_block_count(),
+            excluded_versions: RangeSet::new(),
+            max_bytes: CHUNK_BYTES,
+        };
+        if job.next_block < config.get_block_count()
+            && self.disk.start_query(context, job.replica, query, QueryOwner::Scrubber)
+        {
+            scrubber.running = Some(job);
+        }
+    }
+
+    pub(super) fn finish_scrub_query(
+        &mut self,
+        context: &mut Context,
+        result: Result<QueryResult, StorageError>,
+    ) {
+        let Some(mut job) = self.scrubber.running.take() else { return };
+        let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
+        let Some(replica) = self.replicas.get(&job.replica) else { return };
+        replica.report_corrupt_blocks(context, &runs);
+        let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+        context.counters.scrubbed_bytes += bytes;
+        let rate = match job.is_requested {
+            true => self.get_resync_limits(context).max_rate,
+            false => context.settings.scrub_rate,
+        };
+        self.scrubber.budget.charge(context.now, bytes.max(BLOCK_BYTES), rate.as_u64());
+        self.needs_admission |= job.is_requested;
+        context.needs_fast_tick |= job.is_requested;
+        job.next_block = next_block;
+        let requested_count = self.scrubber.jobs.iter().take_while(|job| job.is_requested).count();
+        self.scrubber.jobs.insert(if job.is_requested { 0 } else { requested_count }, job);
+    }
+}

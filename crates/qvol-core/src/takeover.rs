@@ -1,0 +1,250 @@
+//! A candidate gains a volume's epoch from a quorum, and recovers the writes that were in flight.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use crate::{
+    DiskPosition, Entry, Epoch, LogIndex, Member, Message, NodeId, Promise, ReplicaAddress,
+    ReplicaId, ReplicaReply, ReplicaRequest, Stamp, VolumeConfig,
+    context::Context,
+    timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL},
+};
+
+/// A pre-vote describes the moment, so an old one does not count.
+const GRANT_LIFETIME: Duration = Duration::from_secs(1);
+/// An invited node that finds no quorum this quickly would be a poor controller.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Far longer than an fsync in a reboot storm, because giving up costs a new epoch.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Failovers further apart than this, in seconds, are unrelated.
+const FAILOVER_STREAK_SECONDS: u64 = 120;
+
+#[derive(Clone, Debug, Hash)]
+enum Phase {
+    PreVote { granted_at: BTreeMap<ReplicaId, Duration> },
+    Prepare { promises: BTreeMap<ReplicaId, (NodeId, Promise)> },
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Candidate {
+    /// The config with the highest stamp so far.
+    config: Arc<VolumeConfig>,
+    /// Its number is 0 until the pre-vote has succeeded.
+    epoch: Epoch,
+    highest_number: u64,
+    /// The controller that consents to being replaced.
+    handover_from: Option<Epoch>,
+    phase: Phase,
+    phase_started_at: Duration,
+    backoff: Backoff,
+    is_refused: bool,
+}
+
+/// What a quorum of promises determines. None of it is committed until a quorum has stored it.
+pub(crate) struct Takeover {
+    /// Stamped with the new epoch, whose entries start after the cut.
+    pub config: VolumeConfig,
+    pub previous_epoch: Epoch,
+    pub commit_index: LogIndex,
+    /// The entries from `commit_index + 1` through the cut.
+    pub recovered: Vec<Entry>,
+}
+
+impl Candidate {
+    pub fn new(context: &Context, config: &VolumeConfig, handover_from: Option<Epoch>) -> Self {
+        Self {
+            // `config` only says whom to ask. Without its stamp, any replica's own replaces it.
+            config: Arc::new(VolumeConfig { stamp: Stamp::default(), ..config.clone() }),
+            epoch: Epoch { number: 0, node: context.id, incarnation: context.incarnation },
+            highest_number: 0,
+            handover_from,
+            phase: Phase::PreVote { granted_at: BTreeMap::new() },
+            phase_started_at: context.now,
+            backoff: Backoff::default(),
+            is_refused: false,
+        }
+    }
+
+    /// Whether to keep trying. `is_election_due` says that a local replica still lacks a controller.
+    pub fn is_viable(&self, context: &Context, is_election_due: bool) -> bool {
+        let elapsed = context.get_elapsed(self.phase_started_at);
+        !self.is_refused
+            && match self.phase {
+                Phase::PreVote { .. } => {
+                    is_election_due || (self.handover_from.is_some() && elapsed < HANDOVER_TIMEOUT)
+                }
+                Phase::Prepare { .. } => elapsed < PREPARE_TIMEOUT,
+            }
+    }
+
+    /// Sends the current phase's request, under the same epoch, to the members that still owe a reply.
+    pub fn retransmit(&mut self, context: &mut Context) {
+        context.needs_fast_tick |= context.get_elapsed(self.phase_started_at) < LEASE_INTERVAL;
+        let (request, max_interval) = match self.phase {
+            Phase::PreVote { .. } => {
+                (ReplicaRequest::PreVote { handover_from: self.handover_from }, LEASE_INTERVAL)
+            }
+            Phase::Prepare { .. } => (ReplicaRequest::Prepare, RETRANSMIT_INTERVAL),
+        };
+        if self.is_refused || !self.backoff.try_attempt(context.now, max_interval) {
+            return;
+        }
+        for member in self.config.get_members().filter(|member| self.get_promise(*member).is_none())
+        {
+            context.send_to_replica(self.config.volume, self.epoch, member, request.clone());
+        }
+    }
+
+    fn get_promise(&self, member: Member) -> Option<&Promise> {
+        let Phase::Prepare { promises } = &self.phase else { return None };
+        promises.get(&member.replica).map(|(_, promise)| promise)
+    }
+
+    /// `witnessed` holds what this node has seen of the disk of `from`.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        address: ReplicaAddress,
+        reply: ReplicaReply,
+        witnessed: &[DiskPosition],
+    ) -> Option<Takeover> {
+        match (reply, &mut self.phase) {
+            (
+                ReplicaReply::PreVote { is_granted, promised, config },
+                Phase::PreVote { granted_at },
+            ) => {
+                self.highest_number = self.highest_number.max(promised.number);
+                if is_granted {
+                    granted_at.insert(address.replica, context.now);
+                } else {
+                    granted_at.remove(&address.replica);
+                }
+                self.adopt_config(config);
+                self.start_prepare_if_granted(context);
+            }
+            (ReplicaReply::Promise(promise), Phase::Prepare { promises }) => {
+                if witnessed
+                    .iter()
+                    .any(|position| promise.disk_history.is_contradicted_by(position))
+                {
+                    send_evidence(context, from, witnessed.to_vec());
+                    return None;
+                }
+                let config = promise.config.clone();
+                promises.insert(address.replica, (from, *promise));
+                self.adopt_config(config);
+                self.void_contradicted_promises(context);
+                if self.config.has_quorum(|member| self.get_promise(member).is_some()) {
+                    return self.build_takeover(context);
+                }
+            }
+            (ReplicaReply::Refused { .. }, Phase::Prepare { .. }) => self.is_refused = true,
+            _ => {}
+        }
+        self.retransmit(context);
+        None
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    fn adopt_config(&mut self, config: Arc<VolumeConfig>) {
+        if config.volume == self.config.volume && config.stamp >= self.config.stamp {
+            if config.get_members().any(|member| !self.config.has_member(member.replica)) {
+                self.backoff.reset();
+            }
+            self.config = config;
+        }
+    }
+
+    fn start_prepare_if_granted(&mut self, context: &mut Context) {
+        let Phase::PreVote { granted_at } = &self.phase else { return };
+        if self.config.has_quorum(|member| {
+            granted_at
+                .get(&member.replica)
+                .is_some_and(|at| context.get_elapsed(*at) < GRANT_LIFETIME)
+        }) {
+            self.epoch = context.allocate_epoch(self.highest_number);
+            self.phase = Phase::Prepare { promises: BTreeMap::new() };
+            self.phase_started_at = context.now;
+            self.backoff.reset();
+        }
+    }
+
+    /// Drops each promise that comes from a disk which another member saw in a later state, or from a
+    /// replica whose commits are not in the config's history.
+    fn void_contradicted_promises(&mut self, context: &mut Context) {
+        let Phase::Prepare { promises } = &mut self.phase else { return };
+        let witnessed: Vec<(NodeId, DiskPosition)> =
+            promises.values().flat_map(|(_, promise)| promise.witnessed.iter().copied()).collect();
+        promises.retain(|_, (node, promise)| {
+            let evidence: Vec<DiskPosition> = witnessed
+                .iter()
+                .filter(|(subject, at)| {
+                    subject == node && promise.disk_history.is_contradicted_by(at)
+                })
+                .map(|(_, position)| *position)
+                .collect();
+            if !evidence.is_empty() {
+                send_evidence(context, *node, evidence);
+                return false;
+            }
+            let history = &promise.config.epoch_history;
+            !history.is_diverged_from(&self.config.epoch_history, promise.commit_index)
+        });
+    }
+
+    fn build_takeover(&self, context: &mut Context) -> Option<Takeover> {
+        let Phase::Prepare { promises } = &self.phase else { return None };
+        let promises = || promises.values().map(|(_, promise)| promise);
+        let mut config = VolumeConfig::clone(&self.config);
+        let commit_index = promises().map(|promise| promise.commit_index).max()?;
+
+        // Commits are in index order, so nothing past the first hole was acknowledged.
+        let mut valid: BTreeMap<LogIndex, &Entry> = promises()
+            .flat_map(|promise| &promise.tail)
+            .filter(|entry| config.epoch_history.is_valid(entry.epoch, entry.index))
+            .map(|entry| (entry.index, entry))
+            .collect();
+        let recovered: Vec<Entry> =
+            (commit_index + 1..).map_while(|index| valid.remove(&index).cloned()).collect();
+        let cut = commit_index + recovered.len() as u64;
+
+        // A promise is sent after a sync, so the completeness that it reports is durable.
+        let is_quorum_complete = |index: &LogIndex| {
+            self.config.has_quorum(|member| {
+                self.get_promise(member).is_some_and(|promise| promise.complete_index >= *index)
+            })
+        };
+        let complete_index =
+            promises().map(|promise| promise.complete_index).filter(is_quorum_complete).max();
+        config.epoch_history.start_epoch(self.epoch, cut);
+        config.epoch_history.prune(complete_index.unwrap_or(0));
+
+        let previous_epoch = std::mem::replace(&mut config.stamp.epoch, self.epoch);
+        config.stamp.generation += 1;
+        let is_recent = config.events.last().is_some_and(|event| {
+            context.unix_time.abs_diff(event.unix_time) < FAILOVER_STREAK_SECONDS
+        });
+        if !is_recent {
+            config.failover_streak = 0;
+        }
+        let reason = if previous_epoch == Epoch::default() {
+            "first controller"
+        } else if self.handover_from.is_some() {
+            "handover"
+        } else {
+            config.failover_streak += 1;
+            "failover"
+        };
+        let host = context.directory.get_host_name(context.id);
+        config.record_event(context.unix_time, format!("controller on {host} ({reason})"));
+        Some(Takeover { config, previous_epoch, commit_index, recovered })
+    }
+}
+
+/// Lets `node` check `positions` itself, since it may not reach the host that witnessed them.
+fn send_evidence(context: &mut Context, node: NodeId, positions: Vec<DiskPosition>) {
+    context.send(node, Message::WitnessReport { incarnation: None, positions });
+}

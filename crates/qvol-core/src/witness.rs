@@ -1,0 +1,113 @@
+//! Detects a disk that was restored, rolled back or copied: its peers remember a position in its
+//! history that the disk itself lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, Incarnation, NodeId, WalPosition};
+
+/// A durable state that a node has told others about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskPosition {
+    pub disk: DiskId,
+    /// Counts the starts on this disk.
+    pub boot_number: u64,
+    pub incarnation: Incarnation,
+    pub position: WalPosition,
+}
+
+/// The recent starts on one disk, each with the position that it recovered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskHistory {
+    disk: DiskId,
+    first_boot_number: u64,
+    boots: Vec<(Incarnation, WalPosition)>,
+}
+
+impl DiskHistory {
+    /// A witness that was away for more starts than this can no longer be checked.
+    const MAX_BOOT_COUNT: usize = 64;
+
+    pub(crate) fn new(disk: DiskId) -> Self {
+        Self { disk, ..Self::default() }
+    }
+
+    pub(crate) fn get_disk(&self) -> DiskId {
+        self.disk
+    }
+
+    pub(crate) fn record_boot(&mut self, incarnation: Incarnation, recovered: WalPosition) {
+        self.boots.push((incarnation, recovered));
+        if self.boots.len() > Self::MAX_BOOT_COUNT {
+            self.boots.remove(0);
+            self.first_boot_number += 1;
+        }
+    }
+
+    /// Returns `position` in the latest boot.
+    pub(crate) fn get_position(&self, position: WalPosition) -> Option<DiskPosition> {
+        let (incarnation, _) = *self.boots.last()?;
+        let boot_number = self.first_boot_number + self.boots.len() as u64 - 1;
+        Some(DiskPosition { disk: self.disk, boot_number, incarnation, position })
+    }
+
+    /// Whether this disk once reached `witnessed`, and has lost it.
+    pub(crate) fn is_contradicted_by(&self, witnessed: &DiskPosition) -> bool {
+        if witnessed.disk != self.disk || witnessed.boot_number < self.first_boot_number {
+            return false;
+        }
+        let boot_index = (witnessed.boot_number - self.first_boot_number) as usize;
+        self.boots.get(boot_index).is_none_or(|boot| boot.0 != witnessed.incarnation)
+            || self.boots.get(boot_index + 1).is_some_and(|next| next.1 < witnessed.position)
+    }
+}
+
+/// The positions that peers have reported, one per incarnation, until the peer has checked them.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Witnesses {
+    positions: BTreeMap<NodeId, Vec<DiskPosition>>,
+    unsaved: BTreeSet<NodeId>,
+}
+
+impl Witnesses {
+    const MAX_INCARNATION_COUNT: usize = 8;
+
+    pub fn restore(&mut self, node: NodeId, positions: Vec<DiskPosition>) {
+        self.positions.insert(node, positions);
+    }
+
+    pub fn get(&self, node: NodeId) -> &[DiskPosition] {
+        self.positions.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Records `latest`. `is_checked` says that its incarnation has checked this node's report.
+    pub fn record(&mut self, node: NodeId, latest: DiskPosition, is_checked: bool) {
+        let positions = self.positions.entry(node).or_default();
+        let old_count = positions.len();
+        if is_checked {
+            positions
+                .retain(|old| old.disk != latest.disk || old.boot_number >= latest.boot_number);
+        }
+        let is_same_boot = |old: &&mut DiskPosition| {
+            (old.disk, old.incarnation) == (latest.disk, latest.incarnation)
+        };
+        let is_trimmed = positions.len() < old_count;
+        match positions.iter_mut().find(is_same_boot) {
+            Some(old) if old.position >= latest.position && !is_trimmed => return,
+            Some(old) => old.position = old.position.max(latest.position),
+            None => positions.push(latest),
+        }
+        if positions.len() > Self::MAX_INCARNATION_COUNT {
+            // Positions on a replaced disk prove nothing. Otherwise the oldest is the unchecked one.
+            let other_disk = positions.iter().position(|old| old.disk != latest.disk);
+            positions.remove(other_disk.unwrap_or(Self::MAX_INCARNATION_COUNT - 1));
+        }
+        self.unsaved.insert(node);
+    }
+
+    /// Returns the nodes whose positions have changed since the last call.
+    pub fn take_unsaved(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.unsaved)
+    }
+}

@@ -32,12 +32,15 @@ impl<S: Storage> Node<S> {
 
     pub(super) fn run_timers(&mut self) {
         let now = self.context.now;
+        if !self.context.needs_fast_tick {
+            self.timers.fast_at = now;
+        }
         if now < self.get_next_tick() {
             return;
         }
         let context = &mut self.context;
         context.needs_fast_tick = false;
-        // A longer gap says only that nothing was pending.
+        // A longer gap is this process's own delay, and no member's fault.
         let elapsed = (now - std::mem::replace(&mut self.timers.fast_at, now)).min(FAST_TICK * 2);
         self.controllers.values_mut().for_each(|controller| controller.tick_fast(context, elapsed));
         self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));

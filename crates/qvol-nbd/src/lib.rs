@@ -12,7 +12,7 @@ pub mod wire;
 
 pub use buffers::{Input, Output, get_zeroes};
 pub use handshake::{Export, Handshake, HandshakeEvent, Refusal, TlsPolicy};
-pub use reply::{Errno, Extent, MAX_EXTENT_COUNT, ReadSegment};
+pub use reply::{Errno, Extent, ReadSegment};
 pub use request::{Command, Decoded, Request, RequestHeader, Session};
 
 /// The largest read or write, in bytes.

@@ -2,7 +2,10 @@
 
 use bytes::{Buf, Bytes};
 
-use crate::{Errno, Export, Input, MAX_PAYLOAD_BYTES, ProtocolError, wire::*};
+use crate::{
+    Errno, Export, Input, MAX_PAYLOAD_BYTES, ProtocolError, get_zeroes, reply::MAX_EXTENT_COUNT,
+    wire::*,
+};
 
 /// A request as the client sent it, which the functions that reply take back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +57,8 @@ pub enum Command {
 pub struct Request {
     pub header: RequestHeader,
     pub command: Command,
+    /// The most bytes of data that the request or its reply holds.
+    pub data_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +87,7 @@ impl Session {
     }
 
     /// Decodes the next request. Before it allocates anything for a request, it asks `admit`, with
-    /// the bytes of data that the request or its reply will hold. Each request is admitted once.
+    /// its [`Request::data_bytes`]. Each request is admitted once.
     pub fn decode_request(
         &mut self,
         input: &mut Input,
@@ -99,8 +104,13 @@ impl Session {
             return Ok(Decoded::Disconnect);
         }
         let command = self.validate(&header);
-        let has_data = matches!(command, Command::Read | Command::Write(_));
-        if !admit(if has_data { header.length as usize } else { 0 }) {
+        let data_bytes = match command {
+            Command::Read | Command::Write(_) => header.length as usize,
+            Command::AllocateZeroes => get_zeroes(header.length.into()).len(),
+            Command::BlockStatus => 8 * MAX_EXTENT_COUNT,
+            _ => 0,
+        };
+        if !admit(data_bytes) {
             return Ok(Decoded::Blocked);
         }
         input.consume(REQUEST_HEADER_BYTES);
@@ -108,7 +118,7 @@ impl Session {
             return Ok(self.continue_write(header, input));
         }
         input.skip_bytes = header.get_payload_bytes();
-        Ok(Decoded::Request(Request { header, command }))
+        Ok(Decoded::Request(Request { header, command, data_bytes }))
     }
 
     /// Whether the undecoded part of `input` is complete requests followed by NBD_CMD_DISC.
@@ -134,7 +144,11 @@ impl Session {
         let payload = input.take_payload(header.length as usize);
         self.partial_write = payload.is_none().then_some(header);
         payload.map_or(Decoded::NeedInput, |data| {
-            Decoded::Request(Request { header, command: Command::Write(data) })
+            Decoded::Request(Request {
+                header,
+                data_bytes: data.len(),
+                command: Command::Write(data),
+            })
         })
     }
 

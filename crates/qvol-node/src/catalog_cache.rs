@@ -1,0 +1,143 @@
+//! The catalog's copy on the node's own disk, from which the node boots without the store.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+    sync::mpsc::{self, Receiver, RecvTimeoutError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use qvol_core::{CatalogSnapshot, compute_checksum};
+
+/// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
+const MAGIC: &[u8] = b"qvolcat1";
+/// Creating thousands of volumes changes the catalog constantly, and each save writes all of it.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the saved catalog, or `None` if there is no usable one: peers have it too.
+pub fn load_catalog(path: &Path) -> Option<CatalogSnapshot> {
+    let result = fs::read(path).and_then(|bytes| {
+        decode_catalog(&bytes).ok_or_else(|| io::Error::other("damaged, or of another version"))
+    });
+    if let Err(error) = &result
+        && error.kind() != ErrorKind::NotFound
+    {
+        tracing::warn!(path = %path.display(), %error, "ignoring the catalog cache");
+    }
+    result.ok()
+}
+
+fn decode_catalog(bytes: &[u8]) -> Option<CatalogSnapshot> {
+    let (checksum, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+    (u32::from_le_bytes(*checksum) == compute_checksum(body))
+        .then(|| postcard::from_bytes(body).ok())?
+}
+
+/// Replaces the file atomically. After a power loss it may be the previous one, which is harmless.
+fn save_catalog(path: &Path, catalog: &CatalogSnapshot) -> io::Result<()> {
+    let body = postcard::to_stdvec(catalog).map_err(io::Error::other)?;
+    let temporary_path = path.with_added_extension("new");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(&[MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat())?;
+    file.sync_data()?;
+    fs::rename(temporary_path, path)
+}
+
+/// Saves catalogs on its own thread, so that a slow disk never blocks the event loop.
+pub struct CatalogWriter {
+    sender: mpsc::SyncSender<CatalogSnapshot>,
+    thread: JoinHandle<()>,
+    next_save_time: Duration,
+    is_changed: bool,
+}
+
+impl CatalogWriter {
+    pub fn start(path: PathBuf) -> io::Result<Self> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let thread = thread::Builder::new()
+            .name("catalog-cache".into())
+            .spawn(move || save_catalogs(&path, &receiver))?;
+        Ok(Self { sender, thread, next_save_time: Duration::ZERO, is_changed: false })
+    }
+
+    pub fn mark_changed(&mut self) {
+        self.is_changed = true;
+    }
+
+    pub fn save_if_due(&mut self, now: Duration, catalog: &CatalogSnapshot) {
+        if self.is_changed && now >= self.next_save_time {
+            self.is_changed = self.sender.try_send(catalog.clone()).is_err();
+            self.next_save_time = now + SAVE_INTERVAL;
+        }
+    }
+
+    /// Saves any last change, and waits for it.
+    pub fn finish(self, catalog: &CatalogSnapshot) {
+        let is_sent = !self.is_changed || self.sender.send(catalog.clone()).is_ok();
+        drop(self.sender);
+        if self.thread.join().is_err() || !is_sent {
+            tracing::warn!("the thread that saves the catalog cache has failed");
+        }
+    }
+}
+
+/// Retries a failed save, such as on a full disk, until it succeeds or a newer catalog arrives.
+fn save_catalogs(path: &Path, receiver: &Receiver<CatalogSnapshot>) {
+    while let Ok(mut catalog) = receiver.recv() {
+        while let Err(error) = save_catalog(path, &catalog) {
+            tracing::warn!(path = %path.display(), %error, "cannot save the catalog cache");
+            match receiver.recv_timeout(30 * SAVE_INTERVAL) {
+                Ok(newer_catalog) => catalog = newer_catalog,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qvol_core::{NodeId, VolumeId, VolumeLocation};
+
+    use super::*;
+
+    fn build_catalog(name: &str) -> CatalogSnapshot {
+        let location = VolumeLocation { volume: VolumeId(7), nodes: vec![NodeId(1), NodeId(2)] };
+        CatalogSnapshot { volumes: Arc::new([(name.into(), location)].into()), ..<_>::default() }
+    }
+
+    #[test]
+    fn finish_saves_a_change_that_the_rate_limit_deferred() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog");
+        let mut writer = CatalogWriter::start(path.clone()).unwrap();
+        for name in ["first", "second"] {
+            writer.mark_changed();
+            writer.save_if_due(Duration::ZERO, &build_catalog(name));
+        }
+        assert!(writer.is_changed);
+        writer.finish(&build_catalog("second"));
+        assert_eq!(load_catalog(&path), Some(build_catalog("second")));
+    }
+
+    #[test]
+    fn missing_truncated_or_corrupt_file_is_ignored() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog");
+        assert_eq!(load_catalog(&path), None);
+        save_catalog(&path, &build_catalog("disk")).unwrap();
+        let intact_bytes = fs::read(&path).unwrap();
+        for index in 0..intact_bytes.len() {
+            fs::write(&path, &intact_bytes[..index]).unwrap();
+            assert_eq!(load_catalog(&path), None, "truncated to {index} bytes");
+            let mut corrupt_bytes = intact_bytes.clone();
+            corrupt_bytes[index] ^= 1;
+            fs::write(&path, corrupt_bytes).unwrap();
+            assert_eq!(load_catalog(&path), None, "corrupt at byte {index}");
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The host-wide limit on the memory that NBD requests and unsent replies hold.
+//!
+//! A volume may hold a fraction of what is still free. Volumes without a quorum and clients that do
+//! not read therefore get ever smaller shares, and leave room for the others.
+
+use std::{cell::Cell, rc::Rc};
+
+const HOST_LIMIT_BYTES: usize = 512 << 20;
+/// A volume's share is 16 MiB on an idle host: over 10 ms of a 10 Gb link.
+const SHARE_DIVISOR: usize = 32;
+/// The share for a connection that holds nothing, which lets through a request of the largest size.
+const FIRST_REQUEST_SHARE_DIVISOR: usize = 2;
+
+/// The bytes that a host or a volume holds. Clones share the count.
+pub type Usage = Rc<Cell<usize>>;
+
+/// One connection's part of the budget, returned when it is dropped.
+#[derive(Debug)]
+pub struct Account {
+    host: Usage,
+    volume: Usage,
+    held_bytes: usize,
+}
+
+impl Account {
+    pub fn new(host: Usage, volume: Usage) -> Self {
+        Self { host, volume, held_bytes: 0 }
+    }
+
+    pub fn get_volume_usage(&self) -> Usage {
+        self.volume.clone()
+    }
+
+    pub fn can_admit(&self, bytes: usize) -> bool {
+        let free_bytes = HOST_LIMIT_BYTES.saturating_sub(self.host.get());
+        let divisor =
+            if self.held_bytes == 0 { FIRST_REQUEST_SHARE_DIVISOR } else { SHARE_DIVISOR };
+        self.volume.get() + bytes <= free_bytes / divisor
+    }
+
+    pub fn set_held_bytes(&mut self, bytes: usize) {
+        for usage in [&self.host, &self.volume] {
+            usage.set(usage.get() + bytes - self.held_bytes);
+        }
+        self.held_bytes = bytes;
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.set_held_bytes(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGEST_REQUEST_BYTES: usize = 33 << 20;
+
+    /// Returns a connection that has taken all that it can, in requests of `request_bytes`.
+    fn fill_account(host: &Usage, volume: Usage, request_bytes: usize) -> Account {
+        let mut account = Account::new(host.clone(), volume);
+        while account.can_admit(request_bytes) {
+            account.set_held_bytes(account.held_bytes + request_bytes);
+        }
+        account
+    }
+
+    #[test]
+    fn stuck_volumes_leave_room_for_the_largest_request() {
+        let host = Usage::default();
+        let stuck: Vec<_> = (0..45).map(|_| fill_account(&host, <_>::default(), 65_536)).collect();
+        assert!(Account::new(host.clone(), <_>::default()).can_admit(LARGEST_REQUEST_BYTES));
+        drop(stuck);
+        assert_eq!(host.get(), 0);
+    }
+
+    #[test]
+    fn many_connections_to_one_volume_hold_at_most_half() {
+        let (host, volume) = (Usage::default(), Usage::default());
+        let _stuck: Vec<_> =
+            (0..1000).map(|_| fill_account(&host, volume.clone(), LARGEST_REQUEST_BYTES)).collect();
+        assert!((LARGEST_REQUEST_BYTES..=HOST_LIMIT_BYTES / 2).contains(&host.get()));
+        assert!(Account::new(host.clone(), <_>::default()).can_admit(LARGEST_REQUEST_BYTES));
+    }
+
+    #[test]
+    fn largest_requests_on_many_volumes_stay_within_the_limit() {
+        let host = Usage::default();
+        let _stuck: Vec<_> =
+            (0..1000).map(|_| fill_account(&host, <_>::default(), LARGEST_REQUEST_BYTES)).collect();
+        assert!(host.get() <= HOST_LIMIT_BYTES);
+        assert!(Account::new(host.clone(), <_>::default()).can_admit(8 << 20));
+    }
+}

@@ -1,0 +1,317 @@
+//! One NBD connection, from its greeting to its close.
+
+use std::{io, sync::Arc, time::Duration};
+
+use mio::{Registry, Token};
+use qvol_core::{ClientId, ConnectionId, Node, OpenError, Storage, validate_name};
+use qvol_nbd::{Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal};
+use rustls::ServerConfig;
+
+use super::{
+    ExportPolicy,
+    budget::Account,
+    listener::Accepted,
+    requests::{Requests, Wait},
+    stream::Stream,
+};
+
+/// The bytes read from one connection before the others get their turn.
+const RECEIVE_QUANTUM_BYTES: usize = 256 << 10;
+/// The seconds that a client may keep a handshake or a close waiting, in total.
+const CLIENT_TIMEOUT_SECONDS: u32 = 10;
+
+/// Why a connection ends.
+#[derive(Debug, thiserror::Error)]
+pub enum CloseReason {
+    #[error("the client disconnected")]
+    Disconnected,
+    #[error("the client did not finish the handshake within {CLIENT_TIMEOUT_SECONDS} s")]
+    Timeout,
+    #[error(transparent)]
+    Protocol(#[from] ProtocolError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub enum Phase {
+    Negotiating,
+    /// The reply to NBD_OPT_STARTTLS is being sent in plaintext.
+    StartingTls,
+    /// Waits for the volume's closed connections to finish their requests.
+    OpenRequested,
+    /// Waits for [`qvol_core::Event::Opened`].
+    Opening(ConnectionId, Account),
+    Serving(Requests),
+    /// Only the rest of the output is left to send.
+    Closing,
+}
+
+/// What a connection needs from the event loop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    Runnable,
+    /// No event of its own will say when it can go on, so it is checked in each iteration.
+    Blocked,
+    Idle,
+}
+
+pub struct Connection {
+    pub stream: Stream,
+    pub output: Output,
+    pub phase: Phase,
+    pub client: ClientId,
+    /// The volume last asked for, without any `@ID`.
+    pub volume_name: String,
+    pub listener_index: usize,
+    pub is_scheduled: bool,
+    input: Input,
+    handshake: Handshake,
+    tls_config: Option<Arc<ServerConfig>>,
+    /// The input may hold a complete option or request, although the socket is drained.
+    has_undecoded_input: bool,
+    /// The client has hung up, and the input holds all that it sent, up to NBD_CMD_DISC.
+    is_draining: bool,
+    is_output_discarded: bool,
+    waited_seconds: u32,
+}
+
+impl Connection {
+    pub fn register(
+        accepted: Accepted,
+        listener_index: usize,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let mut output = Output::default();
+        Ok(Self {
+            stream: Stream::register(accepted.socket, registry, token)?,
+            handshake: Handshake::new(accepted.tls_policy, &mut output),
+            output,
+            phase: Phase::Negotiating,
+            client: accepted.client,
+            volume_name: String::new(),
+            listener_index,
+            is_scheduled: false,
+            input: Input::default(),
+            tls_config: accepted.tls_config,
+            has_undecoded_input: false,
+            is_draining: false,
+            is_output_discarded: false,
+            waited_seconds: 0,
+        })
+    }
+
+    /// Returns the id and the account under which the node knows the connection, if it does.
+    pub fn get_attachment(&self) -> Option<(ConnectionId, &Account)> {
+        match &self.phase {
+            Phase::Opening(id, account) => Some((*id, account)),
+            Phase::Serving(requests) => Some((requests.id, &requests.account)),
+            _ => None,
+        }
+    }
+
+    /// Whether the client has closed the connection while its requests may still take effect.
+    pub fn is_finishing_requests(&self) -> bool {
+        matches!(&self.phase, Phase::Serving(requests)
+            if requests.wait == Wait::Disconnect || self.stream.has_hung_up())
+    }
+
+    pub fn get_readiness(&self) -> Readiness {
+        let is_readable = self.stream.is_readable();
+        let is_runnable = match &self.phase {
+            _ if self.stream.has_hung_up() && !self.is_draining => true,
+            Phase::Negotiating => {
+                self.output.is_empty() && (is_readable || self.has_undecoded_input)
+            }
+            Phase::OpenRequested => return Readiness::Blocked,
+            Phase::Serving(requests) => match requests.wait {
+                Wait::Input => is_readable || self.has_undecoded_input,
+                Wait::Budget(bytes) if !requests.can_admit(bytes) => return Readiness::Blocked,
+                Wait::Budget(_) => true,
+                Wait::Disconnect => requests.is_idle(),
+            },
+            Phase::StartingTls | Phase::Opening(..) | Phase::Closing => false,
+        };
+        if is_runnable { Readiness::Runnable } else { Readiness::Idle }
+    }
+
+    /// Reads and handles what the client has sent.
+    pub fn receive(
+        &mut self,
+        node: &mut Node<impl Storage>,
+        policy: &ExportPolicy,
+        now: Duration,
+    ) -> Result<(), CloseReason> {
+        let mut received_bytes = 0;
+        loop {
+            self.check_hangup()?;
+            let needs_input = self.decode_input(node, policy, now)?;
+            let has_turn = received_bytes < RECEIVE_QUANTUM_BYTES;
+            if !(needs_input && has_turn && self.stream.is_readable()) {
+                return Ok(());
+            }
+            received_bytes += self.stream.receive(self.input.get_receive_buffer())?;
+        }
+    }
+
+    /// Ends a connection that the client closed without NBD_CMD_DISC, before any more of its
+    /// requests start: the client may since have written newer data through another connection.
+    pub fn check_hangup(&mut self) -> Result<(), CloseReason> {
+        if !self.stream.has_hung_up() || self.is_draining {
+            return Ok(());
+        }
+        self.is_draining = true;
+        match &self.phase {
+            Phase::Serving(requests) => {
+                // The kernel's socket buffer bounds what is left to read.
+                while self.stream.receive(self.input.get_receive_buffer())? > 0 {}
+                self.has_undecoded_input = true;
+                let is_orderly = requests.session.has_queued_disconnect(&self.input);
+                is_orderly.then_some(()).ok_or(CloseReason::Disconnected)
+            }
+            Phase::Closing => Ok(()),
+            _ => Err(CloseReason::Disconnected),
+        }
+    }
+
+    /// Returns whether the connection can go on only with more input.
+    fn decode_input(
+        &mut self,
+        node: &mut Node<impl Storage>,
+        policy: &ExportPolicy,
+        now: Duration,
+    ) -> Result<bool, ProtocolError> {
+        match &mut self.phase {
+            // One option at a time bounds the output for a client that does not read.
+            Phase::Negotiating if self.output.is_empty() => self.decode_option(node, policy),
+            Phase::Serving(requests) => {
+                requests.start_requests(&mut self.input, &mut self.output, node, now)?;
+                self.has_undecoded_input = false;
+                let wait = requests.wait;
+                if wait == Wait::Disconnect && requests.is_idle() {
+                    node.close_connection(requests.id);
+                    self.phase = Phase::Closing;
+                }
+                Ok(wait == Wait::Input)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn decode_option(
+        &mut self,
+        node: &Node<impl Storage>,
+        policy: &ExportPolicy,
+    ) -> Result<bool, ProtocolError> {
+        let event = self.handshake.decode_option(&mut self.input, &mut self.output)?;
+        self.has_undecoded_input = event != HandshakeEvent::NeedInput;
+        match event {
+            HandshakeEvent::NeedInput | HandshakeEvent::Answered => {}
+            HandshakeEvent::StartTls => self.phase = Phase::StartingTls,
+            HandshakeEvent::Abort => self.phase = Phase::Closing,
+            HandshakeEvent::List => {
+                let names = node.list_volume_names();
+                let names = names.iter().map(String::as_str).filter(|name| policy.allows(name));
+                self.handshake.answer_list(names, &mut self.output);
+            }
+            HandshakeEvent::Open(export_name) => match self.select_volume(&export_name, policy) {
+                Ok(()) => self.phase = Phase::OpenRequested,
+                Err(refusal) => _ = self.handshake.answer_open(Err(refusal), &mut self.output)?,
+            },
+        }
+        Ok(!self.has_undecoded_input)
+    }
+
+    /// Sets the volume and the client's label from `export_name`, which is `NAME` or `NAME@ID`.
+    fn select_volume(&mut self, export_name: &str, policy: &ExportPolicy) -> Result<(), Refusal> {
+        let (name, id) = match export_name.split_once('@') {
+            Some((name, id)) => (name, Some(id)),
+            None => (export_name, None),
+        };
+        for part in [name].into_iter().chain(id) {
+            validate_name(part).map_err(|error| {
+                Refusal::Unknown(format!("the export name must be NAME or NAME@ID; {error}"))
+            })?;
+        }
+        if !policy.allows(name) {
+            return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
+        }
+        self.volume_name = name.to_owned();
+        if let ClientId::Remote { label, .. } = &mut self.client {
+            *label = id.map(str::to_owned);
+        }
+        Ok(())
+    }
+
+    /// Answers the option that asked for the volume.
+    pub fn finish_open(
+        &mut self,
+        result: Result<u64, OpenError>,
+        node: &mut Node<impl Storage>,
+        policy: &ExportPolicy,
+    ) -> Result<(), CloseReason> {
+        let Phase::Opening(id, account) = std::mem::replace(&mut self.phase, Phase::Negotiating)
+        else {
+            return Err(io::Error::other("the node opened a connection twice").into());
+        };
+        let result = result
+            .map(|size_bytes| Export { size_bytes, is_read_only: policy.is_read_only })
+            .map_err(|error| Refusal::Unknown(format!("volume {:?}: {error}", self.volume_name)));
+        match self.handshake.answer_open(result, &mut self.output) {
+            Ok(Some(session)) => {
+                self.phase = Phase::Serving(Requests::new(id, session, account));
+                self.waited_seconds = 0;
+                Ok(())
+            }
+            other => {
+                node.close_connection(id);
+                Ok(other.map(drop)?)
+            }
+        }
+    }
+
+    /// Sends the output, with one system call unless it is very long.
+    pub fn flush(&mut self, registry: &Registry) -> Result<(), CloseReason> {
+        let mut is_sent = true;
+        if !self.is_output_discarded {
+            match self.stream.send(&mut self.output, registry) {
+                Ok(is_complete) => is_sent = is_complete,
+                // Requests that precede an NBD_CMD_DISC still take effect.
+                Err(_) if self.stream.has_hung_up() => self.is_output_discarded = true,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if self.is_output_discarded {
+            self.output = Output::default();
+        }
+        match &mut self.phase {
+            Phase::Serving(requests) => requests.update_account(&self.output),
+            Phase::Closing if is_sent => return Err(CloseReason::Disconnected),
+            Phase::StartingTls if is_sent => {
+                let config = self.tls_config.clone();
+                self.stream.start_tls(config.ok_or(io::Error::other("TLS is not configured"))?)?;
+                self.phase = Phase::Negotiating;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Called once a second. Counting the calls, and not the clock, spares the clients of a node
+    /// that was paused. Time spent waiting for the cluster does not count.
+    pub fn count_second(&mut self) -> Result<(), CloseReason> {
+        let is_waiting_for_client = match self.phase {
+            Phase::Negotiating | Phase::StartingTls | Phase::Closing => true,
+            Phase::Serving(_) => self.is_draining && !self.output.is_empty(),
+            Phase::OpenRequested | Phase::Opening(..) => false,
+        };
+        self.waited_seconds += u32::from(is_waiting_for_client);
+        if self.waited_seconds > CLIENT_TIMEOUT_SECONDS {
+            match self.phase {
+                Phase::Serving(_) | Phase::Closing => self.is_output_discarded = true,
+                _ => return Err(CloseReason::Timeout),
+            }
+        }
+        Ok(())
+    }
+}

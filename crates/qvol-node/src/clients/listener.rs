@@ -1,0 +1,100 @@
+//! Accepts NBD connections, and decides what each must prove.
+
+use std::{
+    io::{self, ErrorKind},
+    net::TcpListener,
+    os::{
+        fd::{AsFd, AsRawFd, OwnedFd},
+        unix::net::UnixListener,
+    },
+    sync::Arc,
+    time::Duration,
+};
+
+use ipnet::IpNet;
+use mio::{Interest, Registry, Token, unix::SourceFd};
+use qvol_core::ClientId;
+use qvol_nbd::TlsPolicy;
+use rustix::{io::ioctl_fionbio, net::sockopt};
+use rustls::ServerConfig;
+
+use super::identity::ProcessTable;
+
+pub enum ListenerSocket {
+    Unix(UnixListener),
+    Tcp { socket: TcpListener, allowed_networks: Vec<IpNet>, tls: Option<Arc<ServerConfig>> },
+}
+
+pub struct Listener {
+    socket: ListenerSocket,
+    pub is_readable: bool,
+    pub connection_count: usize,
+}
+
+pub struct Accepted {
+    pub socket: OwnedFd,
+    pub client: ClientId,
+    pub tls_policy: TlsPolicy,
+    pub tls_config: Option<Arc<ServerConfig>>,
+}
+
+impl Listener {
+    pub fn register(socket: ListenerSocket, registry: &Registry, token: Token) -> io::Result<Self> {
+        let descriptor = match &socket {
+            ListenerSocket::Unix(socket) => socket.as_fd(),
+            ListenerSocket::Tcp { socket, .. } => socket.as_fd(),
+        };
+        ioctl_fionbio(descriptor, true)?;
+        registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self { socket, is_readable: true, connection_count: 0 })
+    }
+
+    /// Returns the next connection, or why it was closed at once.
+    ///
+    /// After a failure such as EMFILE the listener counts as drained, so that the loop does not
+    /// spin. The caller sets `is_readable` again later.
+    pub fn accept(&mut self, processes: &ProcessTable) -> Option<io::Result<Accepted>> {
+        let result = match &self.socket {
+            ListenerSocket::Unix(listener) => listener.accept().map(|(socket, _)| {
+                let client = processes.identify_peer(&socket)?;
+                let tls_policy = TlsPolicy::Unavailable;
+                Ok(Accepted { socket: socket.into(), client, tls_policy, tls_config: None })
+            }),
+            ListenerSocket::Tcp { socket, allowed_networks, tls } => {
+                socket.accept().map(|(socket, address)| {
+                    let address = address.ip().to_canonical();
+                    let is_allowed = allowed_networks.iter().any(|net| net.contains(&address));
+                    let tls_policy = match (is_allowed, tls) {
+                        (true, None) => TlsPolicy::Unavailable,
+                        (true, Some(_)) => TlsPolicy::Optional,
+                        (false, _) => TlsPolicy::Required,
+                    };
+                    configure_tcp(&socket)?;
+                    let client = ClientId::Remote { address, label: None };
+                    Ok(Accepted {
+                        socket: socket.into(),
+                        client,
+                        tls_policy,
+                        tls_config: tls.clone(),
+                    })
+                })
+            }
+        };
+        if let Err(error) = &result {
+            self.is_readable = error.kind() == ErrorKind::ConnectionAborted;
+            if error.kind() != ErrorKind::WouldBlock {
+                tracing::warn!(%error, "cannot accept an NBD connection");
+            }
+        }
+        result.ok()
+    }
+}
+
+/// Keepalive ends the connection of a machine that lost power, which would otherwise stay the writer.
+fn configure_tcp(socket: impl AsFd + Copy) -> io::Result<()> {
+    sockopt::set_tcp_nodelay(socket, true)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, Duration::from_secs(15))?;
+    sockopt::set_tcp_keepintvl(socket, Duration::from_secs(5))?;
+    Ok(sockopt::set_tcp_keepcnt(socket, 3)?)
+}

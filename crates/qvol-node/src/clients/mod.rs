@@ -1,0 +1,325 @@
+//! The NBD listeners and connections of a node, served in turn.
+
+mod budget;
+mod connection;
+mod identity;
+mod listener;
+mod requests;
+mod stream;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    ops::Range,
+    time::Duration,
+};
+
+use mio::{Registry, Token, event::Event};
+use qvol_core::{ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage};
+use slab::Slab;
+
+use self::{
+    budget::{Account, Usage},
+    connection::{CloseReason, Connection, Phase, Readiness},
+    identity::ProcessTable,
+    listener::{Accepted, Listener, ListenerSocket},
+};
+use crate::NbdOptions;
+
+/// A connection's token is its index. The index is also the low bits of its [`ConnectionId`]s, whose
+/// high bits make them unique. The listeners' tokens follow.
+const INDEX_BITS: u32 = 17;
+const FIRST_LISTENER_TOKEN: usize = 1 << INDEX_BITS;
+pub const TOKENS: Range<usize> = 0..FIRST_LISTENER_TOKEN + 2;
+
+/// A flood of connections must not hold up the requests of the established ones.
+const MAX_ACCEPTS_PER_ITERATION: usize = 32;
+
+pub struct ExportPolicy {
+    allowed_volumes: Option<BTreeSet<String>>,
+    is_read_only: bool,
+}
+
+impl ExportPolicy {
+    fn allows(&self, name: &str) -> bool {
+        self.allowed_volumes.as_ref().is_none_or(|names| names.contains(name))
+    }
+}
+
+pub struct Clients {
+    registry: Registry,
+    listeners: Vec<Listener>,
+    connections: Slab<Connection>,
+    /// The connections that have something to read or send, or that are blocked.
+    scheduled: VecDeque<usize>,
+    policy: ExportPolicy,
+    max_connections: usize,
+    processes: ProcessTable,
+    usage: Usage,
+    open_count: u64,
+    /// The node was given input after its last poll.
+    needs_poll: bool,
+    is_accepting: bool,
+    metrics: LoopMetrics,
+}
+
+impl Clients {
+    pub fn new(options: NbdOptions, registry: &Registry) -> io::Result<Self> {
+        let NbdOptions { allowed_networks, tls_config: tls, .. } = options;
+        let unix_socket = options.unix_listener.map(ListenerSocket::Unix);
+        let tcp_socket = options.tcp_listener.map(|socket| ListenerSocket::Tcp {
+            socket,
+            allowed_networks,
+            tls,
+        });
+        let listeners = (unix_socket.into_iter().chain(tcp_socket).zip(FIRST_LISTENER_TOKEN..))
+            .map(|(socket, token)| Listener::register(socket, registry, Token(token)))
+            .collect::<io::Result<_>>()?;
+        Ok(Self {
+            registry: registry.try_clone()?,
+            listeners,
+            connections: Slab::new(),
+            scheduled: VecDeque::new(),
+            policy: ExportPolicy {
+                allowed_volumes: options.allowed_volumes,
+                is_read_only: options.is_read_only,
+            },
+            max_connections: options.max_connections.into(),
+            processes: ProcessTable::open()?,
+            usage: Usage::default(),
+            open_count: 0,
+            needs_poll: false,
+            is_accepting: true,
+            metrics: LoopMetrics::default(),
+        })
+    }
+
+    /// Returns the metrics, with those of the links and of the loop at zero.
+    pub fn get_metrics(&self) -> LoopMetrics {
+        LoopMetrics {
+            connection_count: self.connections.len() as u64,
+            request_memory_bytes: self.usage.get() as u64,
+            ..self.metrics.clone()
+        }
+    }
+
+    /// New connections then wait in the listening socket, which may outlive the process.
+    pub fn stop_accepting(&mut self) {
+        self.is_accepting = false;
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let Token(token) = event.token();
+        if let Some(index) = token.checked_sub(FIRST_LISTENER_TOKEN) {
+            self.listeners[index].is_readable = true;
+        } else if let Some(connection) = self.connections.get_mut(token) {
+            connection.stream.handle_event(event);
+            self.schedule(token);
+        }
+    }
+
+    /// Gives the node the input of each scheduled connection.
+    pub fn receive(&mut self, node: &mut Node<impl Storage>, now: Duration) {
+        self.needs_poll = false;
+        if self.is_accepting {
+            self.accept_connections();
+        }
+        // Who goes first changes, because the first has the first claim on the budget.
+        self.scheduled.rotate_left(usize::from(self.scheduled.len() > 1));
+        self.visit_scheduled(node, |connection, node, policy| {
+            connection.receive(node, policy, now)
+        });
+        for position in 0..self.scheduled.len() {
+            self.open_if_requested(self.scheduled[position], node);
+        }
+    }
+
+    /// Finds the hangups since the last wait among the connections that were read after it.
+    pub fn probe_hangups(&mut self, node: &mut Node<impl Storage>) {
+        self.visit_scheduled(node, |connection, _, _| {
+            connection.stream.probe_hangup();
+            connection.check_hangup()
+        });
+    }
+
+    pub fn finish_open(
+        &mut self,
+        id: ConnectionId,
+        result: Result<u64, OpenError>,
+        node: &mut Node<impl Storage>,
+    ) {
+        let Some(index) = self.find_connection(id) else { return };
+        self.schedule(index);
+        self.needs_poll = true;
+        if let Err(reason) = self.connections[index].finish_open(result, node, &self.policy) {
+            self.close_connection(index, &reason, node);
+        }
+    }
+
+    pub fn complete_request(
+        &mut self,
+        id: ConnectionId,
+        cookie: u64,
+        result: Result<IoReply, IoError>,
+        node: &mut Node<impl Storage>,
+        now: Duration,
+    ) {
+        let Some(index) = self.find_connection(id) else { return };
+        self.schedule(index);
+        let Connection { phase, output, .. } = &mut self.connections[index];
+        if let Phase::Serving(requests) = phase
+            && let Some(request) =
+                requests.complete_request(cookie, result, output, &mut self.metrics, now)
+        {
+            node.submit_request(id, cookie, request);
+            self.needs_poll = true;
+        }
+    }
+
+    /// Sends the replies, and returns whether the loop has more to do without waiting.
+    pub fn flush(&mut self, node: &mut Node<impl Storage>) -> bool {
+        for position in (0..self.scheduled.len()).rev() {
+            let index = self.scheduled[position];
+            if let Err(reason) = self.connections[index].flush(&self.registry) {
+                self.close_connection(index, &reason, node);
+            }
+        }
+        let mut is_runnable =
+            self.is_accepting && self.listeners.iter().any(|listener| listener.is_readable);
+        self.scheduled.retain(|index| {
+            let connection = &mut self.connections[*index];
+            let readiness = connection.get_readiness();
+            is_runnable |= readiness == Readiness::Runnable;
+            connection.is_scheduled = readiness != Readiness::Idle;
+            connection.is_scheduled
+        });
+        self.needs_poll || is_runnable
+    }
+
+    /// Called once a second: applies timeouts, retries failed accepts and unfences dead clients.
+    pub fn run_housekeeping(&mut self, node: &mut Node<impl Storage>) {
+        self.listeners.iter_mut().for_each(|listener| listener.is_readable = true);
+        let indexes: Vec<_> = self.connections.iter().map(|(index, _)| index).collect();
+        for index in indexes {
+            self.schedule(index);
+            if let Err(reason) = self.connections[index].count_second() {
+                self.close_connection(index, &reason, node);
+            }
+        }
+        for client in node.list_fenced_clients() {
+            if self.processes.is_dead(&client) {
+                node.forget_client(&client);
+            }
+        }
+    }
+
+    fn accept_connections(&mut self) {
+        for listener_index in 0..self.listeners.len() {
+            for _ in 0..MAX_ACCEPTS_PER_ITERATION {
+                let listener = &mut self.listeners[listener_index];
+                if !listener.is_readable {
+                    break;
+                }
+                if let Some(result) = listener.accept(&self.processes)
+                    && let Err(error) =
+                        result.and_then(|accepted| self.add_connection(accepted, listener_index))
+                {
+                    tracing::warn!(%error, "refused an NBD connection");
+                    self.metrics.rejected_connection_count += 1;
+                }
+            }
+        }
+    }
+
+    fn add_connection(&mut self, accepted: Accepted, listener_index: usize) -> io::Result<()> {
+        let listener = &mut self.listeners[listener_index];
+        if listener.connection_count >= self.max_connections {
+            let limit = self.max_connections;
+            return Err(io::Error::other(format!("the limit of {limit} connections is reached")));
+        }
+        let index = self.connections.vacant_key();
+        self.connections.insert(Connection::register(
+            accepted,
+            listener_index,
+            &self.registry,
+            Token(index),
+        )?);
+        listener.connection_count += 1;
+        self.schedule(index);
+        Ok(())
+    }
+
+    /// Opens the volume once its closed connections have no request unread or unanswered, so that
+    /// none of their writes can land on one of the new connection.
+    fn open_if_requested(&mut self, index: usize, node: &mut Node<impl Storage>) {
+        let connection = &self.connections[index];
+        if !matches!(connection.phase, Phase::OpenRequested) {
+            return;
+        }
+        let mut volume_usage = Usage::default();
+        for (_, other) in &self.connections {
+            if other.volume_name == connection.volume_name
+                && let Some((_, account)) = other.get_attachment()
+            {
+                if other.is_finishing_requests() {
+                    return;
+                }
+                volume_usage = account.get_volume_usage();
+            }
+        }
+        self.open_count += 1;
+        let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
+        node.open_connection(id, &connection.volume_name, connection.client.clone());
+        let account = Account::new(self.usage.clone(), volume_usage);
+        self.connections[index].phase = Phase::Opening(id, account);
+    }
+
+    fn find_connection(&self, id: ConnectionId) -> Option<usize> {
+        let index = id.0 as usize % (1 << INDEX_BITS);
+        (self.connections.get(index)?.get_attachment()?.0 == id).then_some(index)
+    }
+
+    fn schedule(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.connections[index].is_scheduled, true) {
+            self.scheduled.push_back(index);
+        }
+    }
+
+    /// Calls `visit` on each scheduled connection, and closes those for which it fails.
+    fn visit_scheduled<S: Storage>(
+        &mut self,
+        node: &mut Node<S>,
+        mut visit: impl FnMut(&mut Connection, &mut Node<S>, &ExportPolicy) -> Result<(), CloseReason>,
+    ) {
+        let mut position = 0;
+        while let Some(&index) = self.scheduled.get(position) {
+            match visit(&mut self.connections[index], node, &self.policy) {
+                Ok(()) => position += 1,
+                Err(reason) => self.close_connection(index, &reason, node),
+            }
+        }
+    }
+
+    fn close_connection(
+        &mut self,
+        index: usize,
+        reason: &CloseReason,
+        node: &mut Node<impl Storage>,
+    ) {
+        let connection = self.connections.remove(index);
+        self.scheduled.retain(|other| *other != index);
+        self.listeners[connection.listener_index].connection_count -= 1;
+        if let Some((id, _)) = connection.get_attachment() {
+            node.close_connection(id);
+            self.needs_poll = true;
+        }
+        let (client, volume) = (&connection.client, &connection.volume_name);
+        if let CloseReason::Disconnected = reason {
+            tracing::debug!(?client, volume, "an NBD client disconnected");
+        } else {
+            tracing::warn!(?client, volume, %reason, "closed an NBD connection");
+            self.metrics.rejected_connection_count += 1;
+        }
+        connection.stream.close(&self.registry);
+    }
+}

@@ -1,0 +1,206 @@
+//! The requests of one connection, from their admission to their replies.
+
+use std::time::Duration;
+
+use qvol_core::{
+    ConnectionId, IoError, IoReply, IoRequest, LoopMetrics, Node, RequestMetrics, Segment, Storage,
+};
+use qvol_nbd::{
+    Command, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
+    RequestHeader, Session, get_zeroes, wire,
+};
+use slab::Slab;
+
+use super::budget::Account;
+
+/// Charged on top of a request's data, for its state here and in the protocol.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+/// A deeper queue gains no throughput, and delays the other volumes.
+const MAX_PENDING_COUNT: usize = 256;
+
+struct PendingRequest {
+    header: RequestHeader,
+    start_time: Duration,
+    charged_bytes: usize,
+    /// The end of a write-zeroes that is still to be submitted as data.
+    unwritten_zero_bytes: u64,
+}
+
+/// Why decoding stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    Input,
+    /// The budget, for a request that is charged this many bytes.
+    Budget(usize),
+    /// The client sent NBD_CMD_DISC.
+    Disconnect,
+}
+
+pub struct Requests {
+    pub id: ConnectionId,
+    pub session: Session,
+    pub account: Account,
+    pub wait: Wait,
+    /// Keyed by the cookie given to the node, because a client may reuse its own.
+    pending: Slab<PendingRequest>,
+    /// The charges of the pending requests and of the one being received.
+    charged_bytes: usize,
+}
+
+impl Requests {
+    pub fn new(id: ConnectionId, session: Session, account: Account) -> Self {
+        Self { id, session, account, wait: Wait::Input, pending: Slab::new(), charged_bytes: 0 }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn can_admit(&self, bytes: usize) -> bool {
+        self.pending.len() < MAX_PENDING_COUNT && self.account.can_admit(bytes)
+    }
+
+    pub fn update_account(&mut self, output: &Output) {
+        self.account.set_held_bytes(self.charged_bytes + output.len());
+    }
+
+    /// Starts the requests in `input` that the budget admits, and sets `wait`.
+    pub fn start_requests(
+        &mut self,
+        input: &mut Input,
+        output: &mut Output,
+        node: &mut Node<impl Storage>,
+        now: Duration,
+    ) -> Result<(), ProtocolError> {
+        self.wait = loop {
+            let mut charge = 0;
+            let decoded = self.session.decode_request(input, |data_bytes| {
+                charge = data_bytes + REQUEST_OVERHEAD_BYTES;
+                self.pending.len() < MAX_PENDING_COUNT && self.account.can_admit(charge)
+            })?;
+            if decoded == Decoded::Blocked {
+                break Wait::Budget(charge);
+            }
+            self.charged_bytes += charge;
+            match decoded {
+                Decoded::Request(request) => self.start_request(request, output, node, now),
+                Decoded::Disconnect => break Wait::Disconnect,
+                Decoded::NeedInput | Decoded::Blocked => break Wait::Input,
+            }
+            self.update_account(output);
+        };
+        self.update_account(output);
+        Ok(())
+    }
+
+    fn start_request(
+        &mut self,
+        Request { header, command, data_bytes }: Request,
+        output: &mut Output,
+        node: &mut Node<impl Storage>,
+        now: Duration,
+    ) {
+        let (offset, length) = (header.offset, u64::from(header.length));
+        let charged_bytes = data_bytes + REQUEST_OVERHEAD_BYTES;
+        let mut pending =
+            PendingRequest { header, start_time: now, charged_bytes, unwritten_zero_bytes: 0 };
+        let request = match command {
+            Command::Read => IoRequest::Read { offset, length },
+            Command::Write(data) => IoRequest::Write { offset, data },
+            Command::Discard => IoRequest::Zero { offset, length },
+            Command::BlockStatus => IoRequest::Extents { offset, length },
+            Command::AllocateZeroes => {
+                pending.unwritten_zero_bytes = length;
+                pending.take_zero_write()
+            }
+            // Every answered write is already durable.
+            Command::Flush => {
+                self.charged_bytes -= charged_bytes;
+                return self.session.put_success(&header, output);
+            }
+            Command::Invalid(errno, message) => {
+                tracing::debug!(?header, message, "refused an NBD request");
+                self.charged_bytes -= charged_bytes;
+                return self.session.put_error(&header, errno, message, output);
+            }
+        };
+        node.submit_request(self.id, self.pending.insert(pending) as u64, request);
+    }
+
+    /// Queues the reply, or returns the next part of the request, to submit under the same cookie.
+    pub fn complete_request(
+        &mut self,
+        cookie: u64,
+        result: Result<IoReply, IoError>,
+        output: &mut Output,
+        metrics: &mut LoopMetrics,
+        now: Duration,
+    ) -> Option<IoRequest> {
+        let pending = self.pending.get_mut(cookie as usize)?;
+        if result.is_ok() && pending.unwritten_zero_bytes > 0 {
+            return Some(pending.take_zero_write());
+        }
+        let PendingRequest { header, start_time, charged_bytes, .. } =
+            self.pending.remove(cookie as usize);
+        self.charged_bytes -= charged_bytes;
+        if let Some(metrics) = select_metrics(metrics, &header) {
+            if result.is_ok() {
+                metrics.latency.record(now - start_time);
+                metrics.bytes += u64::from(header.length);
+            } else {
+                metrics.error_count += 1;
+            }
+        }
+        match result {
+            Ok(IoReply::Written) => self.session.put_success(&header, output),
+            Ok(IoReply::Data(segments)) => {
+                let segments = segments.into_iter().map(|segment| match segment {
+                    Segment::Data(data) => ReadSegment::Data(data),
+                    Segment::Zero(length) => ReadSegment::Hole(length),
+                });
+                self.session.put_data(&header, segments, output);
+            }
+            Ok(IoReply::Extents(extents)) => {
+                let extents = extents
+                    .into_iter()
+                    .map(|extent| Extent { length: extent.length, is_hole: extent.is_zero });
+                self.session.put_extents(&header, extents, output);
+            }
+            Err(error) => {
+                self.session.put_error(&header, convert_error(error), &error.to_string(), output);
+            }
+        }
+        None
+    }
+}
+
+impl PendingRequest {
+    fn take_zero_write(&mut self) -> IoRequest {
+        let end = self.header.offset + u64::from(self.header.length);
+        let offset = end - self.unwritten_zero_bytes;
+        let data = get_zeroes(self.unwritten_zero_bytes);
+        self.unwritten_zero_bytes -= data.len() as u64;
+        IoRequest::Write { offset, data }
+    }
+}
+
+fn select_metrics<'a>(
+    metrics: &'a mut LoopMetrics,
+    header: &RequestHeader,
+) -> Option<&'a mut RequestMetrics> {
+    match header.command_type {
+        wire::CMD_READ => Some(&mut metrics.reads),
+        wire::CMD_WRITE => Some(&mut metrics.writes),
+        wire::CMD_TRIM | wire::CMD_WRITE_ZEROES => Some(&mut metrics.discards),
+        _ => None,
+    }
+}
+
+fn convert_error(error: IoError) -> Errno {
+    match error {
+        IoError::OutOfRange => Errno::Invalid,
+        IoError::NotWriter => Errno::Permission,
+        IoError::NoSpace => Errno::NoSpace,
+        IoError::Corrupt | IoError::Deleted => Errno::Io,
+    }
+}

@@ -1,0 +1,49 @@
+//! What the wiring passes to an event loop.
+
+use std::{
+    collections::BTreeSet, net::TcpListener, os::unix::net::UnixListener, path::PathBuf, sync::Arc,
+};
+
+use ipnet::IpNet;
+use qvol_core::NodeOptions;
+use qvol_transport::LinkOptions;
+use rustls::ServerConfig;
+
+pub struct Options {
+    /// An intact `catalog_cache` replaces `node.catalog`.
+    pub node: NodeOptions,
+    pub links: LinkOptions,
+    pub nbd: NbdOptions,
+    /// The file that keeps the catalog across restarts. A standalone frontend has none.
+    pub catalog_cache: Option<PathBuf>,
+}
+
+#[derive(Debug)]
+pub struct NbdOptions {
+    /// The socket's file permissions decide who may connect.
+    pub unix_listener: Option<UnixListener>,
+    pub tcp_listener: Option<TcpListener>,
+    /// TCP clients outside these networks must use STARTTLS.
+    pub allowed_networks: Vec<IpNet>,
+    /// Must require a client certificate. Without it, only `allowed_networks` may use TCP.
+    pub tls_config: Option<Arc<ServerConfig>>,
+    /// `None` serves every volume.
+    pub allowed_volumes: Option<BTreeSet<String>>,
+    pub is_read_only: bool,
+    /// For each listener separately, so that remote clients cannot lock out local ones.
+    pub max_connections: u16,
+}
+
+impl Default for NbdOptions {
+    fn default() -> Self {
+        Self {
+            unix_listener: None,
+            tcp_listener: None,
+            allowed_networks: Vec::new(),
+            tls_config: None,
+            allowed_volumes: None,
+            is_read_only: false,
+            max_connections: 4096,
+        }
+    }
+}

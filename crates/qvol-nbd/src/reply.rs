@@ -6,6 +6,8 @@ use crate::{Output, RequestHeader, Session, wire::*};
 
 /// The most extents in one block status reply. The client asks again for the rest.
 pub const MAX_EXTENT_COUNT: usize = 8192;
+/// QEMU drops the connection on an error chunk of over 1,000 bytes.
+const MAX_MESSAGE_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Errno {
@@ -62,7 +64,7 @@ impl Session {
         if !self.has_structured_replies {
             return put_simple_header(request, errno as u32, output);
         }
-        let text = &text[..text.floor_char_boundary(MAX_STRING_BYTES)];
+        let text = &text[..text.floor_char_boundary(MAX_MESSAGE_BYTES)];
         put_chunk_header(request, REPLY_TYPE_ERROR, true, 6 + text.len() as u64, output);
         output.tail.put_u32(errno as u32);
         output.tail.put_u16(text.len() as u16);

@@ -1,1 +1,40 @@
+//! A deterministic simulator of qvol: the real nodes and storage engine, in virtual time, on
+//! simulated disks and links. `docs/simulator.md` describes its use.
+//!
+//! [`World`] is the cluster, for scripted scenarios. [`run_plan`] is one randomized run.
+#![forbid(unsafe_code)]
 
+mod checks;
+mod disk;
+mod history;
+mod ledger;
+mod network;
+mod pattern;
+mod queue;
+mod random;
+mod seeds;
+mod swarm;
+mod world;
+
+use std::time::Duration;
+
+pub use disk::{DiskConditions, StorageKind};
+pub use history::{Access, Outcome, Request, RequestIndex};
+pub use network::{ANY, Action, Envelope, LinkConditions, RuleId};
+pub use pattern::{SECTOR_SIZE, Value};
+pub use seeds::{Failure, run_seeds};
+pub use swarm::{Fault, Plan, Summary, run_plan};
+pub use world::{
+    CallToken, ClientIndex, DiskSnapshot, NodeIndex, Volume, VolumeIndex, Workload, World,
+    WorldOptions,
+};
+
+pub const SECTORS_PER_BLOCK: u64 = qvol_core::BLOCK_SIZE as u64 / SECTOR_SIZE;
+
+pub const fn from_millis(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+pub const fn from_micros(microseconds: u64) -> Duration {
+    Duration::from_micros(microseconds)
+}

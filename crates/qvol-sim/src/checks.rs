@@ -1,0 +1,103 @@
+//! Checks that a volume works, and that it has fully recovered.
+
+use std::{ops::Range, time::Duration};
+
+use qvol_core::{BlockContent, REPLICA_COUNT, VolumeState};
+
+use crate::{
+    Access, ClientIndex, Outcome, RequestIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, VolumeIndex, World,
+    from_millis, pattern::decode_sectors,
+};
+
+const REQUEST_TIMEOUT: Duration = from_millis(30_000);
+const RECOVERY_TIMEOUT: Duration = from_millis(60_000);
+
+impl World {
+    /// Panics if the request is unanswered when a guest would give up.
+    #[track_caller]
+    pub fn wait_for_outcome(&mut self, request: RequestIndex) -> Outcome {
+        self.try_run_until(REQUEST_TIMEOUT, |world| world.get_request(request).outcome.is_some());
+        let outcome = self.get_request(request).outcome.clone();
+        outcome.unwrap_or_else(|| panic!("request {request} has no answer after {REQUEST_TIMEOUT:?}"))
+    }
+
+    /// Runs one request, and panics unless it succeeds.
+    #[track_caller]
+    pub fn check_success(&mut self, client: ClientIndex, access: Access, sectors: Range<u64>) -> RequestIndex {
+        let request = self.submit(client, access, sectors);
+        let outcome = self.wait_for_outcome(request);
+        assert!(matches!(outcome, Outcome::Written | Outcome::Read(_)), "request {request} returned {outcome:?}");
+        request
+    }
+
+    /// Returns the number of epochs whose config any replica has stored.
+    pub fn count_epochs(&self, volume: VolumeIndex) -> usize {
+        let mut epochs: Vec<_> = self.list_configs(volume).map(|config| config.stamp.epoch).collect();
+        epochs.dedup();
+        epochs.iter().filter(|epoch| epoch.number > 0).count()
+    }
+
+    /// Waits until the controller reports three complete voters, and no change in progress.
+    pub fn wait_until_healthy(&mut self, volume: VolumeIndex) {
+        let deadline = self.get_time() + RECOVERY_TIMEOUT;
+        loop {
+            let status = self.get_volume_status(self.get_controller(volume), volume);
+            if status.as_ref().is_some_and(|status| status.state == VolumeState::Healthy) {
+                return;
+            }
+            assert!(self.get_time() < deadline, "volume{volume} does not become healthy: {status:?}");
+            self.run_for(from_millis(200));
+        }
+    }
+
+    /// Waits until the running hosts store `expected_count` replicas of the volume that have a config.
+    pub fn wait_until_replica_count(&mut self, volume: VolumeIndex, expected_count: usize) {
+        let deadline = self.get_time() + RECOVERY_TIMEOUT;
+        loop {
+            let replicas = self.list_hosts().flat_map(|host| self.list_replicas(volume, host));
+            let count = replicas.filter(|member| !self.is_pending(*member)).count();
+            if count == expected_count {
+                return;
+            }
+            assert!(self.get_time() < deadline, "volume{volume} keeps {count} replicas, not {expected_count}");
+            self.run_for(from_millis(200));
+        }
+    }
+
+    /// Checks that every voter of an idle volume becomes complete, and holds what a client reads.
+    pub fn check_replicas_are_identical(&mut self, volume: VolumeIndex) {
+        self.wait_until_healthy(volume);
+        self.wait_until_replica_count(volume, REPLICA_COUNT);
+        let status = self.get_volume_status(self.get_controller(volume), volume).expect("the volume is healthy");
+        let (config, commit_index) = (status.config, status.commit_index);
+        let is_complete = self.try_run_until(RECOVERY_TIMEOUT, |world| {
+            config.voters.iter().all(|voter| {
+                world.get_progress(*voter).is_some_and(|progress| progress.get_complete_index() == commit_index)
+            })
+        });
+        assert!(is_complete, "a voter of volume{volume} is not complete through {commit_index}");
+        let blocks = self.inspect_blocks(config.voters[0], config.get_block_count());
+        for voter in &config.voters[1..] {
+            for (expected, actual) in blocks.iter().zip(self.inspect_blocks(*voter, config.get_block_count())) {
+                assert_eq!(*expected, actual, "the replicas of volume{volume} differ");
+            }
+        }
+
+        let mut stored = Vec::new();
+        for block in &blocks {
+            match &block.content {
+                BlockContent::Data(data) => {
+                    stored.extend(decode_sectors(&data.bytes, block.first_block * SECTORS_PER_BLOCK));
+                }
+                BlockContent::Zero => stored.extend([0; SECTORS_PER_BLOCK as usize]),
+                BlockContent::Corrupt => panic!("every copy of block {} is corrupt", block.first_block),
+            }
+        }
+        let sector_count = config.size_bytes / SECTOR_SIZE;
+        let expected = stored.into_iter().take(sector_count as usize).map(Some).collect();
+        let client = self.add_client(self.get_controller(volume), volume);
+        let request = self.check_success(client, Access::Read, 0..sector_count);
+        self.remove_client(client);
+        assert_eq!(self.get_request(request).outcome, Some(Outcome::Read(expected)));
+    }
+}

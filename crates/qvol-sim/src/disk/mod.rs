@@ -1,0 +1,61 @@
+//! The storage under a simulated node, and the faults that it can suffer.
+
+mod model;
+mod observer;
+
+use std::time::Duration;
+
+pub(crate) use observer::{Observation, ObservedStorage, ReplicaRecord};
+use qvol_core::{ReplicaId, Storage};
+
+use crate::from_micros;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum StorageKind {
+    /// `MemoryStorage`, with latency and the weakest behavior that the crash contract allows.
+    Model,
+    /// The real storage engine on a simulated disk, with torn writes.
+    Engine,
+}
+
+impl StorageKind {
+    pub(crate) fn create_image(self, seed: u64) -> Box<dyn Image> {
+        match self {
+            Self::Model | Self::Engine => Box::new(model::ModelImage::new(seed)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskConditions {
+    /// An operation takes between this and twice this.
+    pub latency: Duration,
+    /// No operation completes.
+    pub is_stalled: bool,
+    pub is_full: bool,
+}
+
+impl Default for DiskConditions {
+    fn default() -> Self {
+        Self { latency: from_micros(100), is_stalled: false, is_full: false }
+    }
+}
+
+/// A disk that no process has open.
+pub(crate) trait Image {
+    /// Loses some of what was not synced.
+    fn lose_power(&mut self);
+    fn open(self: Box<Self>) -> Box<dyn Backend>;
+}
+
+/// An open disk. Its times are those of the world, not of the node.
+pub(crate) trait Backend: Storage {
+    fn set_time(&mut self, now: Duration);
+    fn get_next_completion(&self) -> Option<Duration>;
+    fn set_conditions(&mut self, conditions: DiskConditions);
+    /// Returns false if the disk holds no data for the block.
+    fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool;
+    fn set_sync_failing(&mut self, is_failing: bool);
+    fn copy_image(&self) -> Box<dyn Image>;
+    fn into_image(self: Box<Self>) -> Box<dyn Image>;
+}

@@ -1,0 +1,218 @@
+//! Sits between a node and its storage, and tells the [`crate::ledger`] what is stored and applied.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use qvol_core::{
+    BlockRun, DiskSpace, Entry, Epoch, LogIndex, Progress, Query, QueryResult, RecordKey,
+    ReplicaCondition, ReplicaId, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
+    WalPosition,
+};
+
+use super::Backend;
+
+/// Nodes draw their tokens from below this.
+const INSPECTION_TOKEN: u64 = u64::MAX;
+
+/// The fields of the protocol's replica record that the checks need.
+#[derive(Clone, Debug, serde::Deserialize)]
+pub(crate) struct ReplicaRecord {
+    pub volume: VolumeId,
+    pub promised: Epoch,
+    pub config: Option<Arc<VolumeConfig>>,
+    pub condition: ReplicaCondition,
+}
+
+pub(crate) enum Observation {
+    RecordSaved(Arc<ReplicaRecord>),
+    RecordDurable(Arc<ReplicaRecord>),
+    Appended(Entry),
+    EntryDurable(Epoch, LogIndex),
+    Applied(Epoch, LogIndex),
+}
+
+pub(crate) struct ObservedStorage {
+    pub backend: Box<dyn Backend>,
+    pub observations: Vec<(ReplicaId, Observation)>,
+    pub records: BTreeMap<ReplicaId, Arc<ReplicaRecord>>,
+    /// The answer to [`Self::start_inspection`].
+    pub inspection: Option<Result<QueryResult, StorageError>>,
+    tails: BTreeMap<(ReplicaId, LogIndex), Epoch>,
+    /// Every pass of a poll asks for events, so this detects a poll that never ends.
+    event_poll_count: u32,
+    /// What becomes true with the next requested sync, and with those already requested.
+    unrequested: Vec<(ReplicaId, Observation)>,
+    requested: VecDeque<(WalPosition, (ReplicaId, Observation))>,
+}
+
+impl ObservedStorage {
+    pub fn new(backend: Box<dyn Backend>) -> Self {
+        let (observations, records, tails, unrequested, requested) = Default::default();
+        let mut storage =
+            Self { backend, observations, records, inspection: None, event_poll_count: 0, tails, unrequested, requested };
+        for (key, value) in storage.list_records() {
+            storage.observe_record(key, &value);
+        }
+        for replica in storage.list_replicas() {
+            for entry in storage.get_tail(replica) {
+                storage.observe_entry(replica, entry);
+            }
+        }
+        // What a start recovers is durable.
+        storage.observations.append(&mut storage.unrequested);
+        storage
+    }
+
+    /// Starts a query whose answer the node does not see.
+    pub fn start_inspection(&mut self, replica: ReplicaId, query: Query) {
+        self.inspection = None;
+        self.backend.start_query(INSPECTION_TOKEN, replica, query);
+    }
+
+    fn observe_record(&mut self, key: RecordKey, value: &[u8]) {
+        if let RecordKey::Replica(replica) = key {
+            let record = serde_json::from_slice(value).expect("a replica record is JSON");
+            let record: Arc<ReplicaRecord> = Arc::new(record);
+            self.records.insert(replica, record.clone());
+            self.observations.push((replica, Observation::RecordSaved(record.clone())));
+            self.unrequested.push((replica, Observation::RecordDurable(record)));
+        }
+    }
+
+    fn observe_entry(&mut self, replica: ReplicaId, entry: Entry) {
+        self.tails.insert((replica, entry.index), entry.epoch);
+        self.unrequested.push((replica, Observation::EntryDurable(entry.epoch, entry.index)));
+        self.observations.push((replica, Observation::Appended(entry)));
+    }
+
+    fn observe_durability(&mut self) {
+        let durable_position = self.backend.get_durable_position();
+        while let Some((_, synced)) = self.requested.pop_front_if(|next| next.0 <= durable_position) {
+            self.observations.push(synced);
+        }
+    }
+}
+
+impl Storage for ObservedStorage {
+    fn list_records(&self) -> Vec<(RecordKey, Bytes)> {
+        self.backend.list_records()
+    }
+
+    fn put_record(&mut self, key: RecordKey, value: Bytes) {
+        self.observe_record(key, &value);
+        self.backend.put_record(key, value);
+    }
+
+    fn delete_record(&mut self, key: RecordKey) {
+        if let RecordKey::Replica(replica) = key {
+            self.records.remove(&replica);
+        }
+        self.backend.delete_record(key);
+    }
+
+    fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.backend.list_replicas()
+    }
+
+    fn create_replica(&mut self, replica: ReplicaId) -> Result<(), StorageError> {
+        self.backend.create_replica(replica)
+    }
+
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        self.backend.delete_replica(replica);
+    }
+
+    fn clear_damage(&mut self, replica: ReplicaId) {
+        self.backend.clear_damage(replica);
+    }
+
+    fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
+        self.backend.append_entry(replica, entry.clone())?;
+        self.observe_entry(replica, entry);
+        Ok(())
+    }
+
+    fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex) {
+        self.tails.remove(&(replica, index));
+        self.backend.drop_entry(replica, index);
+    }
+
+    fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex) {
+        self.backend.commit_entries(replica, commit_index);
+        let Some(progress) = self.backend.get_progress(replica) else { return };
+        let committed = (replica, 0)..=(replica, progress.commit_index);
+        for ((_, index), epoch) in self.tails.extract_if(committed, |_, _| true) {
+            self.observations.push((replica, Observation::Applied(epoch, index)));
+        }
+    }
+
+    fn repair_blocks(&mut self, replica: ReplicaId, runs: Vec<BlockRun>) -> Result<(), StorageError> {
+        self.backend.repair_blocks(replica, runs)
+    }
+
+    fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex) {
+        self.backend.mark_complete(replica, index);
+    }
+
+    fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {
+        self.backend.get_progress(replica)
+    }
+
+    fn get_tail(&self, replica: ReplicaId) -> Vec<Entry> {
+        self.backend.get_tail(replica)
+    }
+
+    fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch> {
+        self.backend.get_tail_epoch(replica, index)
+    }
+
+    fn get_allocated_bytes(&self, replica: ReplicaId) -> u64 {
+        self.backend.get_allocated_bytes(replica)
+    }
+
+    fn get_space(&self) -> DiskSpace {
+        self.backend.get_space()
+    }
+
+    fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
+        self.backend.start_query(token, replica, query);
+    }
+
+    fn request_sync(&mut self) -> WalPosition {
+        let position = self.backend.request_sync();
+        self.requested.extend(self.unrequested.drain(..).map(|synced| (position, synced)));
+        self.observe_durability();
+        position
+    }
+
+    fn get_durable_position(&self) -> WalPosition {
+        self.backend.get_durable_position()
+    }
+
+    fn complete(&mut self, now: Duration) {
+        self.event_poll_count = 0;
+self.backend.complete(now);
+        self.observe_durability();
+    }
+
+    fn submit(&mut self) {
+        self.backend.submit();
+        self.observe_durability();
+    }
+
+    fn pop_event(&mut self) -> Option<StorageEvent> {
+        self.event_poll_count += 1;
+assert!(self.event_poll_count < 100_000, "a poll does not end");
+match self.backend.pop_event()? {
+            StorageEvent::QueryCompleted { token: INSPECTION_TOKEN, result } => {
+                self.inspection = Some(result);
+                self.pop_event()
+            }
+            event => Some(event),
+        }
+    }
+}

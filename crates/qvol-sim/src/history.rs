@@ -1,0 +1,191 @@
+//! What the clients sent and got back.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, Segment, VolumeId};
+
+use crate::{
+    ClientIndex, NodeIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
+    pattern::{FIRST_UNIFORM_VALUE, decode_sectors, encode_sectors},
+};
+
+pub type RequestIndex = usize;
+
+/// Orders the clients' actions, also those at one instant of virtual time.
+pub(crate) type Tick = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    /// Block status.
+    Extents,
+    Write,
+    /// A write whose blocks are all equal, for volumes that would not fit in memory otherwise.
+    UniformWrite,
+    Zero,
+}
+
+impl Access {
+    pub fn is_write(self) -> bool {
+        !matches!(self, Self::Read | Self::Extents)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Written,
+    /// By sector. Block status tells only which sectors are zero.
+    Read(Vec<Option<Value>>),
+    Failed(IoError),
+    /// The connection closed first.
+    Abandoned,
+}
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub volume: VolumeId,
+    pub client: ClientIndex,
+    pub access: Access,
+    pub sectors: Range<u64>,
+    /// What a write stores.
+    pub value: Value,
+    pub outcome: Option<Outcome>,
+    pub submitted_at: Duration,
+    pub finished_at: Option<Duration>,
+    /// `None` until the request is sent.
+    pub(crate) connection: Option<ConnectionId>,
+    pub(crate) ticks: Range<Tick>,
+}
+
+impl Request {
+    pub fn get_blocks(&self) -> Range<u64> {
+        self.sectors.start / SECTORS_PER_BLOCK..self.sectors.end.div_ceil(SECTORS_PER_BLOCK)
+    }
+
+    /// Panics if `result` has the wrong kind or length, or data that no client wrote.
+    pub(crate) fn decode_result(&self, result: Result<IoReply, IoError>) -> Outcome {
+        let sector_count = (self.sectors.end - self.sectors.start) as usize;
+        let mut values = Vec::new();
+        let repeat = |value, length: u64| std::iter::repeat_n(value, (length / SECTOR_SIZE) as usize);
+        match (result, self.access) {
+            (Err(error), _) => return Outcome::Failed(error),
+            (Ok(IoReply::Written), access) if access.is_write() => return Outcome::Written,
+            (Ok(IoReply::Data(segments)), Access::Read) => {
+                for segment in segments {
+                    let sector = self.sectors.start + values.len() as u64;
+                    match segment {
+                        Segment::Data(bytes) => values.extend(decode_sectors(&bytes, sector).map(Some)),
+                        Segment::Zero(length) => values.extend(repeat(Some(0), length)),
+                    }
+                }
+                assert_eq!(values.len(), sector_count, "a read returned the wrong length");
+            }
+            (Ok(IoReply::Extents(extents)), Access::Extents) => {
+                values.extend(extents.iter().flat_map(|extent| repeat(extent.is_zero.then_some(0), extent.length)));
+                assert!((1..=sector_count).contains(&values.len()), "{extents:?} answers {self:?}");
+            }
+            (Ok(reply), _) => panic!("{reply:?} answers {self:?}"),
+        }
+        Outcome::Read(values)
+    }
+}
+
+pub(crate) struct Connection {
+    pub client: ClientIndex,
+    pub node: NodeIndex,
+    pub opened_at: Tick,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub requests: Vec<Request>,
+    /// By id.
+    connections: Vec<Connection>,
+    /// The first handover call of each volume.
+    pub handovers: BTreeMap<VolumeId, Tick>,
+    tick: Tick,
+}
+
+impl History {
+    fn advance_tick(&mut self) -> Tick {
+        self.tick += 1;
+        self.tick
+    }
+
+    pub fn add_connection(&mut self, client: ClientIndex, node: NodeIndex) -> ConnectionId {
+        let opened_at = self.advance_tick();
+        self.connections.push(Connection { client, node, opened_at });
+        ConnectionId(self.connections.len() as u64 - 1)
+    }
+
+    pub fn get_connection(&self, id: ConnectionId) -> &Connection {
+        &self.connections[id.0 as usize]
+    }
+
+    pub fn record_handover(&mut self, volume: VolumeId) {
+        self.handovers.entry(volume).or_insert(self.tick);
+    }
+
+    pub fn add_request(
+        &mut self,
+        volume: VolumeId,
+        client: ClientIndex,
+        access: Access,
+        sectors: Range<u64>,
+        now: Duration,
+    ) -> RequestIndex {
+        let index = self.requests.len();
+        let value = match access {
+            Access::Write => index as Value + 1,
+            Access::UniformWrite => index as Value + FIRST_UNIFORM_VALUE,
+            Access::Read | Access::Extents | Access::Zero => 0,
+        };
+        self.requests.push(Request {
+            volume,
+            client,
+            access,
+            sectors,
+            value,
+            outcome: None,
+            submitted_at: now,
+            finished_at: None,
+            connection: None,
+            ticks: Tick::MAX..Tick::MAX,
+        });
+        index
+    }
+
+    pub fn start_request(&mut self, index: RequestIndex, connection: ConnectionId) -> IoRequest {
+        let tick = self.advance_tick();
+        let request = &mut self.requests[index];
+        (request.connection, request.ticks.start) = (Some(connection), tick);
+        let offset = request.sectors.start * SECTOR_SIZE;
+        let length = request.sectors.end * SECTOR_SIZE - offset;
+        match request.access {
+            Access::Read => IoRequest::Read { offset, length },
+            Access::Extents => IoRequest::Extents { offset, length },
+            Access::Zero => IoRequest::Zero { offset, length },
+            Access::Write | Access::UniformWrite => {
+                IoRequest::Write { offset, data: encode_sectors(request.value, request.sectors.clone()) }
+            }
+        }
+    }
+
+    pub fn finish_request(&mut self, index: RequestIndex, outcome: Outcome, now: Duration) {
+        let tick = self.advance_tick();
+        let request = &mut self.requests[index];
+        (request.outcome, request.finished_at, request.ticks.end) = (Some(outcome), Some(now), tick);
+    }
+
+    /// Whether the same connection has since sent another write to `block`, which the frontend may
+    /// store instead.
+    pub fn is_superseded(&self, index: RequestIndex, block: u64) -> bool {
+        self.requests[index + 1..].iter().any(|later| {
+            later.connection == self.requests[index].connection
+                && later.access.is_write()
+                && later.get_blocks().contains(&block)
+        })
+    }
+
+    pub fn check_linearizability(&self) {}
+}

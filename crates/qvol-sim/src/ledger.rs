@@ -1,0 +1,152 @@
+//! Invariants over what all replicas store, checked as it happens.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use qvol_core::{
+    BLOCK_SIZE, Entry, Epoch, LogIndex, Operation, ReplicaAddress, ReplicaId, Stamp, VolumeConfig,
+    VolumeId,
+};
+
+use crate::{
+    SECTORS_PER_BLOCK,
+    disk::{Observation, ReplicaRecord},
+    pattern::{Value, decode_sectors},
+};
+
+struct EntryState {
+    blocks: Range<u64>,
+    checksum: u64,
+    /// The committed config when the entry was first stored. No older one is current for it.
+    min_stamp: Stamp,
+    /// The replicas on which it has been durable.
+    holders: Vec<ReplicaId>,
+}
+
+#[derive(Default)]
+struct VolumeLedger {
+    configs: BTreeMap<Stamp, Arc<VolumeConfig>>,
+    /// The highest stamp that has been durable on a quorum.
+    committed_stamp: Stamp,
+    entries: BTreeMap<(LogIndex, Epoch), EntryState>,
+    applied: BTreeMap<LogIndex, Epoch>,
+    /// The entries that hold data of each write.
+    carriers: BTreeMap<Value, Vec<(LogIndex, Epoch)>>,
+}
+
+impl VolumeLedger {
+    fn is_on_majority(&self, entry: &EntryState) -> bool {
+        self.configs.range(entry.min_stamp..).any(|(_, config)| {
+            let holders = config.voters.iter().filter(|voter| entry.holders.contains(&voter.replica));
+            holders.count() * 2 > config.voters.len()
+        })
+    }
+
+    fn record_entry(&mut self, Entry { epoch, index, operation }: Entry) {
+        let checksums = match &operation {
+            Operation::Write { data, .. } => data.checksums.as_slice(),
+            Operation::Zero { .. } => &[],
+        };
+        let checksum = checksums.iter().fold(0u64, |sum, next| sum.rotate_left(7) ^ u64::from(*next));
+        let blocks = operation.get_blocks();
+        if let Some(known) = self.entries.get(&(index, epoch)) {
+            let is_same = known.blocks == blocks && known.checksum == checksum;
+            return assert!(is_same, "two entries share index {index} in {epoch:?}");
+        }
+        if let Operation::Write { first_block, data } = &operation {
+            // An entry of several blocks is part of one write.
+            let first_bytes = &data.bytes[..BLOCK_SIZE];
+            let values: BTreeSet<_> = decode_sectors(first_bytes, first_block * SECTORS_PER_BLOCK).collect();
+            for value in values {
+                self.carriers.entry(value).or_default().push((index, epoch));
+            }
+        }
+        let min_stamp = self.committed_stamp;
+        let state = EntryState { blocks, checksum, min_stamp, holders: Vec::new() };
+        self.entries.insert((index, epoch), state);
+    }
+
+    fn record_application(&mut self, epoch: Epoch, index: LogIndex) {
+        if let Some(first_epoch) = self.applied.insert(index, epoch) {
+            return assert_eq!(first_epoch, epoch, "two entries were applied at index {index}");
+        }
+        let is_on_majority = self.is_on_majority(&self.entries[&(index, epoch)]);
+        assert!(is_on_majority, "entry {index} of {epoch:?} was applied before a majority stored it");
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    volumes: BTreeMap<VolumeId, VolumeLedger>,
+    replica_volumes: BTreeMap<ReplicaId, VolumeId>,
+    durable_records: BTreeMap<ReplicaId, Arc<ReplicaRecord>>,
+    /// Only configs are tracked, for runs whose entries would not fit in memory.
+    pub skips_entries: bool,
+}
+
+impl Ledger {
+    pub fn record(&mut self, replica: ReplicaId, observation: Observation) {
+        if let Observation::RecordSaved(record) = &observation {
+            self.replica_volumes.insert(replica, record.volume);
+        }
+        let Some(volume) = self.replica_volumes.get(&replica) else { return };
+        let ledger = self.volumes.entry(*volume).or_default();
+        match observation {
+            Observation::RecordSaved(record) => {
+                let Some(config) = &record.config else { return };
+                let known = ledger.configs.entry(config.stamp).or_insert_with(|| config.clone());
+                assert_eq!(known, config, "two configs share a stamp");
+            }
+            Observation::RecordDurable(record) => {
+                self.durable_records.insert(replica, record.clone());
+                let Some(config) = &record.config else { return };
+                let is_committed = config.has_quorum(|member| {
+                    let record = self.durable_records.get(&member.replica);
+                    let stored = record.and_then(|record| record.config.as_ref());
+                    stored.is_some_and(|stored| stored.stamp == config.stamp)
+                });
+                if is_committed {
+                    ledger.committed_stamp = ledger.committed_stamp.max(config.stamp);
+                }
+            }
+            _ if self.skips_entries => {}
+            Observation::Appended(entry) => ledger.record_entry(entry),
+            Observation::EntryDurable(epoch, index) => {
+                ledger.entries.entry((index, epoch)).and_modify(|entry| entry.holders.push(replica));
+            }
+            Observation::Applied(epoch, index) => ledger.record_application(epoch, index),
+        }
+    }
+
+    pub fn check_promise(&self, address: &ReplicaAddress) {
+        let durable_epoch = self.durable_records.get(&address.replica).map(|record| record.promised);
+        assert!(durable_epoch >= Some(address.epoch), "{address:?} promised before its sync ended");
+    }
+
+    /// Whether a majority has stored what the write `value` put in `block`.
+    pub fn is_durable(&self, volume: VolumeId, value: Value, block: u64) -> bool {
+        let ledger = &self.volumes[&volume];
+        let mut carriers = ledger.carriers.get(&value).into_iter().flatten().map(|key| &ledger.entries[key]);
+        self.skips_entries || carriers.any(|entry| entry.blocks.contains(&block) && ledger.is_on_majority(entry))
+    }
+
+    /// Returns the config with the highest stamp that a quorum has stored.
+    pub fn get_committed_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
+        let ledger = self.volumes.get(&volume)?;
+        ledger.configs.get(&ledger.committed_stamp)
+    }
+
+    /// Returns every config that a replica has saved, in stamp order.
+    pub fn list_configs(&self, volume: VolumeId) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        self.volumes.get(&volume).into_iter().flat_map(|ledger| ledger.configs.values())
+    }
+
+    pub fn is_applied(&self, volume: VolumeId, value: Value) -> bool {
+        let ledger = &self.volumes[&volume];
+        let mut carriers = ledger.carriers.get(&value).into_iter().flatten();
+        carriers.any(|(index, epoch)| ledger.applied.get(index) == Some(epoch))
+    }
+}

@@ -1,0 +1,76 @@
+//! Runs and replays the simulator's seeds.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use qvol_sim::{Failure, Plan, StorageKind, Summary, run_plan, run_seeds};
+
+/// Simulates qvol clusters under random faults. A seed always gives the same run.
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds on all cores, or on RAYON_NUM_THREADS.
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 1000)]
+        seed_count: u64,
+        /// By default every fourth seed runs on the engine.
+        #[arg(long)]
+        storage: Option<StorageKind>,
+    },
+    /// Runs one seed, and prints every fault, message and request to standard error.
+    Replay {
+        seed: u64,
+        #[arg(long)]
+        storage: Option<StorageKind>,
+    },
+}
+
+fn build_plan(seed: u64, storage: Option<StorageKind>, is_tracing: bool) -> Plan {
+    let mut plan = Plan::new(seed);
+    plan.world.storage = storage.unwrap_or(plan.world.storage);
+    plan.world.is_tracing = is_tracing;
+    plan
+}
+
+fn print_totals(summaries: &[Summary]) {
+    let sum = |get_field: fn(&Summary) -> u64| summaries.iter().map(get_field).sum::<u64>();
+    println!(
+        "{} seeds passed: {} simulated hours, {} faults, {} writes, {} reads, {} epochs, {} changes of voters",
+        summaries.len(),
+        sum(|summary| summary.virtual_time.as_secs()) / 3600,
+        sum(|summary| summary.fault_count),
+        sum(|summary| summary.write_count),
+        sum(|summary| summary.read_count),
+        sum(|summary| summary.epoch_count),
+        sum(|summary| summary.voter_change_count),
+    );
+    let mut delays: Vec<_> = summaries.iter().filter_map(|summary| summary.writable_after).collect();
+    delays.sort();
+    if let Some(max) = delays.last() {
+        let (count, median) = (delays.len(), delays[delays.len() / 2]);
+        println!("writable after a majority returned, in {count} seeds: median {median:.2?}, maximum {max:.2?}");
+    }
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Replay { seed, storage } => print_totals(&[run_plan(build_plan(seed, storage, true))]),
+        Command::Run { first_seed, seed_count, storage } => {
+            std::panic::set_hook(Box::new(|_| {}));
+            let seeds: Vec<u64> = (first_seed..first_seed.saturating_add(seed_count)).collect();
+            let mut summaries = Vec::new();
+            for result in run_seeds(&seeds, |seed| build_plan(seed, storage, false)) {
+                match result {
+                    Ok(summary) => summaries.push(summary),
+                    Err(Failure { seed, message }) => println!("seed {seed} failed: {message:.300?}"),
+                }
+            }
+            print_totals(&summaries);
+            if summaries.len() < seeds.len() {
+                return ExitCode::FAILURE;
+            }
+        }
+    }
+    ExitCode::SUCCESS
+}

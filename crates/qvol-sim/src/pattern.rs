@@ -1,0 +1,37 @@
+//! The data that clients write. Each sector names its write and its position.
+
+use bytes::Bytes;
+
+pub const SECTOR_SIZE: u64 = 512;
+const WORD_SIZE: usize = 8;
+
+/// What a sector holds: the number of a write, or 0 for zeroes.
+pub type Value = u32;
+
+/// Writes from here up leave out the position, so that `MemoryStorage` keeps an entry as one range.
+pub(crate) const FIRST_UNIFORM_VALUE: Value = 1 << 31;
+
+fn build_word(value: Value, sector: u64) -> [u8; WORD_SIZE] {
+    let position = if (1..FIRST_UNIFORM_VALUE).contains(&value) { sector } else { 0 };
+    (position << 32 | u64::from(value)).to_le_bytes()
+}
+
+pub(crate) fn encode_sectors(value: Value, sectors: std::ops::Range<u64>) -> Bytes {
+    let mut bytes = Vec::with_capacity(((sectors.end - sectors.start) * SECTOR_SIZE) as usize);
+    for sector in sectors {
+        let words = [build_word(value, sector); SECTOR_SIZE as usize / WORD_SIZE];
+        bytes.extend_from_slice(words.as_flattened());
+    }
+    bytes.into()
+}
+
+/// Returns the value of each sector of `bytes`. Panics on one that is torn or misplaced.
+pub(crate) fn decode_sectors(bytes: &[u8], first_sector: u64) -> impl Iterator<Item = Value> {
+    bytes.chunks(SECTOR_SIZE as usize).zip(first_sector..).map(|(bytes, sector)| {
+        let value = Value::from_le_bytes(*bytes.first_chunk().expect("a sector is not empty"));
+        let is_intact = bytes.starts_with(&build_word(value, sector))
+            && bytes[WORD_SIZE..] == bytes[..SECTOR_SIZE as usize - WORD_SIZE];
+        assert!(is_intact, "sector {sector} holds bytes that no client wrote there");
+        value
+    })
+}

@@ -1,0 +1,137 @@
+//! Faults of processes, machines and disks.
+
+use std::time::Duration;
+
+use qvol_core::{CatalogSnapshot, ReplicaId};
+
+use super::{
+    NodeIndex, World,
+    machine::{DEFAULT_POLL_TIME, Input},
+};
+use crate::{DiskConditions, disk::Image, from_millis};
+
+/// How long the event loop keeps polling after it has asked the node to stop.
+const SHUTDOWN_TIMEOUT: Duration = from_millis(2000);
+
+/// A copy of a host's data directory.
+pub struct DiskSnapshot {
+    node: NodeIndex,
+    image: Box<dyn Image>,
+    catalog: CatalogSnapshot,
+}
+
+impl DiskSnapshot {
+    pub fn get_node(&self) -> NodeIndex {
+        self.node
+    }
+}
+
+impl World {
+    /// Kills the process. Its peers and clients see their connections close.
+    pub fn crash(&mut self, node: NodeIndex) {
+        self.reset_links(node);
+        let machine = &mut self.machines[node];
+        if let Some(process) = machine.process.take() {
+            machine.image = Some(process.node.into_storage().backend.into_image());
+            self.trace(format_args!("n{node} stops"));
+            for client in self.machines[node].clients.clone() {
+                self.abandon_connection(client);
+            }
+        }
+    }
+
+    /// Silences the machine, and loses or tears its unsynced writes.
+    pub fn cut_power(&mut self, node: NodeIndex) {
+        self.trace(format_args!("n{node} loses power"));
+        self.machines[node].has_power = false;
+        self.crash(node);
+        self.machines[node].image.as_mut().expect("a stopped node has an image").lose_power();
+    }
+
+    /// Stops the process as SIGTERM does.
+    pub fn shut_down(&mut self, node: NodeIndex) {
+        self.trace(format_args!("n{node} shuts down"));
+        self.push_input(node, Input::Shutdown);
+        self.try_run_until(SHUTDOWN_TIMEOUT, |world| {
+            let process = world.machines[node].process.as_ref();
+            process.is_none_or(|process| process.inbox.is_empty() && process.node.is_stopped())
+        });
+        self.crash(node);
+    }
+
+    /// While a process is paused, its messages and client requests wait unread.
+    pub fn set_paused(&mut self, node: NodeIndex, is_paused: bool) {
+        if let Some(process) = &mut self.machines[node].process
+            && std::mem::replace(&mut process.is_paused, is_paused) != is_paused
+        {
+            self.trace(format_args!("n{node} is_paused={is_paused}"));
+            self.schedule_poll(node, self.get_time());
+        }
+    }
+
+    /// Makes each iteration of the node's loop take `poll_time`, as CPU starvation does.
+    pub fn set_poll_time(&mut self, node: NodeIndex, poll_time: Option<Duration>) {
+        self.trace(format_args!("n{node} poll_time={poll_time:?}"));
+        self.machines[node].poll_time = poll_time.unwrap_or(DEFAULT_POLL_TIME);
+    }
+
+    pub fn set_disk_conditions(&mut self, node: NodeIndex, conditions: DiskConditions) {
+        self.trace(format_args!("n{node} has {conditions:?}"));
+        self.machines[node].disk_conditions = conditions;
+        if let Some(storage) = self.get_storage_mut(node) {
+            storage.backend.set_conditions(conditions);
+        }
+    }
+
+    pub fn set_disk_stalled(&mut self, node: NodeIndex, is_stalled: bool) {
+        self.set_disk_conditions(node, DiskConditions { is_stalled, ..self.machines[node].disk_conditions });
+    }
+
+    /// Cuts the power, and replaces the disk with an empty one. The host list survives as its seeds.
+    pub fn wipe_disk(&mut self, node: NodeIndex) {
+        self.cut_power(node);
+        self.trace(format_args!("n{node} is wiped"));
+        let machine = &mut self.machines[node];
+        machine.image = Some(self.options.storage.create_image(self.rng.u64(..)));
+        machine.catalog.volumes = Default::default();
+    }
+
+    /// Copies the disk of a running host, as a block-level snapshot does.
+    pub fn take_snapshot(&self, node: NodeIndex) -> Option<DiskSnapshot> {
+        self.trace(format_args!("n{node} has its disk copied"));
+        let image = self.get_storage(node)?.backend.copy_image();
+        Some(DiskSnapshot { node, image, catalog: self.machines[node].catalog.clone() })
+    }
+
+    /// Cuts the power of the snapshot's host, and rolls its disk back.
+    pub fn restore_snapshot(&mut self, DiskSnapshot { node, mut image, catalog }: DiskSnapshot) {
+        self.cut_power(node);
+        self.trace(format_args!("n{node} is rolled back"));
+        image.lose_power();
+        (self.machines[node].image, self.machines[node].catalog) = (Some(image), catalog);
+    }
+
+    /// Returns false if the node is stopped, or its disk holds no data for the block.
+    pub fn corrupt_block(&mut self, node: NodeIndex, replica: ReplicaId, block: u64) -> bool {
+        let storage = self.get_storage_mut(node);
+        let is_corrupted = storage.is_some_and(|storage| storage.backend.corrupt_block(replica, block));
+        self.trace(format_args!("n{node} block {block} of {replica} is_corrupted={is_corrupted}"));
+        is_corrupted
+    }
+
+    /// Makes the node's next sync fail, or cancels that.
+    pub fn set_sync_failing(&mut self, node: NodeIndex, is_failing: bool) {
+        self.trace(format_args!("n{node} is_sync_failing={is_failing}"));
+        if let Some(storage) = self.get_storage_mut(node) {
+            storage.backend.set_sync_failing(is_failing);
+        }
+    }
+
+    /// Ends every fault of the node that can end, and starts it.
+    pub fn restore_node(&mut self, node: NodeIndex) {
+        self.set_disk_conditions(node, DiskConditions::default());
+        self.set_poll_time(node, None);
+        self.set_paused(node, false);
+        self.start_node(node);
+    }
+}

@@ -1,0 +1,222 @@
+//! One machine, and the iteration of its node's event loop.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use qvol_core::{
+    Call, CatalogSnapshot, Channel, ClientId, ConnectionId, Event, IoRequest, Message, Node, NodeId,
+    NodeOptions, ReplicaReply, Role,
+};
+
+use super::{ClientIndex, NodeIndex, Task, World, links::Link};
+use crate::{
+    DiskConditions,
+    disk::{Image, ObservedStorage},
+    from_micros,
+};
+
+/// The wall clock at the start of every run, since 1970.
+const UNIX_START_TIME: Duration = Duration::from_secs(1_800_000_000);
+/// Polls at one instant beyond which a node is taken to be spinning.
+const MAX_IDLE_POLL_COUNT: u32 = 1000;
+pub(super) const DEFAULT_POLL_TIME: Duration = from_micros(5);
+
+/// What waits in a node's sockets and queues until its next iteration.
+#[derive(Debug)]
+pub(super) enum Input {
+    Message(NodeId, Message),
+    LinkUp(NodeId, Channel),
+    LinkDown(NodeId, Channel),
+    Open(ConnectionId, String, ClientId),
+    Request(ConnectionId, u64, IoRequest),
+    Close(ConnectionId),
+    Call(u64, Call, Duration),
+    Shutdown,
+}
+
+pub(super) struct Process {
+    pub node: Node<ObservedStorage>,
+    pub inbox: Vec<Input>,
+    pub links: BTreeMap<(NodeIndex, Channel), Link>,
+    pub is_paused: bool,
+    started_at: Duration,
+    /// The one scheduled [`Task::Poll`] that counts.
+    poll_at: Option<Duration>,
+    busy_until: Duration,
+    /// Consecutive polls that had no input and left the node's deadline in the past.
+    idle_poll_count: u32,
+}
+
+pub(super) struct Machine {
+    pub id: NodeId,
+    pub role: Role,
+    /// Exactly one of `process` and `image` is present.
+    pub process: Option<Box<Process>>,
+    pub image: Option<Box<dyn Image>>,
+    /// Without power, a machine does not even refuse connections.
+    pub has_power: bool,
+    pub catalog: CatalogSnapshot,
+    pub disk_conditions: DiskConditions,
+    /// The CPU time of one iteration. Inputs that arrive meanwhile form the next batch.
+    pub poll_time: Duration,
+    pub clients: Vec<ClientIndex>,
+    /// When the network interface has finished its backlog.
+    pub send_end_time: Duration,
+    pub receive_end_time: Duration,
+}
+
+impl Machine {
+    pub fn new(role: Role, image: Box<dyn Image>, catalog: CatalogSnapshot) -> Self {
+        Self {
+            id: match &role {
+                Role::Host(host) => host.get_id(),
+                Role::Frontend { id, .. } => *id,
+            },
+            role,
+            process: None,
+            image: Some(image),
+            has_power: true,
+            catalog,
+            disk_conditions: DiskConditions::default(),
+            poll_time: DEFAULT_POLL_TIME,
+            clients: Vec::new(),
+            send_end_time: Duration::ZERO,
+            receive_end_time: Duration::ZERO,
+        }
+    }
+}
+
+impl World {
+    /// Starts the node's process, unless it is running.
+    pub fn start_node(&mut self, node: NodeIndex) {
+        let now = self.get_time();
+        let machine = &mut self.machines[node];
+        let Some(image) = machine.image.take() else { return };
+        let mut backend = image.open();
+        backend.set_time(now);
+        backend.set_conditions(machine.disk_conditions);
+        let options = NodeOptions {
+            role: machine.role.clone(),
+            settings: self.options.settings.clone(),
+            seed: self.rng.u64(..),
+            start_time: UNIX_START_TIME + now,
+            catalog: machine.catalog.clone(),
+        };
+        machine.has_power = true;
+        machine.process = Some(Box::new(Process {
+            node: Node::new(options, ObservedStorage::new(backend)),
+            inbox: Vec::new(),
+            links: BTreeMap::new(),
+            is_paused: false,
+            started_at: now,
+            poll_at: None,
+            busy_until: now,
+            idle_poll_count: 0,
+        }));
+        self.trace(format_args!("n{node} starts"));
+        self.schedule_poll(node, now);
+        for client in self.machines[node].clients.clone() {
+            self.schedule_connection(client);
+        }
+    }
+
+    pub fn is_running(&self, node: NodeIndex) -> bool {
+        self.machines[node].process.is_some()
+    }
+
+    pub(crate) fn get_storage(&self, node: NodeIndex) -> Option<&ObservedStorage> {
+        Some(self.machines[node].process.as_ref()?.node.get_storage())
+    }
+
+    /// Also wakes the node, so that it sees the change.
+    pub(crate) fn get_storage_mut(&mut self, node: NodeIndex) -> Option<&mut ObservedStorage> {
+        let now = self.get_time();
+        self.schedule_poll(node, now);
+        let storage = self.machines[node].process.as_mut()?.node.get_storage_mut();
+        storage.backend.set_time(now);
+        Some(storage)
+    }
+
+    pub(super) fn push_input(&mut self, node: NodeIndex, input: Input) {
+        if let Some(process) = &mut self.machines[node].process {
+            process.inbox.push(input);
+            self.schedule_poll(node, self.get_time());
+        }
+    }
+
+    pub(super) fn schedule_poll(&mut self, node: NodeIndex, time: Duration) {
+        let Some(process) = &mut self.machines[node].process else { return };
+        let time = time.max(process.busy_until).max(self.queue.get_time());
+        if !process.is_paused && process.poll_at.is_none_or(|scheduled| time < scheduled) {
+            process.poll_at = Some(time);
+            self.queue.schedule(time, Task::Poll(node));
+        }
+    }
+
+    pub(super) fn poll_node(&mut self, index: NodeIndex) {
+        let now = self.get_time();
+        let machine = &mut self.machines[index];
+        let Some(process) = &mut machine.process else { return };
+        if process.poll_at.take_if(|scheduled| *scheduled == now).is_none() || process.is_paused {
+            return;
+        }
+        let node = &mut process.node;
+        node.get_storage_mut().backend.set_time(now);
+        node.set_time(now - process.started_at);
+        let has_input = !process.inbox.is_empty();
+        for input in process.inbox.drain(..) {
+            match input {
+                Input::Message(from, message) => node.handle_message(from, message),
+                Input::LinkUp(peer, channel) => node.handle_link_up(peer, channel),
+                Input::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
+                Input::Open(connection, name, client) => node.open_connection(connection, &name, client),
+                Input::Request(connection, cookie, request) => node.submit_request(connection, cookie, request),
+                Input::Close(connection) => node.close_connection(connection),
+                Input::Call(token, call, timeout) => node.start_call(token, call, timeout),
+                Input::Shutdown => node.start_shutdown(),
+            }
+        }
+        node.poll();
+        for (replica, observation) in node.get_storage_mut().observations.drain(..) {
+            self.ledger.record(replica, observation);
+        }
+        let events: Vec<Event> = std::iter::from_fn(|| node.pop_event()).collect();
+        let deadline = process.started_at + node.get_deadline();
+        let completion = node.get_storage().backend.get_next_completion();
+        process.idle_poll_count = if has_input || deadline > now { 0 } else { process.idle_poll_count + 1 };
+        assert!(process.idle_poll_count < MAX_IDLE_POLL_COUNT, "n{index} never sleeps");
+        process.busy_until = now + machine.poll_time;
+
+        let summary = now.as_nanos() as u64 ^ (index as u64) << 48 ^ (events.len() as u64) << 40;
+        self.digest = (self.digest ^ summary).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        self.schedule_poll(index, completion.map_or(deadline, |time| time.min(deadline)));
+        for event in events {
+            self.handle_event(index, event);
+        }
+    }
+
+    fn handle_event(&mut self, node: NodeIndex, event: Event) {
+        match event {
+            Event::Send { to, message } => {
+                if let Message::FromReplica(address, ReplicaReply::Promise(_)) = &message {
+                    self.ledger.check_promise(address);
+                }
+                self.send_message(node, self.get_node_index(to), message);
+            }
+            Event::Opened { connection, result } => self.handle_opened(connection, result),
+            Event::Completed { connection, cookie, result } => {
+                self.handle_completed(connection, cookie as usize, result);
+            }
+            Event::CallCompleted { token, result } => {
+                self.trace(format_args!("n{node} call {token} returns {result:?}"));
+                let earlier = self.call_results[token as usize].replace(result);
+                assert!(earlier.is_none(), "call {token} was answered twice");
+            }
+            Event::CatalogChanged => {
+                let machine = &mut self.machines[node];
+                if let (Some(process), Role::Host(_)) = (&machine.process, &machine.role) {
+                    machine.catalog = process.node.get_catalog().clone();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The machines, the clients and the loop that advances them in virtual time.
+
+mod admin;
+mod clients;
+mod faults;
+mod links;
+mod machine;
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
+
+pub use admin::{CallToken, Volume, VolumeIndex};
+pub use clients::{ClientIndex, Workload};
+pub use faults::DiskSnapshot;
+use qvol_core::{CallResult, CatalogSnapshot, HostInfo, NodeId, Role, Settings};
+
+use self::{
+    clients::Client,
+    machine::{Input, Machine},
+};
+use crate::{
+    Envelope, LinkConditions, StorageKind, history::History, ledger::Ledger, network::Rules,
+    queue::EventQueue,
+};
+
+/// Hosts come first, then standalone frontends.
+pub type NodeIndex = usize;
+
+#[derive(Clone, Debug)]
+pub struct WorldOptions {
+    pub seed: u64,
+    pub host_count: usize,
+    pub frontend_count: usize,
+    /// Hosts are dealt to this many racks. With 0 they have no rack label.
+    pub rack_count: usize,
+    pub storage: StorageKind,
+    pub settings: Settings,
+    /// Turns off the invariants over entries, whose memory grows with each write.
+    pub skips_entry_checks: bool,
+    /// Prints every event to standard error.
+    pub is_tracing: bool,
+}
+
+impl Default for WorldOptions {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            host_count: 3,
+            frontend_count: 0,
+            rack_count: 0,
+            storage: StorageKind::Model,
+            settings: Settings::default(),
+            skips_entry_checks: false,
+            is_tracing: false,
+        }
+    }
+}
+
+enum Task {
+    Poll(NodeIndex),
+    Deliver(Envelope),
+    Input(NodeIndex, Input),
+    Connect(ClientIndex),
+    Generate(ClientIndex),
+}
+
+/// A cluster whose whole behavior follows from [`WorldOptions`] and the calls made on it.
+///
+/// A broken invariant panics at once. [`World::check_history`] checks what the clients saw.
+pub struct World {
+    pub options: WorldOptions,
+    pub link_conditions: LinkConditions,
+    pub(crate) rng: fastrand::Rng,
+    pub(crate) ledger: Ledger,
+    pub(crate) history: History,
+    queue: EventQueue<Task>,
+    machines: Vec<Machine>,
+    node_indexes: BTreeMap<NodeId, NodeIndex>,
+    rules: Rules,
+    clients: Vec<Client>,
+    volumes: Vec<Volume>,
+    /// What the store would hold.
+    catalog: CatalogSnapshot,
+    /// By token.
+    call_results: Vec<Option<CallResult>>,
+    digest: u64,
+}
+
+fn build_host(index: NodeIndex, rack_count: usize) -> HostInfo {
+    let name = format!("host{index}");
+    HostInfo {
+        rack: index.checked_rem(rack_count).map_or_else(String::new, |rack| format!("rack{rack}")),
+        peer_address: format!("{name}:1"),
+        admin_address: format!("{name}:2"),
+        nbd_socket: None,
+        nbd_address: None,
+        is_draining: false,
+        version: 1,
+        name,
+    }
+}
+
+impl World {
+    /// Starts every node on an empty disk, knowing all hosts.
+    pub fn new(options: WorldOptions) -> Self {
+        let mut rng = fastrand::Rng::with_seed(options.seed);
+        let hosts: Vec<_> =
+            (0..options.host_count).map(|index| build_host(index, options.rack_count)).collect();
+        let catalog = CatalogSnapshot {
+            hosts: Arc::new(hosts.iter().map(|host| (host.get_id(), host.clone())).collect()),
+            volumes: Arc::default(),
+        };
+        let frontends = (0..options.frontend_count as u64).map(|index| Role::Frontend {
+            id: NodeId(u64::MAX - index),
+            preferred_controller: None,
+        });
+        let machines: Vec<_> = (hosts.into_iter().map(Role::Host).chain(frontends))
+            .map(|role| {
+                let storage = if matches!(role, Role::Host(_)) { options.storage } else { StorageKind::Model };
+                Machine::new(role, storage.create_image(rng.u64(..)), catalog.clone())
+            })
+            .collect();
+        let mut ledger = Ledger::default();
+        ledger.skips_entries = options.skips_entry_checks;
+        let mut world = Self {
+            node_indexes: machines.iter().map(|machine| machine.id).zip(0..).collect(),
+            options,
+            link_conditions: LinkConditions::default(),
+            rng,
+            ledger,
+            history: History::default(),
+            queue: EventQueue::new(),
+            machines,
+            rules: Rules::default(),
+            clients: Vec::new(),
+            volumes: Vec::new(),
+            catalog,
+            call_results: Vec::new(),
+            digest: 0,
+        };
+        world.list_nodes().for_each(|node| world.start_node(node));
+        world
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.queue.get_time()
+    }
+
+    pub fn list_hosts(&self) -> std::ops::Range<NodeIndex> {
+        0..self.options.host_count
+    }
+
+    pub fn list_nodes(&self) -> std::ops::Range<NodeIndex> {
+        0..self.machines.len()
+    }
+
+    pub fn get_node_id(&self, node: NodeIndex) -> NodeId {
+        self.machines[node].id
+    }
+
+    pub fn get_node_index(&self, id: NodeId) -> NodeIndex {
+        self.node_indexes[&id]
+    }
+
+    /// Summarizes the time and the kind of every event so far. Two runs that differ differ in it.
+    pub fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.try_run_until(duration, |_| false);
+    }
+
+    /// Runs until `condition` holds, and returns false if `timeout` passes first.
+    pub fn try_run_until(&mut self, timeout: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
+        let deadline = self.get_time() + timeout;
+        while !condition(self) {
+            match self.queue.pop_until(deadline) {
+                Some(Task::Poll(node)) => self.poll_node(node),
+                Some(Task::Deliver(envelope)) => self.deliver_message(envelope),
+                Some(Task::Input(node, input)) => self.push_input(node, input),
+                Some(Task::Connect(client)) => self.connect_client(client),
+                Some(Task::Generate(client)) => self.generate_request(client),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Runs until `condition` holds, and panics if `timeout` passes first.
+    #[track_caller]
+    pub fn run_until(&mut self, timeout: Duration, condition: impl FnMut(&Self) -> bool) {
+        assert!(self.try_run_until(timeout, condition), "the condition is false after {timeout:?}");
+    }
+
+    fn schedule_after(&mut self, delay: Duration, task: Task) {
+        self.queue.schedule(self.get_time() + delay, task);
+    }
+
+    /// Prints a line of the trace, with node indexes for node ids.
+    pub fn trace(&self, arguments: fmt::Arguments<'_>) {
+        if self.options.is_tracing {
+            let line = self.node_indexes.iter().fold(arguments.to_string(), |line, (id, index)| {
+                line.replace(&id.to_string(), &format!("n{index}"))
+            });
+            eprintln!("{:11.6} {line}", self.get_time().as_secs_f64());
+        }
+    }
+}

@@ -11,7 +11,7 @@ use crate::{
 /// A route that nothing has used for this long is forgotten.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// After this long without an answer the hints may all be outdated, so random hosts are asked too.
-const SWEEP_DELAY: Duration = Duration::from_secs(10);
+const SWEEP_DELAY: Duration = Duration::from_secs(2);
 const SWEEP_HOST_COUNT: usize = 2;
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -174,8 +174,10 @@ impl Controller {
         let outgoing = lost.or_else(absent).map(|follower| follower.member);
         if outgoing.is_none() && self.config.voters.len() >= REPLICA_COUNT {
             // A pending move needs them, or it would ask the same host for ever.
-if self.calls.is_empty() { self.membership.refusals.clear(); }
-return;
+            if self.calls.is_empty() {
+                self.membership.refusals.clear();
+            }
+            return;
         }
         match self.choose_new_host(context, outgoing) {
             Some(node) => self.start_recruit(context, node, outgoing),

@@ -402,6 +402,11 @@ impl Attachment {
         let has_status = self.status_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT);
         if !has_status {
             context.routes.add_hint(&VolumeLocation::from(&*self.config), context.now);
+            // The volume may have moved off every member that this attachment knows.
+            let listed = context.directory.get_catalog().volumes.get(&self.config.name);
+            if let Some(hint) = listed.filter(|hint| hint.volume == self.config.volume) {
+                context.routes.add_hint(hint, context.now);
+            }
             context.locate_volume(self.config.volume);
         }
         self.needs_retransmit |= has_status;

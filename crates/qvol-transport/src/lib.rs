@@ -1,7 +1,15 @@
 //! Certificates, TLS and the connections between nodes.
+//!
+//! From the bottom up: `handshake` and `record` are TLS 1.3, `frame` is the wire format, `stream`
+//! puts them on one socket, and [`Links`] keeps the streams to all peers.
 #![forbid(unsafe_code)]
 
 pub mod credentials;
+mod error;
+mod frame;
+mod handshake;
 mod links;
+mod record;
+mod stream;
 
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links};

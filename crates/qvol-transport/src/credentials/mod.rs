@@ -62,6 +62,7 @@ impl CredentialsError {
 /// The contents of a credentials directory at one time.
 #[derive(Debug)]
 struct Snapshot {
+    reload_count: u64,
     identity: Identity,
     expiry: SystemTime,
     certified_key: Arc<CertifiedKey>,
@@ -70,7 +71,7 @@ struct Snapshot {
 }
 
 impl Snapshot {
-    fn load(directory: &Path) -> Result<Self, CredentialsError> {
+    fn load(directory: &Path, reload_count: u64) -> Result<Self, CredentialsError> {
         let ca_path = directory.join(CA_CERTIFICATE_FILE);
         let certificate_path = directory.join(CERTIFICATE_FILE);
         let key_path = directory.join(KEY_FILE);
@@ -99,7 +100,14 @@ impl Snapshot {
             let reason = format!("it is not the key of {CERTIFICATE_FILE} ({error})");
             CredentialsError::invalid_file(&key_path, reason)
         })?;
-        Ok(Self { identity, expiry, certified_key: certified_key.into(), roots, client_verifier })
+        Ok(Self {
+            reload_count,
+            identity,
+            expiry,
+            certified_key: certified_key.into(),
+            roots,
+            client_verifier,
+        })
     }
 }
 
@@ -113,13 +121,13 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
-        let snapshot = Arc::new(RwLock::new(Arc::new(Snapshot::load(directory)?)));
+        let snapshot = Arc::new(RwLock::new(Arc::new(Snapshot::load(directory, 0)?)));
         Ok(Self { directory: directory.into(), snapshot })
     }
 
     /// Reads the directory again. After an error the previous credentials stay in use.
     pub fn reload(&self) -> Result<(), CredentialsError> {
-        let snapshot = Snapshot::load(&self.directory)?;
+        let snapshot = Snapshot::load(&self.directory, self.get_reload_count() + 1)?;
         let identity = self.get_identity();
         if snapshot.identity != identity {
             return Err(CredentialsError::invalid_file(
@@ -141,10 +149,14 @@ impl Credentials {
     }
 
     /// Checks that `chain`, leaf first, is valid now under the trusted CAs.
-    pub fn verify_chain(&self, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {
+    pub(crate) fn verify_chain(&self, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {
         let (leaf, issuers) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
         self.get_snapshot().client_verifier.verify_client_cert(leaf, issuers, UnixTime::now())?;
         Ok(())
+    }
+
+    pub(crate) fn get_reload_count(&self) -> u64 {
+        self.get_snapshot().reload_count
     }
 
     fn get_snapshot(&self) -> Arc<Snapshot> {

@@ -1,11 +1,52 @@
 //! The connections of one process to its peers.
-#![allow(unused)]
+//!
+//! A *link* is one channel to one peer. It has a send queue and at most two *connections*, one
+//! dialed by each side. Both are read, but a side writes only to the one that was established
+//! first, which keeps its messages in order.
 
-use std::{io, net::TcpListener, ops::Range, time::Instant};
+mod dial;
+mod lifecycle;
+mod log;
+mod peer;
+mod resolver;
+#[cfg(test)]
+mod tests;
+mod transfer;
 
-use qvol_core::{Channel, Message, NodeId};
+use std::{
+    collections::VecDeque,
+    hash::{BuildHasher, RandomState},
+    io, mem,
+    net::{SocketAddr, TcpListener},
+    ops::Range,
+    time::{Duration, Instant},
+};
 
-use crate::credentials::Credentials;
+use mio::{Interest, Registry, Token, event::Event};
+use qvol_core::{Channel, Incarnation, Message, NodeId};
+use slab::Slab;
+
+use self::{dial::Seed, log::FailureLog, peer::*, resolver::Resolver};
+use crate::{
+    credentials::{Credentials, Identity},
+    error::ConnectionError,
+    handshake::PeerConfigs,
+    stream::{Input, Stream},
+};
+
+/// A paused peer accepts TCP but never answers. Long, so that a host that is merely overloaded by
+/// a reboot storm does not see its handshakes abandoned and repeated.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The limit in each direction. It exceeds a fleet, so dead peers cannot starve live ones.
+const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// A step takes up to 0.3 ms, so a storm of handshakes delays guest I/O by about 2 ms at most.
+const HANDSHAKE_STEPS_PER_ITERATION: usize = 8;
+const READ_BUFFER_BYTES: usize = 256 << 10;
+/// Holds a whole fleet's dials after a reboot. The kernel caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 4096;
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct LinkOptions {
     pub credentials: Credentials,
@@ -51,31 +92,242 @@ pub struct LinkMetrics {
 /// One iteration of the caller's loop is: [`Links::handle_event`] for each event in the token
 /// range, [`Links::receive`], any number of [`Links::send`], then [`Links::flush`]. The caller then
 /// polls until [`Links::get_deadline`].
-pub struct Links {}
+pub struct Links {
+    id: NodeId,
+    incarnation: Incarnation,
+    instance: Option<String>,
+    credentials: Credentials,
+    /// The number of reloads that the open connections were last checked against.
+    checked_reload_count: u64,
+    configs: PeerConfigs,
+    registry: Registry,
+    /// The first is the listener's. Connection `index` has the token `index + 1` after it.
+    tokens: Range<usize>,
+    listener: Option<mio::net::TcpListener>,
+    is_listener_ready: bool,
+    connections: Slab<Connection>,
+    peers: Peers,
+    seeds: Vec<Seed>,
+    resolver: Resolver,
+    /// Connections whose socket has work, in order of arrival.
+    ready_connections: VecDeque<usize>,
+    /// Links that have queued messages and may be able to write or dial.
+    ready_links: Vec<LinkKey>,
+    events: Vec<LinkEvent>,
+    inputs: Vec<Input>,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    now: Instant,
+    /// When to look at timeouts and redials.
+    next_sweep: Instant,
+    random: fastrand::Rng,
+    log: FailureLog,
+    metrics: LinkMetrics,
+}
+
+struct Connection {
+    stream: Stream,
+    address: SocketAddr,
+    is_dialed: bool,
+    /// The index of the seed that was dialed, until the peer is authenticated.
+    seed: Option<usize>,
+    /// The link that refers to this connection.
+    link: Option<LinkKey>,
+    identity: Option<Identity>,
+    state: ConnectionState,
+    /// When the current state times out. Traffic moves it on while established.
+    deadline: Instant,
+    is_readable: bool,
+    is_writable: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ConnectionState {
+    /// Before the peer's hello.
+    Opening,
+    Established(NodeId),
+    /// We said goodbye, and read on so that no message that crossed it is lost.
+    Closing(NodeId),
+}
 
 impl Links {
     /// `tokens` are reserved for the links: one for the listener and one for each connection.
     pub fn new(
         options: LinkOptions,
-        registry: &mio::Registry,
+        registry: &Registry,
         tokens: Range<usize>,
     ) -> io::Result<Self> {
-        unimplemented!()
+        let LinkOptions { credentials, instance, listener, seeds } = options;
+        let id = credentials.get_identity().get_node_id(instance.as_deref());
+        let id = id.map_err(io::Error::other)?;
+        let listener = listener.map(|listener| {
+            listener.set_nonblocking(true)?;
+            socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+            let mut listener = mio::net::TcpListener::from_std(listener);
+            registry.register(&mut listener, Token(tokens.start), Interest::READABLE)?;
+            io::Result::Ok(listener)
+        });
+        let now = Instant::now();
+        let mut random = fastrand::Rng::with_seed(RandomState::new().hash_one(id));
+        Ok(Self {
+            id,
+            incarnation: Incarnation(random.u64(..)),
+            instance,
+            checked_reload_count: credentials.get_reload_count(),
+            configs: PeerConfigs::new(&credentials),
+            credentials,
+            registry: registry.try_clone()?,
+            listener: listener.transpose()?,
+            is_listener_ready: false,
+            tokens,
+            connections: Slab::new(),
+            peers: Peers::default(),
+            seeds: seeds.into_iter().map(Seed::new).collect(),
+            resolver: Resolver::default(),
+            ready_connections: VecDeque::new(),
+            ready_links: Vec::new(),
+            events: Vec::new(),
+            inputs: Vec::new(),
+            read_buffer: vec![0; READ_BUFFER_BYTES],
+            write_buffer: Vec::new(),
+            now,
+            next_sweep: now,
+            random,
+            log: FailureLog::default(),
+            metrics: LinkMetrics::default(),
+        })
     }
+
     pub fn get_id(&self) -> NodeId {
-        unimplemented!()
+        self.id
     }
+
     /// Adds or updates the `HOST:PORT` addresses of hosts.
-    pub fn set_addresses<'a>(&mut self, addresses: impl IntoIterator<Item = (NodeId, &'a str)>) {}
-    pub fn handle_event(&mut self, event: &mio::event::Event) {}
-    pub fn receive(&mut self, now: Instant, handle_event: impl FnMut(LinkEvent)) {}
-    pub fn send(&mut self, to: NodeId, message: Message) {}
-    pub fn flush(&mut self, now: Instant) {}
+    pub fn set_addresses<'a>(&mut self, addresses: impl IntoIterator<Item = (NodeId, &'a str)>) {
+        for (id, address) in addresses {
+            let peer = self.peers.get_or_insert(id);
+            if peer.address.as_deref() != Some(address) {
+                peer.address = Some(address.to_owned());
+                self.redial_moved_peer(id);
+            }
+        }
+    }
+
+    /// Only records readiness; [`Links::receive`] does the I/O.
+    pub fn handle_event(&mut self, event: &Event) {
+        let Some(index) = event.token().0.checked_sub(self.tokens.start + 1) else {
+            self.is_listener_ready = true;
+            return;
+        };
+        let Some(connection) = self.connections.get_mut(index) else { return };
+        let was_ready = connection.is_readable || connection.is_writable;
+        connection.is_readable |= connection.stream.handle_event(event);
+        connection.is_writable |= event.is_writable() && connection.stream.is_blocked();
+        if !was_ready && (connection.is_readable || connection.is_writable) {
+            self.ready_connections.push_back(index);
+        }
+    }
+
+    /// Does a bounded amount of work on each ready connection, and reports what happened.
+    pub fn receive(&mut self, now: Instant, mut handle_event: impl FnMut(LinkEvent)) {
+        self.now = now;
+        self.events.drain(..).for_each(&mut handle_event);
+        if self.is_listener_ready {
+            self.accept_connections();
+        }
+        let mut handshake_budget = HANDSHAKE_STEPS_PER_ITERATION;
+        for _ in 0..self.ready_connections.len() {
+            let Some(index) = self.ready_connections.pop_front() else { break };
+            let Some(connection) = self.connections.get(index) else { continue };
+            if connection.stream.is_handshaking() && connection.is_readable {
+                if handshake_budget == 0 {
+                    self.ready_connections.push_back(index);
+                    continue;
+                }
+                handshake_budget -= 1;
+            }
+            if let Err(error) = self.serve_connection(index) {
+                self.close_connection(index, Some(error));
+            }
+            self.events.drain(..).for_each(&mut handle_event);
+        }
+    }
+
+    /// Queues `message` for the next [`Links::flush`], which dials if need be. It is dropped if the
+    /// queue is full or the dial fails.
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.send_on_channel(to, message.get_channel(), message);
+    }
+
+    fn send_on_channel(&mut self, to: NodeId, channel: Channel, message: Message) {
+        if let Some(key) = self.peers.push_message(to, channel, message) {
+            self.mark_link_ready(key);
+        }
+    }
+
+    /// Writes the queued messages, with one system call for each link unless they are many.
+    pub fn flush(&mut self, now: Instant) {
+        self.now = now;
+        if now >= self.next_sweep {
+            self.sweep();
+        }
+        let mut dial_budget = HANDSHAKE_STEPS_PER_ITERATION;
+        let ready_count = self.ready_links.len();
+        for position in 0..ready_count {
+            let key = self.ready_links[position];
+            let Some(link) = self.peers.get_link(key) else { continue };
+            link.is_ready = false;
+            match (link.sender, link.dialed) {
+                _ if !link.has_messages() => {}
+                (Some(index), _) => self.write_link(key, index),
+                (None, Some(_)) => {}
+                (None, None) if dial_budget == 0 => self.mark_link_ready(key),
+                (None, None) => dial_budget -= usize::from(self.dial_link(key)),
+            }
+        }
+        self.ready_links.drain(..ready_count);
+    }
+
     /// Not in the future if work is left over.
     pub fn get_deadline(&self) -> Instant {
-        unimplemented!()
+        let is_idle = self.ready_connections.is_empty()
+            && self.ready_links.is_empty()
+            && self.events.is_empty()
+            && !self.is_listener_ready;
+        if is_idle { self.next_sweep } else { self.now }
     }
+
     pub fn get_metrics(&self) -> LinkMetrics {
-        unimplemented!()
+        LinkMetrics {
+            connection_count: self.connections.len() as u64,
+            queued_bytes: self.peers.get_queued_bytes() as u64,
+            dropped_messages: self.peers.get_dropped_messages(),
+            ..self.metrics
+        }
+    }
+
+    fn mark_link_ready(&mut self, key: LinkKey) {
+        if let Some(link) = self.peers.get_link(key)
+            && link.has_messages()
+            && !mem::replace(&mut link.is_ready, true)
+        {
+            self.ready_links.push(key);
+        }
+    }
+
+    fn schedule_sweep(&mut self, time: Instant) {
+        self.next_sweep = self.next_sweep.min(time.max(self.now + MIN_SWEEP_INTERVAL));
+    }
+
+    fn sweep(&mut self) {
+        self.next_sweep = self.now + MAX_SWEEP_INTERVAL;
+        // Retries an accept that failed, for example for lack of descriptors.
+        self.accept_connections();
+        self.close_untrusted_connections();
+        self.close_expired_connections();
+        self.dial_seeds();
+        for key in self.peers.list_waiting_links() {
+            self.mark_link_ready(key);
+        }
     }
 }

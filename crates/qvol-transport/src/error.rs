@@ -1,0 +1,41 @@
+use std::{io, time::Duration};
+
+use qvol_core::{MAX_MESSAGE_BYTES, NodeId};
+
+use crate::frame::WIRE_VERSION;
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("the peer replaced the connection; it restarted, or two processes share its id")]
+    Replaced,
+    #[error("no handshake within {0:?}")]
+    HandshakeTimeout(Duration),
+    #[error("too many handshakes are pending, and this was the oldest")]
+    Evicted,
+    #[error("TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("{0}")]
+    Identity(String),
+    #[error("the address now belongs to node {0}")]
+    WrongPeer(NodeId),
+    #[error("the peer speaks wire version {0}, but this process speaks {WIRE_VERSION}")]
+    Version(u32),
+    #[error("a frame of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
+    OversizedFrame(usize),
+    #[error("malformed frame: {0}")]
+    MalformedFrame(#[from] postcard::Error),
+    #[error("{0}")]
+    Protocol(&'static str),
+}
+
+impl ConnectionError {
+    /// Whether this is an ordinary result of a host or network failure, not a misconfiguration.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::Closed | Self::HandshakeTimeout(_) | Self::Evicted)
+    }
+}

@@ -1,0 +1,152 @@
+//! Decides when to dial peers and seeds.
+
+use std::task::Poll;
+
+use super::*;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Added to the backoff of a seed that was never reached, while other hosts are. It is still
+/// retried, because it may be in a part of the cluster that started behind a partition.
+const CONNECTED_SEED_DELAY: Duration = Duration::from_secs(10);
+
+/// Counts from the start of a dial, so one that took long to fail is repeated at once.
+#[derive(Default)]
+pub struct Backoff {
+    attempt_count: u32,
+    next_attempt: Option<Instant>,
+}
+
+impl Backoff {
+    fn start_attempt(&mut self, now: Instant, random: &mut fastrand::Rng) {
+        let ceiling = (MIN_BACKOFF * (1 << self.attempt_count.min(16))).min(MAX_BACKOFF);
+        self.next_attempt = Some(now + ceiling.mul_f64(0.5 + random.f64() / 2.0));
+        self.attempt_count = self.attempt_count.wrapping_add(1);
+    }
+
+    /// Keeps the minimum delay, so that a peer that admits us and then hangs up causes no spin.
+    fn reset(&mut self, now: Instant) {
+        self.attempt_count = 0;
+        self.next_attempt = self.next_attempt.map(|time| time.min(now + MIN_BACKOFF));
+    }
+}
+
+/// An address whose node is unknown. Its connection becomes that node's control link, and closes
+/// when idle like any other.
+pub struct Seed {
+    address: String,
+    backoff: Backoff,
+    pub is_dialing: bool,
+    is_reached: bool,
+    is_own_address: bool,
+}
+
+impl Seed {
+    pub fn new(address: String) -> Self {
+        let backoff = Backoff::default();
+        Self { address, backoff, is_dialing: false, is_reached: false, is_own_address: false }
+    }
+
+    pub fn mark_reached(&mut self, is_own_address: bool) {
+        self.is_dialing = false;
+        self.is_reached = true;
+        self.is_own_address = is_own_address;
+    }
+}
+
+impl Links {
+    /// Dials a link that has messages and no connection, or arranges to. Returns whether it dialed.
+    pub(super) fn dial_link(&mut self, key: LinkKey) -> bool {
+        let Some(address) = self.peers.get_or_insert(key.peer).address.clone() else {
+            self.peers.clear_queue(key);
+            return false;
+        };
+        let mut backoff = mem::take(&mut self.peers.get_or_insert_link(key).backoff);
+        let result = self.dial_when_due(&address, &mut backoff, Duration::ZERO);
+        let link = self.peers.get_or_insert_link(key);
+        link.backoff = backoff;
+        match result {
+            Poll::Ready(Some(index)) => {
+                link.dialed = Some(index);
+                self.connections[index].link = Some(key);
+            }
+            Poll::Ready(None) => self.report_link_down(key, true),
+            Poll::Pending => {}
+        }
+        result.is_ready()
+    }
+
+    pub(super) fn dial_seeds(&mut self) {
+        let delay = if self.is_isolated() { Duration::ZERO } else { CONNECTED_SEED_DELAY };
+        for seed_index in 0..self.seeds.len() {
+            let seed = &mut self.seeds[seed_index];
+            if seed.is_dialing || seed.is_reached || seed.is_own_address {
+                continue;
+            }
+            let (address, mut backoff) = (seed.address.clone(), mem::take(&mut seed.backoff));
+            if let Poll::Ready(Some(index)) = self.dial_when_due(&address, &mut backoff, delay) {
+                self.connections[index].seed = Some(seed_index);
+                self.seeds[seed_index].is_dialing = true;
+            }
+            self.seeds[seed_index].backoff = backoff;
+        }
+    }
+
+    /// Called after a failure only, so that a node whose links merely idled out leaves seeds alone.
+    pub(super) fn retry_seeds_if_isolated(&mut self) {
+        if !self.seeds.is_empty() && self.is_isolated() {
+            self.seeds.iter_mut().for_each(|seed| seed.is_reached = false);
+            self.schedule_sweep(self.now);
+        }
+    }
+
+    /// Abandons the dials to the old address of `peer`, and lets its queues use the new one.
+    pub(super) fn redial_moved_peer(&mut self, peer: NodeId) {
+        for channel in CHANNELS {
+            if let Some(index) = self.peers.get_or_insert_link(LinkKey { peer, channel }).dialed
+                && self.connections[index].identity.is_none()
+            {
+                self.close_connection(index, None);
+            }
+        }
+        self.reset_backoff(peer);
+    }
+
+    pub(super) fn reset_backoff(&mut self, peer: NodeId) {
+        for channel in CHANNELS {
+            let key = LinkKey { peer, channel };
+            self.peers.get_or_insert_link(key).backoff.reset(self.now);
+            self.mark_link_ready(key);
+        }
+    }
+
+    fn is_isolated(&self) -> bool {
+        !self.connections.iter().any(|(_, connection)| {
+            matches!(connection.state, ConnectionState::Established(peer) if !peer.is_frontend())
+        })
+    }
+
+    /// Returns the new connection's index, or `None` if the dial failed at once. While the backoff
+    /// plus `delay` or a name lookup is pending, schedules a sweep instead.
+    fn dial_when_due(
+        &mut self,
+        address: &str,
+        backoff: &mut Backoff,
+        delay: Duration,
+    ) -> Poll<Option<usize>> {
+        if let Some(time) = backoff.next_attempt.filter(|time| *time + delay > self.now) {
+            self.schedule_sweep(time + delay);
+            return Poll::Pending;
+        }
+        let Poll::Ready(resolved) = self.resolver.resolve(address, backoff.attempt_count, self.now)
+        else {
+            self.schedule_sweep(self.now);
+            return Poll::Pending;
+        };
+        backoff.start_attempt(self.now, &mut self.random);
+        let result = resolved.map_err(ConnectionError::Io).and_then(|resolved| {
+            self.insert_connection(Stream::connect(resolved, &self.configs)?, resolved, true)
+        });
+        Poll::Ready(result.inspect_err(|error| self.record_failure(&address, error)).ok())
+    }
+}

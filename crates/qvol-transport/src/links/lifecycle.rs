@@ -1,0 +1,273 @@
+//! Admits connections, ties them to the link of the peer that they prove to reach, and closes them.
+
+use super::*;
+use crate::frame::{Hello, WIRE_VERSION};
+
+const ACCEPTS_PER_ITERATION: usize = 32;
+
+impl Connection {
+    pub(super) fn is_established(&self) -> bool {
+        matches!(self.state, ConnectionState::Established(_))
+    }
+}
+
+impl Links {
+    pub(super) fn accept_connections(&mut self) {
+        self.is_listener_ready = false;
+        for _ in 0..ACCEPTS_PER_ITERATION {
+            let Some(listener) = &self.listener else { return };
+            let (socket, address) = match listener.accept() {
+                Ok(accepted) => accepted,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) => return self.record_failure(&"the peer port", &error.into()),
+            };
+            let result = Stream::accept(socket, &self.configs)
+                .and_then(|stream| self.insert_connection(stream, address, false));
+            if let Err(error) = result {
+                self.record_failure(&address, &error);
+            }
+        }
+        self.is_listener_ready = true;
+    }
+
+    pub(super) fn insert_connection(
+        &mut self,
+        mut stream: Stream,
+        address: SocketAddr,
+        is_dialed: bool,
+    ) -> Result<usize, ConnectionError> {
+        self.limit_handshakes(is_dialed);
+        let token = self.tokens.start + 1 + self.connections.vacant_key();
+        if !self.tokens.contains(&token) {
+            return Err(ConnectionError::Protocol("the limit on connections is reached"));
+        }
+        stream.register(&self.registry, Token(token))?;
+        Ok(self.connections.insert(Connection {
+            stream,
+            address,
+            is_dialed,
+            seed: None,
+            link: None,
+            identity: None,
+            state: ConnectionState::Opening,
+            deadline: self.now + HANDSHAKE_TIMEOUT,
+            is_readable: false,
+            is_writable: false,
+        }))
+    }
+
+    /// Makes room for one more handshake by closing the oldest, which is the least likely to end.
+    fn limit_handshakes(&mut self, is_dialed: bool) {
+        if self.connections.len() < MAX_PENDING_HANDSHAKES {
+            return;
+        }
+        let pending = self.connections.iter().filter(|(_, connection)| {
+            connection.state == ConnectionState::Opening && connection.is_dialed == is_dialed
+        });
+        let pending =
+            Vec::from_iter(pending.map(|(index, connection)| (connection.deadline, index)));
+        if pending.len() >= MAX_PENDING_HANDSHAKES
+            && let Some(&(_, oldest)) = pending.iter().min()
+        {
+            self.close_connection(oldest, Some(ConnectionError::Evicted));
+        }
+    }
+
+    /// A dialer learns here whom it reached. It says hello only if it has no other connection to
+    /// that peer, so an acceptor may conclude that the dialer's previous one is dead.
+    pub(super) fn handle_identity(
+        &mut self,
+        index: usize,
+        identity: Identity,
+    ) -> Result<(), ConnectionError> {
+        let connection = &mut self.connections[index];
+        let identity = connection.identity.insert(identity);
+        if !connection.is_dialed {
+            return Ok(());
+        }
+        let peer = identity.get_node_id(None).map_err(ConnectionError::Identity)?;
+        if let Some(seed) = connection.seed.take() {
+            self.seeds[seed].mark_reached(peer == self.id);
+        }
+        let expected_key = connection.link;
+        let key =
+            LinkKey { peer, channel: expected_key.map_or(Channel::Control, |key| key.channel) };
+        if expected_key != Some(key) {
+            if let Some(expected_key) = connection.link.take() {
+                let address = connection.address;
+                self.record_failure(&address, &ConnectionError::WrongPeer(peer));
+                self.detach_connection(index, expected_key, true);
+            }
+            let link = self.peers.get_or_insert_link(key);
+            let (has_sender, other_dial) = (link.sender.is_some(), link.dialed);
+            let is_redundant = has_sender
+                || other_dial.is_some_and(|other| self.connections[other].identity.is_some());
+            if is_redundant || peer == self.id {
+                self.close_connection(index, None);
+                return Ok(());
+            }
+            if let Some(other) = other_dial {
+                self.close_connection(other, None);
+            }
+            self.peers.get_or_insert_link(key).dialed = Some(index);
+            self.connections[index].link = Some(key);
+        }
+        self.write_hello(index, key.channel)
+    }
+
+    pub(super) fn handle_hello(
+        &mut self,
+        index: usize,
+        hello: Hello,
+    ) -> Result<(), ConnectionError> {
+        let connection = &self.connections[index];
+        let identity = connection.identity.as_ref().ok_or(rustls::Error::HandshakeNotComplete)?;
+        let id =
+            identity.get_node_id(hello.instance.as_deref()).map_err(ConnectionError::Identity)?;
+        let key = LinkKey { peer: id, channel: hello.channel };
+        let is_dialed = connection.is_dialed;
+        if id == self.id || (is_dialed && connection.link != Some(key)) {
+            return Err(ConnectionError::Protocol("the hello names the wrong node or channel"));
+        }
+        connection.stream.disable_keepalive()?;
+        if !is_dialed {
+            self.write_hello(index, key.channel)?;
+        }
+        self.close_replaced_connections(key, hello.incarnation, is_dialed);
+
+        let connection = &mut self.connections[index];
+        connection.link = Some(key);
+        connection.state = ConnectionState::Established(id);
+        connection.deadline = self.now + IDLE_TIMEOUT;
+        let link = self.peers.get_or_insert_link(key);
+        if !is_dialed {
+            link.accepted = Some(index);
+        }
+        if link.sender.is_none() {
+            link.sender = Some(index);
+            self.events.push(LinkEvent::Up { peer: id, channel: key.channel });
+            self.mark_link_ready(key);
+        }
+        self.reset_backoff(id);
+        Ok(())
+    }
+
+    fn write_hello(&mut self, index: usize, channel: Channel) -> Result<(), ConnectionError> {
+        let (incarnation, instance) = (self.incarnation, self.instance.clone());
+        let hello = Hello { version: WIRE_VERSION, channel, incarnation, instance };
+        self.connections[index].stream.write_hello(&hello)
+    }
+
+    /// Closes the connections that a new one proves dead, although no FIN or RST has arrived.
+    fn close_replaced_connections(
+        &mut self,
+        key: LinkKey,
+        incarnation: Incarnation,
+        is_dialed: bool,
+    ) {
+        let peer = self.peers.get_or_insert(key.peer);
+        let replaced: Vec<usize> = if peer.incarnation.replace(incarnation) != Some(incarnation) {
+            peer.links.iter().flat_map(|link| [link.dialed, link.accepted]).flatten().collect()
+        } else {
+            peer.links[key.channel as usize].accepted.filter(|_| !is_dialed).into_iter().collect()
+        };
+        for index in replaced {
+            if self.connections[index].is_established() {
+                self.close_connection(index, Some(ConnectionError::Replaced));
+            }
+        }
+    }
+
+    /// `error` is `None` if the connection is merely not needed.
+    pub(super) fn close_connection(&mut self, index: usize, error: Option<ConnectionError>) {
+        let Some(connection) = self.connections.try_remove(index) else { return };
+        let error = error.filter(|_| !matches!(connection.state, ConnectionState::Closing(_)));
+        if let Some(seed) = connection.seed {
+            self.seeds[seed].is_dialing = false;
+        }
+        if let Some(key) = connection.link {
+            self.detach_connection(index, key, error.is_some());
+        }
+        if let Some(error) = error {
+            let address = connection.address;
+            match connection.identity {
+                Some(identity) => self.record_failure(&format!("{identity} at {address}"), &error),
+                None => self.record_failure(&address, &error),
+            }
+        }
+    }
+
+    /// Removes connection `index` from its link, which falls back on its other connection.
+    fn detach_connection(&mut self, index: usize, key: LinkKey, has_failed: bool) {
+        let link = self.peers.get_or_insert_link(key);
+        link.dialed.take_if(|dialed| *dialed == index);
+        link.accepted.take_if(|accepted| *accepted == index);
+        let was_sender = link.sender == Some(index);
+        if was_sender {
+            link.sender = link
+                .accepted
+                .or(link.dialed)
+                .filter(|other| self.connections[*other].is_established());
+        }
+        if has_failed && link.sender.is_none() {
+            self.report_link_down(key, !was_sender);
+        }
+        self.mark_link_ready(key);
+    }
+
+    /// The queue of a broken connection waits for one redial, but that of a failed dial is dropped.
+    pub(super) fn report_link_down(&mut self, key: LinkKey, has_dial_failed: bool) {
+        self.events.push(LinkEvent::Down { peer: key.peer, channel: key.channel });
+        if has_dial_failed {
+            self.peers.clear_queue(key);
+        }
+    }
+
+    pub(super) fn record_failure(&mut self, peer: &dyn std::fmt::Display, error: &ConnectionError) {
+        self.metrics.failed_connections += 1;
+        self.log.write(self.now, peer, error);
+        self.retry_seeds_if_isolated();
+    }
+
+    pub(super) fn close_expired_connections(&mut self) {
+        // A readable connection only waits for its turn, so the delay is ours.
+        let expired = self
+            .connections
+            .iter()
+            .filter(|(_, connection)| connection.deadline <= self.now && !connection.is_readable);
+        for index in Vec::from_iter(expired.map(|(index, _)| index)) {
+            let connection = &mut self.connections[index];
+            let ConnectionState::Established(peer) = connection.state else {
+                let error = ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT);
+                self.close_connection(index, Some(error));
+                continue;
+            };
+            if connection.stream.is_blocked() {
+                continue;
+            }
+            if let Err(error) = connection.stream.write_goodbye() {
+                self.close_connection(index, Some(error));
+                continue;
+            }
+            connection.state = ConnectionState::Closing(peer);
+            connection.deadline = self.now + HANDSHAKE_TIMEOUT;
+            if let Some(key) = connection.link.take() {
+                self.detach_connection(index, key, false);
+            }
+        }
+    }
+
+    /// After a reload, closes the connections whose peer's CA is no longer trusted.
+    pub(super) fn close_untrusted_connections(&mut self) {
+        let reload_count = self.credentials.get_reload_count();
+        if mem::replace(&mut self.checked_reload_count, reload_count) == reload_count {
+            return;
+        }
+        let untrusted = self.connections.iter().filter_map(|(index, connection)| {
+            Some((index, self.credentials.verify_chain(connection.stream.get_peer_chain()?).err()?))
+        });
+        for (index, error) in Vec::from_iter(untrusted) {
+            self.close_connection(index, Some(error.into()));
+        }
+    }
+}

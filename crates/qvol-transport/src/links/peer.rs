@@ -1,0 +1,167 @@
+//! What is known of each peer, and the bounded send queues.
+
+use std::collections::{HashMap, VecDeque};
+
+use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES, Message, NodeId};
+
+use super::dial::Backoff;
+
+/// 13 ms of a 10 Gb link. An empty queue takes any one message.
+pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
+/// For all links together. Past it the longest queue is dropped, which is a stalled peer's.
+pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
+
+pub const CHANNELS: [Channel; 3] = [Channel::Control, Channel::Data, Channel::Resync];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkKey {
+    pub peer: NodeId,
+    pub channel: Channel,
+}
+
+#[derive(Default)]
+pub struct Link {
+    /// The index of the connection that we dialed, from the start of the dial.
+    pub dialed: Option<usize>,
+    /// The index of the connection that the peer dialed, once it is established.
+    pub accepted: Option<usize>,
+    /// The established one of the two that we write to.
+    pub sender: Option<usize>,
+    pub backoff: Backoff,
+    /// Whether the link is in `Links::ready_links`.
+    pub is_ready: bool,
+    /// Messages with their sizes. They are encoded only when the socket has room, so the queues of
+    /// a volume's replicas share one copy of its data.
+    queue: VecDeque<(Message, usize)>,
+    queued_bytes: usize,
+}
+
+impl Link {
+    pub fn has_messages(&self) -> bool {
+        !self.queue.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub struct Peer {
+    /// Always `None` for a frontend.
+    pub address: Option<String>,
+    pub incarnation: Option<Incarnation>,
+    /// Indexed by channel.
+    pub links: [Link; 3],
+}
+
+#[derive(Default)]
+pub struct Peers {
+    peers: HashMap<NodeId, Peer>,
+    queued_bytes: usize,
+    dropped_messages: u64,
+}
+
+impl Peers {
+    pub fn get_or_insert(&mut self, id: NodeId) -> &mut Peer {
+        self.peers.entry(id).or_default()
+    }
+
+    pub fn get_or_insert_link(&mut self, key: LinkKey) -> &mut Link {
+        &mut self.get_or_insert(key.peer).links[key.channel as usize]
+    }
+
+    pub fn get_link(&mut self, key: LinkKey) -> Option<&mut Link> {
+        Some(&mut self.peers.get_mut(&key.peer)?.links[key.channel as usize])
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    pub fn get_dropped_messages(&self) -> u64 {
+        self.dropped_messages
+    }
+
+    /// Returns the link that queued `message`, or `None` if it was dropped.
+    pub fn push_message(
+        &mut self,
+        to: NodeId,
+        channel: Channel,
+        message: Message,
+    ) -> Option<LinkKey> {
+        let key = self.try_push_message(to, channel, message);
+        self.dropped_messages += u64::from(key.is_none());
+        if self.queued_bytes > MAX_TOTAL_QUEUE_BYTES
+            && let Some((longest, _)) =
+                self.iterate_links().max_by_key(|(_, link)| link.queued_bytes)
+        {
+            self.clear_queue(longest);
+        }
+        key
+    }
+
+    fn try_push_message(
+        &mut self,
+        to: NodeId,
+        channel: Channel,
+        message: Message,
+    ) -> Option<LinkKey> {
+        let peer = self.peers.get_mut(&to)?;
+        // A peer that cannot be dialed is reached over any connection that it made.
+        let channel = match peer.address {
+            Some(_) => channel,
+            None => [channel]
+                .into_iter()
+                .chain(CHANNELS)
+                .find(|channel| peer.links[*channel as usize].sender.is_some())?,
+        };
+        let link = &mut peer.links[channel as usize];
+        let size = message.estimate_bytes().max(size_of::<Message>());
+        let limit = if link.has_messages() { MAX_LINK_QUEUE_BYTES } else { MAX_MESSAGE_BYTES };
+        if link.queued_bytes + size > limit {
+            return None;
+        }
+        link.queue.push_back((message, size));
+        link.queued_bytes += size;
+        self.queued_bytes += size;
+        Some(LinkKey { peer: to, channel })
+    }
+
+    /// Removes the link's messages as far as the iterator is advanced.
+    pub fn drain_queue(&mut self, key: LinkKey) -> impl Iterator<Item = Message> {
+        let link = &mut self.peers.entry(key.peer).or_default().links[key.channel as usize];
+        let total_bytes = &mut self.queued_bytes;
+        std::iter::from_fn(move || {
+            let (message, size) = link.queue.pop_front()?;
+            link.queued_bytes -= size;
+            *total_bytes -= size;
+            Some(message)
+        })
+    }
+
+    pub fn clear_queue(&mut self, key: LinkKey) {
+        self.dropped_messages += self.drain_queue(key).count() as u64;
+    }
+
+    /// Returns the links that have messages and no connection. Also frees the memory of empty
+    /// queues, and forgets the peers that have no address and no connection.
+    pub fn list_waiting_links(&mut self) -> Vec<LinkKey> {
+        self.peers.retain(|_, peer| {
+            let mut is_needed = peer.address.is_some();
+            for link in &mut peer.links {
+                is_needed |= link.has_messages() || link.dialed.or(link.accepted).is_some();
+                if !link.has_messages() {
+                    link.queue.shrink_to_fit();
+                }
+            }
+            is_needed
+        });
+        self.iterate_links()
+            .filter(|(_, link)| link.has_messages() && link.sender.or(link.dialed).is_none())
+            .map(|(key, _)| key)
+            .collect()
+    }
+
+    fn iterate_links(&self) -> impl Iterator<Item = (LinkKey, &Link)> {
+        self.peers.iter().flat_map(|(&id, peer)| {
+            CHANNELS.map(|channel| (LinkKey { peer: id, channel }, &peer.links[channel as usize]))
+        })
+    }
+}

@@ -1,0 +1,271 @@
+//! One non-blocking TCP connection that carries frames over TLS.
+//!
+//! The caller lends the buffers, so an idle stream holds little more than its keys.
+
+use std::{
+    io::{self, Read, Write},
+    mem,
+    net::SocketAddr,
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+use qvol_core::Message;
+use rustls::pki_types::CertificateDer;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+use crate::{
+    credentials::Identity,
+    error::ConnectionError,
+    frame::{FrameDecoder, Hello, decode_payload, write_frame},
+    handshake::{Handshake, PeerConfigs},
+    record::{Record, RecordLayer, find_record},
+};
+
+/// How long a SYN or data may go without any acknowledgement. TCP retransmits data after 0.2, 0.6
+/// and 1.4 s and a SYN after 1 s, so giving up here and redialing probes a partition at least once
+/// a second. A slow link is safe, because each acknowledgement restarts the timeout.
+const USER_TIMEOUT: Duration = Duration::from_secs(2);
+/// One write system call takes messages until it has this many bytes, which fit the L2 cache.
+const WRITE_BATCH_BYTES: usize = 256 << 10;
+
+/// What a stream receives, in this order.
+pub enum Input {
+    /// The TLS handshake authenticated the peer.
+    Authenticated(Identity),
+    Hello(Hello),
+    Message(Message),
+    /// The peer closes an idle connection.
+    Goodbye,
+}
+
+struct Session {
+    records: RecordLayer,
+    frames: FrameDecoder,
+    peer_chain: Vec<CertificateDer<'static>>,
+    has_received_hello: bool,
+}
+
+pub struct Stream {
+    socket: TcpStream,
+    /// Exactly one of `handshake` and `session` is present, until an error.
+    handshake: Option<Box<Handshake>>,
+    session: Option<Box<Session>>,
+    partial_record: Vec<u8>,
+    /// Ciphertext that the socket has not taken yet. It is empty unless the socket is full.
+    unsent: Bytes,
+    /// A short read proves that the socket is drained, unless a FIN or an error waits behind it.
+    has_hangup: bool,
+}
+
+impl Stream {
+    pub fn connect(address: SocketAddr, configs: &PeerConfigs) -> Result<Self, ConnectionError> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        // Otherwise this socket's ephemeral port could keep a local node from binding its own.
+        socket.set_reuse_address(true)?;
+        configure_socket(&socket)?;
+        if let Err(error) = socket.connect(&address.into())
+            && error.raw_os_error() != Some(libc::EINPROGRESS)
+        {
+            return Err(error.into());
+        }
+        let mut client_hello = Vec::new();
+        let handshake = Handshake::start_client(configs, address.ip(), &mut client_hello)?;
+        let socket = TcpStream::from_std(socket.into());
+        Ok(Self { unsent: client_hello.into(), ..Self::new(socket, handshake) })
+    }
+
+    pub fn accept(socket: TcpStream, configs: &PeerConfigs) -> Result<Self, ConnectionError> {
+        configure_socket(&SockRef::from(&socket))?;
+        Ok(Self::new(socket, Handshake::start_server(configs)?))
+    }
+
+    fn new(socket: TcpStream, handshake: Handshake) -> Self {
+        Self {
+            socket,
+            handshake: Some(Box::new(handshake)),
+            session: None,
+            partial_record: Vec::new(),
+            unsent: Bytes::new(),
+            has_hangup: false,
+        }
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Returns whether [`Stream::read`] has anything to do after `event`.
+    pub fn handle_event(&mut self, event: &Event) -> bool {
+        self.has_hangup |= event.is_read_closed() || event.is_error();
+        event.is_readable() || self.has_hangup
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.session.is_none()
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn get_peer_chain(&self) -> Option<&[CertificateDer<'static>]> {
+        Some(&self.session.as_ref()?.peer_chain)
+    }
+
+    /// Reads once into `buffer` and appends to `inputs`, which are valid even after an error.
+    /// Returns the number of bytes read, and whether the socket may hold more.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(usize, bool), ConnectionError> {
+        let start = self.partial_record.len();
+        let read_bytes = match self.socket.read(&mut buffer[start..]) {
+            Ok(0) => return Err(ConnectionError::Closed),
+            Ok(read_bytes) => read_bytes,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok((0, false)),
+            Err(error) => return Err(error.into()),
+        };
+        buffer[..start].copy_from_slice(&self.partial_record);
+        let may_hold_more = start + read_bytes == buffer.len() || self.has_hangup;
+
+        let mut ciphertext = &mut buffer[..start + read_bytes];
+        while let Some(size) = find_record(ciphertext)? {
+            let (record, rest) = ciphertext.split_at_mut(size);
+            match &mut self.session {
+                Some(session) => session.process_record(record, inputs)?,
+                None => self.continue_handshake(record, inputs)?,
+            }
+            ciphertext = rest;
+        }
+        self.partial_record = ciphertext.to_vec();
+        Ok((read_bytes, may_hold_more))
+    }
+
+    /// Retries the bytes that the socket refused earlier.
+    pub fn write_unsent(&mut self) -> io::Result<()> {
+        let written_bytes = write_available(&self.socket, &self.unsent)?;
+        self.unsent.advance(written_bytes);
+        if self.unsent.is_empty() {
+            self.unsent = Bytes::new(); // Frees the allocation.
+        }
+        Ok(())
+    }
+
+    pub fn write_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
+        let mut output = Vec::new();
+        self.get_records()?.write_data(&mut output, |writer| write_frame(hello, writer))?;
+        Ok(self.write(&output)?)
+    }
+
+    pub fn write_goodbye(&mut self) -> Result<(), ConnectionError> {
+        let mut output = Vec::new();
+        self.get_records()?.write_close_notify(&mut output)?;
+        Ok(self.write(&output)?)
+    }
+
+    /// Takes one batch from `messages`, encrypts it in `buffer` and writes it with one system call.
+    /// Returns its size in bytes.
+    pub fn write_messages(
+        &mut self,
+        mut messages: impl Iterator<Item = Message>,
+        buffer: &mut Vec<u8>,
+    ) -> Result<usize, ConnectionError> {
+        buffer.clear();
+        buffer.shrink_to(4 * WRITE_BATCH_BYTES);
+        self.get_records()?.write_data(buffer, |writer| {
+            while writer.get_output_bytes() < WRITE_BATCH_BYTES
+                && let Some(message) = messages.next()
+            {
+                write_frame(&message, writer)?;
+            }
+            Ok(())
+        })?;
+        self.write(buffer)?;
+        Ok(buffer.len())
+    }
+
+    /// Stops the probes of [`configure_socket`]: from here on, the protocol's retries do their job.
+    pub fn disable_keepalive(&self) -> io::Result<()> {
+        SockRef::from(&self.socket).set_keepalive(false)
+    }
+
+    fn write(&mut self, ciphertext: &[u8]) -> io::Result<()> {
+        let written_bytes =
+            if self.is_blocked() { 0 } else { write_available(&self.socket, ciphertext)? };
+        if written_bytes < ciphertext.len() {
+            self.unsent = [&self.unsent, &ciphertext[written_bytes..]].concat().into();
+        }
+        Ok(())
+    }
+
+    fn get_records(&mut self) -> Result<&mut RecordLayer, rustls::Error> {
+        Ok(&mut self.session.as_mut().ok_or(rustls::Error::HandshakeNotComplete)?.records)
+    }
+
+    fn continue_handshake(
+        &mut self,
+        record: &[u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), ConnectionError> {
+        let mut handshake = mem::take(&mut self.handshake).ok_or(ConnectionError::Closed)?;
+        let mut output = Vec::new();
+        let result = handshake.process_record(record, &mut output);
+        let write_result = self.write(&output);
+        if result? {
+            let (records, peer_chain) = handshake.finish()?;
+            let identity =
+                Identity::from_certificate(&peer_chain[0]).map_err(ConnectionError::Identity)?;
+            inputs.push(Input::Authenticated(identity));
+            let frames = FrameDecoder::default();
+            self.session =
+                Some(Box::new(Session { records, frames, peer_chain, has_received_hello: false }));
+        } else {
+            self.handshake = Some(handshake);
+        }
+        Ok(write_result?)
+    }
+}
+
+impl Session {
+    fn process_record(
+        &mut self,
+        record: &mut [u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), ConnectionError> {
+        match self.records.open(record)? {
+            Record::Data(plaintext) => self.frames.decode(plaintext, |payload| {
+                inputs.push(match mem::replace(&mut self.has_received_hello, true) {
+                    true => Input::Message(decode_payload(payload)?),
+                    false => Input::Hello(Hello::decode(payload)?),
+                });
+                Ok(())
+            })?,
+            Record::KeyUpdate => {}
+            Record::CloseNotify => inputs.push(Input::Goodbye),
+        }
+        Ok(())
+    }
+}
+
+fn configure_socket(socket: &Socket) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    // A side that waits for the peer's next handshake flight has nothing to retransmit, and would
+    // not notice that the peer gave up during a partition.
+    let interval = Duration::from_secs(1);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(interval).with_interval(interval))
+}
+
+/// Returns how many bytes the socket took. After a short write, it reports when it is writable.
+fn write_available(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    if bytes.is_empty() {
+        return Ok(0);
+    }
+    match socket.write(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
+}

@@ -16,6 +16,8 @@ mod ids;
 mod memory_storage;
 mod message;
 mod metrics;
+#[cfg(test)]
+mod model_check;
 mod node;
 mod peers;
 mod placement;

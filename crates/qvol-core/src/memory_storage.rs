@@ -108,6 +108,11 @@ impl MemoryStorage {
         self.replicas.get_mut(&replica).ok_or(StorageError::Unavailable)
     }
 
+    #[cfg(test)]
+    pub(crate) fn hash_replica(&self, replica: ReplicaId, hasher: &mut impl std::hash::Hasher) {
+        std::hash::Hash::hash(&self.replicas.get(&replica), hasher);
+    }
+
     /// Makes a written block fail its checksum. Returns false if the block holds no data.
     pub fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool {
         let Some(state) = self.replicas.get_mut(&replica) else { return false };

@@ -348,3 +348,22 @@ impl Controller {
         self.advance_calls(context);
     }
 }
+
+#[cfg(test)]
+impl Controller {
+    /// Hashes what decides a commit or a membership step, and not the timers and send windows.
+    pub fn hash_protocol_state(&self, context: &Context, hasher: &mut impl std::hash::Hasher) {
+        use std::hash::Hash;
+        (&self.config, self.is_config_settled(), self.commit_index, &self.log).hash(hasher);
+        let barrier = Some(self.membership.barrier).filter(|_| self.config.is_joint());
+        (barrier, self.calls.len()).hash(hasher);
+        for follower in &self.followers {
+            (follower.stamp >= self.config.stamp, &follower.acknowledged).hash(hasher);
+            if self.is_changing_members() {
+                let durable_index = follower.report.map(|report| report.durable_complete_index);
+                (follower.get_state(context) == MemberState::Complete).hash(hasher);
+                (barrier.is_some() && durable_index >= barrier).hash(hasher);
+            }
+        }
+    }
+}

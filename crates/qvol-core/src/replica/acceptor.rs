@@ -57,6 +57,15 @@ impl Replica {
         self.record.condition == ReplicaCondition::Intact
     }
 
+    /// Returns the replica's own host if its disk was copied or moved here. No request names it here,
+    /// and it stays as it is, so that a wrong host name or a swapped disk can be put right.
+    pub fn get_foreign_node(&self, context: &Context) -> Option<NodeId> {
+        let mut members = self.record.config.as_ref()?.get_members();
+        members
+            .find(|member| member.replica == self.id && member.node != context.id)
+            .map(|member| member.node)
+    }
+
     pub fn has_lease(&self, now: Duration) -> bool {
         self.is_promise_pending || now < self.lease_expiry
     }

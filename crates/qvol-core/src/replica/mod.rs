@@ -181,6 +181,7 @@ impl<S: Storage> ReplicaSet<S> {
         }
         let is_due = |replica: &&Replica| {
             replica.is_intact()
+                && replica.get_foreign_node(context).is_none()
                 && !replica.is_promise_pending
                 && context.now >= replica.lease_expiry + replica.election_delay
         };
@@ -376,7 +377,13 @@ impl<S: Storage> ReplicaSet<S> {
                 replica: replica.id,
                 volume: replica.record.volume,
                 config: replica.record.config.clone(),
-                condition: replica.record.condition.clone(),
+                condition: match replica.get_foreign_node(context) {
+                    Some(node) => {
+                        let host = context.directory.get_host_name(node);
+                        ReplicaCondition::Lost(format!("the disk is from host {host}"))
+                    }
+                    None => replica.record.condition.clone(),
+                },
                 commit_index,
                 complete_index,
                 allocated_bytes: self.disk.storage.get_allocated_bytes(replica.id),
@@ -394,5 +401,19 @@ impl<S: Storage> ReplicaSet<S> {
             .filter(|config| config.is_deleted)
             .map(|config| config.volume)
             .collect()
+    }
+}
+
+#[cfg(test)]
+impl ReplicaSet<crate::MemoryStorage> {
+    /// Hashes what can influence a reply, and not the WAL positions, tokens or jitter.
+    pub fn hash_replica_state(&self, hasher: &mut impl std::hash::Hasher) {
+        use std::hash::Hash;
+        for (id, replica) in &self.replicas {
+            let storage = &self.disk.storage;
+            (id, &replica.record, replica.durable_complete_index, replica.resync.is_some())
+                .hash(hasher);
+            storage.hash_replica(*id, hasher);
+        }
     }
 }

@@ -1,0 +1,284 @@
+//! The real state machines, wrapped so that the search can clone, compare and step them.
+
+use std::{
+    collections::BTreeMap,
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use bytesize::ByteSize;
+
+use crate::{
+    context::Context, controller::Controller, directory::Directory, replica::ReplicaSet,
+    takeover::Candidate, *,
+};
+
+pub const VOLUME: VolumeId = VolumeId(1);
+pub const HOST_COUNT: usize = 4;
+const WRITER: AttachmentId =
+    AttachmentId { frontend: NodeId(99), incarnation: Incarnation(1), counter: 1 };
+
+pub type Request = (ReplicaAddress, ReplicaRequest);
+
+/// Hosts are nodes 0 to 3. Each proposer has a node of its own, from 10.
+fn create_context(node: u64) -> Context {
+    let unlimited = ByteSize(u64::MAX);
+    let resync = ResyncLimits { concurrency: 4, max_rate: unlimited, min_rate: unlimited };
+    let settings = Settings { resync, ..Settings::default() };
+    Context::new(NodeId(node), settings, node, Directory::new(CatalogSnapshot::default()))
+}
+
+fn drain_messages(context: &mut Context) -> Vec<(NodeId, Message)> {
+    context.loopback.clear();
+    let to_message =
+        |event| if let Event::Send { to, message } = event { Some((to, message)) } else { None };
+    context.events.drain(..).filter_map(to_message).collect()
+}
+
+/// A host with one replica. Its disk syncs at once.
+#[derive(Clone)]
+pub struct Host {
+    context: Context,
+    replicas: ReplicaSet<MemoryStorage>,
+    pub member: Member,
+}
+
+impl Hash for Host {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.replicas.hash_replica_state(hasher);
+    }
+}
+
+impl Host {
+    pub fn new(node: u64) -> Self {
+        let mut context = create_context(node);
+        let mut replicas = ReplicaSet::open(&mut context, MemoryStorage::default());
+        let incarnation = Some(context.incarnation);
+        (0..20).for_each(|peer| {
+            replicas.handle_witness_report(&mut context, NodeId(peer), incarnation, &[])
+        });
+        let replica = replicas.create_replica(&mut context, VOLUME, 0).unwrap();
+        Self { context, replicas, member: Member { replica, node: NodeId(node) } }
+    }
+
+    pub fn activate(&mut self, config: &VolumeConfig) {
+        let call = HostCall::ActivateVolume(Box::new(config.clone()));
+        self.replicas.handle_call(&mut self.context, call).unwrap();
+    }
+
+    /// Returns the messages that the host sends in response.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
+        let context = &mut self.context;
+        match message {
+            Message::ToReplica(address, request) => {
+                self.replicas.handle_request(context, from, address, request)
+            }
+            Message::FromReplica(address, reply) => {
+                self.replicas.handle_scan_reply(context, address, reply)
+            }
+            other => panic!("unexpected message {other:?}"),
+        }
+        loop {
+            self.replicas.flush(context);
+            self.replicas.get_storage_mut().submit();
+            if !self.replicas.process_completions(context) {
+                return drain_messages(context);
+            }
+        }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.replicas.list_statuses(&self.context)[0].condition == ReplicaCondition::Intact
+    }
+
+    /// Returns the applied blocks below `block_count` with their versions.
+    pub fn list_applied(&self, block_count: u64) -> Vec<(u64, LogIndex)> {
+        let mut storage = self.replicas.get_storage().clone();
+        storage.start_query(0, self.member.replica, Query::Blocks(0..block_count));
+        let Some(StorageEvent::QueryCompleted { result: Ok(QueryResult::Blocks(runs)), .. }) =
+            storage.pop_event()
+        else {
+            panic!("the query failed");
+        };
+        runs.iter()
+            .filter(|run| run.version > 0)
+            .map(|run| (run.first_block, run.version))
+            .collect()
+    }
+
+    pub fn get_tail(&self) -> Vec<Entry> {
+        self.replicas.get_storage().get_tail(self.member.replica)
+    }
+}
+
+pub fn create_config(voters: &[Host]) -> VolumeConfig {
+    let mut config = VolumeConfig::new(
+        VOLUME,
+        "model".to_owned(),
+        1 << 20,
+        voters.iter().map(|host| host.member).collect(),
+    );
+    config.writer = Some(Writer { attachment: WRITER, clients: Vec::new() });
+    config
+}
+
+#[derive(Clone)]
+enum Machine {
+    Candidate(Candidate),
+    Controller(Box<Controller>),
+}
+
+/// One epoch: its candidate and then its controller, with everything that it has ever sent.
+#[derive(Clone)]
+pub struct Proposer {
+    context: Context,
+    machine: Machine,
+    /// Any of these can arrive at any later time, any number of times. Sorted by hash.
+    pub requests: Vec<(usize, Request)>,
+    /// Every entry that it has sent.
+    appended: Vec<Entry>,
+    pub acknowledged: Vec<Entry>,
+    /// What the controller would send to each host now, once it serves.
+    pub leases: BTreeMap<usize, (ReplicaAddress, Box<Lease>)>,
+    /// Set once the controller serves.
+    pub committed_config: Option<Arc<VolumeConfig>>,
+}
+
+impl Hash for Proposer {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        match &self.machine {
+            Machine::Candidate(candidate) => candidate.hash(hasher),
+            Machine::Controller(controller) => {
+                controller.hash_protocol_state(&self.context, hasher)
+            }
+        }
+        (&self.requests, &self.acknowledged).hash(hasher);
+    }
+}
+
+impl Proposer {
+    /// Starts past the pre-vote, which only ever withholds a prepare.
+    pub fn new(epoch_number: u64, config: &VolumeConfig) -> Self {
+        let context = create_context(10 + epoch_number);
+        let machine = Machine::Candidate(Candidate::new(&context, config, None));
+        let mut proposer = Self {
+            context,
+            machine,
+            requests: Vec::new(),
+            appended: Vec::new(),
+            acknowledged: Vec::new(),
+            leases: BTreeMap::new(),
+            committed_config: None,
+        };
+        let promised = Epoch { number: epoch_number - 1, ..Epoch::default() };
+        for voter in &config.voters[..2] {
+            let grant = ReplicaReply::PreVote {
+                is_granted: true,
+                promised,
+                config: Arc::new(config.clone()),
+            };
+            proposer.handle_reply(*voter, grant);
+        }
+        proposer
+    }
+
+    pub fn get_node(&self) -> NodeId {
+        self.context.id
+    }
+
+    pub fn handle_reply(&mut self, member: Member, reply: ReplicaReply) {
+        let context = &mut self.context;
+        match &mut self.machine {
+            Machine::Candidate(candidate) => {
+                let address = ReplicaAddress {
+                    volume: VOLUME,
+                    replica: member.replica,
+                    epoch: candidate.get_epoch(),
+                };
+                if let Some(takeover) =
+                    candidate.handle_reply(context, member.node, address, reply, &[])
+                {
+                    self.machine =
+                        Machine::Controller(Box::new(Controller::new(context, takeover)));
+                    self.requests.clear();
+                }
+            }
+            Machine::Controller(controller) => {
+                controller.handle_reply(context, member.node, member.replica, reply)
+            }
+        }
+        self.collect_output();
+    }
+
+    /// Writes `block`, which no other write touches.
+    pub fn submit_write(&mut self, block: u64) {
+        let data = BlockData::new(vec![1; BLOCK_SIZE].into());
+        let write = Write::Blocks(Operation::Write { first_block: block, data });
+        self.run_controller(|controller, context| {
+            let message = FrontendMessage::Write { number: block, watermark: 0, write };
+            controller.handle_frontend_message(context, WRITER.frontend, WRITER, message);
+        });
+    }
+
+    /// Replaces the voter on `from` with the pending replica `to`.
+    pub fn start_move(&mut self, from: NodeId, to: Member) {
+        self.run_controller(|controller, context| {
+            controller.handle_call(context, from, 1, VolumeCall::Move { from, to: Some(to.node) });
+            controller.flush(context);
+            for (_, message) in drain_messages(context) {
+                if let Message::Recruit { token, .. } = message {
+                    controller.handle_recruited(token, Ok(to.replica));
+                }
+            }
+        });
+    }
+
+    pub fn abort_move(&mut self) {
+        self.run_controller(|controller, context| {
+            controller.handle_call(context, NodeId(0), 2, VolumeCall::AbortMove)
+        });
+    }
+
+    fn run_controller(&mut self, action: impl FnOnce(&mut Controller, &mut Context)) {
+        if let Machine::Controller(controller) = &mut self.machine {
+            action(controller, &mut self.context);
+            self.collect_output();
+        }
+    }
+
+    fn collect_output(&mut self) {
+        if let Machine::Controller(controller) = &mut self.machine {
+            controller.flush(&mut self.context);
+            if controller.is_serving() {
+                self.committed_config =
+                    controller.get_location(&self.context).map(|location| location.config);
+                controller.send_leases(&mut self.context);
+            }
+        }
+        self.leases.clear();
+        for (to, message) in drain_messages(&mut self.context) {
+            match message {
+                Message::ToReplica(_, ReplicaRequest::PreVote { .. }) => {}
+                Message::ToReplica(address, ReplicaRequest::Lease(lease)) => {
+                    self.leases.insert(to.0 as usize, (address, lease));
+                }
+                Message::ToReplica(address, request) => {
+                    if let ReplicaRequest::Append { entry, .. } = &request {
+                        self.appended.push(entry.clone());
+                    }
+                    self.requests.push((to.0 as usize, (address, request)));
+                }
+                Message::ToFrontend(_, ControllerMessage::Reply { number, result: Ok(_) }) => {
+                    let entry = self
+                        .appended
+                        .iter()
+                        .find(|entry| entry.operation.get_blocks().start == number);
+                    self.acknowledged.push(entry.unwrap().clone());
+                }
+                _ => {}
+            }
+        }
+        self.requests.sort_by_cached_key(super::search::compute_hash);
+        self.requests.dedup();
+    }
+}

@@ -209,9 +209,11 @@ impl Controller {
         let candidates: Vec<PlacementCandidate<'_>> = hosts
             .iter()
             .filter(|(node, host)| {
+                // A wiped host has no peers to send heartbeats to, so it only seems to be down.
+                let is_outgoing = outgoing.is_some_and(|member| member.node == **node);
                 !host.is_draining
                     && !staying.contains(node)
-                    && !context.peers.is_down(**node, context.now)
+                    && (is_outgoing || !context.peers.is_down(**node, context.now))
                     && !self.membership.refusals.iter().any(|(refuser, _)| refuser == *node)
             })
             .filter_map(|(node, host)| {

@@ -18,21 +18,31 @@ impl World {
     pub fn wait_for_outcome(&mut self, request: RequestIndex) -> Outcome {
         self.try_run_until(REQUEST_TIMEOUT, |world| world.get_request(request).outcome.is_some());
         let outcome = self.get_request(request).outcome.clone();
-        outcome.unwrap_or_else(|| panic!("request {request} has no answer after {REQUEST_TIMEOUT:?}"))
+        outcome
+            .unwrap_or_else(|| panic!("request {request} has no answer after {REQUEST_TIMEOUT:?}"))
     }
 
     /// Runs one request, and panics unless it succeeds.
     #[track_caller]
-    pub fn check_success(&mut self, client: ClientIndex, access: Access, sectors: Range<u64>) -> RequestIndex {
+    pub fn check_success(
+        &mut self,
+        client: ClientIndex,
+        access: Access,
+        sectors: Range<u64>,
+    ) -> RequestIndex {
         let request = self.submit(client, access, sectors);
         let outcome = self.wait_for_outcome(request);
-        assert!(matches!(outcome, Outcome::Written | Outcome::Read(_)), "request {request} returned {outcome:?}");
+        assert!(
+            matches!(outcome, Outcome::Written | Outcome::Read(_)),
+            "request {request} returned {outcome:?}"
+        );
         request
     }
 
     /// Returns the number of epochs whose config any replica has stored.
     pub fn count_epochs(&self, volume: VolumeIndex) -> usize {
-        let mut epochs: Vec<_> = self.list_configs(volume).map(|config| config.stamp.epoch).collect();
+        let mut epochs: Vec<_> =
+            self.list_configs(volume).map(|config| config.stamp.epoch).collect();
         epochs.dedup();
         epochs.iter().filter(|epoch| epoch.number > 0).count()
     }
@@ -45,7 +55,10 @@ impl World {
             if status.as_ref().is_some_and(|status| status.state == VolumeState::Healthy) {
                 return;
             }
-            assert!(self.get_time() < deadline, "volume{volume} does not become healthy: {status:?}");
+            assert!(
+                self.get_time() < deadline,
+                "volume{volume} does not become healthy: {status:?}"
+            );
             self.run_for(from_millis(200));
         }
     }
@@ -59,7 +72,10 @@ impl World {
             if count == expected_count {
                 return;
             }
-            assert!(self.get_time() < deadline, "volume{volume} keeps {count} replicas, not {expected_count}");
+            assert!(
+                self.get_time() < deadline,
+                "volume{volume} keeps {count} replicas, not {expected_count}"
+            );
             self.run_for(from_millis(200));
         }
     }
@@ -68,17 +84,23 @@ impl World {
     pub fn check_replicas_are_identical(&mut self, volume: VolumeIndex) {
         self.wait_until_healthy(volume);
         self.wait_until_replica_count(volume, REPLICA_COUNT);
-        let status = self.get_volume_status(self.get_controller(volume), volume).expect("the volume is healthy");
+        let status = self
+            .get_volume_status(self.get_controller(volume), volume)
+            .expect("the volume is healthy");
         let (config, commit_index) = (status.config, status.commit_index);
         let is_complete = self.try_run_until(RECOVERY_TIMEOUT, |world| {
             config.voters.iter().all(|voter| {
-                world.get_progress(*voter).is_some_and(|progress| progress.get_complete_index() == commit_index)
+                world
+                    .get_progress(*voter)
+                    .is_some_and(|progress| progress.get_complete_index() == commit_index)
             })
         });
         assert!(is_complete, "a voter of volume{volume} is not complete through {commit_index}");
         let blocks = self.inspect_blocks(config.voters[0], config.get_block_count());
         for voter in &config.voters[1..] {
-            for (expected, actual) in blocks.iter().zip(self.inspect_blocks(*voter, config.get_block_count())) {
+            for (expected, actual) in
+                blocks.iter().zip(self.inspect_blocks(*voter, config.get_block_count()))
+            {
                 assert_eq!(*expected, actual, "the replicas of volume{volume} differ");
             }
         }
@@ -87,10 +109,13 @@ impl World {
         for block in &blocks {
             match &block.content {
                 BlockContent::Data(data) => {
-                    stored.extend(decode_sectors(&data.bytes, block.first_block * SECTORS_PER_BLOCK));
+                    stored
+                        .extend(decode_sectors(&data.bytes, block.first_block * SECTORS_PER_BLOCK));
                 }
                 BlockContent::Zero => stored.extend([0; SECTORS_PER_BLOCK as usize]),
-                BlockContent::Corrupt => panic!("every copy of block {} is corrupt", block.first_block),
+                BlockContent::Corrupt => {
+                    panic!("every copy of block {} is corrupt", block.first_block)
+                }
             }
         }
         let sector_count = config.size_bytes / SECTOR_SIZE;

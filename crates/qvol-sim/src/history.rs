@@ -66,7 +66,8 @@ impl Request {
     pub(crate) fn decode_result(&self, result: Result<IoReply, IoError>) -> Outcome {
         let sector_count = (self.sectors.end - self.sectors.start) as usize;
         let mut values = Vec::new();
-        let repeat = |value, length: u64| std::iter::repeat_n(value, (length / SECTOR_SIZE) as usize);
+        let repeat =
+            |value, length: u64| std::iter::repeat_n(value, (length / SECTOR_SIZE) as usize);
         match (result, self.access) {
             (Err(error), _) => return Outcome::Failed(error),
             (Ok(IoReply::Written), access) if access.is_write() => return Outcome::Written,
@@ -74,14 +75,20 @@ impl Request {
                 for segment in segments {
                     let sector = self.sectors.start + values.len() as u64;
                     match segment {
-                        Segment::Data(bytes) => values.extend(decode_sectors(&bytes, sector).map(Some)),
+                        Segment::Data(bytes) => {
+                            values.extend(decode_sectors(&bytes, sector).map(Some))
+                        }
                         Segment::Zero(length) => values.extend(repeat(Some(0), length)),
                     }
                 }
                 assert_eq!(values.len(), sector_count, "a read returned the wrong length");
             }
             (Ok(IoReply::Extents(extents)), Access::Extents) => {
-                values.extend(extents.iter().flat_map(|extent| repeat(extent.is_zero.then_some(0), extent.length)));
+                values.extend(
+                    extents
+                        .iter()
+                        .flat_map(|extent| repeat(extent.is_zero.then_some(0), extent.length)),
+                );
                 assert!((1..=sector_count).contains(&values.len()), "{extents:?} answers {self:?}");
             }
             (Ok(reply), _) => panic!("{reply:?} answers {self:?}"),
@@ -165,16 +172,18 @@ impl History {
             Access::Read => IoRequest::Read { offset, length },
             Access::Extents => IoRequest::Extents { offset, length },
             Access::Zero => IoRequest::Zero { offset, length },
-            Access::Write | Access::UniformWrite => {
-                IoRequest::Write { offset, data: encode_sectors(request.value, request.sectors.clone()) }
-            }
+            Access::Write | Access::UniformWrite => IoRequest::Write {
+                offset,
+                data: encode_sectors(request.value, request.sectors.clone()),
+            },
         }
     }
 
     pub fn finish_request(&mut self, index: RequestIndex, outcome: Outcome, now: Duration) {
         let tick = self.advance_tick();
         let request = &mut self.requests[index];
-        (request.outcome, request.finished_at, request.ticks.end) = (Some(outcome), Some(now), tick);
+        (request.outcome, request.finished_at, request.ticks.end) =
+            (Some(outcome), Some(now), tick);
     }
 
     /// Whether the same connection has since sent another write to `block`, which the frontend may
@@ -186,6 +195,4 @@ impl History {
                 && later.get_blocks().contains(&block)
         })
     }
-
-    pub fn check_linearizability(&self) {}
 }

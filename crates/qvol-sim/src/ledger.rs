@@ -40,7 +40,8 @@ struct VolumeLedger {
 impl VolumeLedger {
     fn is_on_majority(&self, entry: &EntryState) -> bool {
         self.configs.range(entry.min_stamp..).any(|(_, config)| {
-            let holders = config.voters.iter().filter(|voter| entry.holders.contains(&voter.replica));
+            let holders =
+                config.voters.iter().filter(|voter| entry.holders.contains(&voter.replica));
             holders.count() * 2 > config.voters.len()
         })
     }
@@ -50,7 +51,8 @@ impl VolumeLedger {
             Operation::Write { data, .. } => data.checksums.as_slice(),
             Operation::Zero { .. } => &[],
         };
-        let checksum = checksums.iter().fold(0u64, |sum, next| sum.rotate_left(7) ^ u64::from(*next));
+        let checksum =
+            checksums.iter().fold(0u64, |sum, next| sum.rotate_left(7) ^ u64::from(*next));
         let blocks = operation.get_blocks();
         if let Some(known) = self.entries.get(&(index, epoch)) {
             let is_same = known.blocks == blocks && known.checksum == checksum;
@@ -59,7 +61,8 @@ impl VolumeLedger {
         if let Operation::Write { first_block, data } = &operation {
             // An entry of several blocks is part of one write.
             let first_bytes = &data.bytes[..BLOCK_SIZE];
-            let values: BTreeSet<_> = decode_sectors(first_bytes, first_block * SECTORS_PER_BLOCK).collect();
+            let values: BTreeSet<_> =
+                decode_sectors(first_bytes, first_block * SECTORS_PER_BLOCK).collect();
             for value in values {
                 self.carriers.entry(value).or_default().push((index, epoch));
             }
@@ -74,7 +77,10 @@ impl VolumeLedger {
             return assert_eq!(first_epoch, epoch, "two entries were applied at index {index}");
         }
         let is_on_majority = self.is_on_majority(&self.entries[&(index, epoch)]);
-        assert!(is_on_majority, "entry {index} of {epoch:?} was applied before a majority stored it");
+        assert!(
+            is_on_majority,
+            "entry {index} of {epoch:?} was applied before a majority stored it"
+        );
     }
 }
 
@@ -115,22 +121,28 @@ impl Ledger {
             _ if self.skips_entries => {}
             Observation::Appended(entry) => ledger.record_entry(entry),
             Observation::EntryDurable(epoch, index) => {
-                ledger.entries.entry((index, epoch)).and_modify(|entry| entry.holders.push(replica));
+                ledger
+                    .entries
+                    .entry((index, epoch))
+                    .and_modify(|entry| entry.holders.push(replica));
             }
             Observation::Applied(epoch, index) => ledger.record_application(epoch, index),
         }
     }
 
     pub fn check_promise(&self, address: &ReplicaAddress) {
-        let durable_epoch = self.durable_records.get(&address.replica).map(|record| record.promised);
+        let durable_epoch =
+            self.durable_records.get(&address.replica).map(|record| record.promised);
         assert!(durable_epoch >= Some(address.epoch), "{address:?} promised before its sync ended");
     }
 
     /// Whether a majority has stored what the write `value` put in `block`.
     pub fn is_durable(&self, volume: VolumeId, value: Value, block: u64) -> bool {
         let ledger = &self.volumes[&volume];
-        let mut carriers = ledger.carriers.get(&value).into_iter().flatten().map(|key| &ledger.entries[key]);
-        self.skips_entries || carriers.any(|entry| entry.blocks.contains(&block) && ledger.is_on_majority(entry))
+        let mut carriers =
+            ledger.carriers.get(&value).into_iter().flatten().map(|key| &ledger.entries[key]);
+        self.skips_entries
+            || carriers.any(|entry| entry.blocks.contains(&block) && ledger.is_on_majority(entry))
     }
 
     /// Returns the config with the highest stamp that a quorum has stored.

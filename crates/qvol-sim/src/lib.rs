@@ -6,8 +6,10 @@
 
 mod checks;
 mod disk;
+mod fencing;
 mod history;
 mod ledger;
+mod linearizability;
 mod network;
 mod pattern;
 mod queue;

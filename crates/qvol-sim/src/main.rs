@@ -45,17 +45,22 @@ fn print_totals(summaries: &[Summary]) {
         sum(|summary| summary.epoch_count),
         sum(|summary| summary.voter_change_count),
     );
-    let mut delays: Vec<_> = summaries.iter().filter_map(|summary| summary.writable_after).collect();
+    let mut delays: Vec<_> =
+        summaries.iter().filter_map(|summary| summary.writable_after).collect();
     delays.sort();
     if let Some(max) = delays.last() {
         let (count, median) = (delays.len(), delays[delays.len() / 2]);
-        println!("writable after a majority returned, in {count} seeds: median {median:.2?}, maximum {max:.2?}");
+        println!(
+            "writable after a majority returned, in {count} seeds: median {median:.2?}, maximum {max:.2?}"
+        );
     }
 }
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Replay { seed, storage } => print_totals(&[run_plan(build_plan(seed, storage, true))]),
+        Command::Replay { seed, storage } => {
+            print_totals(&[run_plan(build_plan(seed, storage, true))])
+        }
         Command::Run { first_seed, seed_count, storage } => {
             std::panic::set_hook(Box::new(|_| {}));
             let seeds: Vec<u64> = (first_seed..first_seed.saturating_add(seed_count)).collect();
@@ -63,7 +68,9 @@ fn main() -> ExitCode {
             for result in run_seeds(&seeds, |seed| build_plan(seed, storage, false)) {
                 match result {
                     Ok(summary) => summaries.push(summary),
-                    Err(Failure { seed, message }) => println!("seed {seed} failed: {message:.300?}"),
+                    Err(Failure { seed, message }) => {
+                        println!("seed {seed} failed: {message:.300?}")
+                    }
                 }
             }
             print_totals(&summaries);

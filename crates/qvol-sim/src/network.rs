@@ -109,7 +109,8 @@ impl Rules {
         receivers: &[NodeIndex],
         filter: Option<MessageFilter>,
     ) -> RuleId {
-        let [senders, receivers] = [senders, receivers].map(|nodes| nodes.iter().copied().collect());
+        let [senders, receivers] =
+            [senders, receivers].map(|nodes| nodes.iter().copied().collect());
         self.last_id += 1;
         let rule = Rule { action, senders, receivers, filter, matches: Vec::new() };
         self.rules.insert(RuleId(self.last_id), rule);

@@ -36,7 +36,9 @@ impl<T> EventQueue<T> {
     /// Advances to the next event and returns it, or advances to `deadline` if none is due by then.
     pub fn pop_until(&mut self, deadline: Duration) -> Option<T> {
         match self.heap.peek() {
-            Some(&Reverse((nanoseconds, _, slot))) if nanoseconds as u128 <= deadline.as_nanos() => {
+            Some(&Reverse((nanoseconds, _, slot)))
+                if nanoseconds as u128 <= deadline.as_nanos() =>
+            {
                 self.heap.pop();
                 self.now = Duration::from_nanos(nanoseconds);
                 self.free_slots.push(slot);

@@ -50,11 +50,10 @@ pub(crate) trait Image {
 
 /// An open disk. Its times are those of the world, not of the node.
 pub(crate) trait Backend: Storage {
-    fn set_time(&mut self, now: Duration);
     fn get_next_completion(&self) -> Option<Duration>;
     fn set_conditions(&mut self, conditions: DiskConditions);
-    /// Returns false if the disk holds no data for the block.
-    fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool;
+    /// Has no effect if the disk holds no data for the block.
+    fn corrupt_block(&mut self, replica: ReplicaId, block: u64);
     fn set_sync_failing(&mut self, is_failing: bool);
     fn copy_image(&self) -> Box<dyn Image>;
     fn into_image(self: Box<Self>) -> Box<dyn Image>;

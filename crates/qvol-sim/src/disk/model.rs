@@ -64,7 +64,13 @@ pub(super) struct ModelImage {
 impl ModelImage {
     pub fn new(seed: u64) -> Self {
         let (durable, unsynced, damaged) = Default::default();
-        Self { durable, durable_position: 0, unsynced, damaged, rng: fastrand::Rng::with_seed(seed) }
+        Self {
+            durable,
+            durable_position: 0,
+            unsynced,
+            damaged,
+            rng: fastrand::Rng::with_seed(seed),
+        }
     }
 
     fn sync(&mut self, position: WalPosition) {
@@ -146,7 +152,12 @@ impl ModelStorage {
         self.now + self.conditions.latency + self.image.rng.draw_duration(self.conditions.latency)
     }
 
-    fn evaluate_query(&mut self, token: u64, replica: ReplicaId, query: Query) -> Option<StorageEvent> {
+    fn evaluate_query(
+        &mut self,
+        token: u64,
+        replica: ReplicaId,
+        query: Query,
+    ) -> Option<StorageEvent> {
         self.live.start_query(token, replica, query);
         self.live.pop_event()
     }
@@ -166,10 +177,6 @@ impl ModelStorage {
 }
 
 impl Backend for ModelStorage {
-    fn set_time(&mut self, now: Duration) {
-        self.now = now;
-    }
-
     fn get_next_completion(&self) -> Option<Duration> {
         let sync_end = self.running_sync.map(|(end_time, _)| end_time);
         let query_end = self.queries.keys().next().map(|(end_time, _)| *end_time);
@@ -180,8 +187,9 @@ impl Backend for ModelStorage {
         self.conditions = conditions;
     }
 
-    fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool {
-        self.image.durable.corrupt_block(replica, block) | self.live.corrupt_block(replica, block)
+    fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
+        self.image.durable.corrupt_block(replica, block);
+        self.live.corrupt_block(replica, block);
     }
 
     fn set_sync_failing(&mut self, is_failing: bool) {
@@ -245,7 +253,11 @@ impl Storage for ModelStorage {
         }
     }
 
-    fn repair_blocks(&mut self, replica: ReplicaId, runs: Vec<BlockRun>) -> Result<(), StorageError> {
+    fn repair_blocks(
+        &mut self,
+        replica: ReplicaId,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
         self.mutate(Mutation::Replica(replica, ReplicaMutation::Repair(runs)))
     }
 
@@ -271,7 +283,11 @@ impl Storage for ModelStorage {
 
     fn get_space(&self) -> DiskSpace {
         let space = self.live.get_space();
-        if self.conditions.is_full { DiskSpace { free_bytes: 0, is_full: true, ..space } } else { space }
+        if self.conditions.is_full {
+            DiskSpace { free_bytes: 0, is_full: true, ..space }
+        } else {
+            space
+        }
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
@@ -292,8 +308,8 @@ impl Storage for ModelStorage {
         self.image.durable_position
     }
 
-    fn complete(&mut self, _node_time: Duration) {
-        let now = self.now;
+    fn complete(&mut self, now: Duration) {
+        self.now = now;
         if self.conditions.is_stalled {
             return;
         }

@@ -37,6 +37,7 @@ pub(crate) enum Observation {
 
 pub(crate) struct ObservedStorage {
     pub backend: Box<dyn Backend>,
+    pub world_time: Duration,
     pub observations: Vec<(ReplicaId, Observation)>,
     pub records: BTreeMap<ReplicaId, Arc<ReplicaRecord>>,
     /// The answer to [`Self::start_inspection`].
@@ -52,8 +53,17 @@ pub(crate) struct ObservedStorage {
 impl ObservedStorage {
     pub fn new(backend: Box<dyn Backend>) -> Self {
         let (observations, records, tails, unrequested, requested) = Default::default();
-        let mut storage =
-            Self { backend, observations, records, inspection: None, event_poll_count: 0, tails, unrequested, requested };
+        let mut storage = Self {
+            backend,
+            world_time: Duration::ZERO,
+            observations,
+            records,
+            inspection: None,
+            event_poll_count: 0,
+            tails,
+            unrequested,
+            requested,
+        };
         for (key, value) in storage.list_records() {
             storage.observe_record(key, &value);
         }
@@ -91,7 +101,8 @@ impl ObservedStorage {
 
     fn observe_durability(&mut self) {
         let durable_position = self.backend.get_durable_position();
-        while let Some((_, synced)) = self.requested.pop_front_if(|next| next.0 <= durable_position) {
+        while let Some((_, synced)) = self.requested.pop_front_if(|next| next.0 <= durable_position)
+        {
             self.observations.push(synced);
         }
     }
@@ -150,7 +161,11 @@ impl Storage for ObservedStorage {
         }
     }
 
-    fn repair_blocks(&mut self, replica: ReplicaId, runs: Vec<BlockRun>) -> Result<(), StorageError> {
+    fn repair_blocks(
+        &mut self,
+        replica: ReplicaId,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
         self.backend.repair_blocks(replica, runs)
     }
 
@@ -193,9 +208,9 @@ impl Storage for ObservedStorage {
         self.backend.get_durable_position()
     }
 
-    fn complete(&mut self, now: Duration) {
+    fn complete(&mut self, _node_time: Duration) {
         self.event_poll_count = 0;
-self.backend.complete(now);
+        self.backend.complete(self.world_time);
         self.observe_durability();
     }
 
@@ -206,8 +221,8 @@ self.backend.complete(now);
 
     fn pop_event(&mut self) -> Option<StorageEvent> {
         self.event_poll_count += 1;
-assert!(self.event_poll_count < 100_000, "a poll does not end");
-match self.backend.pop_event()? {
+        assert!(self.event_poll_count < 100_000, "a poll does not end");
+        match self.backend.pop_event()? {
             StorageEvent::QueryCompleted { token: INSPECTION_TOKEN, result } => {
                 self.inspection = Some(result);
                 self.pop_event()

@@ -28,8 +28,14 @@ impl Run {
             Fault::Crash => self.disturb_node(node, |world| world.crash(node)),
             Fault::PowerLoss => self.disturb_node(node, |world| world.cut_power(node)),
             Fault::MassPowerLoss => {
-                let hosts = if self.rng.bool() { self.world.list_hosts().collect() } else { self.draw_side() };
-                hosts.into_iter().for_each(|host| self.disturb_node(host, |world| world.cut_power(host)));
+                let hosts = if self.rng.bool() {
+                    self.world.list_hosts().collect()
+                } else {
+                    self.draw_side()
+                };
+                hosts
+                    .into_iter()
+                    .for_each(|host| self.disturb_node(host, |world| world.cut_power(host)));
             }
             Fault::Shutdown => self.disturb_node(node, |world| world.shut_down(node)),
             Fault::Pause => self.disturb_node(node, |world| world.set_paused(node, true)),
@@ -41,7 +47,9 @@ impl Run {
                 let latency = self.rng.draw_scale(from_millis(1), from_millis(1000));
                 self.disturb_disk(host, DiskConditions { latency, ..disk });
             }
-            Fault::StalledDisk => self.disturb_disk(host, DiskConditions { is_stalled: true, ..disk }),
+            Fault::StalledDisk => {
+                self.disturb_disk(host, DiskConditions { is_stalled: true, ..disk })
+            }
             Fault::FullDisk => self.disturb_disk(host, DiskConditions { is_full: true, ..disk }),
             Fault::Isolation => self.partition(&[node], ANY),
             Fault::Partition => {
@@ -86,7 +94,12 @@ impl Run {
     fn cut_links(&mut self, left: &[NodeIndex], right: &[NodeIndex]) -> Vec<RuleId> {
         let action = self.rng.draw_item(&[Action::Drop, Action::Hold]);
         let directions = [(left, right), (right, left)];
-        let directions = self.rng.draw_item(&[&directions[..], &directions[..], &directions[..1], &directions[1..]]);
+        let directions = self.rng.draw_item(&[
+            &directions[..],
+            &directions[..],
+            &directions[..1],
+            &directions[1..],
+        ]);
         directions.iter().map(|(from, to)| self.world.cut_one_way(action, from, to)).collect()
     }
 
@@ -109,14 +122,23 @@ impl Run {
 
     /// Picks on one channel, or on the kind of whichever message comes some time later.
     fn intercept_selectively(&mut self) {
-        let channel = self.rng.draw_item(&[Some(Channel::Control), Some(Channel::Data), None, None, None]);
+        let channel =
+            self.rng.draw_item(&[Some(Channel::Control), Some(Channel::Data), None, None, None]);
         let mut skip_count = self.rng.u32(..30);
         let mut chosen_kind = None;
         let filter = move |message: &Message| {
             let kind = (
                 discriminant(message),
-                if let Message::ToReplica(_, request) = message { Some(discriminant(request)) } else { None },
-                if let Message::FromReplica(_, reply) = message { Some(discriminant(reply)) } else { None },
+                if let Message::ToReplica(_, request) = message {
+                    Some(discriminant(request))
+                } else {
+                    None
+                },
+                if let Message::FromReplica(_, reply) = message {
+                    Some(discriminant(reply))
+                } else {
+                    None
+                },
             );
             skip_count = skip_count.saturating_sub(1);
             match channel {
@@ -125,13 +147,15 @@ impl Run {
             }
         };
         let action = self.rng.draw_item(&[Action::Drop, Action::Hold, Action::Duplicate]);
-        let [senders, receivers] = [(); 2].map(|()| if self.rng.bool() { self.draw_side() } else { ANY.to_vec() });
+        let [senders, receivers] =
+            [(); 2].map(|()| if self.rng.bool() { self.draw_side() } else { ANY.to_vec() });
         let rule = self.world.intercept(action, &senders, &receivers, filter);
         self.schedule_repair(Repair::Rules(vec![rule]));
     }
 
     fn degrade_links(&mut self) {
-        let [loss_percent, duplicate_percent, delay_percent] = [(); 3].map(|()| self.rng.draw_item(&[0, 2, 10, 30]));
+        let [loss_percent, duplicate_percent, delay_percent] =
+            [(); 3].map(|()| self.rng.draw_item(&[0, 2, 10, 30]));
         self.world.link_conditions = LinkConditions {
             loss_percent,
             duplicate_percent,
@@ -149,8 +173,11 @@ impl Run {
     fn is_redundant(&self) -> bool {
         self.world.list_volumes().all(|volume| {
             let committed_stamp = self.world.get_config(volume).stamp;
-            let mut configs = self.world.list_configs(volume).filter(|config| config.stamp >= committed_stamp);
-            configs.all(|config| !self.forgetful_replicas.iter().any(|replica| config.has_member(*replica)))
+            let mut configs =
+                self.world.list_configs(volume).filter(|config| config.stamp >= committed_stamp);
+            configs.all(|config| {
+                !self.forgetful_replicas.iter().any(|replica| config.has_member(*replica))
+            })
         })
     }
 
@@ -171,7 +198,8 @@ impl Run {
         if !self.world.is_running(host) {
             return;
         }
-        let replicas = self.world.list_volumes().flat_map(|volume| self.world.list_replicas(volume, host));
+        let replicas =
+            self.world.list_volumes().flat_map(|volume| self.world.list_replicas(volume, host));
         self.forgetful_replicas.extend(replicas.map(|member| member.replica));
         match fault {
             Fault::Wipe => self.disturb_node(host, |world| world.wipe_disk(host)),
@@ -192,9 +220,8 @@ impl Run {
     fn corrupt_block(&mut self, volume: VolumeIndex) {
         let block = self.rng.u64(..self.plan.workload.hot_block_count);
         let member = self.rng.draw_item(&self.world.get_config(volume).voters);
-        if !self.rotten_blocks.contains(&(volume, block))
-            && self.world.corrupt_block(self.world.get_node_index(member.node), member.replica, block)
-        {
+        if !self.rotten_blocks.contains(&(volume, block)) {
+            self.world.corrupt_block(member, block);
             self.rotten_blocks.push((volume, block));
         }
     }
@@ -207,7 +234,9 @@ impl Run {
             return self.world.reconnect_client(client, node);
         }
         let kept_count = if fault == Fault::ReplaceWriter { 0 } else { writers.len().min(2) };
-        writers.drain(..writers.len() - kept_count).for_each(|client| self.world.remove_client(client));
+        writers
+            .drain(..writers.len() - kept_count)
+            .for_each(|client| self.world.remove_client(client));
         self.add_writer(node, volume);
         if fault == Fault::Handover {
             let to = Some(self.world.get_node_id(node)).filter(|_| self.rng.bool());

@@ -19,6 +19,9 @@ use crate::{
 /// The promise: a volume is writable within this time of a majority returning.
 const WRITABLE_TIMEOUT: Duration = from_millis(10_000);
 
+/// A handover, whose call is retried for 10 s, reserves the writer's role for its target for 10 s.
+const HANDOVER_TIMEOUT: Duration = from_millis(20_000);
+
 /// Ends a fault.
 enum Repair {
     Node(NodeIndex),
@@ -36,7 +39,7 @@ pub struct Summary {
     pub read_count: u64,
     pub epoch_count: u64,
     pub voter_change_count: u64,
-    /// From the return of a majority to the first write. `None` if no volume had a majority.
+    /// From the return of a majority to the first write. `None` without one, or after a handover.
     pub writable_after: Option<Duration>,
 }
 
@@ -148,18 +151,21 @@ impl Run {
 
     fn restore_nodes(&mut self, nodes: &[NodeIndex]) {
         self.repairs.clear();
-        self.world.link_conditions = LinkConditions { latency: self.plan.links.latency, ..Default::default() };
+        self.world.link_conditions =
+            LinkConditions { latency: self.plan.links.latency, ..Default::default() };
         self.world.remove_all_rules();
         nodes.iter().for_each(|node| self.world.restore_node(*node));
     }
 
     fn is_voting(&self, member: qvol_core::Member) -> bool {
-        self.world.get_adopted_config(member).is_some() && !self.forgetful_replicas.contains(&member.replica)
+        self.world.get_adopted_config(member).is_some()
+            && !self.forgetful_replicas.contains(&member.replica)
     }
 
     /// Whether the running replicas are a quorum of the newest config that any of them holds.
     fn has_majority(&self, volume: VolumeIndex) -> bool {
-        let replicas = self.world.list_hosts().flat_map(|host| self.world.list_replicas(volume, host));
+        let replicas =
+            self.world.list_hosts().flat_map(|host| self.world.list_replicas(volume, host));
         let configs = replicas.filter_map(|member| self.world.get_adopted_config(member));
         let has_quorum = |config: &VolumeConfig| config.has_quorum(|member| self.is_voting(member));
         configs.max_by_key(|config| config.stamp).is_some_and(|config| has_quorum(config))
@@ -174,7 +180,9 @@ impl Run {
         for host in hosts.clone() {
             if config.has_quorum(|member| {
                 let index = self.world.get_node_index(member.node);
-                index != host && hosts.contains(&index) && !self.forgetful_replicas.contains(&member.replica)
+                index != host
+                    && hosts.contains(&index)
+                    && !self.forgetful_replicas.contains(&member.replica)
             }) {
                 hosts.retain(|other| *other != host);
             }
@@ -185,7 +193,9 @@ impl Run {
     fn check_majority_is_writable(&mut self) {
         let volume = self.rng.draw_item(&self.list_live_volumes());
         let mut nodes = self.draw_majority(volume);
-        nodes.extend(self.world.list_nodes().skip(self.plan.world.host_count).filter(|_| self.rng.bool()));
+        nodes.extend(
+            self.world.list_nodes().skip(self.plan.world.host_count).filter(|_| self.rng.bool()),
+        );
         self.world.trace(format_args!("PHASE only {nodes:?} run, for volume{volume}"));
         for node in self.world.list_nodes().filter(|node| !nodes.contains(node)) {
             if self.rng.bool() { self.world.crash(node) } else { self.world.cut_power(node) }
@@ -194,21 +204,39 @@ impl Run {
 
         // The latest writer goes on if it can. If it has lost its node or its role, a new one starts.
         let writers = std::mem::take(&mut self.writers[volume]);
-        let kept = writers.last().copied().filter(|client| nodes.contains(&self.world.get_client_node(*client)));
-        writers.iter().filter(|client| Some(**client) != kept).for_each(|client| self.world.remove_client(*client));
+        let kept = writers
+            .last()
+            .copied()
+            .filter(|client| nodes.contains(&self.world.get_client_node(*client)));
+        writers
+            .iter()
+            .filter(|client| Some(**client) != kept)
+            .for_each(|client| self.world.remove_client(*client));
         let node = self.rng.draw_item(&nodes);
         let mut client = kept.unwrap_or_else(|| self.world.add_client(node, volume));
         let start_time = self.world.get_time();
+        let has_handover =
+            self.world.history.handovers.contains_key(&self.world.get_volume(volume).id);
+        let timeout =
+            WRITABLE_TIMEOUT + if has_handover { HANDOVER_TIMEOUT } else { Duration::ZERO };
         loop {
             let request = self.world.submit(client, Access::Write, 0..8);
-            let remaining = WRITABLE_TIMEOUT.saturating_sub(self.world.get_time() - start_time);
-            self.world.try_run_until(remaining, |world| world.get_request(request).outcome.is_some());
+            let remaining = timeout.saturating_sub(self.world.get_time() - start_time);
+            self.world
+                .try_run_until(remaining, |world| world.get_request(request).outcome.is_some());
             match self.world.get_request(request).outcome {
                 Some(Outcome::Written) => {
-                    break self.summary.writable_after = Some(self.world.get_time() - start_time);
+                    self.summary.writable_after =
+                        (!has_handover).then(|| self.world.get_time() - start_time);
+                    break;
                 }
                 Some(_) => self.world.remove_client(client),
-                None => break assert!(!self.has_majority(volume), "volume{volume} has a majority, and is not writable"),
+                None => {
+                    break assert!(
+                        !self.has_majority(volume),
+                        "volume{volume} has a majority, and is not writable"
+                    );
+                }
             }
             client = self.world.add_client(node, volume);
         }
@@ -240,7 +268,9 @@ impl Run {
             }
             self.world.check_replicas_are_identical(volume);
         }
-        if let Some(volume) = self.deleted_volume.filter(|volume| self.world.get_config(*volume).is_deleted) {
+        if let Some(volume) =
+            self.deleted_volume.filter(|volume| self.world.get_config(*volume).is_deleted)
+        {
             self.world.wait_until_replica_count(volume, 0);
         }
         self.check_errors();
@@ -249,12 +279,18 @@ impl Run {
 
     /// Without faults, a controller moves at most once, to its writer's node.
     fn check_controllers_are_stable(&mut self) {
+        // The clients that have just left may still have an invitation in flight.
+        self.run_for(from_millis(200));
         let volumes = self.list_live_volumes();
-        let epoch_counts: Vec<_> = volumes.iter().map(|volume| self.world.count_epochs(*volume)).collect();
+        let epoch_counts: Vec<_> =
+            volumes.iter().map(|volume| self.world.count_epochs(*volume)).collect();
         self.run_for(from_millis(3000));
         for (volume, old_count) in volumes.into_iter().zip(epoch_counts) {
             let takeover_count = self.world.count_epochs(volume) - old_count;
-            assert!(takeover_count <= 1, "volume{volume} had {takeover_count} takeovers without a fault");
+            assert!(
+                takeover_count <= 1,
+                "volume{volume} had {takeover_count} takeovers without a fault"
+            );
         }
     }
 
@@ -262,19 +298,27 @@ impl Run {
         self.world.wait_until_healthy(volume);
         for member in self.world.get_config(volume).voters.clone() {
             let call = HostCall::StartScrub(self.world.get_volume(volume).id);
-            self.world.call_host(self.world.get_node_index(member.node), call).expect("the scrub starts");
+            self.world
+                .call_host(self.world.get_node_index(member.node), call)
+                .expect("the scrub starts");
         }
         self.run_for(from_millis(1000));
     }
 
     /// A transient condition blocks a request. Only these faults may fail one.
     fn check_errors(&self) {
-        let has_fault = |faults: &[Fault]| faults.iter().any(|fault| self.plan.faults.contains(fault));
+        let has_fault =
+            |faults: &[Fault]| faults.iter().any(|fault| self.plan.faults.contains(fault));
         let deleted_id = self.deleted_volume.map(|volume| self.world.get_volume(volume).id);
         for (index, request) in self.world.list_requests().iter().enumerate() {
             let Some(Outcome::Failed(error)) = request.outcome else { continue };
             let is_expected = match error {
-                IoError::NotWriter => has_fault(&[Fault::SecondWriter, Fault::Handover]),
+                IoError::NotWriter => has_fault(&[
+                    Fault::Reconnect,
+                    Fault::ReplaceWriter,
+                    Fault::SecondWriter,
+                    Fault::Handover,
+                ]),
                 IoError::NoSpace => has_fault(&[Fault::FullDisk]),
                 IoError::Deleted => Some(request.volume) == deleted_id,
                 IoError::Corrupt | IoError::OutOfRange => false,
@@ -290,10 +334,15 @@ impl Run {
         }
         for volume in self.world.list_volumes() {
             self.summary.epoch_count += self.world.count_epochs(volume) as u64;
-            let mut voters: Vec<_> = self.world.list_configs(volume).map(|config| &config.voters).collect();
+            let mut voters: Vec<_> =
+                self.world.list_configs(volume).map(|config| &config.voters).collect();
             voters.dedup();
             self.summary.voter_change_count += voters.len() as u64 - 1;
         }
-        Summary { digest: self.world.get_digest(), virtual_time: self.world.get_time(), ..self.summary }
+        Summary {
+            digest: self.world.get_digest(),
+            virtual_time: self.world.get_time(),
+            ..self.summary
+        }
     }
 }

@@ -52,10 +52,34 @@ impl Fault {
     const ALL: [Self; 28] = {
         use Fault::*;
         [
-            Crash, PowerLoss, MassPowerLoss, Shutdown, Pause, CpuStarvation, SlowDisk, StalledDisk,
-            FullDisk, Isolation, Partition, SelectiveLoss, Flapping, LinkReset, BadLinks, Wipe,
-            Rollback, SyncError, BitRot, Reconnect, ReplaceWriter, SecondWriter, Handover,
-            MoveReplica, AbortMove, Resize, Delete, PublishCatalog,
+            Crash,
+            PowerLoss,
+            MassPowerLoss,
+            Shutdown,
+            Pause,
+            CpuStarvation,
+            SlowDisk,
+            StalledDisk,
+            FullDisk,
+            Isolation,
+            Partition,
+            SelectiveLoss,
+            Flapping,
+            LinkReset,
+            BadLinks,
+            Wipe,
+            Rollback,
+            SyncError,
+            BitRot,
+            Reconnect,
+            ReplaceWriter,
+            SecondWriter,
+            Handover,
+            MoveReplica,
+            AbortMove,
+            Resize,
+            Delete,
+            PublishCatalog,
         ]
     };
 
@@ -119,7 +143,10 @@ impl Plan {
             links,
             volume_count: rng.draw_item(&[1, 1, 1, 2, 3]),
             volume_bytes: block_count * BLOCK_SIZE as u64 - rng.draw_item(&[0, SECTOR_SIZE]),
-            workload: Workload { max_think_time: request_gap * workload.queue_depth as u32, ..workload },
+            workload: Workload {
+                max_think_time: request_gap * workload.queue_depth as u32,
+                ..workload
+            },
             reader_count: rng.usize(..=2),
             faults: draw_faults(&mut rng),
             fault_duration: Duration::from_secs(rng.u64(3..=25)),
@@ -141,7 +168,9 @@ fn draw_faults(rng: &mut fastrand::Rng) -> Vec<Fault> {
     // Together these can destroy both copies of an acknowledged write.
     if faults.contains(&Fault::BitRot) {
         let keeps_bit_rot = rng.bool();
-        faults.retain(|fault| if keeps_bit_rot { !fault.is_forgetful() } else { *fault != Fault::BitRot });
+        faults.retain(
+            |fault| if keeps_bit_rot { !fault.is_forgetful() } else { *fault != Fault::BitRot },
+        );
     }
     faults
 }

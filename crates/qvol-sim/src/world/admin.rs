@@ -39,7 +39,12 @@ impl World {
         CallToken(token)
     }
 
-    pub fn start_volume_call(&mut self, via: NodeIndex, volume: VolumeIndex, call: VolumeCall) -> CallToken {
+    pub fn start_volume_call(
+        &mut self,
+        via: NodeIndex,
+        volume: VolumeIndex,
+        call: VolumeCall,
+    ) -> CallToken {
         let location = VolumeLocation::from(&**self.get_config(volume));
         self.start_call(via, Call::Volume(location, call))
     }
@@ -58,7 +63,12 @@ impl World {
         self.wait_for_call(token)
     }
 
-    pub fn call_volume(&mut self, via: NodeIndex, volume: VolumeIndex, call: VolumeCall) -> CallResult {
+    pub fn call_volume(
+        &mut self,
+        via: NodeIndex,
+        volume: VolumeIndex,
+        call: VolumeCall,
+    ) -> CallResult {
         let token = self.start_volume_call(via, volume, call);
         self.wait_for_call(token)
     }
@@ -71,7 +81,11 @@ impl World {
         }
     }
 
-    pub fn get_volume_status(&mut self, via: NodeIndex, volume: VolumeIndex) -> Option<VolumeStatus> {
+    pub fn get_volume_status(
+        &mut self,
+        via: NodeIndex,
+        volume: VolumeIndex,
+    ) -> Option<VolumeStatus> {
         match self.call_volume(via, volume, VolumeCall::GetStatus) {
             Ok(Reply::Volume(status)) => Some(*status),
             _ => None,
@@ -79,18 +93,29 @@ impl World {
     }
 
     /// Creates one volume for each list of hosts, all at once, and waits until each has a controller.
-    pub fn create_volumes(&mut self, size_bytes: u64, placements: &[Vec<NodeIndex>]) -> Vec<VolumeIndex> {
+    pub fn create_volumes(
+        &mut self,
+        size_bytes: u64,
+        placements: &[Vec<NodeIndex>],
+    ) -> Vec<VolumeIndex> {
         let first_index = self.volumes.len();
         let mut creations = Vec::new();
         for hosts in placements {
             let id = VolumeId(self.rng.u64(..));
-            self.volumes.push(Volume { id, name: format!("volume{}", self.volumes.len()), size_bytes });
+            self.volumes.push(Volume {
+                id,
+                name: format!("volume{}", self.volumes.len()),
+                size_bytes,
+            });
             let call = HostCall::CreateReplica { volume: id, required_bytes: 0 };
-            let start_call = |host: &NodeIndex| self.start_call(*host, Call::Host(self.get_node_id(*host), call.clone()));
+            let start_call = |host: &NodeIndex| {
+                self.start_call(*host, Call::Host(self.get_node_id(*host), call.clone()))
+            };
             creations.push(hosts.iter().map(start_call).collect::<Vec<_>>());
         }
         for ((hosts, tokens), index) in placements.iter().zip(creations).zip(first_index..) {
-            let to_voter = |(host, token): (&NodeIndex, CallToken)| match self.wait_for_call(token) {
+            let to_voter = |(host, token): (&NodeIndex, CallToken)| match self.wait_for_call(token)
+            {
                 Ok(Reply::Replica(replica)) => Member { replica, node: self.get_node_id(*host) },
                 other => panic!("creating a replica on n{host} returned {other:?}"),
             };
@@ -98,14 +123,20 @@ impl World {
             let Volume { id, name, .. } = self.volumes[index].clone();
             let config = Box::new(VolumeConfig::new(id, name, size_bytes, voters));
             for host in hosts {
-                self.start_call(*host, Call::Host(self.get_node_id(*host), HostCall::ActivateVolume(config.clone())));
+                self.start_call(
+                    *host,
+                    Call::Host(self.get_node_id(*host), HostCall::ActivateVolume(config.clone())),
+                );
             }
         }
         let volumes: Vec<_> = (first_index..self.volumes.len()).collect();
         for volume in &volumes {
             let id = self.volumes[*volume].id;
             self.run_until(CALL_TIMEOUT, |world| {
-                world.ledger.get_committed_config(id).is_some_and(|config| config.stamp.epoch.number > 0)
+                world
+                    .ledger
+                    .get_committed_config(id)
+                    .is_some_and(|config| config.stamp.epoch.number > 0)
             });
         }
         self.publish_catalog();
@@ -116,7 +147,8 @@ impl World {
     pub fn publish_catalog(&mut self) {
         let configs = (0..self.volumes.len()).map(|volume| self.get_config(volume));
         let configs = configs.filter(|config| !config.is_deleted);
-        let locations = configs.map(|config| (config.name.clone(), VolumeLocation::from(&**config)));
+        let locations =
+            configs.map(|config| (config.name.clone(), VolumeLocation::from(&**config)));
         self.catalog.volumes = Arc::new(locations.collect());
         for host in self.list_hosts() {
             self.start_call(host, Call::SetCatalog(self.catalog.clone()));
@@ -147,7 +179,8 @@ impl World {
 
     /// Returns the config that `member` has adopted, if its host is running and it still votes.
     pub fn get_adopted_config(&self, member: Member) -> Option<&Arc<VolumeConfig>> {
-        let record = self.get_storage(self.get_node_index(member.node))?.records.get(&member.replica)?;
+        let record =
+            self.get_storage(self.get_node_index(member.node))?.records.get(&member.replica)?;
         record.config.as_ref().filter(|_| record.condition == ReplicaCondition::Intact)
     }
 
@@ -155,13 +188,17 @@ impl World {
     pub fn list_replicas(&self, volume: VolumeIndex, node: NodeIndex) -> Vec<Member> {
         let records = self.get_storage(node).into_iter().flat_map(|storage| &storage.records);
         let records = records.filter(|(_, record)| record.volume == self.volumes[volume].id);
-        records.map(|(replica, _)| Member { replica: *replica, node: self.get_node_id(node) }).collect()
+        records
+            .map(|(replica, _)| Member { replica: *replica, node: self.get_node_id(node) })
+            .collect()
     }
 
     /// Whether `member` has no config yet.
     pub fn is_pending(&self, member: Member) -> bool {
         let storage = self.get_storage(self.get_node_index(member.node));
-        storage.and_then(|storage| storage.records.get(&member.replica)).is_some_and(|record| record.config.is_none())
+        storage
+            .and_then(|storage| storage.records.get(&member.replica))
+            .is_some_and(|record| record.config.is_none())
     }
 
     pub fn get_progress(&self, member: Member) -> Option<&Progress> {
@@ -185,7 +222,9 @@ impl World {
                 world.get_storage(node).is_some_and(|storage| storage.inspection.is_some())
             });
             match self.get_storage(node).and_then(|storage| storage.inspection.as_ref()) {
-                Some(Ok(QueryResult::Blocks(runs))) => blocks.extend(runs.iter().flat_map(split_run)),
+                Some(Ok(QueryResult::Blocks(runs))) => {
+                    blocks.extend(runs.iter().flat_map(split_run))
+                }
                 other => panic!("reading {member:?} returned {other:?}"),
             }
         }

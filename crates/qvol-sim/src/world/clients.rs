@@ -46,12 +46,13 @@ impl Default for Workload {
 
 impl Workload {
     fn draw_request(&self, rng: &mut fastrand::Rng, sector_count: u64) -> (Access, Range<u64>) {
-        let access = match (rng.draw_percent(self.write_percent), rng.draw_percent(self.sparse_percent)) {
-            (true, false) => Access::Write,
-            (true, true) => Access::Zero,
-            (false, false) => Access::Read,
-            (false, true) => Access::Extents,
-        };
+        let access =
+            match (rng.draw_percent(self.write_percent), rng.draw_percent(self.sparse_percent)) {
+                (true, false) => Access::Write,
+                (true, true) => Access::Zero,
+                (false, false) => Access::Read,
+                (false, true) => Access::Extents,
+            };
         let block_count = match rng.draw_percent(self.large_percent) {
             true => rng.u64(MAX_ENTRY_BLOCKS..2 * MAX_ENTRY_BLOCKS),
             false => rng.draw_item(&[1, 1, 1, 2, 3]),
@@ -138,7 +139,12 @@ impl World {
     }
 
     /// Sends the request as soon as the client is connected.
-    pub fn submit(&mut self, client: ClientIndex, access: Access, sectors: Range<u64>) -> RequestIndex {
+    pub fn submit(
+        &mut self,
+        client: ClientIndex,
+        access: Access,
+        sectors: Range<u64>,
+    ) -> RequestIndex {
         let volume = self.volumes[self.clients[client].volume].id;
         let request = self.history.add_request(volume, client, access, sectors, self.get_time());
         self.clients[client].pending.insert(request);
@@ -166,10 +172,14 @@ impl World {
     }
 
     fn send_request(&mut self, client: ClientIndex, index: RequestIndex) {
-        if let Client { node, connection: Some(connection), sector_count: Some(_), .. } = self.clients[client] {
+        if let Client { node, connection: Some(connection), sector_count: Some(_), .. } =
+            self.clients[client]
+        {
             let io_request = self.history.start_request(index, connection);
             let Request { access, sectors, value, .. } = self.get_request(index);
-            self.trace(format_args!("client{client} request {index}: {access:?} {sectors:?} value {value}"));
+            self.trace(format_args!(
+                "client{client} request {index}: {access:?} {sectors:?} value {value}"
+            ));
             self.push_input(node, Input::Request(connection, index as u64, io_request));
         }
     }
@@ -180,12 +190,15 @@ impl World {
     }
 
     pub(super) fn connect_client(&mut self, client: ClientIndex) {
-        let Client { node, volume, connection: None, has_exited: false, .. } = self.clients[client] else {
+        let Client { node, volume, connection: None, has_exited: false, .. } = self.clients[client]
+        else {
             return;
         };
         if self.is_running(node) {
             let connection = self.history.add_connection(client, node);
-            self.trace(format_args!("client{client} opens {connection:?} to volume{volume} on n{node}"));
+            self.trace(format_args!(
+                "client{client} opens {connection:?} to volume{volume} on n{node}"
+            ));
             self.clients[client].connection = Some(connection);
             let name = self.volumes[volume].name.clone();
             self.push_input(node, Input::Open(connection, name, self.get_client_id(client)));
@@ -196,7 +209,9 @@ impl World {
     fn hang_up(&mut self, client: ClientIndex) {
         let Client { node, connection: Some(closed), .. } = self.clients[client] else { return };
         if let Some(process) = &mut self.machines[node].process {
-            process.inbox.retain(|input| !matches!(input, Input::Request(connection, ..) if *connection == closed));
+            process.inbox.retain(
+                |input| !matches!(input, Input::Request(connection, ..) if *connection == closed),
+            );
         }
         self.push_input(node, Input::Close(closed));
         self.abandon_connection(client);
@@ -224,14 +239,21 @@ impl World {
         (self.clients[client].connection == Some(connection)).then_some(client)
     }
 
-    pub(super) fn handle_opened(&mut self, connection: ConnectionId, result: Result<u64, OpenError>) {
+    pub(super) fn handle_opened(
+        &mut self,
+        connection: ConnectionId,
+        result: Result<u64, OpenError>,
+    ) {
         let Some(client) = self.find_client(connection) else { return };
         self.trace(format_args!("client{client} handshake returns {result:?}"));
         let Ok(size_bytes) = result else {
             self.hang_up(client);
             return self.schedule_after(from_millis(500), Task::Connect(client));
         };
-        assert!(size_bytes >= self.volumes[self.clients[client].volume].size_bytes, "the volume shrank");
+        assert!(
+            size_bytes >= self.volumes[self.clients[client].volume].size_bytes,
+            "the volume shrank"
+        );
         self.clients[client].sector_count = Some(size_bytes / SECTOR_SIZE);
         for request in self.clients[client].pending.clone() {
             self.send_request(client, request);
@@ -253,7 +275,8 @@ impl World {
         if outcome == Outcome::Written && request.access != Access::Zero {
             for block in request.get_blocks() {
                 assert!(
-                    self.ledger.is_durable(request.volume, request.value, block) || self.history.is_superseded(index, block),
+                    self.ledger.is_durable(request.volume, request.value, block)
+                        || self.history.is_superseded(index, block),
                     "request {index} was acknowledged before block {block} was durable on a majority"
                 );
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{CatalogSnapshot, ReplicaId};
+use qvol_core::{CatalogSnapshot, Member};
 
 use super::{
     NodeIndex, World,
@@ -84,7 +84,10 @@ impl World {
     }
 
     pub fn set_disk_stalled(&mut self, node: NodeIndex, is_stalled: bool) {
-        self.set_disk_conditions(node, DiskConditions { is_stalled, ..self.machines[node].disk_conditions });
+        self.set_disk_conditions(
+            node,
+            DiskConditions { is_stalled, ..self.machines[node].disk_conditions },
+        );
     }
 
     /// Cuts the power, and replaces the disk with an empty one. The host list survives as its seeds.
@@ -111,12 +114,12 @@ impl World {
         (self.machines[node].image, self.machines[node].catalog) = (Some(image), catalog);
     }
 
-    /// Returns false if the node is stopped, or its disk holds no data for the block.
-    pub fn corrupt_block(&mut self, node: NodeIndex, replica: ReplicaId, block: u64) -> bool {
-        let storage = self.get_storage_mut(node);
-        let is_corrupted = storage.is_some_and(|storage| storage.backend.corrupt_block(replica, block));
-        self.trace(format_args!("n{node} block {block} of {replica} is_corrupted={is_corrupted}"));
-        is_corrupted
+    /// Has no effect if the replica's node is stopped, or its disk holds no data for the block.
+    pub fn corrupt_block(&mut self, member: Member, block: u64) {
+        self.trace(format_args!("block {block} of {member:?} rots"));
+        if let Some(storage) = self.get_storage_mut(self.get_node_index(member.node)) {
+            storage.backend.corrupt_block(member.replica, block);
+        }
     }
 
     /// Makes the node's next sync fail, or cancels that.

@@ -34,7 +34,12 @@ impl World {
     }
 
     /// Applies `action` to all traffic from `senders` to `receivers`, in that direction only.
-    pub fn cut_one_way(&mut self, action: Action, senders: &[NodeIndex], receivers: &[NodeIndex]) -> RuleId {
+    pub fn cut_one_way(
+        &mut self,
+        action: Action,
+        senders: &[NodeIndex],
+        receivers: &[NodeIndex],
+    ) -> RuleId {
         self.trace(format_args!("partition: {action:?} from {senders:?} to {receivers:?}"));
         self.rules.add(action, senders, receivers, None)
     }
@@ -75,7 +80,12 @@ impl World {
         }
     }
 
-    fn get_link(&mut self, node: NodeIndex, peer: NodeIndex, channel: Channel) -> Option<&mut Link> {
+    fn get_link(
+        &mut self,
+        node: NodeIndex,
+        peer: NodeIndex,
+        channel: Channel,
+    ) -> Option<&mut Link> {
         Some(self.machines[node].process.as_mut()?.links.entry((peer, channel)).or_default())
     }
 
@@ -95,8 +105,12 @@ impl World {
         let (now, conditions) = (self.get_time(), self.link_conditions);
         let channel = message.get_channel();
         let envelope = Envelope { from, to, message };
-        let is_redialing = self.get_link(from, to, channel).is_some_and(|link| now < link.redial_at);
-        if !self.rules.admit(&envelope) || is_redialing || self.rng.draw_percent(conditions.loss_percent) {
+        let is_redialing =
+            self.get_link(from, to, channel).is_some_and(|link| now < link.redial_at);
+        if !self.rules.admit(&envelope)
+            || is_redialing
+            || self.rng.draw_percent(conditions.loss_percent)
+        {
             return self.trace(format_args!("n{from} -x n{to} {:?}", envelope.message));
         }
 
@@ -128,14 +142,15 @@ impl World {
         let Some(is_up) = self.get_link(to, from, channel).map(|link| link.is_up) else {
             return self.refuse_connection(from, to, channel);
         };
-        if !is_up {
+        if !is_up || self.get_link(from, to, channel).is_some_and(|link| !link.is_up) {
             // A standalone frontend accepts no connection.
             if to >= self.options.host_count {
-                return;
+                return self.trace(format_args!("n{from} -x n{to} {message:?}"));
             }
             for (node, peer) in [(from, to), (to, from)] {
                 if let Some(link) = self.get_link(node, peer, channel) {
-                    *link = Link { is_up: true, last_arrival: link.last_arrival, ..Link::default() };
+                    *link =
+                        Link { is_up: true, last_arrival: link.last_arrival, ..Link::default() };
                     self.push_input(node, Input::LinkUp(self.get_node_id(peer), channel));
                 }
             }
@@ -147,7 +162,8 @@ impl World {
     fn refuse_connection(&mut self, from: NodeIndex, to: NodeIndex, channel: Channel) {
         let now = self.get_time();
         let mut rng = self.rng.fork();
-        let Some(link) = self.get_link(from, to, channel).filter(|link| now >= link.redial_at) else {
+        let Some(link) = self.get_link(from, to, channel).filter(|link| now >= link.redial_at)
+        else {
             return;
         };
         link.redial_delay = (link.redial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);

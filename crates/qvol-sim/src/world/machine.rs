@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use qvol_core::{
-    Call, CatalogSnapshot, Channel, ClientId, ConnectionId, Event, IoRequest, Message, Node, NodeId,
-    NodeOptions, ReplicaReply, Role,
+    Call, CatalogSnapshot, Channel, ClientId, ConnectionId, Event, IoRequest, Message, Node,
+    NodeId, NodeOptions, ReplicaReply, Role,
 };
 
 use super::{ClientIndex, NodeIndex, Task, World, links::Link};
@@ -92,7 +92,6 @@ impl World {
         let machine = &mut self.machines[node];
         let Some(image) = machine.image.take() else { return };
         let mut backend = image.open();
-        backend.set_time(now);
         backend.set_conditions(machine.disk_conditions);
         let options = NodeOptions {
             role: machine.role.clone(),
@@ -129,11 +128,8 @@ impl World {
 
     /// Also wakes the node, so that it sees the change.
     pub(crate) fn get_storage_mut(&mut self, node: NodeIndex) -> Option<&mut ObservedStorage> {
-        let now = self.get_time();
-        self.schedule_poll(node, now);
-        let storage = self.machines[node].process.as_mut()?.node.get_storage_mut();
-        storage.backend.set_time(now);
-        Some(storage)
+        self.schedule_poll(node, self.get_time());
+        Some(self.machines[node].process.as_mut()?.node.get_storage_mut())
     }
 
     pub(super) fn push_input(&mut self, node: NodeIndex, input: Input) {
@@ -160,7 +156,7 @@ impl World {
             return;
         }
         let node = &mut process.node;
-        node.get_storage_mut().backend.set_time(now);
+        node.get_storage_mut().world_time = now;
         node.set_time(now - process.started_at);
         let has_input = !process.inbox.is_empty();
         for input in process.inbox.drain(..) {
@@ -168,8 +164,12 @@ impl World {
                 Input::Message(from, message) => node.handle_message(from, message),
                 Input::LinkUp(peer, channel) => node.handle_link_up(peer, channel),
                 Input::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
-                Input::Open(connection, name, client) => node.open_connection(connection, &name, client),
-                Input::Request(connection, cookie, request) => node.submit_request(connection, cookie, request),
+                Input::Open(connection, name, client) => {
+                    node.open_connection(connection, &name, client)
+                }
+                Input::Request(connection, cookie, request) => {
+                    node.submit_request(connection, cookie, request)
+                }
                 Input::Close(connection) => node.close_connection(connection),
                 Input::Call(token, call, timeout) => node.start_call(token, call, timeout),
                 Input::Shutdown => node.start_shutdown(),
@@ -182,7 +182,8 @@ impl World {
         let events: Vec<Event> = std::iter::from_fn(|| node.pop_event()).collect();
         let deadline = process.started_at + node.get_deadline();
         let completion = node.get_storage().backend.get_next_completion();
-        process.idle_poll_count = if has_input || deadline > now { 0 } else { process.idle_poll_count + 1 };
+        process.idle_poll_count =
+            if has_input || deadline > now { 0 } else { process.idle_poll_count + 1 };
         assert!(process.idle_poll_count < MAX_IDLE_POLL_COUNT, "n{index} never sleeps");
         process.busy_until = now + machine.poll_time;
 

@@ -6,12 +6,7 @@ mod faults;
 mod links;
 mod machine;
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 pub use admin::{CallToken, Volume, VolumeIndex};
 pub use clients::{ClientIndex, Workload};
@@ -120,7 +115,11 @@ impl World {
         });
         let machines: Vec<_> = (hosts.into_iter().map(Role::Host).chain(frontends))
             .map(|role| {
-                let storage = if matches!(role, Role::Host(_)) { options.storage } else { StorageKind::Model };
+                let storage = if matches!(role, Role::Host(_)) {
+                    options.storage
+                } else {
+                    StorageKind::Model
+                };
                 Machine::new(role, storage.create_image(rng.u64(..)), catalog.clone())
             })
             .collect();
@@ -176,7 +175,11 @@ impl World {
     }
 
     /// Runs until `condition` holds, and returns false if `timeout` passes first.
-    pub fn try_run_until(&mut self, timeout: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
+    pub fn try_run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> bool {
         let deadline = self.get_time() + timeout;
         while !condition(self) {
             match self.queue.pop_until(deadline) {

@@ -93,3 +93,77 @@ fn get_required_bytes(prefix: &[u8]) -> Result<usize, ConnectionError> {
     }
     Ok(HEADER_BYTES + length)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+    use qvol_core::Message;
+
+    use super::*;
+
+    /// Returns the payloads in `stream` when it arrives in chunks, and whether it was all valid.
+    fn decode_in_chunks(stream: &[u8], chunk_bytes: usize) -> (Vec<Vec<u8>>, bool) {
+        let (mut decoder, mut payloads) = (FrameDecoder::default(), Vec::new());
+        let result = stream.chunks(chunk_bytes).try_for_each(|chunk| {
+            decoder.decode(chunk, |payload| {
+                payloads.push(payload.to_vec());
+                Ok(())
+            })
+        });
+        (payloads, result.is_ok())
+    }
+
+    #[test]
+    fn oversized_frame_is_refused_at_its_header() {
+        for chunk_bytes in 1..=4 {
+            assert!(decode_in_chunks(&(MAX_MESSAGE_BYTES as u32).to_le_bytes(), chunk_bytes).1);
+            assert!(
+                !decode_in_chunks(&(MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes(), chunk_bytes).1
+            );
+        }
+    }
+
+    #[test]
+    fn other_version_is_reported_whatever_follows_it() {
+        assert!(matches!(Hello::decode(&[9, 255, 255]), Err(ConnectionError::Version(9))));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            cases: 2000,
+            rng_seed: RngSeed::Fixed(1),
+            ..ProptestConfig::default()
+        })]
+
+        #[test]
+        fn frames_survive_any_split(values in vec(vec(any::<u8>(), 0..300), 0..10), chunk_bytes in 1..700usize) {
+            let mut stream = Vec::new();
+            values.iter().for_each(|value| write_frame(value, &mut stream).unwrap());
+            let (payloads, is_valid) = decode_in_chunks(&stream, chunk_bytes);
+            prop_assert!(is_valid);
+            let decoded = payloads.iter().map(|payload| decode_payload::<Vec<u8>>(payload).unwrap());
+            prop_assert_eq!(Vec::from_iter(decoded), values);
+        }
+
+        #[test]
+        fn arbitrary_bytes_decode_alike_in_any_split(
+            stream in vec(prop_oneof![8 => Just(0u8), 2 => 0..8u8, 1 => any::<u8>()], 1..200),
+            chunk_bytes in 1..20usize,
+        ) {
+            prop_assert_eq!(decode_in_chunks(&stream, chunk_bytes), decode_in_chunks(&stream, stream.len()));
+        }
+
+        #[test]
+        fn arbitrary_payload_is_an_error_or_a_message_that_round_trips(
+            variant in 0..20u8,
+            body in vec(prop_oneof![3 => 0..4u8, 1 => any::<u8>()], 0..200),
+        ) {
+            let payload = [&[variant], body.as_slice()].concat();
+            if let Ok((message, _)) = postcard::take_from_bytes::<Message>(&payload) {
+                let encoded = postcard::to_stdvec(&message).unwrap();
+                prop_assert_eq!(decode_payload::<Message>(&encoded).unwrap(), message);
+                prop_assert!(decode_payload::<Message>(&encoded[..encoded.len() - 1]).is_err());
+            }
+        }
+    }
+}

@@ -8,7 +8,7 @@ use super::dial::Backoff;
 
 /// 13 ms of a 10 Gb link. An empty queue takes any one message.
 pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
-/// For all links together. Past it the longest queue is dropped, which is a stalled peer's.
+/// For all links together. Past it, the queue that has not moved for the longest is dropped.
 pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
 
 pub const CHANNELS: [Channel; 3] = [Channel::Control, Channel::Data, Channel::Resync];
@@ -34,6 +34,8 @@ pub struct Link {
     /// a volume's replicas share one copy of its data.
     queue: VecDeque<(Message, usize)>,
     queued_bytes: usize,
+    /// `Peers::push_count` when the queue was last empty or written from.
+    last_progress: u64,
 }
 
 impl Link {
@@ -56,6 +58,8 @@ pub struct Peers {
     peers: HashMap<NodeId, Peer>,
     queued_bytes: usize,
     dropped_messages: u64,
+    /// A logical clock.
+    push_count: u64,
 }
 
 impl Peers {
@@ -88,11 +92,13 @@ impl Peers {
     ) -> Option<LinkKey> {
         let key = self.try_push_message(to, channel, message);
         self.dropped_messages += u64::from(key.is_none());
-        if self.queued_bytes > MAX_TOTAL_QUEUE_BYTES
-            && let Some((longest, _)) =
-                self.iterate_links().max_by_key(|(_, link)| link.queued_bytes)
+        while self.queued_bytes > MAX_TOTAL_QUEUE_BYTES
+            && let Some((stalled, _)) = self
+                .iterate_links()
+                .filter(|(_, link)| link.has_messages())
+                .min_by_key(|(_, link)| link.last_progress)
         {
-            self.clear_queue(longest);
+            self.clear_queue(stalled);
         }
         key
     }
@@ -118,6 +124,10 @@ impl Peers {
         if link.queued_bytes + size > limit {
             return None;
         }
+        self.push_count += 1;
+        if !link.has_messages() {
+            link.last_progress = self.push_count;
+        }
         link.queue.push_back((message, size));
         link.queued_bytes += size;
         self.queued_bytes += size;
@@ -127,6 +137,7 @@ impl Peers {
     /// Removes the link's messages as far as the iterator is advanced.
     pub fn drain_queue(&mut self, key: LinkKey) -> impl Iterator<Item = Message> {
         let link = &mut self.peers.entry(key.peer).or_default().links[key.channel as usize];
+        link.last_progress = self.push_count;
         let total_bytes = &mut self.queued_bytes;
         std::iter::from_fn(move || {
             let (message, size) = link.queue.pop_front()?;

@@ -1,0 +1,130 @@
+use super::*;
+
+#[test]
+fn hosts_that_swapped_addresses_are_identified_by_certificate() {
+    let cluster = Cluster::new();
+    let [mut a, mut x, mut y] = ["a", "x", "y"].map(|name| cluster.start_host(name));
+    a.links.set_addresses([(x.id, y.address.as_str())]);
+    for number in 1..=3 {
+        a.events.clear();
+        a.links.send(x.id, build_data_message(number, 10));
+        run_until([&mut a, &mut y], |[a, y]| {
+            a.has_link_down(x.id) && (number > 1 || a.has_link_up(y.id))
+        });
+    }
+    deliver(&mut a, &mut y, 4);
+    assert_eq!(y.events.len(), 2, "one link-up, and no message that was meant for x");
+    assert_eq!(a.get_connection_count(), 1);
+
+    a.learn_address(&x);
+    deliver(&mut a, &mut x, 5);
+}
+
+#[test]
+fn new_address_abandons_a_hung_dial_and_keeps_the_queue() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    let (_paused_listener, old_address) = bind_port();
+    a.links.set_addresses([(b.id, old_address.as_str())]);
+    a.links.send(b.id, build_data_message(1, 10));
+    run_until([&mut a], |[a]| a.get_connection_count() == 1);
+    a.learn_address(&b);
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 1));
+    assert!(!a.has_link_down(b.id));
+}
+
+#[test]
+fn restarted_peer_replaces_its_silent_connections() {
+    let cluster = Cluster::new();
+    let [mut a, mut dead, mut restarted] = ["a", "b", "b"].map(|name| cluster.start_host(name));
+    dead.learn_address(&a);
+    deliver(&mut dead, &mut a, 1);
+    restarted.learn_address(&a);
+    restarted.links.send(a.id, build_control_message(2));
+    run_until([&mut a, &mut restarted], |[a, restarted]| a.has_message(restarted.id, 2));
+    deliver(&mut a, &mut restarted, 3);
+    assert_eq!(a.get_connection_count(), 1);
+}
+
+#[test]
+fn host_names_are_resolved_and_a_bad_address_is_a_link_down() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.links.set_addresses([(b.id, "no-port")]);
+    a.links.send(b.id, build_control_message(1));
+    run_until([&mut a], |[a]| a.has_link_down(b.id));
+
+    a.links.set_addresses([(b.id, b.address.replace("127.0.0.1", "localhost").as_str())]);
+    // The name may resolve to ::1 first, and that failed dial drops the queue.
+    run_until([&mut a, &mut b], |[a, b]| {
+        a.links.send(b.id, build_control_message(2));
+        b.has_message(a.id, 2)
+    });
+}
+
+#[test]
+fn seeds_are_released_when_idle_and_dialed_again_when_isolated() {
+    let cluster = Cluster::new();
+    let (mut seed, mut other) = (cluster.start_host("seed"), cluster.start_host("other"));
+    let mut a = cluster.start_seeded_host("a", &[&seed.address, &seed.address]);
+    a.links.seeds.push(Seed::new(a.address.clone()));
+    run_until([&mut a, &mut seed], |[a, seed]| {
+        a.has_link_up(seed.id) && seed.has_link_up(a.id) && a.get_connection_count() == 1
+    });
+    assert_eq!(a.events, [LinkEvent::Up { peer: seed.id, channel: Channel::Control }]);
+
+    a.clock_offset += IDLE_TIMEOUT * 2;
+    run_until([&mut a, &mut seed], |[a, _]| a.get_connection_count() == 0);
+    a.clock_offset += IDLE_TIMEOUT * 2;
+    a.run_iteration();
+    assert_eq!(a.get_connection_count(), 0);
+
+    a.learn_address(&other);
+    deliver(&mut a, &mut other, 1);
+    a.events.clear();
+    drop(other);
+    run_until([&mut a, &mut seed], |[a, seed]| a.has_link_up(seed.id));
+}
+
+#[test]
+fn redials_back_off_to_between_one_and_two_a_second() {
+    let mut a = Cluster::new().start_host("a");
+    a.links.set_addresses([(NodeId(1), "no-port")]);
+    a.links.send(NodeId(1), build_control_message(1));
+    run_until([&mut a], |[a]| a.has_link_down(NodeId(1)));
+    let start = Instant::now();
+    for step in 0..6000 {
+        a.links.send(NodeId(1), build_control_message(1));
+        a.links.flush(start + Duration::from_millis(10) * step);
+    }
+    let dial_count = a.links.get_metrics().failed_connections;
+    assert!((60..=130).contains(&dial_count), "{dial_count} dials in 60 s");
+}
+
+#[test]
+fn rotation_keeps_links_until_the_old_authority_is_removed() {
+    let mut cluster = Cluster::new();
+    let [mut a, mut b, mut stale] = ["a", "b", "stale"].map(|name| cluster.start_host(name));
+    b.learn_address(&a);
+    stale.learn_address(&a);
+    deliver(&mut stale, &mut a, 1);
+
+    cluster.authority = cluster.authority.create_successor(&cluster.get_directory("next")).unwrap();
+    for (name, node) in [("a", &a), ("b", &b)] {
+        cluster.issue(Role::Host, name);
+        node.links.credentials.reload().unwrap();
+    }
+    a.clock_offset += MAX_SWEEP_INTERVAL;
+    deliver(&mut b, &mut a, 2);
+    deliver(&mut stale, &mut a, 3);
+    assert!(!a.has_link_down(stale.id));
+
+    let bundle_path = cluster.get_directory("a").join("ca-cert.pem");
+    let bundle = std::fs::read_to_string(&bundle_path).unwrap();
+    let newest = bundle.split_inclusive("-----END CERTIFICATE-----\n").next().unwrap();
+    std::fs::write(bundle_path, newest).unwrap();
+    a.links.credentials.reload().unwrap();
+    run_until([&mut a], |[a]| a.has_link_down(stale.id));
+    deliver(&mut b, &mut a, 4);
+    assert!(!a.has_link_down(b.id));
+}

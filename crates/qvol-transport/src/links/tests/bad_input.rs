@@ -1,0 +1,134 @@
+//! The peer here is stock rustls, so these tests also check our record layer against it.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use rustls::{ClientConnection, StreamOwned};
+
+use super::*;
+use crate::frame::{Hello, WIRE_VERSION, write_frame};
+
+type Client = StreamOwned<ClientConnection, TcpStream>;
+
+fn encode_frame(value: &impl serde::Serialize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    write_frame(value, &mut frame).unwrap();
+    frame
+}
+
+fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
+    let instance = instance.map(str::to_owned);
+    encode_frame(&Hello { version, channel: Channel::Data, incarnation: Incarnation(1), instance })
+}
+
+fn connect_client(credentials: &Credentials, host: &TestNode) -> Client {
+    let server_name = "host".try_into().unwrap();
+    let connection = ClientConnection::new(credentials.build_client_config(), server_name).unwrap();
+    StreamOwned::new(connection, TcpStream::connect(&host.address).unwrap())
+}
+
+/// Writes `bytes`, waits for the host to close the connection, and checks that it delivered nothing.
+#[track_caller]
+fn assert_refused(
+    host: &mut TestNode,
+    mut stream: impl Read + Write + Send + 'static,
+    bytes: Vec<u8>,
+) {
+    host.events.clear();
+    let failure_count = host.links.get_metrics().failed_connections;
+    let client = thread::spawn(move || {
+        _ = stream.write_all(&bytes).and_then(|()| stream.read_to_end(&mut Vec::new()));
+    });
+    // Less than a handshake timeout, which would also close the connection.
+    let start = Instant::now();
+    run_until([host], |_| client.is_finished());
+    assert!(start.elapsed() < HANDSHAKE_TIMEOUT);
+    assert_eq!(host.links.get_metrics().failed_connections, failure_count + 1);
+    assert!(host.list_messages().is_empty());
+}
+
+#[test]
+fn bad_frames_and_identities_close_only_their_connection() {
+    let cluster = Cluster::new();
+    let (mut host, mut bystander) = (cluster.start_host("host"), cluster.start_host("bystander"));
+    bystander.learn_address(&host);
+    deliver(&mut bystander, &mut host, 1);
+
+    let (host_hello, frontend_hello) =
+        (encode_hello(WIRE_VERSION, None), encode_hello(WIRE_VERSION, Some("x")));
+    let message = encode_frame(&build_control_message(1));
+    let host_only = encode_frame(&Message::Catalog(CatalogSnapshot::default()));
+    let oversized = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes().to_vec();
+    let cases = [
+        (Role::Host, [encode_hello(WIRE_VERSION + 1, None), vec![]]),
+        (Role::Host, [message.clone(), vec![]]),
+        (Role::Host, [host_hello.clone(), oversized]),
+        (Role::Host, [host_hello.clone(), vec![1, 0, 0, 0, 127]]),
+        (Role::Host, [host_hello.clone(), vec![0, 0, 0, 0]]),
+        (Role::Host, [host_hello.clone(), encode_frame(&(build_control_message(1), 0u8))]),
+        (Role::Host, [frontend_hello.clone(), host_only.clone()]),
+        (Role::Frontend, [frontend_hello.clone(), host_only]),
+        (Role::Frontend, [host_hello.clone(), vec![]]),
+        (Role::Admin, [frontend_hello.clone(), vec![]]),
+    ];
+    for (role, frames) in cases {
+        let client = connect_client(&cluster.issue(role, "client"), &host);
+        assert_refused(&mut host, client, [frames.concat(), message.clone()].concat());
+    }
+    let plain_client = TcpStream::connect(&host.address).unwrap();
+    assert_refused(&mut host, plain_client, b"GET / HTTP/1.1\r\n\r\n".to_vec());
+
+    deliver(&mut bystander, &mut host, 2);
+    assert!(!bystander.has_link_down(host.id));
+}
+
+#[test]
+fn node_of_another_cluster_is_refused() {
+    let (mut host, mut foreign) = (Cluster::new().start_host("a"), Cluster::new().start_host("b"));
+    foreign.learn_address(&host);
+    foreign.links.send(host.id, build_control_message(1));
+    run_until([&mut host, &mut foreign], |[host, foreign]| {
+        foreign.has_link_down(host.id) && host.links.get_metrics().failed_connections == 1
+    });
+    assert_eq!(host.events, []);
+}
+
+#[test]
+fn silent_client_is_closed_after_the_handshake_timeout() {
+    let mut host = Cluster::new().start_host("host");
+    let _client = TcpStream::connect(&host.address).unwrap();
+    run_until([&mut host], |[host]| host.get_connection_count() == 1);
+    host.clock_offset += HANDSHAKE_TIMEOUT;
+    host.run_iteration();
+    assert_eq!(host.get_connection_count(), 0);
+}
+
+#[test]
+fn stock_rustls_follows_records_key_updates_and_close() {
+    let cluster = Cluster::new();
+    let mut host = cluster.start_host("host");
+    let mut client = connect_client(&cluster.issue(Role::Host, "client"), &host);
+    let client_id = NodeId::from_name("client");
+    let messages = Vec::from_iter((0..20).map(|number| build_data_message(number, 100_000)));
+    let frames = Vec::from_iter(messages.iter().flat_map(encode_frame));
+    let sent_frames = frames.clone();
+    let client = thread::spawn(move || {
+        client.write_all(&encode_hello(WIRE_VERSION, None)).unwrap();
+        client.write_all(&sent_frames).unwrap();
+        let mut received = Vec::new();
+        // This fails at an end of file without close_notify.
+        client.read_to_end(&mut received).unwrap();
+        received
+    });
+    run_until([&mut host], |[host]| host.has_message(client_id, 19));
+    assert!(host.list_messages().into_iter().eq(&messages));
+    messages.into_iter().for_each(|message| host.links.send(client_id, message));
+    run_until([&mut host], |[host]| {
+        host.links.get_metrics().queued_bytes == 0 && !host.links.connections[0].stream.is_blocked()
+    });
+    host.clock_offset += IDLE_TIMEOUT * 2;
+    run_until([&mut host], |_| client.is_finished());
+    assert!(client.join().unwrap().ends_with(&frames));
+}

@@ -1,0 +1,66 @@
+# Peer links
+
+Three nodes together may spend 49 µs of CPU on a 4 KiB write. A host has about 100 peers and three
+channels to each, within 64 MiB when idle. The links must also recover from a partition in about a
+second, and survive 600 hosts dialing at once.
+
+## Record protection
+
+| Option | Where a payload is copied to, in user space | Held by an idle connection |
+|---|---|---|
+| rustls 0.23, unbuffered | frame, record, output; plaintext queue, message | the TLS state |
+| Kernel TLS | frame; message. Needs the `tls` module, and a second code path without it | keys |
+| **rustls handshake, records sealed in place** | output; message | keys |
+
+A frame that spans records costs one more copy in each. Only the last option was built; the others
+are from reading the source. The unbuffered API looks as if it decrypts without a copy, but in 0.23
+it still moves each record into a `Vec`. So rustls does the handshake and the key schedule, and
+`record.rs` uses the keys that rustls exports for kernel TLS. The wire is plain TLS 1.3, with a
+KeyUpdate every 2^23 records. A test runs it against stock rustls. All connections share one read
+buffer and one write buffer.
+
+Queues hold messages, not bytes, and a message is encoded when the socket has room. The queues of a
+volume's replicas then share one copy of the data, and nothing is encrypted for a paused peer.
+
+## Partitions
+
+TCP's backoff makes a connection wait over 5 s after a 7 s partition, and up to two minutes after a
+long one.
+
+- A heartbeat timeout would close a slow link whose data is merely queued.
+- `TCP_RTO_MAX_MS` is the exact tool, but needs Linux 6.15.
+- **`TCP_USER_TIMEOUT` of 2 s** fires only without any acknowledgement, and covers the SYN too. Data
+  is retransmitted at 0.2, 0.6 and 1.4 s, and a SYN at 1 s. The redial backoff counts from the start
+  of a dial, so a dial that timed out is repeated at once.
+
+In a network namespace, traffic resumed 0.3 s after a 7 s partition, and a link capped at 4 Mbit/s
+with 8 s of backlog stayed up. The costs: a path whose round trip exceeds 2 s is unusable, and a peer
+that leaves a full socket unread for 2 s is disconnected.
+
+## Simultaneous dials
+
+A tie-break that closes one connection loses or reorders what was already written to it. Instead both
+stay, each side writes only to the first that it saw established, and an unused one idles out. The
+hello carries an incarnation, so a restarted peer's first connection closes all of its old ones.
+
+## Handshake storms
+
+A small limit on concurrent handshakes lets a few paused peers block all dials for the length of the
+timeout. What needs a limit is CPU in one iteration, so the loop does 8 handshake steps and 8 dials
+in each, and the limit on pending ones (1,024) only protects descriptors.
+
+## The host-wide queue budget
+
+The first version dropped the longest queue, taking it for a stalled peer's. A test failed because
+the peer that it watched had its queue dropped before it was ever dialed. That showed the worse case:
+when many peers stall with short queues, a healthy peer's burst is the longest. Now the queue that has
+not moved for the longest goes. Both shapes are tests.
+
+## Identity
+
+- A frontend's id hashes its certificate's name with an instance string of its choice. A CRC would
+  let it pick any id, so the hash is SHA-256, and the top bit of an id tells frontends from hosts.
+- Certificates are valid from 1970, because a host may boot with a reset clock after a power cut.
+- TLS configs look up the current credentials in each handshake, so a reload needs no plumbing.
+  Session resumption is off, because it would outlive a removed CA. There is no revocation list: to
+  revoke a certificate, rotate the CA.

@@ -1,0 +1,168 @@
+//! The asynchronous file interface below the engine.
+
+use std::{fmt, path::PathBuf, str::FromStr, time::Duration};
+
+use bytes::Bytes;
+use qvol_core::ReplicaId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Buffer, FORMAT_VERSION, MIN_WAL_BYTES};
+
+/// One of the two files in which a replica's block can be, at the same offset in either.
+///
+/// A large write goes to the side that does not hold the old data, so it needs no copy in the WAL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Side {
+    A,
+    B,
+}
+
+impl Side {
+    pub const BOTH: [Self; 2] = [Self::A, Self::B];
+
+    pub fn get_opposite(self) -> Self {
+        Self::BOTH[1 - self as usize]
+    }
+}
+
+/// Names a file of the data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileId {
+    Wal,
+    /// Copy 0 or 1 of the checkpoint.
+    Checkpoint(u8),
+    /// Reserved space, which is released when the file system is full.
+    Ballast,
+    /// The version and checksum of each block of a replica.
+    Table(ReplicaId),
+    Blocks(ReplicaId, Side),
+}
+
+impl FileId {
+    pub fn get_replica(self) -> Option<ReplicaId> {
+        match self {
+            Self::Table(replica) | Self::Blocks(replica, _) => Some(replica),
+            Self::Wal | Self::Checkpoint(_) | Self::Ballast => None,
+        }
+    }
+
+    pub fn list_replica_files(replica: ReplicaId) -> [Self; 3] {
+        [Self::Table(replica), Self::Blocks(replica, Side::A), Self::Blocks(replica, Side::B)]
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Wal => write!(formatter, "wal"),
+            Self::Checkpoint(copy) => write!(formatter, "checkpoint-{copy}"),
+            Self::Ballast => write!(formatter, "ballast"),
+            Self::Table(replica) => write!(formatter, "{replica}.table"),
+            Self::Blocks(replica, Side::A) => write!(formatter, "{replica}.blocks-a"),
+            Self::Blocks(replica, Side::B) => write!(formatter, "{replica}.blocks-b"),
+        }
+    }
+}
+
+impl FromStr for FileId {
+    type Err = ();
+
+    fn from_str(name: &str) -> Result<Self, ()> {
+        let replica = name.split_once('.').and_then(|(stem, _)| stem.parse().ok());
+        [Self::Wal, Self::Checkpoint(0), Self::Checkpoint(1), Self::Ballast]
+            .into_iter()
+            .chain(replica.into_iter().flat_map(Self::list_replica_files))
+            .find(|file| file.to_string() == name)
+            .ok_or(())
+    }
+}
+
+/// One disk operation. Offsets, lengths and memory addresses are multiples of 4 KiB.
+///
+/// Requests are unordered. A crash keeps or loses each 512-byte sector of an unsynced write.
+#[derive(Debug)]
+pub enum Request {
+    /// Returns [`Response::Data`]. Bytes past the end of the file read as zeroes.
+    Read { file: FileId, offset: u64, buffer: Buffer },
+    /// Creates the file if it is missing.
+    Write { file: FileId, offset: u64, buffers: Vec<Bytes>, is_durable: bool },
+    /// Makes the file's completed writes durable. Succeeds if the file is missing.
+    Sync { file: FileId },
+    /// Frees a range, which then reads as zeroes. Succeeds if the file is missing.
+    Punch { file: FileId, offset: u64, length: u64 },
+    /// Creates the file and reserves `length` bytes for it.
+    Allocate { file: FileId, length: u64 },
+    /// Succeeds if the file is missing.
+    Remove { file: FileId },
+    /// Returns [`Response::Space`].
+    MeasureSpace,
+    /// Completes after `duration`, which wakes the event loop.
+    Sleep { duration: Duration },
+}
+
+#[derive(Debug)]
+pub enum Response {
+    Done,
+    Data(Buffer),
+    Space { capacity_bytes: u64, free_bytes: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    #[error("no space is left on the file system")]
+    NoSpace,
+    /// The operating system is out of file descriptors or memory. The disk is unaffected.
+    #[error("{0}")]
+    Exhausted(String),
+    #[error("{0}")]
+    Failed(String),
+}
+
+pub type DiskResult = Result<Response, DiskError>;
+
+/// A directory of files with submit/complete I/O.
+pub trait Disk {
+    /// Queues `request`. [`Disk::pop_completion`] later returns its result with `tag`.
+    fn start(&mut self, tag: usize, request: Request);
+    /// Hands the queued requests to the device without blocking.
+    fn submit(&mut self);
+    /// Collects finished requests without blocking.
+    fn poll(&mut self, now: Duration);
+    fn pop_completion(&mut self) -> Option<(usize, DiskResult)>;
+
+    /// Runs `request` to completion. Only [`crate::Engine::open`] calls this and the methods below.
+    fn run_blocking(&mut self, request: Request) -> DiskResult;
+    /// Returns each file with its length in bytes.
+    fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError>;
+    /// Returns a number that guests cannot predict.
+    fn generate_salt(&mut self) -> Result<u64, DiskError>;
+}
+
+/// Why a data directory cannot be used. Damaged content is not such a reason.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("cannot use data directory {path}: {action} failed: {cause}")]
+    Directory { path: PathBuf, action: &'static str, cause: std::io::Error },
+    #[error(
+        "data directory {0} is locked by another qvol node; stop that node or use another directory"
+    )]
+    Locked(PathBuf),
+    #[error("data directory {0} is not formatted; check that its file system is mounted")]
+    NotFormatted(PathBuf),
+    #[error("data directory {path} is not formatted and holds {entry:?}; use an empty directory")]
+    NotEmpty { path: PathBuf, entry: String },
+    #[error(
+        "data directory {path} has format version {version}, but this qvol reads version \
+         {FORMAT_VERSION}; run the qvol version that wrote it"
+    )]
+    UnsupportedFormat { path: PathBuf, version: u32 },
+    #[error("the WAL size is {0} bytes; it must be at least {MIN_WAL_BYTES}")]
+    WalTooSmall(u64),
+    #[error(
+        "the data directory has {free_bytes} bytes free, but the WAL and its reserve need \
+         {required_bytes}; free some space or lower wal_size"
+    )]
+    NotEnoughSpace { free_bytes: u64, required_bytes: u64 },
+    #[error("cannot initialize the data directory: {0}")]
+    Disk(#[from] DiskError),
+}

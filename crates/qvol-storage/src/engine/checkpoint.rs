@@ -1,0 +1,265 @@
+//! Generations and checkpoints.
+//!
+//! The mutations are cut into generations that each fit the WAL, with a snapshot of everything but
+//! the blocks at each cut. Once a generation is durable in the WAL, its blocks are swept into the
+//! replicas' files and its snapshot is written as the checkpoint, which frees its part of the WAL.
+//! No step of that needs room in the WAL, so a full WAL always drains.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use qvol_core::{ReplicaId, WalPosition};
+use serde::{Deserialize, Serialize};
+
+use super::{Engine, Purpose, sweep::Sweep};
+use crate::{
+    Disk, DiskResult, FileId, Request,
+    frame::FrameBuilder,
+    mutation::{BLOCK_BYTES, Mutation, ReplicaMutation},
+    replica::Generation,
+    wal::{RETRY_DELAY, WalPoint},
+};
+
+/// A generation is closed after this long without a write, so that an idle node holds no data.
+const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
+/// A generation is closed at this age if sweeping it matters for free space.
+const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointHeader {
+    /// Of two valid copies, the one with the higher number counts.
+    pub number: u64,
+    /// Zero while the WAL is being created.
+    pub wal_bytes: u64,
+    /// Where replay starts.
+    pub wal_point: WalPoint,
+}
+
+struct ClosedGeneration {
+    generation: Generation,
+    snapshot: Vec<Mutation>,
+    end_sequence: u64,
+    end_position: WalPosition,
+    end_weight: u64,
+}
+
+/// The checkpoint of the first closed generation.
+pub struct RunningCheckpoint {
+    pub sweep: Sweep,
+    /// Set once the sweep is done.
+    frame: Vec<Bytes>,
+    written_copy_count: u8,
+    /// Some data may not have been written, so the generation has to be swept again.
+    must_retry: bool,
+}
+
+#[derive(Default)]
+pub struct Checkpointer {
+    pub number: u64,
+    /// The copy to write next. The other one is valid.
+    pub next_copy: u8,
+    pub checkpointed_weight: u64,
+    pub running: Option<RunningCheckpoint>,
+    /// Counts the sweeps. A read of a block file that overlaps the start of one is repeated.
+    pub sweep_count: u64,
+    closed: VecDeque<ClosedGeneration>,
+    closed_weight: u64,
+    /// The times of the open generation's first and last change of blocks.
+    change_times: Option<(Duration, Duration)>,
+    discarded_block_count: u64,
+    /// Damage that the next checkpoint records, because its WAL record may not be durable by then.
+    damage: BTreeMap<ReplicaId, String>,
+    retry_time: Duration,
+}
+
+impl Checkpointer {
+    pub fn record_change(&mut self, now: Duration, discarded_block_count: u64) {
+        self.change_times.get_or_insert((now, now)).1 = now;
+        self.discarded_block_count =
+            self.discarded_block_count.saturating_add(discarded_block_count);
+    }
+
+    pub fn record_damage(&mut self, replica: ReplicaId, reason: &str) {
+        if self.running.is_some() {
+            self.damage.entry(replica).or_insert_with(|| reason.into());
+        }
+    }
+
+    pub fn require_retry(&mut self) {
+        if let Some(running) = &mut self.running {
+            running.must_retry = true;
+        }
+    }
+
+    pub fn get_running_generation(&self) -> Option<Generation> {
+        self.running.as_ref().and(self.closed.front()).map(|closed| closed.generation)
+    }
+
+    pub fn get_unswept_fraction(&self) -> Option<f64> {
+        self.running.as_ref().map(|running| running.sweep.get_unswept_fraction())
+    }
+}
+
+impl<D: Disk> Engine<D> {
+    /// Returns the weight at which a generation is closed. While one is swept, the WAL has room
+    /// for the next and for half of a third.
+    pub(super) fn get_generation_weight(&self) -> u64 {
+        self.wal.get_capacity() * 2 / 5
+    }
+
+    pub(super) fn get_open_weight(&self) -> u64 {
+        self.wal.appended_weight - self.checkpointer.closed_weight
+    }
+
+    pub(super) fn close_generation(&mut self) {
+        let (end_sequence, end_position) = self.wal.close_batch();
+        let checkpointer = &mut self.checkpointer;
+        checkpointer.closed_weight = self.wal.appended_weight;
+        checkpointer.change_times = None;
+        checkpointer.discarded_block_count = 0;
+        checkpointer.closed.push_back(ClosedGeneration {
+            generation: self.state.generation,
+            snapshot: self.state.take_snapshot(),
+            end_sequence,
+            end_position,
+            end_weight: self.wal.appended_weight,
+        });
+    }
+
+    pub(super) fn advance_checkpoint(&mut self) {
+        if self.checkpointer.running.is_some() || self.now < self.checkpointer.retry_time {
+            return;
+        }
+        let durable_sequence = self.wal.get_durable_sequence();
+        let is_durable = |closed: &ClosedGeneration| closed.end_sequence <= durable_sequence;
+        if self.checkpointer.closed.iter().all(is_durable) && self.is_generation_due() {
+            self.close_generation();
+        }
+        let closed = &mut self.checkpointer.closed;
+        let Some(index) = closed.partition_point(is_durable).checked_sub(1) else { return };
+        // One sweep covers all durable generations, and only the last snapshot is needed.
+        closed.drain(..index);
+        let sweep = Sweep::new(&mut self.state, closed[0].generation);
+        self.checkpointer.sweep_count += 1;
+        self.checkpointer.running = Some(RunningCheckpoint {
+            sweep,
+            frame: Vec::new(),
+            written_copy_count: 0,
+            must_retry: false,
+        });
+    }
+
+    fn is_generation_due(&self) -> bool {
+        let Some((first_time, last_time)) = self.checkpointer.change_times else { return false };
+        let is_urgent = || {
+            self.checkpointer.discarded_block_count >= self.get_generation_weight() / BLOCK_BYTES
+                || self.estimate_space().is_full
+        };
+        self.now >= last_time + QUIET_TIMEOUT
+            || (self.now >= first_time + URGENT_TIMEOUT && is_urgent())
+    }
+
+    /// Writes the checkpoint after its sweep is done and synced.
+    pub(super) fn finish_sweep(&mut self) {
+        if self.checkpointer.running.as_ref().is_none_or(|running| running.must_retry) {
+            return self.abort_checkpoint();
+        }
+        let closed = &self.checkpointer.closed[0];
+        let wal_point = self.wal.get_point(closed.end_sequence, closed.end_position);
+        let frame =
+            self.encode_checkpoint(closed.snapshot.clone(), self.wal.get_capacity(), wal_point);
+        if let Some(running) = &mut self.checkpointer.running {
+            running.frame = frame.clone();
+        }
+        self.io.start(Purpose::Checkpoint, self.build_checkpoint_write(frame));
+    }
+
+    /// Returns the frame of a new checkpoint: `snapshot`, and the current summaries.
+    pub(super) fn encode_checkpoint(
+        &mut self,
+        snapshot: Vec<Mutation>,
+        wal_bytes: u64,
+        wal_point: WalPoint,
+    ) -> Vec<Bytes> {
+        let mut builder = FrameBuilder::default();
+        for mut mutation in snapshot {
+            let replica = mutation.get_replica().and_then(|id| self.state.replicas.get(&id));
+            if let Some(payload) = mutation.get_payload_mut()
+                && replica.is_some_and(|replica| replica.has_failed_bypass)
+            {
+                payload.side = None;
+            }
+            builder.push(&mutation);
+            let Mutation::Replica(id, ReplicaMutation::Create) = mutation else { continue };
+            let mut push = |mutation| builder.push(&Mutation::Replica(id, mutation));
+            match replica {
+                Some(replica) => {
+                    push(ReplicaMutation::RestoreSummary(Box::new(replica.summary.clone())))
+                }
+                // The WAL holds the deletion, which already took effect on the files.
+                None => push(ReplicaMutation::MarkDamaged("its files were deleted".into())),
+            };
+            if let Some(reason) = self.checkpointer.damage.get(&id) {
+                push(ReplicaMutation::MarkDamaged(reason.clone()));
+            }
+        }
+        self.checkpointer.number += 1;
+        let header = CheckpointHeader { number: self.checkpointer.number, wal_bytes, wal_point };
+        builder.encode(self.wal.get_salt(), &header, &mut self.io_arena)
+    }
+
+    pub(super) fn build_checkpoint_write(&self, buffers: Vec<Bytes>) -> Request {
+        let file = FileId::Checkpoint(self.checkpointer.next_copy);
+        Request::Write { file, offset: 0, buffers, is_durable: true }
+    }
+
+    /// The copies are written one after the other, so a crash tears at most one, and afterwards
+    /// either one can be lost without harm.
+    pub(super) fn finish_checkpoint_write(&mut self, result: DiskResult) {
+        if let Err(error) = result {
+            self.abort_checkpoint();
+            return self.handle_log_failure(Vec::new(), error);
+        }
+        self.checkpointer.next_copy ^= 1;
+        let Some(running) = &mut self.checkpointer.running else { return };
+        running.written_copy_count += 1;
+        if running.written_copy_count == 1 {
+            let frame = running.frame.clone();
+            self.io.start(Purpose::Checkpoint, self.build_checkpoint_write(frame));
+        } else {
+            self.release_generation();
+        }
+    }
+
+    /// The next attempt also sweeps later generations, whose discards may free the missing space.
+    fn abort_checkpoint(&mut self) {
+        self.checkpointer.running = None;
+        self.checkpointer.retry_time = self.now + RETRY_DELAY;
+        self.space.request_measurement();
+    }
+
+    fn release_generation(&mut self) {
+        self.checkpointer.running = None;
+        self.checkpointer.damage.clear();
+        let Some(closed) = self.checkpointer.closed.pop_front() else { return };
+        self.wal.release(self.wal.get_point(closed.end_sequence, closed.end_position));
+        self.checkpointer.checkpointed_weight = closed.end_weight;
+        self.space.request_measurement();
+        for replica in self.state.replicas.values_mut() {
+            replica.overlays.retain(|(generation, _)| *generation > closed.generation);
+        }
+        // An entry that stays in a tail must not keep its whole chunk of memory from being reused.
+        for mutation in &closed.snapshot {
+            if let Mutation::Replica(id, ReplicaMutation::Append(_, change)) = mutation
+                && let Some(replica) = self.state.replicas.get_mut(id)
+                && let Some((_, change)) = replica.tail.get_mut(&change.version)
+                && let Some(payload) = change.get_payload_mut()
+            {
+                payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The write path: admission, logging, and pacing of the WAL.
+
+use std::time::Duration;
+
+use qvol_core::{ReplicaId, StorageError};
+
+use super::{Engine, Purpose};
+use crate::{
+    Disk, DiskError, DiskResult,
+    mutation::{Change, ChangeContent, Mutation},
+    replica::MissingPage,
+    wal::WalWrite,
+};
+
+/// While a sweep runs, the WAL's headroom is used up no faster than in this time.
+const PACING_TIME: Duration = Duration::from_millis(30);
+/// After this many failed writes in a row, the disk as a whole counts as failed.
+const MAX_LOG_FAILURE_COUNT: u32 = 4;
+
+impl<D: Disk> Engine<D> {
+    /// Checks that the replica can take changes with `payload_bytes` of data.
+    pub(super) fn admit_changes(
+        &self,
+        replica: ReplicaId,
+        payload_bytes: usize,
+    ) -> Result<(), StorageError> {
+        self.state.get_healthy_replica(replica).ok_or(StorageError::Unavailable)?;
+        if payload_bytes > 0 && !self.has_space_for(payload_bytes as u64) {
+            return Err(StorageError::NoSpace);
+        }
+        // Mutations wait in memory while the WAL is full.
+        let capacity = self.wal.get_capacity();
+        if self.get_backlog_bytes() > capacity + capacity.clamp(16 << 20, 128 << 20) {
+            return Err(StorageError::Busy);
+        }
+        Ok(())
+    }
+
+    /// Copies the data of `change` to aligned memory, and decides whether it bypasses the WAL.
+    pub(super) fn prepare_change(&mut self, replica: ReplicaId, mut change: Change) -> Change {
+        let blocks = change.get_blocks();
+        let block_count = blocks.end - blocks.start;
+        self.last_use_time = self.now;
+        let is_discard = matches!(change.content, ChangeContent::Zero { .. });
+        self.checkpointer.record_change(self.now, if is_discard { block_count } else { 0 });
+        let Some(payload) = change.get_payload_mut() else { return change };
+        payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
+        if block_count >= self.options.min_bypass_blocks
+            && block_count == payload.checksums.len() as u64
+            && !self.estimate_space().is_full
+            && let Some(state) = self.state.get_replica(replica)
+        {
+            let sweeping = self.checkpointer.get_running_generation();
+            match state.find_free_side(blocks, sweeping, &mut self.table_cache) {
+                Ok(side) => payload.side = side,
+                Err(MissingPage(page)) => self.prefetch_table(replica, page),
+            }
+        }
+        change
+    }
+
+    pub(super) fn log_mutation(&mut self, mutation: Mutation) {
+        let position = self.wal.append(&mutation);
+        self.state.apply(mutation, position);
+        if self.get_open_weight() >= self.get_generation_weight() {
+            self.close_generation();
+        }
+    }
+
+    pub(super) fn advance_wal(&mut self) {
+        while self.wal.has_startable_batch() {
+            if self.now < self.next_batch_time {
+                self.start_timer(self.next_batch_time);
+                break;
+            }
+            let weight =
+                self.wal.start_batch(|write, request| self.io.start(Purpose::Wal(write), request));
+            // Unused time is credited only briefly, so that a burst stays small.
+            let start = self.now.saturating_sub(PACING_TIME / 16).max(self.next_batch_time);
+            self.next_batch_time = start + self.get_batch_delay(weight);
+        }
+        self.wal.write_frames(self.now, &mut self.write_arena, |write, request| {
+            self.io.start(Purpose::Wal(write), request);
+        });
+    }
+
+    /// Returns how long a batch of `weight` holds up the next one.
+    ///
+    /// A checkpoint frees its part of the WAL all at once, so writers that outrun the sweep would
+    /// run at full speed and then stall. Instead, the part that is not swept yet is withheld from
+    /// the headroom, and the rate falls with the headroom until it matches the sweep's.
+    fn get_batch_delay(&self, weight: u64) -> Duration {
+        let Some(unswept_fraction) = self.checkpointer.get_unswept_fraction() else {
+            return Duration::ZERO;
+        };
+        let used = self.wal.started_weight - self.checkpointer.checkpointed_weight;
+        let withheld = self.get_generation_weight() as f64 * unswept_fraction;
+        let headroom = self.wal.get_capacity() as f64 - used as f64 - withheld;
+        PACING_TIME.mul_f64(weight as f64 / headroom.max(weight as f64))
+    }
+
+    pub(super) fn finish_wal_write(&mut self, write: WalWrite, result: DiskResult) {
+        match (write, result) {
+            (WalWrite::Frame { sequence }, Ok(_)) => {
+                self.log_failure_count = 0;
+                self.wal.finish_frame(sequence);
+            }
+            (WalWrite::Frame { sequence }, Err(error)) => {
+                let replicas = self.wal.fail_frame(sequence, self.now);
+                self.handle_log_failure(replicas, error);
+            }
+            (WalWrite::Bypass { sequence, replica }, result) => {
+                self.wal.finish_bypass(sequence, result.is_ok());
+                let Err(error) = result else { return };
+                if let Some(replica) = self.state.replicas.get_mut(&replica) {
+                    replica.has_failed_bypass = true;
+                }
+                // The error may belong to an unsynced write of the running sweep.
+                self.checkpointer.require_retry();
+                self.handle_replica_failure(replica, error);
+            }
+        }
+    }
+
+    /// Handles a failed write of the WAL or the checkpoint. The caller writes all of it again.
+    pub(super) fn handle_log_failure(&mut self, mut replicas: Vec<ReplicaId>, error: DiskError) {
+        tracing::warn!(%error, "cannot write the WAL or the checkpoint");
+        if error == DiskError::NoSpace {
+            self.release_ballast();
+        } else if let DiskError::Failed(reason) = error {
+            self.log_failure_count += 1;
+            if self.log_failure_count >= MAX_LOG_FAILURE_COUNT {
+                replicas = self.state.list_replicas();
+            }
+            replicas.into_iter().for_each(|replica| self.damage_replica(replica, reason.clone()));
+        }
+    }
+
+    /// Handles a failed write or sync of a replica's file. Only a lack of resources is harmless.
+    pub(super) fn handle_replica_failure(&mut self, replica: ReplicaId, error: DiskError) {
+        match error {
+            DiskError::NoSpace => self.release_ballast(),
+            DiskError::Exhausted(reason) => tracing::warn!(reason, "disk I/O has to be repeated"),
+            DiskError::Failed(reason) => {
+                self.checkpointer.record_damage(replica, &reason);
+                self.damage_replica(replica, reason);
+            }
+        }
+    }
+}

@@ -1,0 +1,403 @@
+//! The engine: applies mutations in memory, logs them, and moves them to the files in the background.
+
+mod checkpoint;
+mod log;
+mod query;
+mod recovery;
+mod space;
+mod sweep;
+mod sweep_plan;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use qvol_core::{
+    BLOCK_SIZE, BlockContent, BlockRun, DiskSpace, Entry, Epoch, LogIndex, MAX_ENTRY_BLOCKS,
+    Progress, Query, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+};
+use slab::Slab;
+
+use self::{
+    checkpoint::Checkpointer,
+    query::{PendingQuery, QueryRead},
+    space::Space,
+    sweep::SweepIo,
+};
+use crate::{
+    Disk, DiskResult, FileId, Request,
+    buffer::{Arena, HUGE_PAGE_BYTES},
+    cache::PageCache,
+    mutation::{BLOCK_BYTES, Mutation, ReplicaMutation},
+    state::State,
+    table::EXTENT_PAGES,
+    wal::{Wal, WalWrite},
+};
+
+/// Holds a generation, the largest entry, and the gap that such an entry leaves at the ring's end.
+pub const MIN_WAL_BYTES: u64 = 1 << 20;
+/// Caches and buffers are freed after this long without a write or a guest read.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug)]
+pub struct EngineOptions {
+    /// Also bounds the memory of unswept writes, and the work of a restart. A change takes effect
+    /// at the first start at which the WAL holds no unswept write.
+    pub wal_bytes: u64,
+    /// Each byte describes 256 bytes of a volume.
+    pub table_cache_bytes: u64,
+    pub block_cache_bytes: u64,
+    /// Writes of at least this many blocks bypass the WAL if they can, and so are written once.
+    pub min_bypass_blocks: u64,
+}
+
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            wal_bytes: 256 << 20,
+            table_cache_bytes: 128 << 20,
+            block_cache_bytes: 256 << 20,
+            min_bypass_blocks: 32,
+        }
+    }
+}
+
+impl EngineOptions {
+    /// The smallest sizes, so that short runs wrap the WAL and evict from the caches.
+    pub fn for_simulation() -> Self {
+        Self {
+            wal_bytes: MIN_WAL_BYTES,
+            table_cache_bytes: 0,
+            block_cache_bytes: 64 << 10,
+            min_bypass_blocks: 8,
+        }
+    }
+}
+
+/// Why a request was started.
+enum Purpose {
+    Wal(WalWrite),
+    Query(QueryRead),
+    Sweep(SweepIo),
+    Checkpoint,
+    MeasureSpace {
+        checkpointed_weight: u64,
+    },
+    AllocateBallast,
+    Remove,
+    /// Wakes the event loop.
+    Timer,
+}
+
+struct Io<D> {
+    disk: D,
+    purposes: Slab<Purpose>,
+}
+
+impl<D: Disk> Io<D> {
+    fn start(&mut self, purpose: Purpose, request: Request) {
+        self.disk.start(self.purposes.insert(purpose), request);
+    }
+}
+
+/// All replicas and records of one disk.
+pub struct Engine<D> {
+    options: EngineOptions,
+    io: Io<D>,
+    now: Duration,
+    state: State,
+    wal: Wal,
+    /// No batch starts before this time. See [`Self::get_batch_delay`].
+    next_batch_time: Duration,
+    /// When the last timer that was started expires.
+    timer_deadline: Duration,
+    /// Writes of the WAL or of the checkpoint that failed in a row.
+    log_failure_count: u32,
+    checkpointer: Checkpointer,
+    space: Space,
+    queries: Slab<PendingQuery>,
+    query_read_bytes: usize,
+    prefetching_replicas: BTreeSet<ReplicaId>,
+    /// Files of deleted replicas, to be removed.
+    orphaned_files: Vec<FileId>,
+    removal_count: usize,
+    table_cache: PageCache<()>,
+    /// Tagged with each block's version and checksum.
+    block_cache: PageCache<(LogIndex, u32)>,
+    /// Holds written data until it is swept.
+    write_arena: Arena,
+    /// Holds short-lived I/O buffers.
+    io_arena: Arena,
+    last_use_time: Duration,
+    events: VecDeque<StorageEvent>,
+}
+
+impl<D: Disk> Engine<D> {
+    fn new(disk: D, options: EngineOptions, state: State, wal: Wal) -> Self {
+        let chunk_bytes =
+            (options.wal_bytes as usize / 32).next_power_of_two().min(HUGE_PAGE_BYTES);
+        // A query needs the pages of up to two extents at once.
+        let table_page_limit = (options.table_cache_bytes / BLOCK_BYTES).max(2 * EXTENT_PAGES);
+        Self {
+            options,
+            io: Io { disk, purposes: Slab::new() },
+            now: Duration::ZERO,
+            state,
+            wal,
+            next_batch_time: Duration::ZERO,
+            timer_deadline: Duration::ZERO,
+            log_failure_count: 0,
+            checkpointer: Checkpointer::default(),
+            space: Space::default(),
+            queries: Slab::new(),
+            query_read_bytes: 0,
+            prefetching_replicas: BTreeSet::new(),
+            orphaned_files: Vec::new(),
+            removal_count: 0,
+            table_cache: PageCache::new(table_page_limit as usize, chunk_bytes),
+            block_cache: PageCache::new(
+                options.block_cache_bytes as usize / BLOCK_SIZE,
+                chunk_bytes,
+            ),
+            write_arena: Arena::new(chunk_bytes),
+            io_arena: Arena::new(chunk_bytes),
+            last_use_time: Duration::ZERO,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn get_disk(&self) -> &D {
+        &self.io.disk
+    }
+
+    pub fn get_disk_mut(&mut self) -> &mut D {
+        &mut self.io.disk
+    }
+
+    /// Abandons the engine as a crash would.
+    pub fn into_disk(self) -> D {
+        self.io.disk
+    }
+
+    /// Returns about how many bytes of mutations no checkpoint covers yet.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.wal.appended_weight - self.checkpointer.checkpointed_weight
+    }
+
+    /// Logs `mutation` if the replica exists.
+    fn mutate_replica(&mut self, replica: ReplicaId, mutation: ReplicaMutation) {
+        if self.state.get_replica(replica).is_some() {
+            self.log_mutation(Mutation::Replica(replica, mutation));
+        }
+    }
+
+    fn damage_replica(&mut self, replica: ReplicaId, reason: String) {
+        if self.state.get_healthy_replica(replica).is_some() {
+            tracing::error!(%replica, reason, "replica is damaged");
+            self.events.push_back(StorageEvent::ReplicaDamaged { replica, reason: reason.clone() });
+            self.mutate_replica(replica, ReplicaMutation::MarkDamaged(reason));
+            self.wal.request_sync();
+        }
+    }
+
+    /// Makes the disk's descriptor readable at `deadline`, unless an earlier timer is pending.
+    fn start_timer(&mut self, deadline: Duration) {
+        if self.timer_deadline <= self.now || deadline < self.timer_deadline {
+            self.timer_deadline = deadline;
+            let duration = deadline.saturating_sub(self.now);
+            self.io.start(Purpose::Timer, Request::Sleep { duration });
+        }
+    }
+
+    fn handle_completion(&mut self, purpose: Purpose, result: DiskResult) {
+        match purpose {
+            Purpose::Wal(write) => self.finish_wal_write(write, result),
+            Purpose::Query(read) => self.finish_query_read(read, result),
+            Purpose::Sweep(io) => self.finish_sweep_io(io, result),
+            Purpose::Checkpoint => self.finish_checkpoint_write(result),
+            Purpose::MeasureSpace { checkpointed_weight } => {
+                self.finish_space_measurement(checkpointed_weight, result);
+            }
+            Purpose::AllocateBallast => self.space.finish_ballast_allocation(result.is_ok()),
+            Purpose::Remove => {
+                self.removal_count -= 1;
+                if let Err(error) = result {
+                    tracing::warn!(%error, "cannot remove a file");
+                }
+                self.space.request_measurement();
+            }
+            Purpose::Timer => {}
+        }
+    }
+
+    fn remove_file(&mut self, file: FileId) {
+        self.removal_count += 1;
+        self.io.start(Purpose::Remove, Request::Remove { file });
+    }
+
+    fn release_idle_memory(&mut self) {
+        if self.now >= self.last_use_time + IDLE_TIMEOUT && self.queries.is_empty() {
+            self.last_use_time = self.now;
+            self.table_cache.clear();
+            self.block_cache.clear();
+            self.write_arena.release();
+            self.io_arena.release();
+        }
+    }
+}
+
+impl<D: Disk> Storage for Engine<D> {
+    fn list_records(&self) -> Vec<(RecordKey, Bytes)> {
+        self.state.records.iter().map(|(key, value)| (*key, value.clone())).collect()
+    }
+
+    fn put_record(&mut self, key: RecordKey, value: Bytes) {
+        self.log_mutation(Mutation::PutRecord(key, value));
+    }
+
+    fn delete_record(&mut self, key: RecordKey) {
+        self.log_mutation(Mutation::DeleteRecord(key));
+    }
+
+    fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.state.list_replicas()
+    }
+
+    fn create_replica(&mut self, replica: ReplicaId) -> Result<(), StorageError> {
+        if !self.state.replicas.contains_key(&replica) {
+            self.log_mutation(Mutation::Replica(replica, ReplicaMutation::Create));
+        }
+        self.state.get_replica(replica).map(drop).ok_or(StorageError::Unavailable)
+    }
+
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        self.mutate_replica(replica, ReplicaMutation::Delete);
+        // The files are removed only once the deletion is durable.
+        self.wal.request_sync();
+    }
+
+    fn clear_damage(&mut self, replica: ReplicaId) {
+        if self.state.get_healthy_replica(replica).is_none() {
+            self.mutate_replica(replica, ReplicaMutation::ClearDamage);
+        }
+    }
+
+    fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
+        self.admit_changes(replica, entry.operation.get_payload_bytes())?;
+        let epoch = entry.epoch;
+        let change = self.prepare_change(replica, entry.into());
+        self.mutate_replica(replica, ReplicaMutation::Append(epoch, change));
+        Ok(())
+    }
+
+    fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex) {
+        self.mutate_replica(replica, ReplicaMutation::DropEntry(index));
+    }
+
+    fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex) {
+        let Some(state) = self.state.get_replica(replica) else { return };
+        let old_index = state.progress.commit_index;
+        let has_committed_entry = state.tail.keys().next().is_some_and(|&index| index <= old_index);
+        if commit_index > old_index || has_committed_entry {
+            self.log_mutation(Mutation::Replica(replica, ReplicaMutation::Commit(commit_index)));
+        }
+    }
+
+    /// Each [`MAX_ENTRY_BLOCKS`] of data are a mutation of their own, so that any WAL can hold them.
+    fn repair_blocks(
+        &mut self,
+        replica: ReplicaId,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
+        let get_payload_bytes = |run: &BlockRun| match &run.content {
+            BlockContent::Data(data) => data.bytes.len(),
+            _ => 0,
+        };
+        self.admit_changes(replica, runs.iter().map(get_payload_bytes).sum())?;
+        for run in runs.into_iter().filter(|run| run.version > 0) {
+            let blocks = run.get_blocks();
+            let step = if run.content == BlockContent::Zero { u64::MAX } else { MAX_ENTRY_BLOCKS };
+            for start in blocks.clone().step_by(step as usize) {
+                let part = run.slice(start..start.saturating_add(step).min(blocks.end));
+                let change = self.prepare_change(replica, part.into());
+                self.mutate_replica(replica, ReplicaMutation::Repair(change));
+            }
+        }
+        Ok(())
+    }
+
+    fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex) {
+        self.mutate_replica(replica, ReplicaMutation::MarkComplete(index));
+    }
+
+    fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {
+        self.state.get_replica(replica).map(|replica| &replica.progress)
+    }
+
+    fn get_tail(&self, replica: ReplicaId) -> Vec<Entry> {
+        let tail =
+            self.state.get_replica(replica).into_iter().flat_map(|state| state.tail.values());
+        tail.map(|(epoch, change)| change.to_entry(*epoch)).collect()
+    }
+
+    fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch> {
+        self.state.get_replica(replica)?.tail.get(&index).map(|(epoch, _)| *epoch)
+    }
+
+    fn get_allocated_bytes(&self, replica: ReplicaId) -> u64 {
+        self.state.get_replica(replica).map_or(0, |replica| {
+            // Whether an unswept block overwrites a stored one is unknown until the sweep.
+            let unswept = replica.overlays.iter().map(|(_, overlay)| overlay.blocks.len() as u64);
+            unswept.fold(replica.summary.data_block_count, u64::max) * BLOCK_BYTES
+        })
+    }
+
+    fn get_space(&self) -> DiskSpace {
+        self.estimate_space()
+    }
+
+    fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
+        self.admit_query(token, replica, query);
+    }
+
+    fn request_sync(&mut self) -> WalPosition {
+        self.wal.request_sync()
+    }
+
+    fn get_durable_position(&self) -> WalPosition {
+        self.wal.get_durable_position()
+    }
+
+    fn complete(&mut self, now: Duration) {
+        self.now = now;
+        self.io.disk.poll(now);
+        while let Some((tag, result)) = self.io.disk.pop_completion() {
+            let purpose = self.io.purposes.remove(tag);
+            self.handle_completion(purpose, result);
+        }
+        self.release_idle_memory();
+    }
+
+    fn submit(&mut self) {
+        self.advance_checkpoint();
+        self.advance_wal();
+        self.advance_sweep();
+        self.advance_space();
+        while let Some(replica) = self.state.pop_deleted_replica(self.wal.get_durable_position()) {
+            self.orphaned_files.extend(FileId::list_replica_files(replica));
+        }
+        // One at a time, because removing a large file is slow and disturbs other I/O.
+        if self.removal_count == 0
+            && let Some(file) = self.orphaned_files.pop()
+        {
+            self.remove_file(file);
+        }
+        self.io.disk.submit();
+    }
+
+    fn pop_event(&mut self) -> Option<StorageEvent> {
+        self.events.pop_front()
+    }
+}

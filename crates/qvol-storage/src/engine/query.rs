@@ -1,0 +1,337 @@
+//! The read path. A query is evaluated in memory; whatever is missing is read, and it resumes.
+
+use std::{mem, ops::Range};
+
+use bytes::Bytes;
+use qvol_core::{
+    BLOCK_SIZE, BlockContent, BlockData, BlockRun, Query, QueryResult, ReplicaId, StorageError,
+    StorageEvent, compute_checksum,
+};
+
+use super::{Engine, Purpose};
+use crate::{
+    Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, Side,
+    mutation::BLOCK_BYTES,
+    overlay::{Block, Content},
+    replica::MissingPage,
+    scan::{self, Piece},
+    table::{EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, get_page_bit, get_pages},
+};
+
+const MAX_QUERY_COUNT: usize = 16_384;
+const MAX_READ_BYTES: usize = 128 << 20;
+/// Larger reads are streams, which would only flush the block cache.
+const MAX_CACHED_READ_BLOCKS: u64 = 8;
+/// Smaller results are copied, so that one that is kept for long does not pin a chunk of an arena.
+const MAX_COPIED_BYTES: usize = 32 << 10;
+
+pub struct PendingQuery {
+    /// Absent if the query only loads the table.
+    token: Option<u64>,
+    replica: ReplicaId,
+    query: Query,
+    runs: Vec<BlockRun>,
+    next_block: u64,
+    read_count: usize,
+    sweep_count: u64,
+    error: Option<StorageError>,
+}
+
+impl PendingQuery {
+    /// A scrub has to see the disk, so [`Query::Changes`] never uses the block cache.
+    fn uses_block_cache(&self) -> bool {
+        matches!(&self.query, Query::Blocks(blocks) if blocks.end - blocks.start <= MAX_CACHED_READ_BLOCKS)
+    }
+}
+
+pub enum QueryRead {
+    Table { query_key: usize, pages: Range<u64>, write_stamp: u64 },
+    Blocks { query_key: usize, pieces: Vec<Piece> },
+}
+
+impl<D: Disk> Engine<D> {
+    pub(super) fn admit_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
+        if self.queries.len() >= MAX_QUERY_COUNT || self.query_read_bytes >= MAX_READ_BYTES {
+            let result = Err(StorageError::Busy);
+            return self.events.push_back(StorageEvent::QueryCompleted { token, result });
+        }
+        if matches!(query, Query::Blocks(_)) {
+            self.last_use_time = self.now;
+        }
+        self.insert_query(Some(token), replica, query);
+    }
+
+    /// Loads the table from `page` to the end of its extent, unless that is under way.
+    pub(super) fn prefetch_table(&mut self, replica: ReplicaId, page: u64) {
+        if self.prefetching_replicas.insert(replica) {
+            let blocks = page * PAGE_BLOCKS..u64::MAX;
+            self.insert_query(None, replica, Query::Extents(blocks));
+        }
+    }
+
+    fn insert_query(&mut self, token: Option<u64>, replica: ReplicaId, query: Query) {
+        let query_key = self.queries.insert(PendingQuery {
+            token,
+            replica,
+            query,
+            runs: Vec::new(),
+            next_block: 0,
+            read_count: 0,
+            sweep_count: 0,
+            error: None,
+        });
+        self.evaluate_query(query_key);
+    }
+
+    fn evaluate_query(&mut self, query_key: usize) {
+        let pending = &mut self.queries[query_key];
+        let Some(replica) = self.state.get_healthy_replica(pending.replica) else {
+            return self.finish_query(query_key, Err(StorageError::Unavailable));
+        };
+        let cache = &mut self.table_cache;
+        let (blocks, scanned) = match &pending.query {
+            Query::Blocks(blocks) => (blocks, scan::scan_blocks(replica, blocks.clone(), cache)),
+            Query::Changes { blocks, excluded_versions, max_bytes } => (
+                blocks,
+                scan::scan_changes(replica, blocks.clone(), excluded_versions, *max_bytes, cache),
+            ),
+            Query::Extents(blocks) => match scan::scan_extents(replica, blocks.clone(), cache) {
+                Ok(extents) => {
+                    return self.finish_query(query_key, Ok(QueryResult::Extents(extents)));
+                }
+                Err(missing_page) => (blocks, Err(missing_page)),
+            },
+        };
+        match scanned {
+            Ok((pieces, next_block)) => {
+                pending.runs.clear();
+                pending.next_block = next_block;
+                pending.sweep_count = self.checkpointer.sweep_count;
+                self.collect_data(query_key, pieces);
+            }
+            Err(MissingPage(page)) => {
+                let extent = &replica.summary.extents[&(page / EXTENT_PAGES)];
+                let stored_page_count =
+                    EXTENT_PAGES - u64::from(extent.stored_pages.leading_zeros());
+                let end_page = page - page % EXTENT_PAGES + stored_page_count;
+                let pages = page..end_page.min(get_pages(blocks).end);
+                let (file, write_stamp) = (FileId::Table(replica.id), extent.write_stamp);
+                let read = QueryRead::Table { query_key, pages: pages.clone(), write_stamp };
+                self.start_read(read, file, pages);
+            }
+        }
+    }
+
+    /// Turns the pieces that are in memory into runs, and reads the others.
+    fn collect_data(&mut self, query_key: usize, mut pieces: Vec<Piece>) {
+        let pending = &self.queries[query_key];
+        let replica = pending.replica;
+        if pending.uses_block_cache() {
+            for Piece { blocks, block } in &mut pieces {
+                if let Content::Data { checksum, bytes, .. } = &mut block.content
+                    && bytes.is_empty()
+                    && let Some(cached) =
+                        self.block_cache.get((replica, blocks.start), (block.version, *checksum))
+                {
+                    *bytes = Bytes::copy_from_slice(cached);
+                }
+            }
+        }
+        for group in pieces.chunk_by(|left, right| {
+            left.blocks.end == right.blocks.start
+                && get_side_to_read(left) == get_side_to_read(right)
+        }) {
+            if let Some(side) = get_side_to_read(&group[0]) {
+                self.queries[query_key].read_count += 1;
+                let blocks = group[0].blocks.start..group[group.len() - 1].blocks.end;
+                let read = QueryRead::Blocks { query_key, pieces: group.to_vec() };
+                self.start_read(read, FileId::Blocks(replica, side), blocks);
+            } else {
+                append_runs(&mut self.queries[query_key].runs, group, concatenate_data);
+            }
+        }
+        self.finish_query_if_read(query_key);
+    }
+
+    fn start_read(&mut self, read: QueryRead, file: FileId, blocks: Range<u64>) {
+        let buffer = self.io_arena.allocate((blocks.end - blocks.start) as usize * BLOCK_SIZE);
+        self.query_read_bytes += buffer.len();
+        let request = Request::Read { file, offset: blocks.start * BLOCK_BYTES, buffer };
+        self.io.start(Purpose::Query(read), request);
+    }
+
+    pub(super) fn finish_query_read(&mut self, read: QueryRead, result: DiskResult) {
+        match read {
+            QueryRead::Table { query_key, pages, write_stamp } => {
+                self.query_read_bytes -= (pages.end - pages.start) as usize * BLOCK_SIZE;
+                self.finish_table_read(query_key, pages, write_stamp, result);
+            }
+            QueryRead::Blocks { query_key, pieces } => {
+                self.query_read_bytes -= pieces.len() * BLOCK_SIZE;
+                self.finish_block_read(query_key, pieces, result);
+            }
+        }
+    }
+
+    fn finish_table_read(
+        &mut self,
+        query_key: usize,
+        pages: Range<u64>,
+        write_stamp: u64,
+        result: DiskResult,
+    ) {
+        if matches!(result, Err(DiskError::Exhausted(_))) {
+            return self.finish_query(query_key, Err(StorageError::Busy));
+        }
+        let id = self.queries[query_key].replica;
+        let summary = self.state.get_replica(id).map(|replica| &replica.summary);
+        let extent = summary.and_then(|summary| summary.get_stored_extent(pages.start));
+        if write_stamp != ExtentSummary::WRITING
+            && extent.is_some_and(|extent| extent.write_stamp == write_stamp)
+        {
+            for (page, buffer) in self.verify_table_pages(id, pages, result) {
+                self.table_cache.insert((id, page), (), &buffer);
+            }
+        }
+        self.evaluate_query(query_key);
+    }
+
+    /// Returns the stored ones of `pages`, which lie in one extent, from the `result` of reading
+    /// them. A defect damages the replica.
+    pub(super) fn verify_table_pages(
+        &mut self,
+        id: ReplicaId,
+        pages: Range<u64>,
+        result: DiskResult,
+    ) -> Vec<(u64, Buffer)> {
+        let summary = self.state.replicas.get(&id).map(|replica| &replica.summary);
+        let extent = summary.and_then(|summary| summary.get_stored_extent(pages.start));
+        let extent = extent.cloned().unwrap_or_default();
+        let mut remainder = take_data(result, (pages.end - pages.start) as usize);
+        let mut verified_pages = Vec::new();
+        for page in pages {
+            let mut buffer = remainder.split_to(BLOCK_SIZE);
+            if extent.stored_pages & get_page_bit(page) == 0 {
+                continue;
+            }
+            let is_intact = TablePage::view_mut(&mut buffer).verify(id, page);
+            if !is_intact && extent.salvaged_pages & get_page_bit(page) == 0 {
+                let reason = format!("page {page} of {} is unreadable", FileId::Table(id));
+                self.handle_replica_failure(id, DiskError::Failed(reason));
+            }
+            verified_pages.push((page, buffer));
+        }
+        verified_pages
+    }
+
+    fn finish_block_read(&mut self, query_key: usize, mut pieces: Vec<Piece>, result: DiskResult) {
+        let pending = &mut self.queries[query_key];
+        pending.read_count -= 1;
+        if matches!(result, Err(DiskError::Exhausted(_))) {
+            pending.error = Some(StorageError::Busy);
+        } else if pending.sweep_count == self.checkpointer.sweep_count {
+            let data = take_data(result, pieces.len());
+            for (Piece { blocks, block }, bytes) in pieces.iter_mut().zip(data.chunks(BLOCK_SIZE)) {
+                let checksum = compute_checksum(bytes);
+                if get_checksum(block) != Some(checksum) {
+                    block.content = Content::Corrupt;
+                } else if pending.uses_block_cache() {
+                    let key = (pending.replica, blocks.start);
+                    self.block_cache.insert(key, (block.version, checksum), bytes);
+                }
+            }
+            let is_small = data.len() <= MAX_COPIED_BYTES;
+            let data = if is_small { Bytes::copy_from_slice(&data) } else { data.freeze() };
+            append_runs(&mut pending.runs, &pieces, |run| {
+                let start = (run[0].blocks.start - pieces[0].blocks.start) as usize * BLOCK_SIZE;
+                data.slice(start..start + run.len() * BLOCK_SIZE)
+            });
+        }
+        self.finish_query_if_read(query_key);
+    }
+
+    fn finish_query_if_read(&mut self, query_key: usize) {
+        let pending = &mut self.queries[query_key];
+        if pending.read_count > 0 {
+            return;
+        }
+        if let Some(error) = pending.error {
+            return self.finish_query(query_key, Err(error));
+        }
+        // A sweep that started meanwhile may have overwritten the blocks while they were read.
+        if pending.sweep_count != self.checkpointer.sweep_count
+            || self.state.get_healthy_replica(pending.replica).is_none()
+        {
+            return self.evaluate_query(query_key);
+        }
+        let mut runs = mem::take(&mut pending.runs);
+        runs.sort_unstable_by_key(|run| run.first_block);
+        let result = match pending.query {
+            Query::Blocks(_) => QueryResult::Blocks(runs),
+            _ => QueryResult::Changes { runs, next_block: pending.next_block },
+        };
+        self.finish_query(query_key, Ok(result));
+    }
+
+    fn finish_query(&mut self, query_key: usize, result: Result<QueryResult, StorageError>) {
+        let pending = self.queries.remove(query_key);
+        match pending.token {
+            Some(token) => self.events.push_back(StorageEvent::QueryCompleted { token, result }),
+            None => _ = self.prefetching_replicas.remove(&pending.replica),
+        }
+    }
+}
+
+/// Returns the data of a read, or zeroes if it failed. Those then fail their checksums, unless
+/// they are the right data.
+pub fn take_data(result: DiskResult, block_count: usize) -> Buffer {
+    match result {
+        Ok(Response::Data(buffer)) => buffer,
+        result => {
+            result.inspect_err(|error| tracing::warn!(%error, "a read failed")).ok();
+            Buffer::new(block_count * BLOCK_SIZE)
+        }
+    }
+}
+
+fn get_side_to_read(piece: &Piece) -> Option<Side> {
+    match &piece.block.content {
+        Content::Data { side, bytes, .. } if bytes.is_empty() => *side,
+        _ => None,
+    }
+}
+
+fn get_checksum(block: &Block) -> Option<u32> {
+    match block.content {
+        Content::Data { checksum, .. } => Some(checksum),
+        _ => None,
+    }
+}
+
+fn concatenate_data(pieces: &[Piece]) -> Bytes {
+    let mut data = Vec::with_capacity(pieces.len() * BLOCK_SIZE);
+    for piece in pieces {
+        if let Content::Data { bytes, .. } = &piece.block.content {
+            data.extend_from_slice(bytes);
+        }
+    }
+    data.into()
+}
+
+/// Appends the consecutive `pieces` to `runs`, joining those of equal version and kind.
+fn append_runs(runs: &mut Vec<BlockRun>, pieces: &[Piece], get_data: impl Fn(&[Piece]) -> Bytes) {
+    let get_key = |piece: &Piece| (piece.block.version, mem::discriminant(&piece.block.content));
+    for run in pieces.chunk_by(|left, right| get_key(left) == get_key(right)) {
+        let content = match run[0].block.content {
+            Content::Zero => BlockContent::Zero,
+            Content::Corrupt => BlockContent::Corrupt,
+            Content::Data { .. } => BlockContent::Data(BlockData {
+                bytes: get_data(run),
+                checksums: run.iter().filter_map(|piece| get_checksum(&piece.block)).collect(),
+            }),
+        };
+        let first_block = run[0].blocks.start;
+        let block_count = run[run.len() - 1].blocks.end - first_block;
+        runs.push(BlockRun { first_block, block_count, version: run[0].block.version, content });
+    }
+}

@@ -1,0 +1,132 @@
+//! Free space: the estimate, the reserve, and the ballast file.
+//!
+//! The disk reports itself full while a reserve is still free. If another program takes that
+//! space, removing the ballast file lets the sweep empty the WAL, so that votes and discards work.
+
+use std::time::Duration;
+
+use qvol_core::DiskSpace;
+
+use super::{Engine, Purpose};
+use crate::{Disk, DiskResult, FileId, Request, Response};
+
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Ballast {
+    #[default]
+    Missing,
+    Allocating,
+    Present,
+}
+
+#[derive(Default)]
+pub struct Space {
+    capacity_bytes: u64,
+    measured_free_bytes: u64,
+    /// Mutations beyond this weight may not have had their space when it was measured.
+    measured_weight: u64,
+    next_measurement_time: Duration,
+    is_measuring: bool,
+    ballast: Ballast,
+}
+
+impl Space {
+    pub fn request_measurement(&mut self) {
+        self.next_measurement_time = Duration::ZERO;
+    }
+
+    pub fn finish_ballast_allocation(&mut self, is_success: bool) {
+        self.ballast = if is_success { Ballast::Present } else { Ballast::Missing };
+        if is_success {
+            self.request_measurement();
+        }
+    }
+}
+
+impl<D: Disk> Engine<D> {
+    pub(super) fn estimate_space(&self) -> DiskSpace {
+        let unmeasured_bytes = self.wal.appended_weight - self.space.measured_weight;
+        let free_bytes = self.space.measured_free_bytes.saturating_sub(unmeasured_bytes);
+        let is_full =
+            free_bytes < self.get_reserve_bytes() || self.space.ballast != Ballast::Present;
+        DiskSpace { capacity_bytes: self.space.capacity_bytes, free_bytes, is_full }
+    }
+
+    pub(super) fn has_space_for(&self, payload_bytes: u64) -> bool {
+        self.space.ballast == Ballast::Present && self.estimate_space().free_bytes >= payload_bytes
+    }
+
+    pub(super) fn get_ballast_bytes(&self) -> u64 {
+        self.wal.get_capacity()
+    }
+
+    /// Covers the writes that controllers send before they learn that the disk is full.
+    fn get_reserve_bytes(&self) -> u64 {
+        self.wal.get_capacity().max((self.space.capacity_bytes / 200).min(4 << 30))
+    }
+
+    /// Reacts to `ENOSPC`.
+    pub(super) fn release_ballast(&mut self) {
+        self.space.measured_free_bytes = 0;
+        if self.space.ballast == Ballast::Present {
+            tracing::warn!("the file system is full; releasing the ballast file");
+            self.space.ballast = Ballast::Missing;
+            self.remove_file(FileId::Ballast);
+        }
+    }
+
+    pub(super) fn advance_space(&mut self) {
+        if !self.space.is_measuring && self.now >= self.space.next_measurement_time {
+            self.space.is_measuring = true;
+            self.space.next_measurement_time = self.now + MEASUREMENT_INTERVAL;
+            let checkpointed_weight = self.checkpointer.checkpointed_weight;
+            self.io.start(Purpose::MeasureSpace { checkpointed_weight }, Request::MeasureSpace);
+        }
+    }
+
+    pub(super) fn finish_space_measurement(
+        &mut self,
+        checkpointed_weight: u64,
+        result: DiskResult,
+    ) {
+        self.record_space(checkpointed_weight, result);
+        if self.can_allocate_ballast() {
+            self.space.ballast = Ballast::Allocating;
+            self.io.start(Purpose::AllocateBallast, self.build_ballast_request());
+        }
+    }
+
+    /// Measures the space and allocates the ballast file while the engine is being opened.
+    pub(super) fn initialize_space(&mut self, ballast_bytes: u64) {
+        if ballast_bytes == self.get_ballast_bytes() {
+            self.space.ballast = Ballast::Present;
+        } else {
+            _ = self.io.disk.run_blocking(Request::Remove { file: FileId::Ballast });
+        }
+        let result = self.io.disk.run_blocking(Request::MeasureSpace);
+        self.record_space(0, result);
+        if self.can_allocate_ballast() {
+            let result = self.io.disk.run_blocking(self.build_ballast_request());
+            self.space.finish_ballast_allocation(result.is_ok());
+        }
+    }
+
+    fn record_space(&mut self, checkpointed_weight: u64, result: DiskResult) {
+        self.space.is_measuring = false;
+        if let Ok(Response::Space { capacity_bytes, free_bytes }) = result {
+            self.space.capacity_bytes = capacity_bytes;
+            self.space.measured_free_bytes = free_bytes;
+            self.space.measured_weight = checkpointed_weight;
+        }
+    }
+
+    fn can_allocate_ballast(&self) -> bool {
+        let required_bytes = self.get_ballast_bytes() + self.wal.get_capacity() / 2;
+        self.space.ballast == Ballast::Missing && self.estimate_space().free_bytes >= required_bytes
+    }
+
+    fn build_ballast_request(&self) -> Request {
+        Request::Allocate { file: FileId::Ballast, length: self.get_ballast_bytes() }
+    }
+}

@@ -1,0 +1,309 @@
+//! Writes a generation's blocks to the replicas' files, extent by extent, and syncs them.
+//!
+//! A crash can leave any part of a sweep undone. That is harmless: replay rebuilds the overlay,
+//! which hides every block that the sweep may have touched, and the next sweep writes it again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+};
+
+use bytes::Bytes;
+use qvol_core::{BLOCK_SIZE, ReplicaId};
+use slab::Slab;
+
+use super::{
+    Engine, Purpose,
+    sweep_plan::{ExtentPlan, get_swept_overlay},
+};
+use crate::{
+    Buffer, Disk, DiskError, DiskResult, FileId, Request,
+    mutation::BLOCK_BYTES,
+    replica::Generation,
+    state::State,
+    table::{EXTENT_BLOCKS, ExtentSummary},
+};
+
+/// The most requests in flight. WAL writes and guest reads queue behind them in the device.
+const QUEUE_DEPTH: usize = 64;
+/// Bounds the time that one call of `submit` spends planning.
+const MAX_JOBS_PER_STEP: usize = 64;
+
+pub struct SweepIo {
+    replica: ReplicaId,
+    /// Absent for the final syncs.
+    job_key: Option<usize>,
+    /// The first page and the page count of a read, or the first block and block count of a write.
+    first_index: u64,
+    count: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    ReadingTable,
+    WritingBlocks,
+    WritingTable,
+}
+
+/// The sweep of one extent.
+struct Job {
+    replica: ReplicaId,
+    plan: ExtentPlan,
+    stage: Stage,
+    pages: BTreeMap<u64, Buffer>,
+    written_pages: Vec<(u64, Bytes)>,
+    request_count: usize,
+    /// The job's share of [`Sweep::unswept_count`].
+    change_count: usize,
+    /// A request lacked space or resources, so the summary must stay as it is.
+    is_abandoned: bool,
+}
+
+pub struct Sweep {
+    /// Each replica with extents left to plan, and its first such block. They take turns, because
+    /// a file system serializes the allocations within one file.
+    cursors: VecDeque<(ReplicaId, u64)>,
+    jobs: Slab<Job>,
+    queue: VecDeque<(SweepIo, Request)>,
+    in_flight_count: usize,
+    unsynced_files: BTreeSet<FileId>,
+    change_count: usize,
+    unswept_count: usize,
+    is_finished: bool,
+}
+
+impl Sweep {
+    pub fn new(state: &mut State, generation: Generation) -> Self {
+        let (mut cursors, mut change_count) = (VecDeque::new(), 0);
+        for (&id, replica) in &mut state.replicas {
+            if let Some(overlay) = replica.merge_overlays(generation) {
+                cursors.push_back((id, 0));
+                change_count += overlay.get_change_count();
+            }
+        }
+        Self {
+            cursors,
+            jobs: Slab::new(),
+            queue: VecDeque::new(),
+            in_flight_count: 0,
+            unsynced_files: BTreeSet::new(),
+            change_count,
+            unswept_count: change_count,
+            is_finished: false,
+        }
+    }
+
+    pub fn get_unswept_fraction(&self) -> f64 {
+        self.unswept_count as f64 / self.change_count.max(1) as f64
+    }
+
+    /// Queues a request of the job at `job_key`.
+    fn push_request(&mut self, job_key: usize, request: Request) {
+        let (offset, count) = match &request {
+            Request::Read { offset, buffer, .. } => (*offset, buffer.len() / BLOCK_SIZE),
+            Request::Write { offset, buffers, .. } => (*offset, buffers.len()),
+            _ => (0, 0),
+        };
+        if let Request::Write { file, .. } | Request::Punch { file, .. } = request {
+            self.unsynced_files.insert(file);
+        }
+        let job = &mut self.jobs[job_key];
+        job.request_count += 1;
+        let first_index = offset / BLOCK_BYTES;
+        let io = SweepIo { replica: job.replica, job_key: Some(job_key), first_index, count };
+        if job.stage == Stage::WritingTable {
+            // Queries that miss the cache in this extent wait for it.
+            self.queue.push_front((io, request));
+        } else {
+            self.queue.push_back((io, request));
+        }
+    }
+
+    fn credit_changes(&mut self, job_key: usize, change_count: usize) {
+        let job = &mut self.jobs[job_key];
+        let change_count = change_count.min(job.change_count);
+        job.change_count -= change_count;
+        self.unswept_count -= change_count;
+    }
+}
+
+impl<D: Disk> Engine<D> {
+    fn get_sweep(&mut self) -> &mut Sweep {
+        &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep
+    }
+
+    pub(super) fn advance_sweep(&mut self) {
+        if self.checkpointer.running.as_ref().is_none_or(|running| running.sweep.is_finished) {
+            return;
+        }
+        for _ in 0..MAX_JOBS_PER_STEP {
+            let sweep = self.get_sweep();
+            if sweep.queue.len() + sweep.in_flight_count >= QUEUE_DEPTH {
+                break;
+            }
+            let Some((replica, block)) = sweep.cursors.pop_front() else { break };
+            self.start_job(replica, block);
+        }
+        let sweep = self.get_sweep();
+        if sweep.cursors.is_empty() && sweep.jobs.is_empty() {
+            sweep.queue.extend(mem::take(&mut sweep.unsynced_files).into_iter().map(|file| {
+                let replica = file.get_replica().expect("a sweep writes only files of replicas");
+                (
+                    SweepIo { replica, job_key: None, first_index: 0, count: 0 },
+                    Request::Sync { file },
+                )
+            }));
+        }
+        while self.get_sweep().in_flight_count < QUEUE_DEPTH
+            && let Some((io, request)) = self.get_sweep().queue.pop_front()
+        {
+            self.get_sweep().in_flight_count += 1;
+            // A write would recreate the file of a deleted replica.
+            let exists = self.state.replicas.contains_key(&io.replica);
+            let request =
+                if exists { request } else { Request::Sleep { duration: <_>::default() } };
+            self.io.start(Purpose::Sweep(io), request);
+        }
+        let sweep = self.get_sweep();
+        if sweep.in_flight_count == 0 {
+            sweep.is_finished = sweep.cursors.is_empty();
+            if sweep.is_finished { self.finish_sweep() } else { self.start_timer(self.now) }
+        }
+    }
+
+    /// Starts on the replica's first changed extent at or after `first_block`.
+    fn start_job(&mut self, id: ReplicaId, first_block: u64) {
+        let Some(replica) = self.state.replicas.get(&id) else { return };
+        let overlay = get_swept_overlay(replica);
+        let Some(block) = overlay.find_first_block(first_block..u64::MAX) else { return };
+        let plan = ExtentPlan::new(replica, block / EXTENT_BLOCKS);
+        let blocks = plan.get_blocks();
+        let zeroes = overlay.zeroes.overlapping(&blocks);
+        let change_count = overlay.blocks.range(blocks.clone()).count()
+            + zeroes.filter(|(zeroes, _)| zeroes.end <= blocks.end).count();
+
+        let (mut pages, mut missing_pages) = (BTreeMap::new(), Vec::new());
+        for page in plan.list_changed_pages() {
+            if replica.summary.get_stored_extent(page).is_none() {
+                pages.insert(page, self.io_arena.allocate(BLOCK_SIZE));
+            } else if let Some(bytes) = self.table_cache.get((id, page), ()) {
+                pages.insert(page, self.io_arena.copy(bytes));
+            } else {
+                missing_pages.push(page);
+            }
+        }
+        let sweep = self.get_sweep();
+        sweep.cursors.push_back((id, blocks.end));
+        let job_key = sweep.jobs.insert(Job {
+            replica: id,
+            plan,
+            stage: Stage::ReadingTable,
+            pages,
+            written_pages: Vec::new(),
+            request_count: 0,
+            change_count,
+            is_abandoned: false,
+        });
+        for run in missing_pages.chunk_by(|left, right| left + 1 == *right) {
+            let buffer = self.io_arena.allocate(run.len() * BLOCK_SIZE);
+            let request =
+                Request::Read { file: FileId::Table(id), offset: run[0] * BLOCK_BYTES, buffer };
+            self.get_sweep().push_request(job_key, request);
+        }
+        self.advance_job(job_key);
+    }
+
+    pub(super) fn finish_sweep_io(&mut self, io: SweepIo, result: DiskResult) {
+        self.get_sweep().in_flight_count -= 1;
+        let is_retryable = matches!(result, Err(DiskError::NoSpace | DiskError::Exhausted(_)));
+        let stage = io.job_key.map(|job_key| self.get_sweep().jobs[job_key].stage);
+        let mut table_pages = Vec::new();
+        if is_retryable {
+            self.checkpointer.require_retry();
+        }
+        if stage == Some(Stage::ReadingTable) && !is_retryable {
+            let pages = io.first_index..io.first_index + io.count as u64;
+            table_pages = self.verify_table_pages(io.replica, pages, result);
+        } else if let Err(error) = result {
+            self.handle_replica_failure(io.replica, error);
+        }
+        let Some(job_key) = io.job_key else { return };
+        let sweep = self.get_sweep();
+        if stage == Some(Stage::WritingBlocks) {
+            sweep.credit_changes(job_key, io.count);
+        }
+        let job = &mut sweep.jobs[job_key];
+        job.pages.extend(table_pages);
+        job.is_abandoned |= is_retryable;
+        job.request_count -= 1;
+        self.advance_job(job_key);
+    }
+
+    /// Takes the job through each stage that has no request left.
+    fn advance_job(&mut self, job_key: usize) {
+        let sweep = &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep;
+        while sweep.jobs[job_key].request_count == 0 {
+            let job = &mut sweep.jobs[job_key];
+            let replica = self.state.replicas.get_mut(&job.replica).filter(|_| !job.is_abandoned);
+            let requests = match (job.stage, replica) {
+                (Stage::WritingTable, _) | (_, None) => return self.finish_job(job_key),
+                (Stage::ReadingTable, Some(replica)) => {
+                    job.stage = Stage::WritingBlocks;
+                    let requests = job.plan.merge(replica, &mut job.pages);
+                    for (may_have, uses) in
+                        replica.may_have_block_file.iter_mut().zip(job.plan.uses_side)
+                    {
+                        *may_have |= uses;
+                    }
+                    requests
+                }
+                (Stage::WritingBlocks, Some(replica)) => {
+                    job.stage = Stage::WritingTable;
+                    if let Some(extent) = replica.summary.extents.get_mut(&job.plan.index) {
+                        extent.write_stamp = ExtentSummary::WRITING;
+                    }
+                    job.list_table_writes()
+                }
+            };
+            requests.into_iter().for_each(|request| sweep.push_request(job_key, request));
+        }
+    }
+
+    /// Publishes the job's pages and summary.
+    fn finish_job(&mut self, job_key: usize) {
+        let write_stamp = self.checkpointer.sweep_count;
+        let sweep = self.get_sweep();
+        sweep.credit_changes(job_key, usize::MAX);
+        let job = sweep.jobs.remove(job_key);
+        let Some(replica) = self.state.replicas.get_mut(&job.replica) else { return };
+        let (plan, summary) = (job.plan, &mut replica.summary);
+        if !job.is_abandoned {
+            summary.replace_extent(plan.index, plan.summary);
+            summary.zeroed_pages.extend(plan.zeroed_pages);
+            for (has_file, uses) in summary.has_block_file.iter_mut().zip(plan.uses_side) {
+                *has_file |= uses;
+            }
+            for (page, bytes) in job.written_pages {
+                self.table_cache.insert((job.replica, page), (), &bytes);
+            }
+        }
+        if let Some(extent) = summary.extents.get_mut(&plan.index) {
+            extent.write_stamp = write_stamp;
+        }
+    }
+}
+
+impl Job {
+    fn list_table_writes(&mut self) -> Vec<Request> {
+        let pages = mem::take(&mut self.pages).into_iter();
+        self.written_pages = pages.map(|(page, buffer)| (page, buffer.freeze())).collect();
+        (self.written_pages.chunk_by(|left, right| left.0 + 1 == right.0))
+            .map(|run| Request::Write {
+                file: FileId::Table(self.replica),
+                offset: run[0].0 * BLOCK_BYTES,
+                buffers: run.iter().map(|(_, bytes)| bytes.clone()).collect(),
+                is_durable: false,
+            })
+            .collect()
+    }
+}

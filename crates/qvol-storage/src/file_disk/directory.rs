@@ -1,0 +1,144 @@
+//! Locking, formatting and checking a data directory.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use qvol_core::BLOCK_SIZE;
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
+
+use crate::{Buffer, FORMAT_VERSION, FileId, OpenError};
+
+const FORMAT_FILE: &str = "format";
+const FORMAT_PREFIX: &str = "qvol data directory, format version ";
+const PROBE_FILE: &str = "probe";
+/// The kernel keeps a killed node's lock until its last I/O has finished.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Directory {
+    pub path: PathBuf,
+    /// Holds the lock.
+    pub handle: File,
+}
+
+impl Directory {
+    pub fn open(path: &Path, may_format: bool) -> Result<Self, OpenError> {
+        let handle = File::options()
+            .read(true)
+            .custom_flags(OFlags::DIRECTORY.bits().cast_signed())
+            .open(path)
+            .map_err(|cause| OpenError::Directory {
+                path: path.into(),
+                action: "opening it",
+                cause,
+            })?;
+        let directory = Self { path: path.into(), handle };
+        directory.acquire_lock()?;
+        let is_formatted = directory.check_format(may_format)?;
+        directory.check_file_system()?;
+        if !is_formatted {
+            directory.write_format().map_err(|cause| directory.build_error("formatting", cause))?;
+        }
+        // A killed process may have left unsynced directory entries.
+        directory.handle.sync_all().map_err(|cause| directory.build_error("fsync", cause))?;
+        Ok(directory)
+    }
+
+    pub fn build_error(&self, action: &'static str, cause: io::Error) -> OpenError {
+        OpenError::Directory { path: self.path.clone(), action, cause }
+    }
+
+    /// Opens the file `name` for direct I/O.
+    pub fn open_file(&self, name: &str, may_create: bool) -> io::Result<File> {
+        File::options()
+            .read(true)
+            .write(true)
+            .create(may_create)
+            .mode(0o600)
+            .custom_flags(OFlags::DIRECT.bits().cast_signed())
+            .open(self.path.join(name))
+    }
+
+    pub fn list_names(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn acquire_lock(&self) -> Result<(), OpenError> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match self.handle.try_lock() {
+                Ok(()) => return Ok(()),
+                Err(TryLockError::Error(cause)) => return Err(self.build_error("locking", cause)),
+                Err(TryLockError::WouldBlock) if Instant::now() >= deadline => {
+                    return Err(OpenError::Locked(self.path.clone()));
+                }
+                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(5)),
+            }
+        }
+    }
+
+    /// Returns whether the format file is valid, or an error if it must not be written either.
+    fn check_format(&self, may_format: bool) -> Result<bool, OpenError> {
+        let text = fs::read_to_string(self.path.join(FORMAT_FILE)).unwrap_or_default();
+        let path = self.path.clone();
+        match text.strip_prefix(FORMAT_PREFIX).and_then(|version| version.trim().parse().ok()) {
+            Some(FORMAT_VERSION) => return Ok(true),
+            Some(version) => return Err(OpenError::UnsupportedFormat { path, version }),
+            None => {}
+        }
+        let names = self.list_names().map_err(|cause| self.build_error("listing it", cause))?;
+        if names.iter().any(|name| matches!(name.parse(), Ok(FileId::Checkpoint(_)))) {
+            // Only the format file is damaged. Checkpoints carry the version too.
+            return Ok(false);
+        }
+        if !may_format {
+            return Err(OpenError::NotFormatted(path));
+        }
+        let is_foreign =
+            |name: &String| ![FORMAT_FILE, PROBE_FILE, "lost+found"].contains(&&**name);
+        match names.into_iter().find(is_foreign) {
+            Some(entry) => Err(OpenError::NotEmpty { path, entry }),
+            None => Ok(false),
+        }
+    }
+
+    fn write_format(&self) -> io::Result<()> {
+        let mut file = File::create(self.path.join(FORMAT_FILE))?;
+        file.write_all(format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").as_bytes())?;
+        file.sync_all()
+    }
+
+    fn check_file_system(&self) -> Result<(), OpenError> {
+        let run_probe = || {
+            let file =
+                self.open_file(PROBE_FILE, true).map_err(|cause| ("O_DIRECT open", cause))?;
+            file.write_all_at(&Buffer::new(BLOCK_SIZE), 0).map_err(|cause| ("writing", cause))?;
+            file.sync_data().map_err(|cause| ("fsync", cause))?;
+            punch_hole(&file, 0, BLOCK_SIZE as u64).map_err(|cause| ("hole punching", cause))
+        };
+        let result = run_probe();
+        _ = fs::remove_file(self.path.join(PROBE_FILE));
+        match result {
+            // A node on a full disk still has to start, serve reads and free space.
+            Err((action, cause)) if !is_out_of_space(&cause) => {
+                Err(self.build_error(action, cause))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub fn punch_hole(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    Ok(rustix::io::retry_on_intr(|| fallocate(file, flags, offset, length))?)
+}

@@ -1,0 +1,220 @@
+//! The open files of a data directory, and blocking execution of requests on them.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File, Metadata},
+    io::{self, ErrorKind, IoSlice},
+    os::unix::fs::MetadataExt,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+};
+
+use bytes::Bytes;
+use qvol_core::BLOCK_SIZE;
+use rustix::{
+    fs::{FallocateFlags, fallocate, fstatvfs},
+    io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
+};
+
+use super::{
+    convert_error,
+    directory::{Directory, punch_hole},
+};
+use crate::{DiskResult, FileId, Request, Response};
+
+/// Linux's `IOV_MAX`.
+pub const MAX_IOVEC_COUNT: usize = 1024;
+
+/// No holder of these locks leaves its data inconsistent, so poisoning is ignored.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub struct OpenFile {
+    pub handle: File,
+    length: AtomicU64,
+    growth_lock: Mutex<()>,
+}
+
+impl OpenFile {
+    pub fn get_length(&self) -> u64 {
+        self.length.load(Ordering::Acquire)
+    }
+
+    /// Makes the file at least `length` bytes long.
+    fn grow(&self, length: u64) -> io::Result<()> {
+        let _guard = lock(&self.growth_lock);
+        if length > self.get_length() {
+            self.handle.set_len(length)?;
+            self.length.store(length, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let length = retry_on_intr(|| pread(&self.handle, &mut *buffer, offset))?;
+            buffer = &mut buffer[length..];
+            offset += length as u64;
+            if length == 0 || !length.is_multiple_of(BLOCK_SIZE) {
+                buffer.fill(0);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, mut offset: u64, buffers: &[Bytes], is_durable: bool) -> io::Result<()> {
+        let flags = if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
+        let mut slices: Vec<_> = buffers.iter().map(|buffer| IoSlice::new(buffer)).collect();
+        let mut remainder = &mut slices[..];
+        while !remainder.is_empty() {
+            let slices = &remainder[..remainder.len().min(MAX_IOVEC_COUNT)];
+            let length = retry_on_intr(|| pwritev2(&self.handle, slices, offset, flags))?;
+            if length == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            offset += length as u64;
+            IoSlice::advance_slices(&mut remainder, length);
+        }
+        Ok(())
+    }
+}
+
+/// Files stay open until they are removed, so that no writeback error can go unreported.
+pub struct Files {
+    directory: Directory,
+    capacity_limit: Option<u64>,
+    /// The event loop takes this lock too, so it is never held during a system call.
+    open_files: Mutex<HashMap<FileId, Arc<OpenFile>>>,
+}
+
+impl Files {
+    pub fn new(directory: Directory, capacity_limit: Option<u64>) -> Self {
+        Self { directory, capacity_limit, open_files: Mutex::default() }
+    }
+
+    pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
+        lock(&self.open_files).get(&file).cloned()
+    }
+
+    pub fn list_files(&self) -> io::Result<Vec<(FileId, Metadata)>> {
+        let mut files = Vec::new();
+        for name in self.directory.list_names()? {
+            if let Ok(file) = name.parse() {
+                let metadata = ignore_missing(fs::metadata(self.directory.path.join(name)))?;
+                files.extend(metadata.map(|metadata| (file, metadata)));
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn execute(&self, request: Request) -> DiskResult {
+        let (file, result) = match request {
+            Request::Read { file, offset, mut buffer } => {
+                let result = self.open(file, false).and_then(|open| open.read(offset, &mut buffer));
+                result.map_err(|error| convert_error(file, error))?;
+                return Ok(Response::Data(buffer));
+            }
+            Request::Write { file, offset, buffers, is_durable } => {
+                (file, self.write(file, offset, &buffers, is_durable))
+            }
+            Request::Sync { file } => (file, self.run_if_present(file, File::sync_data)),
+            Request::Punch { file, offset, length } => {
+                (file, self.run_if_present(file, |handle| punch_hole(handle, offset, length)))
+            }
+            Request::Allocate { file, length } => (file, self.allocate(file, length)),
+            Request::Remove { file } => (file, self.remove(file)),
+            Request::MeasureSpace => {
+                return self.measure_space().map_err(|error| convert_error("statvfs", error));
+            }
+            Request::Sleep { duration } => {
+                thread::sleep(duration);
+                return Ok(Response::Done);
+            }
+        };
+        result.map(|()| Response::Done).map_err(|error| convert_error(file, error))
+    }
+
+    fn open(&self, file: FileId, may_create: bool) -> io::Result<Arc<OpenFile>> {
+        if let Some(open_file) = self.get_open_file(file) {
+            return Ok(open_file);
+        }
+        let handle = self.directory.open_file(&file.to_string(), may_create)?;
+        let length = handle.metadata()?.len();
+        if length == 0 {
+            // This or a concurrent call created the file. No write may precede its durable name.
+            self.directory.handle.sync_all()?;
+        }
+        let open_file = OpenFile { handle, length: length.into(), growth_lock: Mutex::new(()) };
+        let open_file = Arc::new(open_file);
+        Ok(lock(&self.open_files).entry(file).or_insert_with(|| open_file.clone()).clone())
+    }
+
+    fn run_if_present(
+        &self,
+        file: FileId,
+        operation: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        ignore_missing(self.open(file, false))?.map_or(Ok(()), |open| operation(&open.handle))
+    }
+
+    fn write(
+        &self,
+        file: FileId,
+        offset: u64,
+        buffers: &[Bytes],
+        is_durable: bool,
+    ) -> io::Result<()> {
+        let open_file = self.open(file, true)?;
+        let end = offset + buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
+        // A direct write past the end of a file excludes all other I/O on it, so the files of
+        // replicas grow ahead of their writes, by up to a quarter.
+        let step = if file.get_replica().is_some() { end.next_power_of_two() / 8 } else { 1 };
+        if end > open_file.get_length() {
+            open_file.grow(end.next_multiple_of(step.max(BLOCK_SIZE as u64)))?;
+        }
+        open_file.write(offset, buffers, is_durable)
+    }
+
+    fn allocate(&self, file: FileId, length: u64) -> io::Result<()> {
+        let open_file = self.open(file, true)?;
+        let flags = FallocateFlags::empty();
+        // A failed allocation must not keep the part of the space that it got.
+        retry_on_intr(|| fallocate(&open_file.handle, flags, 0, length))
+            .inspect_err(|_| _ = open_file.handle.set_len(0))
+            .map_err(Into::into)
+    }
+
+    fn remove(&self, file: FileId) -> io::Result<()> {
+        let open_file = lock(&self.open_files).remove(&file);
+        ignore_missing(fs::remove_file(self.directory.path.join(file.to_string())))?;
+        // Free the blocks here: the last reference to the file may be dropped by the event loop.
+        open_file.map_or(Ok(()), |open_file| open_file.handle.set_len(0))
+    }
+
+    fn measure_space(&self) -> io::Result<Response> {
+        /// The unit of `st_blocks`.
+        const STAT_BLOCK_BYTES: u64 = 512;
+        let statistics = fstatvfs(&self.directory.handle)?;
+        let mut capacity_bytes = statistics.f_blocks * statistics.f_frsize;
+        let mut free_bytes = statistics.f_bavail * statistics.f_frsize;
+        if let Some(limit) = self.capacity_limit {
+            let files = self.list_files()?;
+            let block_count: u64 = files.iter().map(|(_, metadata)| metadata.blocks()).sum();
+            capacity_bytes = capacity_bytes.min(limit);
+            free_bytes = free_bytes.min(limit.saturating_sub(block_count * STAT_BLOCK_BYTES));
+        }
+        Ok(Response::Space { capacity_bytes, free_bytes })
+    }
+}
+
+fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,146 @@
+//! A [`Disk`] on real files.
+
+mod directory;
+mod files;
+mod ring;
+mod workers;
+
+use std::{
+    collections::VecDeque,
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use rustix::event::{EventfdFlags, eventfd};
+
+use self::{directory::Directory, files::Files, ring::Ring, workers::Workers};
+use crate::{Disk, DiskError, DiskResult, FileId, OpenError, Request};
+
+/// How reads, writes and syncs reach the kernel. All other requests always use worker threads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Backend {
+    /// io_uring, or worker threads where it is disabled.
+    #[default]
+    Auto,
+    IoUring,
+    /// Costs more CPU per request than io_uring and gains nothing; choose it only to avoid io_uring.
+    /// See `journal/storage-io-backend.md`.
+    Threads,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FileDiskOptions {
+    /// Whether an existing, empty directory may be formatted. A missing one never is.
+    pub may_format: bool,
+    pub backend: Backend,
+    /// Report the disk as full when the directory's files reach this many bytes.
+    pub capacity_limit: Option<u64>,
+}
+
+/// A locked data directory. Its descriptor is readable while completions wait for [`Disk::poll`].
+pub struct FileDisk {
+    ring: Option<Ring>,
+    workers: Workers,
+    files: Arc<Files>,
+    event_fd: Arc<OwnedFd>,
+    completions: VecDeque<(usize, DiskResult)>,
+}
+
+impl FileDisk {
+    pub fn open(path: &Path, options: FileDiskOptions) -> Result<Self, OpenError> {
+        let directory = Directory::open(path, options.may_format)?;
+        let event_fd = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
+            .map_err(|cause| directory.build_error("creating an eventfd", cause.into()))?;
+        let ring = match options.backend {
+            Backend::Threads => None,
+            Backend::IoUring => Some(
+                Ring::new(&event_fd, &directory.handle)
+                    .map_err(|cause| directory.build_error("setting up io_uring", cause))?,
+            ),
+            Backend::Auto => Ring::new(&event_fd, &directory.handle)
+                .inspect_err(|error| tracing::info!(%error, "using threads instead of io_uring"))
+                .ok(),
+        };
+        let files = Arc::new(Files::new(directory, options.capacity_limit));
+        let event_fd = Arc::new(event_fd);
+        let workers = Workers::new(files.clone(), event_fd.clone());
+        Ok(Self { ring, workers, files, event_fd, completions: VecDeque::new() })
+    }
+
+    /// Returns the backend in use, which is never [`Backend::Auto`].
+    pub fn get_backend(&self) -> Backend {
+        if self.ring.is_some() { Backend::IoUring } else { Backend::Threads }
+    }
+}
+
+impl AsFd for FileDisk {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.event_fd.as_fd()
+    }
+}
+
+impl AsRawFd for FileDisk {
+    fn as_raw_fd(&self) -> RawFd {
+        self.event_fd.as_raw_fd()
+    }
+}
+
+impl Disk for FileDisk {
+    fn start(&mut self, tag: usize, request: Request) {
+        let declined = match &mut self.ring {
+            Some(ring) => ring.start(tag, request, &self.files),
+            None => Some(request),
+        };
+        if let Some(request) = declined {
+            self.workers.start(tag, request);
+        }
+    }
+
+    fn submit(&mut self) {
+        if let Some(ring) = &mut self.ring {
+            ring.submit();
+        }
+    }
+
+    fn poll(&mut self, _now: Duration) {
+        // Reset the counter first, so that a later completion makes it readable again.
+        _ = rustix::io::read(&self.event_fd, &mut [0; size_of::<u64>()]);
+        self.workers.collect_completions(&mut self.completions);
+        if let Some(ring) = &mut self.ring {
+            ring.collect_completions(&mut self.completions, &self.workers);
+        }
+    }
+
+    fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
+        self.completions.pop_front()
+    }
+
+    fn run_blocking(&mut self, request: Request) -> DiskResult {
+        self.files.execute(request)
+    }
+
+    fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
+        let files =
+            self.files.list_files().map_err(|error| convert_error("the directory", error))?;
+        Ok(files.into_iter().map(|(file, metadata)| (file, metadata.len())).collect())
+    }
+
+    fn generate_salt(&mut self) -> Result<u64, DiskError> {
+        let mut bytes = [0; size_of::<u64>()];
+        rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
+            .map_err(|error| convert_error("getrandom", error.into()))?;
+        Ok(u64::from_le_bytes(bytes))
+    }
+}
+
+fn convert_error(subject: impl std::fmt::Display, error: std::io::Error) -> DiskError {
+    use rustix::io::Errno;
+    let message = format!("{subject}: {error}");
+    match Errno::from_io_error(&error) {
+        Some(Errno::NOSPC | Errno::DQUOT) => DiskError::NoSpace,
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => DiskError::Exhausted(message),
+        _ => DiskError::Failed(message),
+    }
+}

@@ -1,0 +1,189 @@
+//! Reads, writes and syncs of open files through io_uring.
+
+use std::{
+    collections::VecDeque,
+    fs::File,
+    io,
+    os::fd::{AsRawFd, OwnedFd},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use io_uring::{IoUring, opcode, squeue, types};
+use rustix::io::{Errno, ReadWriteFlags};
+use slab::Slab;
+
+use super::{
+    convert_error,
+    files::{Files, MAX_IOVEC_COUNT, OpenFile},
+    workers::Workers,
+};
+use crate::{DiskResult, Request, Response};
+
+const SUBMISSION_QUEUE_LENGTH: u32 = 128;
+/// Also the most requests in flight, so the completion queue cannot overflow.
+const COMPLETION_QUEUE_LENGTH: u32 = 1024;
+
+/// Owns everything that the kernel may access until the request completes. All of it is on the
+/// heap, so moving the operation does not move it.
+struct Operation {
+    tag: usize,
+    request: Request,
+    expected_length: usize,
+    _file: Option<Arc<OpenFile>>,
+    iovecs: Vec<libc::iovec>,
+    timeout: Option<Box<types::Timespec>>,
+}
+
+// SAFETY: The pointers in `iovecs` refer to the buffers of `request`, which are `Send`.
+unsafe impl Send for Operation {}
+
+pub struct Ring {
+    ring: IoUring,
+    operations: Slab<Operation>,
+}
+
+impl Ring {
+    pub fn new(event_fd: &OwnedFd, directory_lock: &File) -> io::Result<Self> {
+        let ring = IoUring::builder()
+            .setup_cqsize(COMPLETION_QUEUE_LENGTH)
+            .setup_coop_taskrun()
+            .build(SUBMISSION_QUEUE_LENGTH)?;
+        ring.submitter().register_eventfd(event_fd.as_raw_fd())?;
+        // A ring outlives a killed process until its writes finish. Holding the lock that long
+        // keeps those writes from landing after the next process has read the files.
+        ring.submitter().register_files(&[directory_lock.as_raw_fd()])?;
+        Ok(Self { ring, operations: Slab::new() })
+    }
+
+    /// Queues `request`, or returns it if a worker thread has to run it.
+    pub fn start(&mut self, tag: usize, request: Request, files: &Files) -> Option<Request> {
+        if self.ring.submission().is_full() {
+            self.submit();
+        }
+        let file = match &request {
+            Request::Read { file, .. } | Request::Write { file, .. } | Request::Sync { file } => {
+                files.get_open_file(*file)
+            }
+            _ => None,
+        };
+        let (iovecs, timeout) = (Vec::new(), None);
+        let mut operation =
+            Operation { tag, request, expected_length: 0, _file: file.clone(), iovecs, timeout };
+        if self.operations.len() < COMPLETION_QUEUE_LENGTH as usize
+            && let Some(entry) = operation.prepare_entry(file.as_deref())
+        {
+            let entry = entry.user_data(self.operations.vacant_key() as u64);
+            // SAFETY: The operation stays in `operations` until its completion is collected.
+            if unsafe { self.ring.submission().push(&entry) }.is_ok() {
+                self.operations.insert(operation);
+                return None;
+            }
+        }
+        Some(operation.request)
+    }
+
+    pub fn submit(&mut self) {
+        if !self.ring.submission().is_empty()
+            && let Err(error) = self.ring.submit()
+        {
+            // The entries stay queued for the next call.
+            tracing::warn!(%error, "io_uring did not accept requests");
+        }
+    }
+
+    /// Short or interrupted transfers are repeated by `workers`.
+    pub fn collect_completions(
+        &mut self,
+        completions: &mut VecDeque<(usize, DiskResult)>,
+        workers: &Workers,
+    ) {
+        for entry in self.ring.completion() {
+            let Operation { tag, request, expected_length, .. } =
+                self.operations.remove(entry.user_data() as usize);
+            let length = usize::try_from(entry.result())
+                .map_err(|_| Errno::from_raw_os_error(-entry.result()));
+            let result = match (length, request) {
+                (Ok(length), Request::Read { buffer, .. }) if length == expected_length => {
+                    Ok(Response::Data(buffer))
+                }
+                (Ok(length), _) if length == expected_length => Ok(Response::Done),
+                (
+                    Err(error),
+                    Request::Read { file, .. }
+                    | Request::Write { file, .. }
+                    | Request::Sync { file },
+                ) if ![Errno::AGAIN, Errno::INTR, Errno::CANCELED].contains(&error) => {
+                    Err(convert_error(file, error.into()))
+                }
+                (_, Request::Sleep { .. }) => Ok(Response::Done),
+                (_, request) => {
+                    workers.start(tag, request);
+                    continue;
+                }
+            };
+            completions.push_back((tag, result));
+        }
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        // The kernel may still write to the operations' buffers.
+        loop {
+            match self.ring.submit_and_wait(self.operations.len()) {
+                Ok(_) if self.ring.completion().len() >= self.operations.len() => break,
+                Ok(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(_) => return std::mem::forget(std::mem::take(&mut self.operations)),
+            }
+        }
+        // The ring itself is torn down asynchronously; release the directory's lock now.
+        _ = self.ring.submitter().unregister_files();
+    }
+}
+
+impl Operation {
+    fn prepare_entry(&mut self, file: Option<&OpenFile>) -> Option<squeue::Entry> {
+        if let Request::Sleep { duration } = self.request {
+            let timeout = self.timeout.insert(Box::new(duration.into()));
+            return Some(opcode::Timeout::new(&raw const **timeout).build());
+        }
+        let file = file?;
+        let fd = types::Fd(file.handle.as_raw_fd());
+        match &mut self.request {
+            Request::Read { offset, buffer, .. } => {
+                self.expected_length = buffer.len();
+                let length = u32::try_from(buffer.len()).ok()?;
+                Some(opcode::Read::new(fd, buffer.as_mut_ptr(), length).offset(*offset).build())
+            }
+            Request::Write { offset, buffers, is_durable, .. } => {
+                self.expected_length = buffers.iter().map(Bytes::len).sum();
+                self.iovecs = build_iovecs(buffers);
+                let is_inside = *offset + self.expected_length as u64 <= file.get_length();
+                let flags = if *is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
+                (is_inside && self.iovecs.len() <= MAX_IOVEC_COUNT).then(|| {
+                    opcode::Writev::new(fd, self.iovecs.as_ptr(), self.iovecs.len() as u32)
+                        .offset(*offset)
+                        .rw_flags(flags.cast_signed())
+                        .build()
+                })
+            }
+            Request::Sync { .. } => {
+                Some(opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build())
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Merges buffers that are adjacent in memory, because the kernel pins each iovec separately.
+fn build_iovecs(buffers: &[Bytes]) -> Vec<libc::iovec> {
+    buffers
+        .chunk_by(|left, right| left.as_ptr_range().end == right.as_ptr())
+        .map(|run| libc::iovec {
+            iov_base: run[0].as_ptr().cast_mut().cast(),
+            iov_len: run.iter().map(Bytes::len).sum(),
+        })
+        .collect()
+}

@@ -1,0 +1,175 @@
+//! The state changes that the WAL and the checkpoint record.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use qvol_core::{
+    BLOCK_SIZE, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex, MAX_VOLUME_BYTES,
+    Operation, Progress, RecordKey, ReplicaId, compute_checksum,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Side, table::Summary};
+
+pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
+
+/// The data of a [`Change`]. A frame stores `bytes` and `side` apart from the mutation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Payload {
+    pub checksums: Vec<u32>,
+    /// Empty only if `side` is set and the data has not been read since a restart.
+    #[serde(skip)]
+    pub bytes: Bytes,
+    /// Set if the data was written straight to this block file, bypassing the WAL.
+    #[serde(skip)]
+    pub side: Option<Side>,
+}
+
+impl Payload {
+    pub fn get_length(&self) -> usize {
+        self.checksums.len() * BLOCK_SIZE
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.bytes.chunks(BLOCK_SIZE).map(compute_checksum).eq(self.checksums.iter().copied())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChangeContent {
+    Data(Payload),
+    Zero { block_count: u64 },
+    Corrupt { block_count: u64 },
+}
+
+/// A new version of consecutive blocks: a log entry or a repair.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub first_block: u64,
+    pub version: LogIndex,
+    pub content: ChangeContent,
+}
+
+impl Change {
+    /// Returns the changed blocks that lie within the largest possible volume.
+    pub fn get_blocks(&self) -> Range<u64> {
+        let block_count = match &self.content {
+            ChangeContent::Data(payload) => payload.checksums.len() as u64,
+            ChangeContent::Zero { block_count } | ChangeContent::Corrupt { block_count } => {
+                *block_count
+            }
+        };
+        let end = self.first_block.saturating_add(block_count);
+        self.first_block.min(MAX_BLOCK_COUNT)..end.min(MAX_BLOCK_COUNT)
+    }
+
+    pub fn get_payload(&self) -> Option<&Payload> {
+        match &self.content {
+            ChangeContent::Data(payload) => Some(payload),
+            _ => None,
+        }
+    }
+
+    pub fn get_payload_mut(&mut self) -> Option<&mut Payload> {
+        match &mut self.content {
+            ChangeContent::Data(payload) => Some(payload),
+            _ => None,
+        }
+    }
+
+    pub fn to_entry(&self, epoch: Epoch) -> Entry {
+        let first_block = self.first_block;
+        let operation = match self.content.clone() {
+            ChangeContent::Data(Payload { bytes, checksums, .. }) => {
+                Operation::Write { first_block, data: BlockData { bytes, checksums } }
+            }
+            ChangeContent::Zero { block_count } | ChangeContent::Corrupt { block_count } => {
+                Operation::Zero { first_block, block_count }
+            }
+        };
+        Entry { epoch, index: self.version, operation }
+    }
+}
+
+impl From<BlockData> for ChangeContent {
+    fn from(BlockData { bytes, checksums }: BlockData) -> Self {
+        Self::Data(Payload { checksums, bytes, side: None })
+    }
+}
+
+impl From<Entry> for Change {
+    fn from(entry: Entry) -> Self {
+        let (first_block, content) = match entry.operation {
+            Operation::Write { first_block, data } => (first_block, data.into()),
+            Operation::Zero { first_block, block_count } => {
+                (first_block, ChangeContent::Zero { block_count })
+            }
+        };
+        Self { first_block, version: entry.index, content }
+    }
+}
+
+impl From<BlockRun> for Change {
+    fn from(BlockRun { first_block, block_count, version, content }: BlockRun) -> Self {
+        let content = match content {
+            BlockContent::Data(data) => data.into(),
+            BlockContent::Zero => ChangeContent::Zero { block_count },
+            BlockContent::Corrupt => ChangeContent::Corrupt { block_count },
+        };
+        Self { first_block, version, content }
+    }
+}
+
+/// The order of the variants, here and below, is part of the on-disk format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mutation {
+    PutRecord(RecordKey, Bytes),
+    DeleteRecord(RecordKey),
+    Replica(ReplicaId, ReplicaMutation),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplicaMutation {
+    Create,
+    Delete,
+    MarkDamaged(String),
+    ClearDamage,
+    Append(Epoch, Change),
+    DropEntry(LogIndex),
+    Commit(LogIndex),
+    Repair(Change),
+    MarkComplete(LogIndex),
+    /// Only in a checkpoint.
+    RestoreProgress(Box<Progress>),
+    /// Only in a checkpoint.
+    RestoreSummary(Box<Summary>),
+}
+
+impl Mutation {
+    /// Returns the replica that is damaged if the mutation is lost.
+    pub fn get_replica(&self) -> Option<ReplicaId> {
+        match self {
+            Self::PutRecord(RecordKey::Replica(replica), _)
+            | Self::DeleteRecord(RecordKey::Replica(replica))
+            | Self::Replica(replica, _) => Some(*replica),
+            _ => None,
+        }
+    }
+
+    pub fn get_change(&self) -> Option<&Change> {
+        use ReplicaMutation::{Append, Repair};
+        match self {
+            Self::Replica(_, Append(_, change) | Repair(change)) => Some(change),
+            _ => None,
+        }
+    }
+
+    pub fn get_payload_mut(&mut self) -> Option<&mut Payload> {
+        use ReplicaMutation::{Append, Repair};
+        match self {
+            Self::Replica(_, Append(_, change) | Repair(change)) => change.get_payload_mut(),
+            _ => None,
+        }
+    }
+}

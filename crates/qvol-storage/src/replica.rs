@@ -1,0 +1,216 @@
+//! One replica in memory: its tail, and its blocks as overlays on top of the table.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use qvol_core::{Epoch, LogIndex, Progress, ReplicaId, WalPosition};
+
+use crate::{
+    Side,
+    cache::PageCache,
+    mutation::{Change, ReplicaMutation},
+    overlay::{Block, Overlay, find_leading_version},
+    table::{EXTENT_PAGES, PAGE_BLOCKS, Summary, TablePage, get_pages},
+};
+
+/// Numbers the stretches of mutations between two snapshots. Each is swept and checkpointed whole.
+pub type Generation = u64;
+
+/// The table page that has to be read before a lookup can succeed.
+pub struct MissingPage(pub u64);
+
+/// What is known about consecutive blocks without reading the table.
+pub enum Span {
+    /// All blocks are zero at this version.
+    Zero(LogIndex),
+    /// The table describes all blocks, with at most this version.
+    Stored(LogIndex),
+    /// Each block has to be looked up.
+    Mixed,
+}
+
+#[derive(Default)]
+pub struct Replica {
+    pub id: ReplicaId,
+    pub progress: Progress,
+    pub tail: BTreeMap<LogIndex, (Epoch, Change)>,
+    pub summary: Summary,
+    /// Oldest first, and only for generations that changed the replica.
+    pub overlays: Vec<(Generation, Overlay)>,
+    pub damage: Option<String>,
+    /// A deleted replica is swept like any other until its deletion is durable.
+    pub deletion_position: Option<WalPosition>,
+    /// By side: false if there is certainly no block file, and so nothing to punch.
+    pub may_have_block_file: [bool; 2],
+    /// A write that was to bypass the WAL failed, so data in memory may not be on its side yet.
+    pub has_failed_bypass: bool,
+}
+
+impl Replica {
+    pub fn apply(&mut self, mutation: ReplicaMutation, generation: Generation) {
+        match mutation {
+            // `State` handles these.
+            ReplicaMutation::Create | ReplicaMutation::Delete => {}
+            ReplicaMutation::MarkDamaged(reason) => _ = self.damage.get_or_insert(reason),
+            ReplicaMutation::ClearDamage => {
+                self.damage = None;
+                self.summary.has_block_file = [false; 2];
+                for extent in self.summary.extents.values_mut() {
+                    extent.salvaged_pages = extent.stored_pages;
+                }
+            }
+            ReplicaMutation::Append(epoch, change) => {
+                self.reserve_side(&change, generation);
+                self.tail.insert(change.version, (epoch, change));
+            }
+            ReplicaMutation::DropEntry(index) => _ = self.tail.remove(&index),
+            ReplicaMutation::Commit(index) => self.commit_entries(index, generation),
+            ReplicaMutation::Repair(change) => {
+                self.reserve_side(&change, generation);
+                self.get_overlay_mut(generation).insert_change(&change);
+            }
+            ReplicaMutation::MarkComplete(index) => {
+                self.progress.insert_applied(1..index.saturating_add(1));
+            }
+            ReplicaMutation::RestoreProgress(progress) => self.progress = *progress,
+            ReplicaMutation::RestoreSummary(summary) => self.summary = *summary,
+        }
+    }
+
+    /// Returns the mutations that rebuild everything but the blocks, and carries the tail's
+    /// reservations into `next_generation`.
+    pub fn take_snapshot(&mut self, next_generation: Generation) -> Vec<ReplicaMutation> {
+        let progress = ReplicaMutation::RestoreProgress(Box::new(self.progress.clone()));
+        let mut mutations = vec![ReplicaMutation::Create, progress];
+        mutations.extend(self.damage.clone().map(ReplicaMutation::MarkDamaged));
+        for (epoch, change) in self.tail.values().cloned().collect::<Vec<_>>() {
+            self.reserve_side(&change, next_generation);
+            mutations.push(ReplicaMutation::Append(epoch, change));
+        }
+        mutations
+    }
+
+    /// Merges the overlays through `generation` into one, and returns it.
+    pub fn merge_overlays(&mut self, generation: Generation) -> Option<&Overlay> {
+        let count = self.overlays.partition_point(|(other, _)| *other <= generation);
+        let overlays = self.overlays.drain(..count).map(|(_, overlay)| overlay);
+        let merged = overlays.reduce(|mut merged, later| {
+            merged.merge(later);
+            merged
+        })?;
+        self.overlays.insert(0, (generation, merged));
+        Some(&self.overlays[0].1)
+    }
+
+    /// Returns the current values of `blocks`.
+    pub fn resolve_blocks(
+        &self,
+        blocks: Range<u64>,
+        table_cache: &mut PageCache<()>,
+    ) -> Result<Vec<Block>, MissingPage> {
+        let mut values = vec![Block::default(); (blocks.end - blocks.start) as usize];
+        self.overlays.iter().for_each(|(_, overlay)| overlay.apply_to(blocks.clone(), &mut values));
+        for (index, value) in blocks.zip(&mut values) {
+            let page = index / PAGE_BLOCKS;
+            let stored = match self.summary.get_stored_extent(page) {
+                None => self.summary.get_zeroed_block(page),
+                Some(extent) if value.supersedes(&Block::new_zero(extent.max_version)) => continue,
+                Some(_) => self.get_page(page, table_cache)?.get_block(index),
+            };
+            if !value.supersedes(&stored) {
+                *value = stored;
+            }
+        }
+        Ok(values)
+    }
+
+    /// Classifies a non-empty prefix of `blocks`, and returns the end of that prefix.
+    pub fn find_span(&self, blocks: Range<u64>) -> (Span, u64) {
+        let (start, mut end, mut zero_version) = (blocks.start, blocks.end, 0);
+        for (_, overlay) in &self.overlays {
+            match overlay.blocks.range(start..end).next() {
+                Some((&index, _)) if index == start => return (Span::Mixed, start + 1),
+                Some((&index, _)) => end = index,
+                None => {}
+            }
+            let version;
+            (version, end) = find_leading_version(&overlay.zeroes, start..end);
+            zero_version = zero_version.max(version);
+        }
+        let pages = get_pages(&(start..end));
+        let (span, end_page) = if let Some(extent) = self.summary.get_stored_extent(pages.start) {
+            let page_count = (extent.stored_pages >> (pages.start % EXTENT_PAGES)).trailing_ones();
+            let span = match zero_version {
+                0 => Span::Stored(extent.max_version),
+                version if version >= extent.max_version => Span::Zero(version),
+                _ => Span::Mixed,
+            };
+            (span, pages.start + u64::from(page_count))
+        } else {
+            let stored_page = self.summary.find_stored_page(pages.start).unwrap_or(u64::MAX);
+            let (version, end_page) = find_leading_version(&self.summary.zeroed_pages, pages);
+            (Span::Zero(version.max(zero_version)), end_page.min(stored_page))
+        };
+        (span, end.min(end_page.saturating_mul(PAGE_BLOCKS)))
+    }
+
+    /// Returns the side on which `blocks` can be overwritten without destroying data that a restart
+    /// or a read may need, if there is one. `sweeping` is the generation being swept.
+    pub fn find_free_side(
+        &self,
+        blocks: Range<u64>,
+        sweeping: Option<Generation>,
+        table_cache: &mut PageCache<()>,
+    ) -> Result<Option<Side>, MissingPage> {
+        let is_busy = self.overlays.iter().any(|(generation, overlay)| {
+            overlay.reservations.overlaps(&blocks)
+                || (Some(*generation) == sweeping
+                    && overlay.find_first_block(blocks.clone()).is_some())
+        });
+        if is_busy || self.has_failed_bypass {
+            return Ok(None);
+        }
+        let mut is_used = [false; 2];
+        for page in
+            get_pages(&blocks).filter(|&page| self.summary.get_stored_extent(page).is_some())
+        {
+            let table_page = self.get_page(page, table_cache)?;
+            (blocks.start.max(page * PAGE_BLOCKS)..blocks.end.min((page + 1) * PAGE_BLOCKS))
+                .filter_map(|index| table_page.get_block(index).get_side())
+                .for_each(|side| is_used[side as usize] = true);
+        }
+        Ok(Side::BOTH.into_iter().find(|&side| !is_used[side as usize]))
+    }
+
+    fn get_page<'a>(
+        &self,
+        page: u64,
+        table_cache: &'a mut PageCache<()>,
+    ) -> Result<&'a TablePage, MissingPage> {
+        table_cache.get((self.id, page), ()).map(TablePage::view).ok_or(MissingPage(page))
+    }
+
+    fn commit_entries(&mut self, index: LogIndex, generation: Generation) {
+        self.progress.commit_index = self.progress.commit_index.max(index);
+        while let Some(entry) = self.tail.first_entry()
+            && *entry.key() <= self.progress.commit_index
+        {
+            let (_, change) = entry.remove();
+            self.get_overlay_mut(generation).insert_change(&change);
+            self.progress.insert_applied(change.version..change.version.saturating_add(1));
+        }
+    }
+
+    fn reserve_side(&mut self, change: &Change, generation: Generation) {
+        if let Some(side) = change.get_payload().and_then(|payload| payload.side) {
+            self.may_have_block_file[side as usize] = true;
+            self.get_overlay_mut(generation).reservations.insert(change.get_blocks(), side);
+        }
+    }
+
+    fn get_overlay_mut(&mut self, generation: Generation) -> &mut Overlay {
+        if self.overlays.last().is_none_or(|(last, _)| *last != generation) {
+            self.overlays.push((generation, Overlay::default()));
+        }
+        &mut self.overlays.last_mut().expect("an overlay was just ensured").1
+    }
+}

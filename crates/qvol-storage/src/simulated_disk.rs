@@ -1,0 +1,371 @@
+//! A deterministic in-memory [`Disk`] with injectable faults.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use qvol_core::BLOCK_SIZE;
+
+use crate::{Disk, DiskError, DiskResult, FileId, Request, Response, mutation::BLOCK_BYTES};
+
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SimulatedDiskOptions {
+    /// Each request takes a uniformly random time between this and `max_latency`.
+    pub min_latency: Duration,
+    pub max_latency: Duration,
+    pub capacity_bytes: u64,
+}
+
+impl Default for SimulatedDiskOptions {
+    fn default() -> Self {
+        Self {
+            min_latency: Duration::from_micros(100),
+            max_latency: Duration::from_micros(400),
+            capacity_bytes: 16 << 40,
+        }
+    }
+}
+
+/// An allocated page without its trailing zeroes, or a hole.
+type Page = Option<Bytes>;
+
+fn trim_page(bytes: &[u8]) -> Page {
+    let (words, _) = bytes.as_chunks::<32>();
+    let word_count = words.iter().rposition(|word| *word != [0; 32]).map_or(0, |index| index + 1);
+    Some(Bytes::copy_from_slice(&bytes[..word_count * 32]))
+}
+
+fn expand_page(page: Option<&Bytes>, output: &mut [u8]) {
+    let bytes = page.map_or(&[][..], |bytes| bytes);
+    output[..bytes.len()].copy_from_slice(bytes);
+    output[bytes.len()..].fill(0);
+}
+
+#[derive(Clone, Default)]
+struct SimulatedFile {
+    length: u64,
+    reserved_bytes: u64,
+    pages: BTreeMap<u64, Bytes>,
+    /// By page: the earlier contents that a power loss may bring back, each with the number of the
+    /// request that replaced it.
+    unsynced: BTreeMap<u64, Vec<(u64, Page)>>,
+}
+
+impl SimulatedFile {
+    fn replace_page(&mut self, index: u64, page: Page) -> Page {
+        match page {
+            Some(bytes) => self.pages.insert(index, bytes),
+            None => self.pages.remove(&index),
+        }
+    }
+
+    /// Gives each unsynced page one of its contents since the last sync, or a mix of their sectors.
+    fn lose_unsynced_writes(&mut self, rng: &mut Rng) {
+        let keep_percent = [0, 50, 90, 100][rng.usize(..4)];
+        for (index, earlier) in mem::take(&mut self.unsynced) {
+            if rng.u32(..100) < keep_percent {
+                continue;
+            }
+            let mut page = earlier[rng.usize(..earlier.len())].1.clone();
+            if rng.bool() {
+                let (mut torn, mut latest) = ([0; BLOCK_SIZE], [0; BLOCK_SIZE]);
+                expand_page(page.as_ref(), &mut torn);
+                expand_page(self.pages.get(&index), &mut latest);
+                let sectors = torn.chunks_mut(SECTOR_BYTES).zip(latest.chunks(SECTOR_BYTES));
+                sectors.filter(|_| rng.bool()).for_each(|(old, new)| old.copy_from_slice(new));
+                page = trim_page(&torn);
+            }
+            self.replace_page(index, page);
+        }
+    }
+}
+
+struct PendingRequest {
+    tag: usize,
+    request: Request,
+    /// The number of requests that had completed when this one started.
+    start_number: u64,
+}
+
+/// A request takes effect when it completes. A clone has the files but no pending request, so it
+/// serves as a snapshot.
+pub struct SimulatedDisk {
+    options: SimulatedDiskOptions,
+    rng: Rng,
+    files: BTreeMap<FileId, SimulatedFile>,
+    now: Duration,
+    stall_end: Duration,
+    /// By deadline, then in order of submission.
+    pending: BTreeMap<(Duration, u64), PendingRequest>,
+    completions: VecDeque<(usize, DiskResult)>,
+    started_count: u64,
+    completed_count: u64,
+    failing_write_count: u32,
+    failing_sync_count: u32,
+    written_bytes: u64,
+    read_bytes: u64,
+}
+
+impl Clone for SimulatedDisk {
+    fn clone(&self) -> Self {
+        Self {
+            rng: self.rng.clone(),
+            files: self.files.clone(),
+            pending: BTreeMap::new(),
+            completions: VecDeque::new(),
+            ..*self
+        }
+    }
+}
+
+impl SimulatedDisk {
+    pub fn new(seed: u64, options: SimulatedDiskOptions) -> Self {
+        Self {
+            options,
+            rng: Rng::with_seed(seed),
+            files: BTreeMap::new(),
+            now: Duration::ZERO,
+            stall_end: Duration::ZERO,
+            pending: BTreeMap::new(),
+            completions: VecDeque::new(),
+            started_count: 0,
+            completed_count: 0,
+            failing_write_count: 0,
+            failing_sync_count: 0,
+            written_bytes: 0,
+            read_bytes: 0,
+        }
+    }
+
+    /// Returns when the next request completes, on the clock that [`Disk::poll`] is given.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.pending.first_key_value().map(|((deadline, _), _)| self.stall_end.max(*deadline))
+    }
+
+    pub fn set_latency(&mut self, min_latency: Duration, max_latency: Duration) {
+        (self.options.min_latency, self.options.max_latency) = (min_latency, max_latency);
+    }
+
+    /// Completes no request before `time`.
+    pub fn stall_until(&mut self, time: Duration) {
+        self.stall_end = time;
+    }
+
+    /// A capacity below [`Self::get_used_bytes`] models another program that fills the disk.
+    pub fn set_capacity(&mut self, capacity_bytes: u64) {
+        self.options.capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes the next `count` writes fail after storing an arbitrary part of their data.
+    pub fn fail_next_writes(&mut self, count: u32) {
+        self.failing_write_count = count;
+    }
+
+    /// Makes the next `count` syncs or durable writes fail and lose the file's unsynced data.
+    pub fn fail_next_syncs(&mut self, count: u32) {
+        self.failing_sync_count = count;
+    }
+
+    /// Flips one bit in a non-zero page of a file that `is_eligible` accepts. Returns that file.
+    pub fn corrupt_random_bit(&mut self, is_eligible: impl Fn(FileId) -> bool) -> Option<FileId> {
+        let files = self.files.iter().filter(|(id, _)| is_eligible(**id));
+        let pages = files.flat_map(|(id, file)| file.pages.iter().map(|page| (*id, page)));
+        let pages: Vec<_> = pages.filter(|(_, (_, bytes))| !bytes.is_empty()).collect();
+        let (file, (index, bytes)) = self.rng.choice(pages)?;
+        let offset = index * BLOCK_BYTES + self.rng.u64(..bytes.len() as u64);
+        self.corrupt_byte(file, offset);
+        Some(file)
+    }
+
+    /// Flips one bit of the byte at `offset`.
+    pub fn corrupt_byte(&mut self, file: FileId, offset: u64) {
+        let Some(file) = self.files.get_mut(&file) else { return };
+        let mut page = [0; BLOCK_SIZE];
+        expand_page(file.pages.get(&(offset / BLOCK_BYTES)), &mut page);
+        page[(offset % BLOCK_BYTES) as usize] ^= 1 << self.rng.u8(..8);
+        file.replace_page(offset / BLOCK_BYTES, trim_page(&page));
+    }
+
+    /// Ends the process: pending writes may still reach the files, and unsynced data stays unsynced.
+    pub fn kill_process(&mut self) {
+        self.completions.clear();
+        for (_, PendingRequest { mut request, .. }) in mem::take(&mut self.pending) {
+            if let Request::Write { is_durable, .. } = &mut request {
+                *is_durable = false;
+            }
+            if self.rng.bool() {
+                _ = self.execute(request, 0);
+            }
+        }
+    }
+
+    /// Ends the process, and tears, reorders or drops every write that is not durable.
+    pub fn lose_power(&mut self) {
+        self.kill_process();
+        self.files.values_mut().for_each(|file| file.lose_unsynced_writes(&mut self.rng));
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        let files = self.files.values();
+        files.map(|file| file.reserved_bytes + file.pages.len() as u64 * BLOCK_BYTES).sum()
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    pub fn get_read_bytes(&self) -> u64 {
+        self.read_bytes
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        self.options.capacity_bytes.saturating_sub(self.get_used_bytes())
+    }
+
+    fn execute(&mut self, request: Request, start_number: u64) -> DiskResult {
+        self.completed_count += 1;
+        match request {
+            Request::Read { file, offset, mut buffer } => {
+                let missing = || DiskError::Failed(format!("{file} does not exist"));
+                let pages = &self.files.get(&file).ok_or_else(missing)?.pages;
+                for (output, index) in buffer.chunks_mut(BLOCK_SIZE).zip(offset / BLOCK_BYTES..) {
+                    expand_page(pages.get(&index), output);
+                }
+                self.read_bytes += buffer.len() as u64;
+                return Ok(Response::Data(buffer));
+            }
+            Request::Write { file, offset, buffers, is_durable } => {
+                self.write(file, offset, &buffers, is_durable)?;
+            }
+            Request::Sync { file } => {
+                self.inject_sync_failure(file)?;
+                if let Some(file) = self.files.get_mut(&file) {
+                    file.unsynced.retain(|_, earlier| {
+                        earlier.retain(|(number, _)| *number > start_number);
+                        !earlier.is_empty()
+                    });
+                }
+            }
+            Request::Punch { file, offset, length } => {
+                if let Some(file) = self.files.get_mut(&file) {
+                    let pages = offset / BLOCK_BYTES..(offset + length) / BLOCK_BYTES;
+                    for (index, bytes) in file.pages.extract_if(pages, |_, _| true) {
+                        let earlier = (self.completed_count, Some(bytes));
+                        file.unsynced.entry(index).or_default().push(earlier);
+                    }
+                }
+            }
+            Request::Allocate { file, length } => {
+                if length > self.get_free_bytes() {
+                    return Err(DiskError::NoSpace);
+                }
+                let file = self.files.entry(file).or_default();
+                (file.length, file.reserved_bytes) = (length, length);
+            }
+            Request::Remove { file } => _ = self.files.remove(&file),
+            Request::MeasureSpace => {
+                let capacity_bytes = self.options.capacity_bytes;
+                return Ok(Response::Space { capacity_bytes, free_bytes: self.get_free_bytes() });
+            }
+            Request::Sleep { .. } => {}
+        }
+        Ok(Response::Done)
+    }
+
+    fn write(
+        &mut self,
+        id: FileId,
+        offset: u64,
+        buffers: &[Bytes],
+        is_durable: bool,
+    ) -> Result<(), DiskError> {
+        let mut free_page_count = self.get_free_bytes() / BLOCK_BYTES;
+        let is_failing = self.failing_write_count > 0;
+        self.failing_write_count -= u32::from(is_failing);
+        let file = self.files.entry(id).or_default();
+        let first_index = offset / BLOCK_BYTES;
+        let mut index = first_index;
+        for bytes in buffers.iter().flat_map(|buffer| buffer.chunks(BLOCK_SIZE)) {
+            assert!(bytes.as_ptr().addr().is_multiple_of(BLOCK_SIZE), "unaligned write to {id}");
+            if !file.pages.contains_key(&index) {
+                free_page_count = free_page_count.checked_sub(1).ok_or(DiskError::NoSpace)?;
+            }
+            if !is_failing || self.rng.bool() {
+                let earlier = (self.completed_count, file.replace_page(index, trim_page(bytes)));
+                file.unsynced.entry(index).or_default().push(earlier);
+            }
+            index += 1;
+            file.length = file.length.max(index * BLOCK_BYTES);
+            self.written_bytes += BLOCK_BYTES;
+        }
+        if is_failing {
+            return Err(DiskError::Failed(format!("injected error in a write to {id}")));
+        }
+        if is_durable {
+            self.inject_sync_failure(id)?;
+            let unsynced = &mut self.files.entry(id).or_default().unsynced;
+            unsynced.extract_if(first_index..index, |_, _| true).for_each(drop);
+        }
+        Ok(())
+    }
+
+    fn inject_sync_failure(&mut self, id: FileId) -> Result<(), DiskError> {
+        if self.failing_sync_count == 0 {
+            return Ok(());
+        }
+        self.failing_sync_count -= 1;
+        if let Some(file) = self.files.get_mut(&id) {
+            file.lose_unsynced_writes(&mut self.rng);
+        }
+        Err(DiskError::Failed(format!("injected error in a sync of {id}")))
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn start(&mut self, tag: usize, request: Request) {
+        let SimulatedDiskOptions { min_latency, max_latency, .. } = self.options;
+        let latency = match request {
+            Request::Sleep { duration } => duration,
+            _ => min_latency + max_latency.saturating_sub(min_latency).mul_f64(self.rng.f64()),
+        };
+        self.started_count += 1;
+        let request = PendingRequest { tag, request, start_number: self.completed_count };
+        self.pending.insert((self.now + latency, self.started_count), request);
+    }
+
+    fn submit(&mut self) {}
+
+    fn poll(&mut self, now: Duration) {
+        self.now = now;
+        while self.get_next_deadline().is_some_and(|deadline| deadline <= now)
+            && let Some((_, pending)) = self.pending.pop_first()
+        {
+            let result = self.execute(pending.request, pending.start_number);
+            self.completions.push_back((pending.tag, result));
+        }
+    }
+
+    fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
+        self.completions.pop_front()
+    }
+
+    fn run_blocking(&mut self, request: Request) -> DiskResult {
+        self.execute(request, self.completed_count)
+    }
+
+    fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
+        // A new engine is starting, so the requests of the previous one must not complete.
+        self.kill_process();
+        Ok(self.files.iter().map(|(id, file)| (*id, file.length)).collect())
+    }
+
+    fn generate_salt(&mut self) -> Result<u64, DiskError> {
+        Ok(self.rng.u64(..))
+    }
+}

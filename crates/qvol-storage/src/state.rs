@@ -1,0 +1,77 @@
+//! Everything that mutations change. Live operation and replay use the same code.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use qvol_core::{RecordKey, ReplicaId, WalPosition};
+
+use crate::{
+    mutation::{Mutation, ReplicaMutation},
+    replica::{Generation, Replica},
+};
+
+#[derive(Default)]
+pub struct State {
+    pub records: BTreeMap<RecordKey, Bytes>,
+    pub replicas: BTreeMap<ReplicaId, Replica>,
+    /// The generation that receives mutations.
+    pub generation: Generation,
+    /// Deleted replicas that are still in `replicas`, in order of deletion.
+    deletions: VecDeque<(WalPosition, ReplicaId)>,
+}
+
+impl State {
+    /// Returns the replica unless it is unknown or deleted.
+    pub fn get_replica(&self, id: ReplicaId) -> Option<&Replica> {
+        self.replicas.get(&id).filter(|replica| replica.deletion_position.is_none())
+    }
+
+    pub fn get_healthy_replica(&self, id: ReplicaId) -> Option<&Replica> {
+        self.get_replica(id).filter(|replica| replica.damage.is_none())
+    }
+
+    pub fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.replicas.keys().copied().filter(|&id| self.get_replica(id).is_some()).collect()
+    }
+
+    /// Applies `mutation`, which is durable once `position` is.
+    pub fn apply(&mut self, mutation: Mutation, position: WalPosition) {
+        match mutation {
+            Mutation::PutRecord(key, value) => _ = self.records.insert(key, value),
+            Mutation::DeleteRecord(key) => _ = self.records.remove(&key),
+            Mutation::Replica(id, ReplicaMutation::Create) => {
+                self.replicas.entry(id).or_insert_with(|| Replica { id, ..Replica::default() });
+            }
+            Mutation::Replica(id, mutation) => {
+                let Some(replica) = self.replicas.get_mut(&id) else { return };
+                if mutation == ReplicaMutation::Delete {
+                    replica.deletion_position = Some(position);
+                    self.deletions.push_back((position, id));
+                }
+                replica.apply(mutation, self.generation);
+            }
+        }
+    }
+
+    /// Removes a replica whose deletion is at or below `durable_position`, and returns its id.
+    pub fn pop_deleted_replica(&mut self, durable_position: WalPosition) -> Option<ReplicaId> {
+        let (_, id) = self.deletions.pop_front_if(|(position, _)| *position <= durable_position)?;
+        self.replicas.remove(&id);
+        Some(id)
+    }
+
+    /// Starts the next generation. Returns the mutations that rebuild everything but the blocks.
+    pub fn take_snapshot(&mut self) -> Vec<Mutation> {
+        self.generation += 1;
+        let records = self.records.iter();
+        let mut mutations: Vec<_> =
+            records.map(|(key, value)| Mutation::PutRecord(*key, value.clone())).collect();
+        for (&id, replica) in &mut self.replicas {
+            if replica.deletion_position.is_none() {
+                let snapshot = replica.take_snapshot(self.generation).into_iter();
+                mutations.extend(snapshot.map(|mutation| Mutation::Replica(id, mutation)));
+            }
+        }
+        mutations
+    }
+}

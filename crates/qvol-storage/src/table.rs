@@ -1,0 +1,207 @@
+//! The block table: each block's version, checksum and side, and the in-memory summary of it.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use qvol_core::{BLOCK_SIZE, LogIndex, ReplicaId, compute_checksum};
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{U32, U64},
+};
+
+use crate::{
+    Side,
+    overlay::{Block, Content},
+};
+
+const SECTOR_BYTES: usize = 512;
+const SECTOR_BLOCKS: usize = 32;
+const PAGE_SECTORS: usize = BLOCK_SIZE / SECTOR_BYTES;
+/// The blocks that one 4 KiB page of the table describes (1 MiB of the volume).
+pub const PAGE_BLOCKS: u64 = (PAGE_SECTORS * SECTOR_BLOCKS) as u64;
+/// The pages that one [`ExtentSummary`] describes (64 MiB of the volume).
+pub const EXTENT_PAGES: u64 = u64::BITS as u64;
+pub const EXTENT_BLOCKS: u64 = EXTENT_PAGES * PAGE_BLOCKS;
+
+const KIND_ZERO: u8 = 0;
+const KIND_SIDE_A: u8 = 1;
+const KIND_SIDE_B: u8 = 2;
+const KIND_CORRUPT: u8 = 3;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct TableEntry {
+    version: U64,
+    checksum: U32,
+    kind: u8,
+    reserved: [u8; 2],
+}
+
+impl From<&Block> for TableEntry {
+    fn from(block: &Block) -> Self {
+        let (kind, checksum) = match block.content {
+            Content::Zero => (KIND_ZERO, 0),
+            Content::Data { checksum, side: Some(Side::A), .. } => (KIND_SIDE_A, checksum),
+            Content::Data { checksum, side: Some(Side::B), .. } => (KIND_SIDE_B, checksum),
+            Content::Data { side: None, .. } | Content::Corrupt => (KIND_CORRUPT, 0),
+        };
+        Self { version: block.version.into(), checksum: checksum.into(), kind, reserved: [0; 2] }
+    }
+}
+
+/// Each sector verifies by itself, so a torn page is a valid mix of old and new entries.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Sector {
+    entries: [TableEntry; SECTOR_BLOCKS],
+    replica: U64,
+    sector_index: U64,
+    reserved: [u8; 12],
+    checksum: U32,
+}
+
+impl Sector {
+    fn compute_checksum(&self) -> u32 {
+        compute_checksum(&self.as_bytes()[..SECTOR_BYTES - size_of::<U32>()])
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct TablePage([Sector; PAGE_SECTORS]);
+
+impl TablePage {
+    pub fn view(bytes: &[u8]) -> &Self {
+        Self::ref_from_bytes(bytes).expect("a table page is 4 KiB")
+    }
+
+    pub fn view_mut(bytes: &mut [u8]) -> &mut Self {
+        Self::mut_from_bytes(bytes).expect("a table page is 4 KiB")
+    }
+
+    /// Returns the entry of the volume's block `index`, which this page describes.
+    pub fn get_block(&self, index: u64) -> Block {
+        let index = (index % PAGE_BLOCKS) as usize;
+        let entry = &self.0[index / SECTOR_BLOCKS].entries[index % SECTOR_BLOCKS];
+        let checksum = entry.checksum.get();
+        let build_data = |side| Content::Data { checksum, side: Some(side), bytes: Bytes::new() };
+        let content = match entry.kind {
+            KIND_ZERO => Content::Zero,
+            KIND_SIDE_A => build_data(Side::A),
+            KIND_SIDE_B => build_data(Side::B),
+            _ => Content::Corrupt,
+        };
+        Block { version: entry.version.get(), content }
+    }
+
+    pub fn set_block(&mut self, index: u64, block: &Block) {
+        let index = (index % PAGE_BLOCKS) as usize;
+        self.0[index / SECTOR_BLOCKS].entries[index % SECTOR_BLOCKS] = block.into();
+    }
+
+    pub fn fill(&mut self, block: &Block) {
+        self.0.iter_mut().for_each(|sector| sector.entries.fill(block.into()));
+    }
+
+    /// Sets the location and checksum of each sector, before the page is written.
+    pub fn seal(&mut self, replica: ReplicaId, page: u64) {
+        for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
+            sector.replica = replica.0.into();
+            sector.sector_index = sector_index.into();
+            sector.reserved.fill(0);
+            sector.checksum = sector.compute_checksum().into();
+        }
+    }
+
+    /// Verifies a page that was read, and returns whether it is intact. The blocks of a damaged
+    /// sector become corrupt at the lowest version, so that any other copy can replace them.
+    pub fn verify(&mut self, replica: ReplicaId, page: u64) -> bool {
+        let mut is_intact = true;
+        for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
+            if sector.checksum != sector.compute_checksum()
+                || sector.replica != replica.0
+                || sector.sector_index != sector_index
+            {
+                sector.entries.fill((&Block { version: 1, content: Content::Corrupt }).into());
+                is_intact = false;
+            }
+        }
+        is_intact
+    }
+}
+
+/// Returns the bit of `page` in the bitmaps of its [`ExtentSummary`].
+pub fn get_page_bit(page: u64) -> u64 {
+    1 << (page % EXTENT_PAGES)
+}
+
+/// Returns the pages that describe `blocks`.
+pub fn get_pages(blocks: &Range<u64>) -> Range<u64> {
+    blocks.start / PAGE_BLOCKS..blocks.end.div_ceil(PAGE_BLOCKS)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ExtentSummary {
+    /// The pages that are in the table file. The file's content for the others is meaningless.
+    pub stored_pages: u64,
+    /// Stored pages whose damage was accepted by `clear_damage`.
+    pub salvaged_pages: u64,
+    /// No entry of a stored page has a higher version.
+    pub max_version: LogIndex,
+    /// An estimate.
+    pub data_block_count: u32,
+    /// Changes when pages are written, and is [`Self::WRITING`] meanwhile. A read of the table that
+    /// overlaps a change is repeated.
+    #[serde(skip)]
+    pub write_stamp: u64,
+}
+
+impl ExtentSummary {
+    pub const WRITING: u64 = u64::MAX;
+}
+
+/// What is known of a replica's files without reading them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Only extents with a stored page, by extent index.
+    pub extents: BTreeMap<u64, ExtentSummary>,
+    /// By page: the version at which all blocks of a page that is not stored were discarded.
+    pub zeroed_pages: RangeMap<u64, LogIndex>,
+    /// By side: whether the block file must exist.
+    pub has_block_file: [bool; 2],
+    /// The sum over `extents`.
+    pub data_block_count: u64,
+}
+
+impl Summary {
+    /// Returns the extent of `page` if that page is stored.
+    pub fn get_stored_extent(&self, page: u64) -> Option<&ExtentSummary> {
+        let extent = self.extents.get(&(page / EXTENT_PAGES))?;
+        (extent.stored_pages & get_page_bit(page) != 0).then_some(extent)
+    }
+
+    /// Returns the value of every block of `page`, which is not stored.
+    pub fn get_zeroed_block(&self, page: u64) -> Block {
+        Block::new_zero(self.zeroed_pages.get(&page).copied().unwrap_or(0))
+    }
+
+    /// Returns the first stored page at or after `page`.
+    pub fn find_stored_page(&self, page: u64) -> Option<u64> {
+        self.extents.range(page / EXTENT_PAGES..).find_map(|(index, extent)| {
+            let first_page = page.max(index * EXTENT_PAGES);
+            let stored_pages = extent.stored_pages >> (first_page % EXTENT_PAGES);
+            (stored_pages != 0).then(|| first_page + u64::from(stored_pages.trailing_zeros()))
+        })
+    }
+
+    pub fn replace_extent(&mut self, index: u64, extent: ExtentSummary) {
+        let old_extent = self.extents.remove(&index).unwrap_or_default();
+        self.data_block_count -= u64::from(old_extent.data_block_count);
+        if extent.stored_pages != 0 {
+            self.data_block_count += u64::from(extent.data_block_count);
+            self.extents.insert(index, extent);
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! The write-ahead log: a ring of frames, each holding one batch of mutations.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use bytes::Bytes;
+use qvol_core::{ReplicaId, WalPosition};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    FileId, Request,
+    buffer::Arena,
+    frame::FrameBuilder,
+    mutation::{BLOCK_BYTES, Mutation},
+};
+
+/// The most batches that are written at once.
+const MAX_STARTED_BATCH_COUNT: usize = 4;
+/// A batch that is not full waits while this many are ahead of it. That is all the batching there is.
+const MAX_BATCHES_AHEAD: usize = 1;
+const MAX_BATCH_BYTES: u64 = 1 << 20;
+/// Bounds the frame's share of each mutation's side and replica id.
+const MUTATION_OVERHEAD_BYTES: u64 = 10;
+pub const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchHeader {
+    pub sequence: u64,
+    /// Grows without wrapping. The frame is at this offset modulo the size of the WAL.
+    pub offset: u64,
+    /// All batches below this sequence were durable when this one was written, so a defect in one
+    /// of them is damage rather than a torn write.
+    pub durable_sequence: u64,
+    /// The position of the batch's last mutation.
+    pub position: WalPosition,
+    /// The replicas that are damaged if the previous batch is unreadable.
+    pub previous_replicas: Vec<ReplicaId>,
+}
+
+/// A point between two batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WalPoint {
+    /// Of the next batch.
+    pub sequence: u64,
+    /// The end of the previous batch.
+    pub offset: u64,
+    pub position: WalPosition,
+}
+
+/// Why the WAL started a request.
+#[derive(Clone, Copy, Debug)]
+pub enum WalWrite {
+    /// Large payloads go to block files, and are durable before the frame that refers to them.
+    Bypass {
+        sequence: u64,
+        replica: ReplicaId,
+    },
+    Frame {
+        sequence: u64,
+    },
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Waiting,
+    /// This many bypass writes are unfinished.
+    Bypassing(usize),
+    Writing,
+    RetryingAt(Duration),
+    Durable,
+}
+
+#[derive(Default)]
+struct Batch {
+    stage: Stage,
+    builder: FrameBuilder,
+    replicas: Vec<ReplicaId>,
+    /// The file, first block and data of each payload that bypasses the frame.
+    bypasses: Vec<(FileId, u64, Bytes)>,
+    weight: u64,
+    position: WalPosition,
+    /// Set with the frame's location in the ring.
+    offset: u64,
+    buffers: Vec<Bytes>,
+}
+
+/// A mutation's *weight* is the bytes that it would take in the WAL if it bypassed nothing, plus a
+/// block for a discard. It bounds the space, the memory and the sweep work that it causes.
+pub struct Wal {
+    capacity: u64,
+    salt: u64,
+    /// The oldest point that a restart may need.
+    checkpointed: WalPoint,
+    /// The end offset of each batch since then that has a location.
+    end_offsets: VecDeque<u64>,
+    durable_sequence: u64,
+    durable_position: WalPosition,
+    /// Closed batches from `durable_sequence` on.
+    queue: VecDeque<Batch>,
+    open_batch: Batch,
+    position: WalPosition,
+    requested_position: WalPosition,
+    previous_replicas: Vec<ReplicaId>,
+    /// The weight of all mutations and batch headers since the engine was opened.
+    pub appended_weight: u64,
+    /// The part of `appended_weight` whose writing has started.
+    pub started_weight: u64,
+}
+
+impl Wal {
+    pub fn new(capacity: u64, salt: u64, checkpointed: WalPoint) -> Self {
+        Self {
+            capacity,
+            salt,
+            checkpointed,
+            end_offsets: VecDeque::new(),
+            durable_sequence: checkpointed.sequence,
+            durable_position: checkpointed.position,
+            queue: VecDeque::new(),
+            open_batch: Batch::default(),
+            position: checkpointed.position,
+            requested_position: 0,
+            previous_replicas: Vec::new(),
+            appended_weight: 0,
+            started_weight: 0,
+        }
+    }
+
+    /// Continues after a batch that was found on disk.
+    pub fn skip_batch(&mut self, header: &BatchHeader, length: u64, replicas: Vec<ReplicaId>) {
+        let batch_count = (header.sequence + 1 - self.checkpointed.sequence) as usize;
+        self.end_offsets.resize(batch_count, header.offset + length);
+        self.durable_sequence = header.sequence + 1;
+        (self.durable_position, self.position) = (header.position, header.position);
+        self.previous_replicas = replicas;
+        self.appended_weight += length;
+        self.started_weight += length;
+    }
+
+    pub fn get_capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    pub fn get_salt(&self) -> u64 {
+        self.salt
+    }
+
+    pub fn get_durable_position(&self) -> WalPosition {
+        self.durable_position
+    }
+
+    pub fn get_durable_sequence(&self) -> u64 {
+        self.durable_sequence
+    }
+
+    /// Returns the position of `mutation`.
+    pub fn append(&mut self, mutation: &Mutation) -> WalPosition {
+        let batch = &mut self.open_batch;
+        let mut weight = batch.builder.push(mutation) as u64 + MUTATION_OVERHEAD_BYTES;
+        if batch.weight == 0 {
+            weight += BLOCK_BYTES;
+        }
+        let replica = mutation.get_replica();
+        batch.replicas.extend(replica.filter(|replica| batch.replicas.last() != Some(replica)));
+        if let Some((change, replica)) = mutation.get_change().zip(replica) {
+            let payload = change.get_payload();
+            weight += payload.map_or(BLOCK_BYTES, |payload| payload.bytes.len() as u64);
+            if let Some((payload, side)) =
+                payload.and_then(|payload| Some(payload).zip(payload.side))
+            {
+                let file = FileId::Blocks(replica, side);
+                batch.bypasses.push((file, change.first_block, payload.bytes.clone()));
+            }
+        }
+        self.position += 1;
+        batch.position = self.position;
+        batch.weight += weight;
+        self.appended_weight += weight;
+        if batch.weight >= MAX_BATCH_BYTES.min(self.capacity / 32) {
+            self.close_batch();
+        }
+        self.position
+    }
+
+    pub fn request_sync(&mut self) -> WalPosition {
+        self.requested_position = self.position;
+        self.position
+    }
+
+    /// Ends the open batch. Returns the sequence and position that cover every mutation so far.
+    pub fn close_batch(&mut self) -> (u64, WalPosition) {
+        if self.open_batch.weight > 0 {
+            let mut batch = mem::take(&mut self.open_batch);
+            batch.replicas.sort_unstable();
+            batch.replicas.dedup();
+            self.queue.push_back(batch);
+        }
+        (self.durable_sequence + self.queue.len() as u64, self.position)
+    }
+
+    /// Returns the point before `sequence`, which is durable and not released.
+    pub fn get_point(&self, sequence: u64, position: WalPosition) -> WalPoint {
+        let index = (sequence - self.checkpointed.sequence).checked_sub(1);
+        let offset =
+            index.map_or(self.checkpointed.offset, |index| self.end_offsets[index as usize]);
+        WalPoint { sequence, offset, position }
+    }
+
+    /// Allows the batches before `point` to be overwritten.
+    pub fn release(&mut self, point: WalPoint) {
+        self.end_offsets.drain(..(point.sequence - self.checkpointed.sequence) as usize);
+        self.checkpointed = point;
+    }
+
+    /// Whether [`Self::start_batch`] has something to start.
+    pub fn has_startable_batch(&self) -> bool {
+        let is_requested = self.open_batch.weight > 0
+            && self.requested_position
+                > self.queue.back().map_or(self.durable_position, |batch| batch.position);
+        (is_requested && self.queue.len() < MAX_BATCHES_AHEAD)
+            || (self.queue.iter().take(MAX_STARTED_BATCH_COUNT))
+                .any(|batch| batch.stage == Stage::Waiting)
+    }
+
+    /// Starts the next batch with its bypass writes, and returns its weight.
+    pub fn start_batch(&mut self, mut start_write: impl FnMut(WalWrite, Request)) -> u64 {
+        let index = self.queue.iter().position(|batch| batch.stage == Stage::Waiting);
+        let index = index.unwrap_or_else(|| {
+            self.close_batch();
+            self.queue.len() - 1
+        });
+        let (sequence, batch) = (self.durable_sequence + index as u64, &mut self.queue[index]);
+        batch.bypasses.sort_by_key(|(file, first_block, _)| (*file, *first_block));
+        let mut write_count = 0;
+        for run in batch.bypasses.chunk_by(|left, right| {
+            left.0 == right.0 && left.1 + left.2.len() as u64 / BLOCK_BYTES == right.1
+        }) {
+            let (file, offset) = (run[0].0, run[0].1 * BLOCK_BYTES);
+            let replica = file.get_replica().expect("a block file belongs to a replica");
+            let buffers = run.iter().map(|(_, _, bytes)| bytes.clone()).collect();
+            let request = Request::Write { file, offset, buffers, is_durable: true };
+            start_write(WalWrite::Bypass { sequence, replica }, request);
+            write_count += 1;
+        }
+        batch.stage = Stage::Bypassing(write_count);
+        self.started_weight += batch.weight;
+        batch.weight
+    }
+
+    /// Writes the frames of started batches, in order, as far as the ring has room.
+    pub fn write_frames(
+        &mut self,
+        now: Duration,
+        arena: &mut Arena,
+        mut start_write: impl FnMut(WalWrite, Request),
+    ) {
+        for index in 0..self.queue.len() {
+            let stage = self.queue[index].stage;
+            match stage {
+                Stage::Bypassing(0) if self.locate_frame(index, arena) => {}
+                Stage::RetryingAt(time) if time <= now => {}
+                Stage::Waiting | Stage::Bypassing(_) => return,
+                Stage::Writing | Stage::RetryingAt(_) | Stage::Durable => continue,
+            }
+            let batch = &mut self.queue[index];
+            batch.stage = Stage::Writing;
+            let (offset, buffers) = (batch.offset % self.capacity, batch.buffers.clone());
+            let request = Request::Write { file: FileId::Wal, offset, buffers, is_durable: true };
+            start_write(
+                WalWrite::Frame { sequence: self.durable_sequence + index as u64 },
+                request,
+            );
+        }
+    }
+
+    /// After a failure the frame carries the payloads itself.
+    pub fn finish_bypass(&mut self, sequence: u64, is_success: bool) {
+        let batch = &mut self.queue[(sequence - self.durable_sequence) as usize];
+        if let Stage::Bypassing(write_count) = &mut batch.stage {
+            *write_count -= 1;
+        }
+        if !is_success {
+            batch.builder.embed_payloads();
+        }
+    }
+
+    pub fn finish_frame(&mut self, sequence: u64) {
+        self.queue[(sequence - self.durable_sequence) as usize].stage = Stage::Durable;
+        while let Some(batch) = self.queue.pop_front_if(|batch| batch.stage == Stage::Durable) {
+            self.durable_sequence += 1;
+            self.durable_position = batch.position;
+        }
+    }
+
+    /// Schedules the whole frame to be written again. Returns the replicas that it changes.
+    pub fn fail_frame(&mut self, sequence: u64, now: Duration) -> Vec<ReplicaId> {
+        let batch = &mut self.queue[(sequence - self.durable_sequence) as usize];
+        batch.stage = Stage::RetryingAt(now + RETRY_DELAY);
+        batch.replicas.clone()
+    }
+
+    /// Encodes the batch at `index` for the next location in the ring. Returns whether it fits.
+    fn locate_frame(&mut self, index: usize, arena: &mut Arena) -> bool {
+        let batch = &mut self.queue[index];
+        let mut offset = self.end_offsets.back().copied().unwrap_or(self.checkpointed.offset);
+        let max_length = batch.builder.get_length_bound(self.previous_replicas.len());
+        if offset % self.capacity + max_length > self.capacity {
+            offset = offset.next_multiple_of(self.capacity);
+        }
+        if offset + max_length > self.checkpointed.offset + self.capacity {
+            return false;
+        }
+        let header = BatchHeader {
+            sequence: self.durable_sequence + index as u64,
+            offset,
+            durable_sequence: self.durable_sequence,
+            position: batch.position,
+            previous_replicas: mem::replace(&mut self.previous_replicas, batch.replicas.clone()),
+        };
+        batch.buffers = batch.builder.encode(self.salt, &header, arena);
+        batch.offset = offset;
+        let length: usize = batch.buffers.iter().map(Bytes::len).sum();
+        self.end_offsets.push_back(offset + length as u64);
+        true
+    }
+}

@@ -1,0 +1,68 @@
+//! The store's health, as one node sees it from its own requests.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{StoreError, StoreResult};
+
+/// One failure may be of one member only; the next request goes to another.
+const UNAVAILABLE_FAILURE_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreState {
+    /// No request has completed yet.
+    #[default]
+    Unknown,
+    Available,
+    /// Requests fail or time out.
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreHealth {
+    /// `"sqlite"` or `"etcd"`; empty from an [`Agent`](crate::Agent) alone.
+    pub kind: String,
+    pub state: StoreState,
+    /// When `state` began, in seconds on the agent's clock. [`Catalog`](crate::Catalog) counts
+    /// from 1970.
+    pub since_unix_time: u64,
+    pub last_error: Option<String>,
+    /// The store was empty or restored, and its repair from the replicas has not finished.
+    pub is_repairing: bool,
+    /// The name of the host that was last seen to run the reconciler.
+    pub reconciler: Option<String>,
+    /// Transactions that this node has sent since it started.
+    pub write_count: u64,
+    /// Those of `write_count` that failed or timed out.
+    pub failed_write_count: u64,
+    pub consecutive_failure_count: u32,
+}
+
+impl StoreHealth {
+    pub(crate) fn record_result(&mut self, now: Duration, is_write: bool, result: &StoreResult) {
+        let mut state = StoreState::Available;
+        if let Err(StoreError::Unavailable(cause)) = result {
+            self.last_error = Some(cause.clone());
+            self.failed_write_count += u64::from(is_write);
+            self.consecutive_failure_count = self.consecutive_failure_count.saturating_add(1);
+            if self.consecutive_failure_count < UNAVAILABLE_FAILURE_COUNT {
+                return;
+            }
+            state = StoreState::Unavailable;
+        } else {
+            self.consecutive_failure_count = 0;
+        }
+        if state != self.state {
+            match (state, &self.last_error) {
+                (StoreState::Unavailable, Some(error)) => {
+                    tracing::warn!(error, "the store is unavailable; volumes keep serving");
+                }
+                _ => tracing::info!("the store is available"),
+            }
+            self.state = state;
+            self.since_unix_time = now.as_secs();
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What an operator can ask of the catalog.
+
+use qvol_core::{VolumeId, VolumeLocation};
+use serde::{Deserialize, Serialize};
+
+/// The most volumes that one [`Operation::CreateVolumes`] takes.
+pub const MAX_BATCH_SIZE: usize = 20_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeSpec {
+    pub name: String,
+    pub size_bytes: u64,
+    /// Names of up to three hosts that each get a replica. The other replicas are placed by rack
+    /// and free space, so one name puts a replica on the guest's host.
+    #[serde(default)]
+    pub nodes: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Returns [`OperationReply::Created`] when each volume is writable or has failed.
+    CreateVolumes(Vec<VolumeSpec>),
+    ResizeVolume {
+        name: String,
+        size_bytes: u64,
+    },
+    /// Refused while the volume is attached, unless `force` is set.
+    DeleteVolume {
+        name: String,
+        force: bool,
+    },
+    /// Returns once the intent is recorded and the host, if it is reachable, admits no new replica.
+    /// The intent is listed until the host is empty.
+    DrainHost(String),
+    /// Makes the host admit replicas again, and aborts the moves in progress.
+    CancelDrain(String),
+    /// Returns [`OperationReply::Intents`].
+    ListIntents,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OperationReply {
+    Done,
+    /// In the order of the request.
+    Created(Vec<Result<VolumeLocation, IntentError>>),
+    Intents(Vec<PendingIntent>),
+}
+
+pub type OperationResult = Result<OperationReply, IntentError>;
+
+/// Each holds a complete message for the operator: the cause and the next step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum IntentError {
+    /// A bad name, size or host list.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    AlreadyExists(String),
+    /// Not possible in the cluster's present state. No intent remains.
+    #[error("{0}")]
+    Refused(String),
+    /// The store or the hosts did not answer. Nothing was recorded or changed.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The store stopped answering, and may have recorded the intent.
+    #[error("{0}")]
+    UnknownOutcome(String),
+    /// The intent is recorded and will be finished, but was not within the timeout.
+    #[error("{0}")]
+    Pending(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IntentKind {
+    Create,
+    Resize,
+    Delete,
+    Drain,
+    CancelDrain,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingIntent {
+    pub kind: IntentKind,
+    /// The volume's or the host's name.
+    pub name: String,
+    pub volume: Option<VolumeId>,
+    /// Set for a create or a resize.
+    pub size_bytes: Option<u64>,
+    /// When it was recorded, in seconds since 1970.
+    pub unix_time: u64,
+    /// Why the last attempt failed, if the node that answers made it.
+    pub last_error: Option<String>,
+}

@@ -1,0 +1,238 @@
+//! The store's keys and their JSON values.
+
+use std::collections::BTreeSet;
+
+use qvol_core::{
+    HostStatus, Member, NodeId, ReplicaCondition, VolumeConfig, VolumeId, VolumeLocation,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Entry, IntentKind, PendingIntent, VolumeSpec};
+
+/// A node leaves a store with another version alone. Adding a field does not change it.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// Holds an [`Identity`].
+pub const IDENTITY_KEY: &str = "identity";
+/// Holds the name of the host that runs the reconciler, which rewrites it to renew its lease.
+pub const LEADER_KEY: &str = "leader";
+/// What every node syncs.
+pub const CATALOG_PREFIX: &str = "catalog/";
+/// Rewritten with each change under [`CATALOG_PREFIX`], so that nodes poll one key.
+pub const HEAD_KEY: &str = "catalog/head";
+/// A [`qvol_core::HostInfo`] by host name.
+pub const HOST_PREFIX: &str = "catalog/hosts/";
+/// A [`VolumeRecord`] by volume name.
+pub const VOLUME_PREFIX: &str = "catalog/volumes/";
+/// A [`HostReport`] by host name.
+pub const STATUS_PREFIX: &str = "status/";
+/// An [`Intent`] by [`Intent::get_key`].
+pub const INTENT_PREFIX: &str = "intents/";
+/// A tombstone by volume id, so that an old report does not bring the name back.
+pub const DELETED_PREFIX: &str = "deleted/";
+
+pub(crate) fn encode(record: &impl Serialize) -> String {
+    serde_json::to_string(record).expect("records have only string keys")
+}
+
+/// Returns `None` for a deletion, and for a damaged value, which it logs.
+pub(crate) fn decode<T: DeserializeOwned>(entry: &Entry) -> Option<T> {
+    serde_json::from_str(entry.value.as_ref()?)
+        .inspect_err(|error| tracing::debug!(key = entry.key, %error, "ignoring a damaged record"))
+        .ok()
+}
+
+pub(crate) fn get_volume_key(name: &str) -> String {
+    format!("{VOLUME_PREFIX}{name}")
+}
+
+pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
+    format!("{DELETED_PREFIX}{volume}")
+}
+
+pub(crate) fn get_create_key(name: &str) -> String {
+    format!("{INTENT_PREFIX}create/{name}")
+}
+
+/// Names one continuous history of the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub format_version: u32,
+    /// Random. Replaced by the first node that finds the store empty or restored.
+    pub history_id: u32,
+    pub is_repaired: bool,
+}
+
+/// The part of a volume's config that the catalog follows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRecord {
+    pub volume: VolumeId,
+    pub size_bytes: u64,
+    /// The hosts of the voters, sorted.
+    pub nodes: Vec<NodeId>,
+    /// The epoch number and generation of the config that this was taken from. A later config
+    /// with the same size and hosts causes no write.
+    pub stamp: (u64, u64),
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_from: Option<VolumeId>,
+}
+
+impl From<&VolumeConfig> for VolumeRecord {
+    fn from(config: &VolumeConfig) -> Self {
+        let voters = config.voters.iter().chain(&config.next_voters);
+        Self {
+            volume: config.volume,
+            size_bytes: config.size_bytes,
+            nodes: Vec::from_iter(voters.map(|voter| voter.node).collect::<BTreeSet<_>>()),
+            stamp: (config.stamp.epoch.number, config.stamp.generation),
+            recovered_from: config.recovered_from,
+        }
+    }
+}
+
+impl VolumeRecord {
+    pub fn get_location(&self) -> VolumeLocation {
+        VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
+    }
+
+    /// Whether the two differ in nothing but the stamp.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        (self.volume, self.size_bytes, &self.nodes)
+            == (other.volume, other.size_bytes, &other.nodes)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    Intact,
+    Resyncing,
+    Lost,
+    Diverged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub name: String,
+    pub state: ReplicaState,
+    pub record: VolumeRecord,
+}
+
+/// The lasting part of a [`HostStatus`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostReport {
+    pub free_bytes: u64,
+    pub capacity_bytes: u64,
+    /// Without pending replicas, and sorted by volume id.
+    pub replicas: Vec<ReplicaReport>,
+    /// In the store, only those that the catalog still lists.
+    pub deleted_volumes: BTreeSet<VolumeId>,
+}
+
+impl From<&HostStatus> for HostReport {
+    fn from(status: &HostStatus) -> Self {
+        let replicas = status.replicas.iter().filter_map(|replica| {
+            let config = replica.config.as_deref()?;
+            let state = match replica.condition {
+                ReplicaCondition::Intact if replica.resync.is_some() => ReplicaState::Resyncing,
+                ReplicaCondition::Intact => ReplicaState::Intact,
+                ReplicaCondition::Lost(_) => ReplicaState::Lost,
+                ReplicaCondition::Diverged => ReplicaState::Diverged,
+            };
+            Some(ReplicaReport { name: config.name.clone(), state, record: config.into() })
+        });
+        let mut replicas = Vec::from_iter(replicas);
+        replicas.sort_by_key(|replica| replica.record.volume);
+        Self {
+            free_bytes: status.space.free_bytes,
+            capacity_bytes: status.space.capacity_bytes,
+            replicas,
+            deleted_volumes: status.deleted_volumes.iter().copied().collect(),
+        }
+    }
+}
+
+impl HostReport {
+    /// Whether the two differ only in stamps, and in free space by at most 5% of the disk.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        self.free_bytes.abs_diff(other.free_bytes) <= self.capacity_bytes / 20
+            && self.deleted_volumes == other.deleted_volumes
+            && self.replicas.len() == other.replicas.len()
+            && self.replicas.iter().zip(&other.replicas).all(|(left, right)| {
+                left.state == right.state && left.record.is_equivalent(&right.record)
+            })
+    }
+}
+
+/// A change that was asked for and is not finished.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    /// Random, so that a node recognizes its own write after a timeout.
+    pub id: u64,
+    pub unix_time: u64,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Only the replicas in `placement` are ever activated.
+    Create {
+        spec: VolumeSpec,
+        placement: Option<(VolumeId, Vec<Member>)>,
+    },
+    Resize {
+        name: String,
+        location: VolumeLocation,
+        size_bytes: u64,
+    },
+    Delete {
+        name: String,
+        location: VolumeLocation,
+        force: bool,
+    },
+    /// `is_acknowledged` is set once the host has stored its flag, which then rules.
+    Drain {
+        host: String,
+        is_acknowledged: bool,
+    },
+    /// `is_racing` says that a call that sets the host's flag may still be in flight.
+    CancelDrain {
+        host: String,
+        is_racing: bool,
+    },
+}
+
+impl Intent {
+    pub fn get_key(&self) -> String {
+        match &self.action {
+            Action::Create { spec, .. } => get_create_key(&spec.name),
+            Action::Resize { location, size_bytes, .. } => {
+                format!("{INTENT_PREFIX}resize/{}/{size_bytes}", location.volume)
+            }
+            Action::Delete { location, .. } => format!("{INTENT_PREFIX}delete/{}", location.volume),
+            Action::Drain { host, .. } | Action::CancelDrain { host, .. } => {
+                format!("{INTENT_PREFIX}drain/{host}")
+            }
+        }
+    }
+
+    pub(crate) fn to_pending(&self, last_error: Option<String>) -> PendingIntent {
+        let (kind, name, volume, size_bytes) = match &self.action {
+            Action::Create { spec, placement } => {
+                let volume = placement.as_ref().map(|(volume, _)| *volume);
+                (IntentKind::Create, &spec.name, volume, Some(spec.size_bytes))
+            }
+            Action::Resize { name, location, size_bytes } => {
+                (IntentKind::Resize, name, Some(location.volume), Some(*size_bytes))
+            }
+            Action::Delete { name, location, .. } => {
+                (IntentKind::Delete, name, Some(location.volume), None)
+            }
+            Action::Drain { host, .. } => (IntentKind::Drain, host, None, None),
+            Action::CancelDrain { host, .. } => (IntentKind::CancelDrain, host, None, None),
+        };
+        let unix_time = self.unix_time;
+        PendingIntent { kind, name: name.clone(), volume, size_bytes, unix_time, last_error }
+    }
+}

@@ -1,0 +1,265 @@
+//! A thin etcd client. It talks to one member, and moves to the next when a request fails.
+
+use std::{
+    error::Error,
+    io,
+    path::Path,
+    sync::{Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use futures::{StreamExt, future::BoxFuture, stream};
+use qvol_core::ClusterId;
+use tonic::{
+    Code, Request, Status,
+    client::Grpc,
+    codegen::http::uri::PathAndQuery,
+    transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity},
+};
+use tonic_prost::ProstCodec;
+
+use super::{etcd_protocol::*, *};
+
+/// Below [`STORE_TIMEOUT`], so that a member that does not answer is noticed here.
+const MEMBER_TIMEOUT: Duration = STORE_TIMEOUT.saturating_sub(Duration::from_millis(100));
+/// A watch response holds up to 1,000 revisions of any size.
+const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+pub(super) struct EtcdStore {
+    endpoints: Vec<Endpoint>,
+    tls: Option<EtcdTls>,
+    /// Starts every key of this cluster.
+    namespace: String,
+    connection: Mutex<Connection>,
+}
+
+struct Connection {
+    /// Selects the endpoint, and tells whether a failure is of the current connection.
+    number: usize,
+    channel: Option<Channel>,
+}
+
+impl EtcdStore {
+    pub(super) fn new(
+        urls: &[String],
+        tls: Option<EtcdTls>,
+        cluster: ClusterId,
+    ) -> io::Result<Self> {
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let parse_endpoint = |url: &String| {
+            let endpoint = Endpoint::from_shared(url.clone()).ok();
+            endpoint.filter(|endpoint| endpoint.uri().scheme_str() == Some(scheme)).ok_or_else(
+                || {
+                    io::Error::other(format!(
+                        "invalid etcd endpoint {url:?}: use https://HOST:PORT with a CA file, or \
+                     http://HOST:PORT without one"
+                    ))
+                },
+            )
+        };
+        let endpoints = urls.iter().map(parse_endpoint).collect::<io::Result<Vec<_>>>()?;
+        if endpoints.is_empty() {
+            return Err(io::Error::other("the list of etcd endpoints is empty: name at least one"));
+        }
+        // Spreads a fleet's connections over the members.
+        let number = std::process::id() as usize;
+        let connection = Mutex::new(Connection { number, channel: None });
+        Ok(Self { endpoints, tls, namespace: format!("/qvol/{cluster}/"), connection })
+    }
+
+    fn lock_connection(&self) -> MutexGuard<'_, Connection> {
+        self.connection.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get_endpoint(&self, number: usize) -> &Endpoint {
+        &self.endpoints[number % self.endpoints.len()]
+    }
+
+    fn get_channel(&self) -> Result<(usize, Channel), Box<dyn Error>> {
+        let mut connection = self.lock_connection();
+        if let Some(channel) = &connection.channel {
+            return Ok((connection.number, channel.clone()));
+        }
+        let mut endpoint = self.get_endpoint(connection.number).clone();
+        if let Some(tls) = &self.tls {
+            let read_file = |path: &Path| {
+                std::fs::read(path).map_err(|error| format!("{}: {error}", path.display()))
+            };
+            let ca = Certificate::from_pem(read_file(&tls.ca_file)?);
+            let mut config = ClientTlsConfig::new().ca_certificate(ca);
+            if let Some((certificate, key)) = &tls.identity_files {
+                config =
+                    config.identity(Identity::from_pem(read_file(certificate)?, read_file(key)?));
+            }
+            endpoint = endpoint.tls_config(config)?;
+        }
+        let channel = endpoint.connect_timeout(MEMBER_TIMEOUT).connect_lazy();
+        Ok((connection.number, connection.channel.insert(channel).clone()))
+    }
+
+    /// Makes one attempt on the current member, and fails over if it does not answer in `timeout`.
+    pub(super) async fn execute_within(
+        &self,
+        request: StoreRequest,
+        timeout: Duration,
+    ) -> StoreResult {
+        let (number, channel) = self.get_channel().map_err(|error| {
+            StoreError::Unavailable(format!("etcd TLS files: {}", get_root_cause(&*error)))
+        })?;
+        let cause = match tokio::time::timeout(timeout, self.send_request(channel, request)).await {
+            Ok(Ok(result)) => return result,
+            Ok(Err(status)) => status.source().map_or(status.message().into(), get_root_cause),
+            Err(_) => format!("no answer within {timeout:?}"),
+        };
+        let mut connection = self.lock_connection();
+        if connection.number == number {
+            *connection = Connection { number: number + 1, channel: None };
+        }
+        Err(StoreError::Unavailable(format!("etcd {}: {cause}", self.get_endpoint(number).uri())))
+    }
+
+    async fn send_request(
+        &self,
+        channel: Channel,
+        request: StoreRequest,
+    ) -> Result<StoreResult, Status> {
+        let mut client = Grpc::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        client.ready().await.map_err(|error| Status::from_error(error.into()))?;
+        let read_range = |range| RequestOp { request_range: Some(range), ..RequestOp::default() };
+        let mut transaction = TxnRequest::default();
+        match request {
+            StoreRequest::Get(keys) => {
+                let ranges = keys
+                    .iter()
+                    .map(|key| RangeRequest { key: self.encode_key(key), ..Default::default() });
+                transaction.success = ranges.map(read_range).collect();
+            }
+            StoreRequest::List { prefix, after_key, limit } => {
+                transaction.success = vec![read_range(RangeRequest {
+                    key: self.encode_key((&format!("{after_key}\0")).max(&prefix)),
+                    range_end: self.encode_prefix_end(&prefix),
+                    limit: limit as u64,
+                })];
+            }
+            StoreRequest::Commit(Transaction { guards, writes }) => {
+                transaction.compare = guards.into_iter().map(|g| self.encode_guard(g)).collect();
+                transaction.success = writes.into_iter().map(|w| self.encode_write(w)).collect();
+            }
+            StoreRequest::ReadChanges { prefix, after, through } => {
+                return self.read_changes(client, &prefix, after, through).await;
+            }
+            StoreRequest::Compact(revision) => return compact_history(client, revision).await,
+        }
+        let path = PathAndQuery::from_static("/etcdserverpb.KV/Txn");
+        let response = client.unary(Request::new(transaction), path, ProstCodec::default()).await?;
+        let TxnResponse { header, succeeded, responses } = response.into_inner();
+        let ranges = responses.into_iter().filter_map(|response| response.response_range);
+        let entries = ranges.flat_map(|range| range.kvs).map(|kv| self.decode_entry(kv, false));
+        let reply = StoreReply { revision: header.revision, entries: entries.collect() };
+        Ok(succeeded.then_some(reply).ok_or(StoreError::Conflict))
+    }
+
+    /// Replays a watch until the change at `through`. etcd never splits a revision over responses.
+    async fn read_changes(
+        &self,
+        mut client: Grpc<Channel>,
+        prefix: &str,
+        after: Revision,
+        through: Revision,
+    ) -> Result<StoreResult, Status> {
+        let create_request = WatchCreateRequest {
+            key: self.encode_key(prefix),
+            range_end: self.encode_prefix_end(prefix),
+            start_revision: after + 1,
+        };
+        // The request stream stays open until this function returns and drops the sender.
+        let (_sender, closed) = futures::channel::mpsc::channel(0);
+        let requests = Request::new(stream::iter([WatchRequest { create_request }]).chain(closed));
+        let path = PathAndQuery::from_static("/etcdserverpb.Watch/Watch");
+        let mut responses = client.streaming(requests, path, ProstCodec::default()).await?;
+        let mut reply = StoreReply { revision: after, entries: Vec::new() };
+        while reply.revision < through {
+            let response: Option<WatchResponse> = responses.get_mut().message().await?;
+            let response = response.ok_or_else(|| Status::unavailable("the watch ended"))?;
+            if response.compact_revision != 0 {
+                return Ok(Err(StoreError::Compacted));
+            } else if response.canceled {
+                return Err(Status::unavailable(response.cancel_reason));
+            }
+            for event in response.events {
+                reply.revision = event.kv.mod_revision;
+                reply.entries.push(self.decode_entry(event.kv, event.is_deletion));
+            }
+        }
+        Ok(Ok(reply))
+    }
+
+    fn encode_key(&self, key: &str) -> Vec<u8> {
+        [&self.namespace, key].concat().into_bytes()
+    }
+
+    /// No UTF-8 text contains the byte 0xff.
+    fn encode_prefix_end(&self, prefix: &str) -> Vec<u8> {
+        [self.encode_key(prefix), vec![0xff]].concat()
+    }
+
+    fn encode_guard(&self, guard: Guard) -> Compare {
+        let key = self.encode_key(guard.get_key());
+        // An absent key has a modification revision of 0.
+        let (result, target, mod_revision, value) = match guard {
+            Guard::Equals(_, Some(value)) => {
+                (COMPARE_RESULT_EQUAL, COMPARE_TARGET_VALUE, None, Some(value.into_bytes()))
+            }
+            Guard::Equals(_, None) => (COMPARE_RESULT_EQUAL, COMPARE_TARGET_MOD, Some(0), None),
+            Guard::WrittenSince(_, since) => {
+                (COMPARE_RESULT_GREATER, COMPARE_TARGET_MOD, Some(since.saturating_sub(1)), None)
+            }
+        };
+        Compare { result, target, key, mod_revision, value }
+    }
+
+    fn encode_write(&self, (key, value): (String, Option<String>)) -> RequestOp {
+        let key = self.encode_key(&key);
+        let mut operation = RequestOp::default();
+        match value {
+            Some(value) => operation.request_put = Some(PutRequest { key, value: value.into() }),
+            None => operation.request_delete_range = Some(DeleteRangeRequest { key }),
+        }
+        operation
+    }
+
+    fn decode_entry(&self, kv: KeyValue, is_deletion: bool) -> Entry {
+        let key = kv.key.get(self.namespace.len()..).unwrap_or_default();
+        Entry {
+            key: String::from_utf8_lossy(key).into_owned(),
+            value: (!is_deletion).then(|| String::from_utf8_lossy(&kv.value).into_owned()),
+            revision: kv.mod_revision,
+        }
+    }
+}
+
+impl Store for EtcdStore {
+    fn execute(&self, request: StoreRequest) -> BoxFuture<'_, StoreResult> {
+        Box::pin(self.execute_within(request, MEMBER_TIMEOUT))
+    }
+}
+
+async fn compact_history(
+    mut client: Grpc<Channel>,
+    revision: Revision,
+) -> Result<StoreResult, Status> {
+    let path = PathAndQuery::from_static("/etcdserverpb.KV/Compact");
+    let request = Request::new(CompactionRequest { revision });
+    let revision =
+        match client.unary(request, path, ProstCodec::<_, CompactionResponse>::default()).await {
+            Ok(response) => response.into_inner().header.revision,
+            // Another client has compacted further, or the store was restored.
+            Err(status) if status.code() == Code::OutOfRange => revision,
+            Err(status) => return Err(status),
+        };
+    Ok(Ok(StoreReply { revision, entries: Vec::new() }))
+}
+
+fn get_root_cause(error: &(dyn Error + 'static)) -> String {
+    error.source().map_or_else(|| error.to_string(), get_root_cause)
+}

@@ -1,1 +1,28 @@
+//! The admin HTTP API, Prometheus metrics, status page, and the API's client.
+//!
+//! Every report is merged from the hosts' own answers, so it needs no coordination store.
+//! `docs/api.md` describes the API.
+#![forbid(unsafe_code)]
 
+mod api;
+mod client;
+mod cluster;
+mod diagnosis;
+mod error;
+mod intents;
+mod latency;
+mod maintenance;
+mod metrics;
+mod page;
+mod recovery;
+mod report;
+mod server;
+mod survey;
+mod uri;
+
+pub use client::Client;
+pub use diagnosis::diagnose_volume;
+pub use error::*;
+pub use report::*;
+pub use server::{ServerOptions, serve};
+pub use uri::{Endpoint, Export};

@@ -23,6 +23,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Show the store, hosts, volumes, resyncs, and what needs attention
+    Status(commands::status::StatusArgs),
+    /// Create, inspect and repair volumes
+    Volume(commands::volume::VolumeArgs),
+    /// List and maintain hosts
+    Host(commands::host::HostArgs),
     /// Check the config file and print the settings in force
     Config(commands::config::ConfigArgs),
     /// Print a shell's completion script
@@ -32,6 +38,9 @@ enum Command {
 fn run_command(cli: Cli) -> anyhow::Result<()> {
     let load_config = || Config::find_and_load(cli.config.as_deref());
     match cli.command {
+        Command::Status(arguments) => arguments.run(&load_config()?),
+        Command::Volume(arguments) => arguments.run(&load_config()?),
+        Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Config(arguments) => arguments.run(&load_config()?),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "qvol", &mut std::io::stdout());

@@ -1,0 +1,338 @@
+//! The routes. Their documentation comments become the OpenAPI document.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    extract::{FromRequest, Path, Query, Request, State, rejection::QueryRejection},
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
+    routing::get,
+};
+use qvol_catalog::Operation;
+use qvol_core::{Call, HostCall, VolumeCall, VolumeState};
+use serde::{Deserialize, de::DeserializeOwned};
+use utoipa::{IntoParams, OpenApi, openapi};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{maintenance::find_host, server::Service, *};
+
+/// Long enough for a takeover, after which the new controller answers.
+const VOLUME_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+type Shared = State<Arc<Service>>;
+type JsonResult<T> = ApiResult<Json<T>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "qvol admin API", description = "Every node serves it, over mutual TLS."),
+    components(schemas(ApiError))
+)]
+struct Document;
+
+/// Returns the router of the whole API, and that of the part that needs no certificate.
+pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
+    let read_only = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(get_metrics))
+        .routes(routes!(get_recent_status))
+        .routes(routes!(get_latency))
+        .merge(page::build_router().into());
+    let (full, mut document) = (read_only.clone())
+        .routes(routes!(get_node))
+        .routes(routes!(get_status))
+        .routes(routes!(list_volumes, create_volumes))
+        .routes(routes!(get_volume, delete_volume))
+        .routes(routes!(resize_volume))
+        .routes(routes!(start_move, abort_move))
+        .routes(routes!(hand_over_volume))
+        .routes(routes!(start_scrub))
+        .routes(routes!(plan_recovery, recover_volume))
+        .routes(routes!(list_intents))
+        .routes(routes!(list_hosts))
+        .routes(routes!(get_nbd_listeners))
+        .routes(routes!(start_drain, cancel_drain))
+        .routes(routes!(check_stop))
+        .routes(routes!(set_resync_limits))
+        .split_for_parts();
+    add_error_responses(&mut document);
+    let full = full.route("/openapi.json", get(Json(document)));
+    (full.with_state(service.clone()), Router::from(read_only).with_state(service.clone()))
+}
+
+fn add_error_responses(document: &mut openapi::OpenApi) {
+    let content = openapi::Content::new(Some(openapi::Ref::from_schema_name("ApiError")));
+    let response = openapi::ResponseBuilder::new()
+        .description("400, 404, 409 or 503, with the cause and the next step")
+        .content("application/json", content)
+        .build();
+    for item in document.paths.paths.values_mut() {
+        let operations = [&mut item.get, &mut item.post, &mut item.put, &mut item.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), response.clone().into());
+        }
+    }
+}
+
+/// A JSON request body whose rejection is an [`ApiError`].
+struct Body<T>(T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> ApiResult<Self> {
+        let result = Json::from_request(request, state).await;
+        result.map(|Json(body)| Self(body)).map_err(|error| ApiError::invalid(error.body_text()))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+struct Name {
+    name: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct DeleteQuery {
+    /// Delete the volume even if a client has it open.
+    force: Option<bool>,
+}
+
+impl Service {
+    /// Calls the volume's controller. `operation` completes "cannot ... NAME".
+    async fn call_controller(
+        &self,
+        name: &str,
+        operation: &str,
+        call: VolumeCall,
+    ) -> ApiResult<()> {
+        let (_, volume) = self.cluster.find_volume(name).await?;
+        tracing::info!(volume = name, ?call, "admin request");
+        let call = Call::Volume(volume.location, call);
+        self.cluster.call(call, VOLUME_CALL_TIMEOUT).await.map(drop).map_err(|error| {
+            let mut error = ApiError::from_call(&format!("{operation} {name}"), &error);
+            if volume.report.state == VolumeState::Unavailable {
+                error.message += " (the volume has no majority)";
+            }
+            error
+        })
+    }
+
+    async fn build_status(&self) -> ApiResult<StatusReport> {
+        let survey = self.cluster.survey_all().await?;
+        let node = survey.get_name(self.cluster.node.get_node_id());
+        Ok(diagnosis::build_status(&survey, node, self.catalog.get_health().into()))
+    }
+}
+
+/// This node's metrics, in the OpenMetrics text format. Also on the read-only listener.
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+async fn get_metrics(State(service): Shared) -> impl IntoResponse {
+    let snapshot = metrics::Snapshot {
+        host: service.cluster.get_host_status(service.cluster.node.get_node_id()).await,
+        event_loop: (service.get_loop_metrics)(),
+        store: service.catalog.get_health(),
+        certificate_expiry: (service.get_certificate_expiry)(),
+    };
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    let text = snapshot.encode_text().map_err(|error| ApiError::unavailable(error.to_string()));
+    ([(CONTENT_TYPE, content_type)], text)
+}
+
+/// Like `/v1/status`, but up to a few seconds old. Also on the read-only listener.
+#[utoipa::path(get, path = "/v1/status/recent", responses((status = OK, body = StatusReport)))]
+async fn get_recent_status(State(service): Shared) -> JsonResult<Arc<StatusReport>> {
+    service.status_cache.get_or_build(service.build_status()).await.map(Json)
+}
+
+/// The recent latency of this node's NBD clients, oldest first. Also on the read-only listener.
+#[utoipa::path(get, path = "/v1/latency", responses((status = OK, body = Vec<LatencySample>)))]
+async fn get_latency(State(service): Shared) -> Json<Vec<LatencySample>> {
+    Json(service.latency.list_samples())
+}
+
+/// This node's name. It answers only if the node's event loop does.
+#[utoipa::path(get, path = "/v1/node", responses((status = OK, body = String, content_type = "application/json")))]
+async fn get_node(State(service): Shared) -> JsonResult<String> {
+    let catalog = service.cluster.get_catalog().await?;
+    let node = service.cluster.node.get_node_id();
+    Ok(Json(catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone())))
+}
+
+/// The store, hosts, volumes by state, resyncs, and what needs attention.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = StatusReport)))]
+async fn get_status(State(service): Shared) -> JsonResult<StatusReport> {
+    service.build_status().await.map(Json)
+}
+
+/// All volumes, by name.
+#[utoipa::path(get, path = "/v1/volumes", responses((status = OK, body = Vec<VolumeReport>)))]
+async fn list_volumes(State(service): Shared) -> JsonResult<Vec<VolumeReport>> {
+    let volumes = service.cluster.survey_all().await?.list_volumes();
+    Ok(Json(volumes.into_iter().map(|volume| volume.report).collect()))
+}
+
+/// Creates volumes, and returns when each is writable or has failed. Needs the store.
+#[utoipa::path(post, path = "/v1/volumes", request_body = CreateRequest, responses((status = OK, body = Vec<CreateOutcome>)))]
+async fn create_volumes(
+    State(service): Shared,
+    Body(request): Body<CreateRequest>,
+) -> JsonResult<Vec<CreateOutcome>> {
+    service.create_volumes(request).await.map(Json)
+}
+
+/// One volume, with its recent events.
+#[utoipa::path(get, path = "/v1/volumes/{name}", params(Name), responses((status = OK, body = VolumeReport)))]
+async fn get_volume(State(service): Shared, Path(path): Path<Name>) -> JsonResult<VolumeReport> {
+    Ok(Json(service.cluster.find_volume(&path.name).await?.1.into_detailed_report()))
+}
+
+/// Deletes a volume and its data. Needs the store.
+#[utoipa::path(delete, path = "/v1/volumes/{name}", params(Name, DeleteQuery), responses((status = OK)))]
+async fn delete_volume(
+    State(service): Shared,
+    Path(path): Path<Name>,
+    query: Result<Query<DeleteQuery>, QueryRejection>,
+) -> ApiResult<()> {
+    let query = query.map_err(|error| ApiError::invalid(error.body_text()))?;
+    let force = query.force == Some(true);
+    service.execute_intent(Operation::DeleteVolume { name: path.name, force }).await
+}
+
+/// Grows a volume. Needs the store.
+#[utoipa::path(put, path = "/v1/volumes/{name}/size", params(Name), request_body = ResizeRequest, responses((status = OK)))]
+async fn resize_volume(
+    State(service): Shared,
+    Path(path): Path<Name>,
+    Body(request): Body<ResizeRequest>,
+) -> ApiResult<()> {
+    service
+        .execute_intent(Operation::ResizeVolume { name: path.name, size_bytes: request.size_bytes })
+        .await
+}
+
+/// Starts to replace the replica on one host. The volume's `is_moving` is true until that ends.
+#[utoipa::path(put, path = "/v1/volumes/{name}/move", params(Name), request_body = MoveRequest, responses((status = OK)))]
+async fn start_move(
+    State(service): Shared,
+    Path(Name { name }): Path<Name>,
+    Body(request): Body<MoveRequest>,
+) -> ApiResult<()> {
+    let (survey, volume) = service.cluster.find_volume(&name).await?;
+    let from = find_host(&survey.catalog, &request.from)?;
+    let to = request.to.map(|to| find_host(&survey.catalog, &to)).transpose()?;
+    // The controller would report success, which hides a mistyped host.
+    if !volume.location.nodes.contains(&from) {
+        return Err(ApiError::refused(format!(
+            "{} holds no replica of {name}; see `qvol volume show {name}`",
+            request.from
+        )));
+    }
+    service.call_controller(&name, "move", VolumeCall::Move { from, to }).await
+}
+
+/// Abandons the membership change in progress.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/move", params(Name), responses((status = OK)))]
+async fn abort_move(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
+    service.call_controller(&path.name, "abort the move of", VolumeCall::AbortMove).await
+}
+
+/// Drains and releases the writer, and clears the fenced clients.
+#[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name), request_body = HandoverRequest, responses((status = OK)))]
+async fn hand_over_volume(
+    State(service): Shared,
+    Path(Name { name }): Path<Name>,
+    Body(request): Body<HandoverRequest>,
+) -> ApiResult<()> {
+    let (survey, volume) = service.cluster.find_volume(&name).await?;
+    // A `qvol attach` frontend is not a host, so reports name it by its id.
+    let find_frontend = |to: String| {
+        let attached_id = to.parse().ok().filter(|_| volume.report.frontends.contains(&to));
+        find_host(&survey.catalog, &to).or_else(|error| attached_id.ok_or(error))
+    };
+    let to = request.to.map(find_frontend).transpose()?;
+    service.call_controller(&name, "hand over", VolumeCall::Handover { to }).await
+}
+
+/// Starts to verify every replica of a volume against its checksums.
+#[utoipa::path(put, path = "/v1/volumes/{name}/scrub", params(Name), responses((status = OK, body = BroadcastReport)))]
+async fn start_scrub(
+    State(service): Shared,
+    Path(path): Path<Name>,
+) -> JsonResult<BroadcastReport> {
+    let (survey, volume) = service.cluster.find_volume(&path.name).await?;
+    let call = HostCall::StartScrub(volume.location.volume);
+    let calls = volume.location.nodes.iter().map(|node| (*node, call.clone()));
+    Ok(Json(service.cluster.broadcast(&survey, calls).await))
+}
+
+/// Says what a recovery would do. Refused while a majority of the replicas answers.
+#[utoipa::path(get, path = "/v1/volumes/{name}/recovery", params(Name), responses((status = OK, body = RecoveryPlan)))]
+async fn plan_recovery(State(service): Shared, Path(path): Path<Name>) -> JsonResult<RecoveryPlan> {
+    Ok(Json(recovery::plan_recovery(&service.cluster.survey_all().await?, &path.name)?.plan))
+}
+
+/// Carries out a recovery plan. Acknowledged writes may be lost.
+#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", params(Name), request_body = RecoveryPlan, responses((status = OK, body = RecoveryReport)))]
+async fn recover_volume(
+    State(service): Shared,
+    Path(path): Path<Name>,
+    Body(plan): Body<RecoveryPlan>,
+) -> JsonResult<RecoveryReport> {
+    // A task of its own, so that a client that disconnects does not cancel the tombstones.
+    let task = async move { recovery::recover_volume(&service.cluster, &path.name, plan).await };
+    tokio::spawn(task).await.map_err(|error| ApiError::unavailable(error.to_string()))?.map(Json)
+}
+
+/// The creates, resizes, deletes and drains that are not finished. Needs the store.
+#[utoipa::path(get, path = "/v1/intents", responses((status = OK, body = Vec<IntentReport>)))]
+async fn list_intents(State(service): Shared) -> JsonResult<Vec<IntentReport>> {
+    service.list_intents().await.map(Json)
+}
+
+/// All hosts, by rack and name.
+#[utoipa::path(get, path = "/v1/hosts", responses((status = OK, body = Vec<HostReport>)))]
+async fn list_hosts(State(service): Shared) -> JsonResult<Vec<HostReport>> {
+    let survey = service.cluster.survey_all().await?;
+    Ok(Json(survey.list_hosts(&survey.list_volumes())))
+}
+
+/// Where one host serves NBD, from this node's cached host list.
+#[utoipa::path(get, path = "/v1/hosts/{name}/nbd", params(Name), responses((status = OK, body = NbdListeners)))]
+async fn get_nbd_listeners(
+    State(service): Shared,
+    Path(path): Path<Name>,
+) -> JsonResult<NbdListeners> {
+    let catalog = service.cluster.get_catalog().await?;
+    let host = &catalog.hosts[&find_host(&catalog, &path.name)?];
+    Ok(Json(NbdListeners { socket: host.nbd_socket.clone(), address: host.nbd_address.clone() }))
+}
+
+/// Starts to move every replica off a host, until its `replica_count` is 0. Needs the store.
+#[utoipa::path(put, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK)))]
+async fn start_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
+    service.execute_intent(Operation::DrainHost(path.name)).await
+}
+
+/// Ends a drain, so that the host admits replicas again. Needs the store.
+#[utoipa::path(delete, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK)))]
+async fn cancel_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
+    service.execute_intent(Operation::CancelDrain(path.name)).await
+}
+
+/// Says whether every volume keeps a majority of complete replicas without these hosts.
+#[utoipa::path(post, path = "/v1/ok-to-stop", request_body = HostSelection, responses((status = OK, body = StopVerdict)))]
+async fn check_stop(
+    State(service): Shared,
+    Body(selection): Body<HostSelection>,
+) -> JsonResult<StopVerdict> {
+    maintenance::check_stop(&service.cluster.survey_all().await?, &selection).map(Json)
+}
+
+/// Overrides the hosts' configured resync limits, across restarts.
+#[utoipa::path(put, path = "/v1/resync-limits", request_body = ResyncLimitsRequest, responses((status = OK, body = BroadcastReport)))]
+async fn set_resync_limits(
+    State(service): Shared,
+    Body(request): Body<ResyncLimitsRequest>,
+) -> JsonResult<BroadcastReport> {
+    maintenance::set_resync_limits(&service.cluster, &request).await.map(Json)
+}

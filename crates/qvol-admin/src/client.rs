@@ -1,0 +1,264 @@
+//! A blocking client of the admin API. Each request goes to the first node that proves to be alive.
+
+use std::{
+    error::Error,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use axum::http::{Method, Request, header};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use rustls::{ClientConfig, pki_types::ServerName};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    net::TcpStream,
+    runtime::Runtime,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsConnector;
+
+use crate::*;
+
+/// The number of addresses being tried doubles after each such interval without an answer.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(80);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than any of the server's own timeouts, whose errors say more.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(150);
+
+type Connection = http1::SendRequest<Full<Bytes>>;
+type TransportResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+pub struct Client {
+    /// `None` only while the client is dropped.
+    runtime: Option<Runtime>,
+    addresses: Vec<String>,
+    /// The index of the address that answered last.
+    preferred_index: AtomicUsize,
+    connector: TlsConnector,
+}
+
+impl Client {
+    /// `addresses` are the `HOST:PORT` of any nodes' admin APIs, the preferred one first.
+    /// `tls_config` must accept any host of the cluster, under any server name.
+    pub fn new(addresses: Vec<String>, tls_config: Arc<ClientConfig>) -> io::Result<Self> {
+        Ok(Self {
+            runtime: Some(tokio::runtime::Builder::new_current_thread().enable_all().build()?),
+            addresses,
+            preferred_index: AtomicUsize::new(0),
+            connector: tls_config.into(),
+        })
+    }
+
+    /// Returns the name of the node that answers.
+    pub fn get_node(&self) -> ApiResult<String> {
+        self.get("/v1/node")
+    }
+
+    pub fn get_status(&self) -> ApiResult<StatusReport> {
+        self.get("/v1/status")
+    }
+
+    pub fn list_volumes(&self) -> ApiResult<Vec<VolumeReport>> {
+        self.get("/v1/volumes")
+    }
+
+    pub fn get_volume(&self, name: &str) -> ApiResult<VolumeReport> {
+        self.get(&format_path("volumes", name, "")?)
+    }
+
+    pub fn create_volumes(&self, request: &CreateRequest) -> ApiResult<Vec<CreateOutcome>> {
+        self.send(Method::POST, "/v1/volumes", Some(request))
+    }
+
+    pub fn resize_volume(&self, name: &str, size_bytes: u64) -> ApiResult<()> {
+        let request = ResizeRequest { size_bytes };
+        self.send(Method::PUT, &format_path("volumes", name, "/size")?, Some(request))
+    }
+
+    pub fn delete_volume(&self, name: &str, force: bool) -> ApiResult<()> {
+        let path = format_path("volumes", name, &format!("?force={force}"))?;
+        self.send(Method::DELETE, &path, None::<()>)
+    }
+
+    pub fn start_move(&self, name: &str, request: &MoveRequest) -> ApiResult<()> {
+        self.send(Method::PUT, &format_path("volumes", name, "/move")?, Some(request))
+    }
+
+    pub fn abort_move(&self, name: &str) -> ApiResult<()> {
+        self.send(Method::DELETE, &format_path("volumes", name, "/move")?, None::<()>)
+    }
+
+    pub fn hand_over_volume(&self, name: &str, to: Option<String>) -> ApiResult<()> {
+        let request = HandoverRequest { to };
+        self.send(Method::POST, &format_path("volumes", name, "/handover")?, Some(request))
+    }
+
+    pub fn start_scrub(&self, name: &str) -> ApiResult<BroadcastReport> {
+        self.send(Method::PUT, &format_path("volumes", name, "/scrub")?, None::<()>)
+    }
+
+    pub fn plan_recovery(&self, name: &str) -> ApiResult<RecoveryPlan> {
+        self.get(&format_path("volumes", name, "/recovery")?)
+    }
+
+    pub fn recover_volume(&self, name: &str, plan: &RecoveryPlan) -> ApiResult<RecoveryReport> {
+        self.send(Method::POST, &format_path("volumes", name, "/recovery")?, Some(plan))
+    }
+
+    pub fn list_intents(&self) -> ApiResult<Vec<IntentReport>> {
+        self.get("/v1/intents")
+    }
+
+    pub fn list_hosts(&self) -> ApiResult<Vec<HostReport>> {
+        self.get("/v1/hosts")
+    }
+
+    pub fn get_nbd_listeners(&self, host: &str) -> ApiResult<NbdListeners> {
+        self.get(&format_path("hosts", host, "/nbd")?)
+    }
+
+    pub fn set_draining(&self, host: &str, is_draining: bool) -> ApiResult<()> {
+        let method = if is_draining { Method::PUT } else { Method::DELETE };
+        self.send(method, &format_path("hosts", host, "/drain")?, None::<()>)
+    }
+
+    pub fn check_stop(&self, selection: &HostSelection) -> ApiResult<StopVerdict> {
+        self.send(Method::POST, "/v1/ok-to-stop", Some(selection))
+    }
+
+    pub fn set_resync_limits(&self, request: &ResyncLimitsRequest) -> ApiResult<BroadcastReport> {
+        self.send(Method::PUT, "/v1/resync-limits", Some(request))
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> ApiResult<T> {
+        self.send(Method::GET, path, None::<()>)
+    }
+
+    fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<impl Serialize>,
+    ) -> ApiResult<T> {
+        let body = body.map(|body| serde_json::to_vec(&body)).transpose();
+        let body =
+            Bytes::from(body.map_err(|e| ApiError::invalid(e.to_string()))?.unwrap_or_default());
+        let is_read = method == Method::GET;
+        let time_limit = if is_read { READ_TIMEOUT } else { CHANGE_TIMEOUT };
+        let runtime = self.runtime.as_ref().expect("the runtime lives until the client is dropped");
+        runtime.block_on(async {
+            // Only a read is repeated: the outcome of an interrupted change is unknown.
+            let mut can_retry = is_read;
+            loop {
+                let (address, mut connection) = self.connect_to_any().await?;
+                let exchange = exchange_json(&mut connection, method.clone(), path, body.clone());
+                match limit_time(time_limit, exchange).await {
+                    Ok(result) => return result,
+                    Err(_) if can_retry => can_retry = false,
+                    Err(error) => {
+                        return Err(ApiError::unavailable(format!(
+                            "the node at {address} did not finish {method} {path}: {error}; check \
+                             the outcome with `qvol status`, and retry"
+                        )));
+                    }
+                }
+            }
+        })
+    }
+
+    async fn connect_to_any(&self) -> ApiResult<(&str, Connection)> {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut attempts: FuturesUnordered<_> = (0..self.addresses.len())
+            .map(|rank| async move {
+                let index = (first_index + rank) % self.addresses.len();
+                sleep(ATTEMPT_INTERVAL * (rank + 1).ilog2()).await;
+                (index, limit_time(CONNECT_TIMEOUT, self.connect(&self.addresses[index])).await)
+            })
+            .collect();
+        let mut failures = Vec::new();
+        while let Some((index, result)) = attempts.next().await {
+            match result {
+                Ok(connection) => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    return Ok((&self.addresses[index], connection));
+                }
+                Err(error) => failures.push(format!("{}: {error}", self.addresses[index])),
+            }
+        }
+        failures.truncate(3);
+        Err(ApiError::unavailable(format!(
+            "no node answers at the config's {} admin addresses ({}); check that the nodes run \
+             and that the credentials belong to this cluster",
+            self.addresses.len(),
+            failures.join("; ")
+        )))
+    }
+
+    /// The kernel accepts connections for a paused process, so only an answer proves a node alive.
+    async fn connect(&self, address: &str) -> TransportResult<Connection> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let server_name = ServerName::from(stream.peer_addr()?.ip());
+        let stream = self.connector.connect(server_name, stream).await?;
+        let (mut connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(driver);
+        exchange_json::<String>(&mut connection, Method::GET, "/v1/node", Bytes::new()).await??;
+        Ok(connection)
+    }
+}
+
+impl Drop for Client {
+    /// Does not wait for the name lookups of attempts that another address has overtaken.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// A valid name needs no escaping in a path.
+fn format_path(collection: &str, name: &str, suffix: &str) -> ApiResult<String> {
+    qvol_core::validate_name(name).map_err(ApiError::invalid)?;
+    Ok(format!("/v1/{collection}/{name}{suffix}"))
+}
+
+async fn limit_time<T>(
+    limit: Duration,
+    future: impl Future<Output = TransportResult<T>>,
+) -> TransportResult<T> {
+    timeout(limit, future).await.map_err(|_| format!("no answer within {limit:?}"))?
+}
+
+/// The outer error is the connection's, and the inner one the server's.
+async fn exchange_json<T: DeserializeOwned>(
+    connection: &mut Connection,
+    method: Method,
+    path: &str,
+    body: Bytes,
+) -> TransportResult<ApiResult<T>> {
+    let request = Request::builder()
+        .method(method)
+        .uri(path)
+        .header(header::HOST, "qvol")
+        .header(header::CONTENT_TYPE, "application/json")
+        .body(Full::new(body))?;
+    let describe_error = |error: hyper::Error| error.source().unwrap_or(&error).to_string();
+    connection.ready().await.map_err(describe_error)?;
+    let response = connection.send_request(request).await.map_err(describe_error)?;
+    let status = response.status();
+    let body = response.into_body().collect().await?.to_bytes();
+    if status.is_success() {
+        Ok(Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?))
+    } else {
+        Ok(Err(serde_json::from_slice(&body).map_err(|_| format!("HTTP status {status}"))?))
+    }
+}

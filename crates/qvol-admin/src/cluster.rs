@@ -1,0 +1,165 @@
+//! Calls to the cluster through the local node. Nothing here touches the store.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use qvol_core::{
+    Call, CallError, CallResult, CatalogSnapshot, HostCall, HostStatus, NodeClient, NodeId, Reply,
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{
+    ApiError, ApiResult, BroadcastReport, HostFailure,
+    survey::{Survey, SurveyedVolume},
+};
+
+/// A host that has not answered by then is unreachable. Leaves room for `qvol status` to finish
+/// within 2 s.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// For calls that write to a host's disk.
+const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
+const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Cluster {
+    pub node: Arc<dyn NodeClient>,
+    /// Bounds the surveys of all hosts that run at once.
+    pub survey_permits: Semaphore,
+}
+
+impl Cluster {
+    /// Makes a call, and repeats it while its target is busy. The timeout is enforced here too, so
+    /// that a stuck event loop cannot hold a request.
+    pub async fn call(&self, call: Call, timeout: Duration) -> CallResult {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let remaining = deadline.saturating_duration_since(Instant::now());
+            self.node.start_call(
+                call.clone(),
+                remaining,
+                Box::new(|result| drop(sender.send(result))),
+            );
+            let Ok(Ok(result)) = timeout_at(deadline, receiver).await else {
+                return Err(CallError::Timeout);
+            };
+            let can_retry = Instant::now() + 4 * BUSY_RETRY_INTERVAL < deadline;
+            if !(can_retry && matches!(result, Err(CallError::Busy(_)))) {
+                return result;
+            }
+            sleep(BUSY_RETRY_INTERVAL).await;
+        }
+    }
+
+    pub async fn get_catalog(&self) -> ApiResult<CatalogSnapshot> {
+        match self.call(Call::GetCatalog, STATUS_TIMEOUT).await {
+            Ok(Reply::Catalog(catalog)) => Ok(catalog),
+            _ => Err(ApiError::unavailable("the node's event loop does not answer; check its log")),
+        }
+    }
+
+    pub async fn get_host_status(&self, node: NodeId) -> Option<HostStatus> {
+        match self.call(Call::Host(node, HostCall::GetStatus), STATUS_TIMEOUT).await {
+            Ok(Reply::Host(status)) => Some(*status),
+            _ => None,
+        }
+    }
+
+    /// Asks every known host for its status.
+    pub async fn survey_all(&self) -> ApiResult<Survey> {
+        let _permit = self.survey_permits.acquire().await;
+        let catalog = self.get_catalog().await?;
+        let nodes: Vec<NodeId> = catalog.hosts.keys().copied().collect();
+        Ok(self.survey_hosts(catalog, &nodes).await)
+    }
+
+    pub async fn survey_hosts(&self, catalog: CatalogSnapshot, nodes: &[NodeId]) -> Survey {
+        let statuses = join_all(nodes.iter().map(|node| self.get_host_status(*node))).await;
+        let answers =
+            nodes.iter().zip(statuses).filter_map(|(node, status)| Some((*node, status?)));
+        Survey { catalog, answers: answers.collect() }
+    }
+
+    /// Asks `first_nodes`, and every node that appears in their configs of the volume `name`.
+    async fn survey_volume(
+        &self,
+        catalog: CatalogSnapshot,
+        name: &str,
+        first_nodes: &[NodeId],
+    ) -> Survey {
+        let mut answers = BTreeMap::new();
+        let mut asked_nodes = BTreeSet::new();
+        let mut pending = FuturesUnordered::new();
+        let mut named_nodes = first_nodes.to_vec();
+        loop {
+            for node in named_nodes.drain(..).filter(|node| asked_nodes.insert(*node)) {
+                pending.push(async move { (node, self.get_host_status(node).await) });
+            }
+            match pending.next().await {
+                Some((node, Some(status))) => {
+                    named_nodes = list_named_nodes(&status, name);
+                    named_nodes.retain(|node| catalog.hosts.contains_key(node));
+                    answers.insert(node, status);
+                }
+                Some((_, None)) => {}
+                None => return Survey { catalog, answers },
+            }
+        }
+    }
+
+    /// Surveys the volume's own nodes or, if the cached catalog does not lead to it, all hosts.
+    pub async fn find_volume(&self, name: &str) -> ApiResult<(Survey, SurveyedVolume)> {
+        qvol_core::validate_name(name).map_err(ApiError::invalid)?;
+        let catalog = self.get_catalog().await?;
+        if let Some(location) = catalog.volumes.get(name) {
+            let survey = self.survey_volume(catalog.clone(), name, &location.nodes).await;
+            if let Ok(volume) = survey.find_volume(name)
+                && volume.config.is_some()
+            {
+                return Ok((survey, volume));
+            }
+        }
+        let survey = self.survey_all().await?;
+        let volume = survey.find_volume(name)?;
+        Ok((survey, volume))
+    }
+
+    /// Makes all `calls` at once, and reports their outcomes by host name.
+    pub async fn broadcast(
+        &self,
+        survey: &Survey,
+        calls: impl Iterator<Item = (NodeId, HostCall)>,
+    ) -> BroadcastReport {
+        let mut results = join_all(calls.map(|(node, call)| async move {
+            (survey.get_name(node), self.call(Call::Host(node, call), BROADCAST_TIMEOUT).await)
+        }))
+        .await;
+        results.sort_by(|left, right| left.0.cmp(&right.0));
+        let mut report = BroadcastReport::default();
+        for (node, result) in results {
+            match result {
+                Ok(_) => report.succeeded.push(node),
+                Err(error) => report.failed.push(HostFailure { node, error: error.to_string() }),
+            }
+        }
+        report
+    }
+}
+
+/// Returns the members and controllers in the configs of the volume `name` that `status` holds.
+fn list_named_nodes(status: &HostStatus, name: &str) -> Vec<NodeId> {
+    let replica_configs = status.replicas.iter().filter_map(|replica| replica.config.as_ref());
+    replica_configs
+        .chain(status.volumes.iter().map(|controlled| &controlled.config))
+        .filter(|config| config.name == name)
+        .flat_map(|config| {
+            config.get_members().map(|member| member.node).chain([config.stamp.epoch.node])
+        })
+        .collect()
+}

@@ -1,0 +1,257 @@
+//! Turns a survey into the status report: what is wrong, since when, why, and what to do.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use qvol_core::{HostStatus, ReplicaCondition, VolumeState};
+
+use crate::{survey::Survey, *};
+
+/// Well below the 30 s after which a guest remounts its disk read-only.
+const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+
+pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> StatusReport {
+    let volumes = survey.list_volumes();
+    let hosts = survey.list_hosts(&volumes);
+    let mut counts = VolumeCounts { total: volumes.len(), ..VolumeCounts::default() };
+    let mut resyncs = Vec::new();
+    let mut problems = diagnose_hosts(&hosts);
+    for volume in volumes.iter().map(|volume| &volume.report) {
+        *match volume.state {
+            VolumeState::Healthy => &mut counts.healthy,
+            VolumeState::Rebuilding => &mut counts.rebuilding,
+            VolumeState::Degraded => &mut counts.degraded,
+            VolumeState::Unavailable => &mut counts.unavailable,
+            VolumeState::Unknown => &mut counts.unknown,
+        } += 1;
+        resyncs.extend(volume.replicas.iter().filter_map(|replica| {
+            Some(ResyncReport {
+                progress: replica.resync?,
+                volume: volume.name.clone(),
+                node: replica.node.clone(),
+                size_bytes: volume.size_bytes,
+            })
+        }));
+        problems.extend(diagnose_volume(volume));
+    }
+    problems.extend(survey.answers.values().flat_map(diagnose_node));
+    problems.extend(diagnose_suspension(survey));
+    problems.extend(diagnose_store(&store));
+    problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
+    resyncs.sort_by_key(|resync| !resync.progress.is_running);
+    StatusReport { node, store, hosts, volumes: counts, resyncs, problems }
+}
+
+impl Problem {
+    fn new(kind: ProblemKind, subject: String, cause: String, action: String) -> Self {
+        use ProblemKind::*;
+        let severity = match kind {
+            VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged => {
+                Severity::Critical
+            }
+            HostUnreachable | HostFull | ReplacementSuspended | StoreUnavailable
+            | WriterDisplaced | VolumeDegraded => Severity::Warning,
+            VolumeRebuilding => Severity::Info,
+        };
+        Self { severity, kind, subject, age_seconds: None, cause, action }
+    }
+}
+
+/// Returns what is wrong with one volume.
+pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
+    let name = &volume.name;
+    let mut problems = Vec::new();
+    if let Some((kind, summary, action)) = diagnose_state(volume) {
+        let details: Vec<String> = volume.replicas.iter().filter_map(describe_defect).collect();
+        let separator = if details.is_empty() { "" } else { ": " };
+        let cause = format!("{summary}{separator}{}", details.join(", "));
+        let problem = Problem::new(kind, format!("volume {name}"), cause, action);
+        problems.push(Problem { age_seconds: volume.state_age_seconds, ..problem });
+    }
+    if volume.failed_read_count > 0 {
+        problems.push(Problem::new(
+            ProblemKind::DataCorrupt,
+            format!("volume {name}"),
+            format!("{} reads failed because every copy is corrupt", volume.failed_read_count),
+            "restore the affected files from a backup; overwriting a block repairs it".into(),
+        ));
+    }
+    problems
+}
+
+/// Returns the kind, summary and action for a volume that is not healthy.
+fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, String)> {
+    let name = &volume.name;
+    let list_nodes = |is_selected: fn(&ReplicaReport) -> bool| -> Vec<&str> {
+        let replicas = volume.replicas.iter().filter(|replica| is_selected(replica));
+        replicas.map(|replica| replica.node.as_str()).collect()
+    };
+    let unreachable = list_nodes(|r| r.state == ReplicaState::Unreachable && r.fault.is_none());
+    let full = list_nodes(|replica| replica.fault == Some(ReplicaFault::Full));
+    let lost = list_nodes(|replica| replica.fault == Some(ReplicaFault::Lost));
+    let recover = format!("`qvol volume recover {name}`");
+    Some(match volume.state {
+        VolumeState::Healthy => return None,
+        VolumeState::Rebuilding => (
+            ProblemKind::VolumeRebuilding,
+            "rebuilding",
+            "wait; `qvol host resync-limits` changes the rate".into(),
+        ),
+        VolumeState::Degraded => {
+            let action = match (unreachable.first(), full.first()) {
+                (Some(node), _) => format!(
+                    "start {node}, wait for replace_delay, or run \
+                     `qvol volume move {name} --from {node}`"
+                ),
+                (_, Some(node)) => {
+                    format!("free space on {node}, or run `qvol volume move {name} --from {node}`")
+                }
+                _ => "wait for the replacement, which needs a host with free space".into(),
+            };
+            (ProblemKind::VolumeDegraded, "degraded", action)
+        }
+        VolumeState::Unavailable => {
+            let action = if !unreachable.is_empty() {
+                format!("start {}; if gone for good, run {recover}", unreachable.join(" or "))
+            } else if !full.is_empty() {
+                format!("free space on {}", full.join(" or "))
+            } else if lost.len() * 2 >= volume.replicas.len() {
+                format!("a majority of the disks lost data; run {recover}")
+            } else {
+                "if the takeover does not finish in seconds, check the links between its hosts"
+                    .into()
+            };
+            (ProblemKind::VolumeUnavailable, "unavailable, requests block", action)
+        }
+        VolumeState::Unknown => {
+            let action = match unreachable.join(", ") {
+                nodes if nodes.is_empty() => {
+                    "repeat the command; if it lasts, check the links".into()
+                }
+                nodes => format!("check the node and network of {nodes}"),
+            };
+            (ProblemKind::VolumeUnknown, "unknown, no controller confirms a majority", action)
+        }
+    })
+}
+
+/// Says what keeps a replica from being complete, if anything does.
+pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
+    let defect = match (replica.fault, replica.state, replica.role) {
+        (Some(ReplicaFault::Full), ..) => "is full",
+        (Some(ReplicaFault::Lost), ..) => "lost its replica",
+        (Some(ReplicaFault::Diverged), ..) => "has diverged",
+        (None, ReplicaState::Unreachable, _) => "is unreachable",
+        (None, _, ReplicaRole::Learner) => "is receiving a new replica",
+        (None, ReplicaState::Stale, _) => "is stale",
+        (None, ReplicaState::Complete, _) => return None,
+    };
+    Some(format!("{} {defect}", replica.node))
+}
+
+/// Reports full and unreachable hosts. A rack that is entirely unreachable is one problem.
+fn diagnose_hosts(hosts: &[HostReport]) -> Vec<Problem> {
+    let mut racks: BTreeMap<&str, Vec<&HostReport>> = BTreeMap::new();
+    for host in hosts {
+        racks.entry(&host.rack).or_default().push(host);
+    }
+    let mut problems = Vec::new();
+    for (rack, hosts) in racks {
+        let is_down = hosts.iter().all(|host| host.state == HostState::Unreachable);
+        if is_down && !rack.is_empty() && hosts.len() > 1 {
+            let problem = Problem::new(
+                ProblemKind::HostUnreachable,
+                format!("rack {rack}"),
+                format!("none of its {} hosts answers", hosts.len()),
+                "check the rack's power and switch".into(),
+            );
+            problems.insert(0, problem);
+        } else {
+            problems.extend(hosts.into_iter().filter_map(diagnose_host));
+        }
+    }
+    problems
+}
+
+fn diagnose_host(host: &HostReport) -> Option<Problem> {
+    let name = &host.name;
+    let (kind, cause, action) = match host.state {
+        // A drained host is expected to be switched off.
+        HostState::Unreachable if host.is_draining && host.replica_count == 0 => return None,
+        HostState::Unreachable => (
+            ProblemKind::HostUnreachable,
+            format!("no answer from {}; replicas there: {}", host.peer_address, host.replica_count),
+            format!("start its node; if it is gone for good, run `qvol host drain {name}`"),
+        ),
+        HostState::Full => (
+            ProblemKind::HostFull,
+            "its disk is full, so its replicas miss writes".into(),
+            format!("free space, or run `qvol volume move VOLUME --from {name}`"),
+        ),
+        HostState::Up | HostState::Draining => return None,
+    };
+    Some(Problem::new(kind, format!("host {name}"), cause, action))
+}
+
+/// Reports what only one node can know: its clients' stalls and its diverged replicas.
+fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
+    let node = &status.host.name;
+    let mut problems = Vec::new();
+    for attachment in &status.attachments {
+        let name = &attachment.name;
+        if attachment.is_displaced {
+            problems.push(Problem::new(
+                ProblemKind::WriterDisplaced,
+                format!("volume {name}"),
+                format!("a client on {node} is fenced, because another writer took over"),
+                format!("stop that client, or run `qvol volume handover {name} --to {node}`"),
+            ));
+        } else if let Some(age) = attachment.oldest_request_age.filter(|a| *a >= STALL_THRESHOLD) {
+            let problem = Problem::new(
+                ProblemKind::RequestStalled,
+                format!("volume {name}"),
+                format!("a request on {node} is unanswered"),
+                format!("check the replicas and the writer in `qvol volume show {name}`"),
+            );
+            problems.push(Problem { age_seconds: Some(age.as_secs()), ..problem });
+        }
+    }
+    for replica in status.replicas.iter().filter(|r| r.condition == ReplicaCondition::Diverged) {
+        let name = replica.config.as_ref().map_or(replica.volume.to_string(), |c| c.name.clone());
+        problems.push(Problem::new(
+            ProblemKind::ReplicaDiverged,
+            format!("volume {name}"),
+            format!("the replica on {node} holds acknowledged writes that the volume lacks"),
+            "a disk was rolled back; check the guest's data (runbook: QvolReplicaDiverged)".into(),
+        ));
+    }
+    problems
+}
+
+fn diagnose_suspension(survey: &Survey) -> Option<Problem> {
+    let host_count = survey.answers.values().filter(|host| host.is_replacement_suspended).count();
+    (host_count > 0).then(|| {
+        Problem::new(
+            ProblemKind::ReplacementSuspended,
+            "cluster".into(),
+            format!(
+                "{host_count} hosts replace no absent replica, because too many peers are down"
+            ),
+            "start the hosts, or replace replicas with `qvol volume move`".into(),
+        )
+    })
+}
+
+fn diagnose_store(store: &StoreReport) -> Option<Problem> {
+    (!store.is_available).then(|| Problem {
+        age_seconds: store.state_age_seconds,
+        ..Problem::new(
+            ProblemKind::StoreUnavailable,
+            "store".into(),
+            store.error.clone().unwrap_or_else(|| "no answer yet".into()),
+            format!(
+                "repair {}; volumes serve, but create, resize, delete and drain wait",
+                store.kind
+            ),
+        )
+    })
+}

@@ -1,0 +1,76 @@
+//! The one error type of the API, on both sides of the connection.
+
+use axum::{
+    Json,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use qvol_core::CallError;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorKind {
+    /// Status 400.
+    Invalid,
+    /// Status 404.
+    NotFound,
+    /// Status 409: the cluster's state does not allow the request.
+    Refused,
+    /// Status 503: the request may or may not have taken effect, and can be repeated.
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub kind: ErrorKind,
+    /// The cause and the next step.
+    pub message: String,
+}
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+impl ApiError {
+    pub(crate) fn invalid(message: impl Into<String>) -> Self {
+        Self { kind: ErrorKind::Invalid, message: message.into() }
+    }
+
+    pub(crate) fn not_found(message: impl Into<String>) -> Self {
+        Self { kind: ErrorKind::NotFound, message: message.into() }
+    }
+
+    pub(crate) fn refused(message: impl Into<String>) -> Self {
+        Self { kind: ErrorKind::Refused, message: message.into() }
+    }
+
+    pub(crate) fn unavailable(message: impl Into<String>) -> Self {
+        Self { kind: ErrorKind::Unavailable, message: message.into() }
+    }
+
+    /// Describes the failure of a call. `operation` completes "cannot ...".
+    pub(crate) fn from_call(operation: &str, error: &CallError) -> Self {
+        let message = format!("cannot {operation}: {error}");
+        match error {
+            CallError::Timeout => Self::unavailable(format!(
+                "{message}; it may still take effect, so check `qvol status` and retry"
+            )),
+            CallError::Busy(_) => Self::unavailable(format!("{message}; retry later")),
+            CallError::NotFound | CallError::Deleted => Self::not_found(message),
+            CallError::Refused(_) => Self::refused(message),
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = match self.kind {
+            ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Refused => StatusCode::CONFLICT,
+            ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(self)).into_response()
+    }
+}

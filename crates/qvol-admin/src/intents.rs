@@ -1,0 +1,86 @@
+//! The requests that need the store: they become intents, which the catalog's reconciler finishes.
+
+use std::time::{Duration, SystemTime};
+
+use qvol_catalog::{IntentError, Operation, StoreHealth, StoreState, VolumeSpec};
+
+use crate::{server::Service, *};
+
+const CREATE_TIMEOUT: Duration = Duration::from_secs(90);
+const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Service {
+    pub async fn create_volumes(&self, request: CreateRequest) -> ApiResult<Vec<CreateOutcome>> {
+        let CreateRequest { names, size_bytes, nodes } = request;
+        if !(1..=MAX_CREATE_BATCH).contains(&names.len()) || nodes.len() > qvol_core::REPLICA_COUNT
+        {
+            return Err(ApiError::invalid(format!(
+                "the request has {} names and {} nodes: give 1 to {MAX_CREATE_BATCH} names and at \
+                 most 3 nodes",
+                names.len(),
+                nodes.len()
+            )));
+        }
+        let specs = names.iter().map(|name| VolumeSpec {
+            name: name.clone(),
+            size_bytes,
+            nodes: nodes.clone(),
+        });
+        let results = self.catalog.create_volumes(specs.collect(), CREATE_TIMEOUT).await?;
+        let errors = results.into_iter().map(|result| result.err().map(ApiError::from));
+        Ok(names
+            .into_iter()
+            .zip(errors)
+            .map(|(name, error)| CreateOutcome { name, error })
+            .collect())
+    }
+
+    pub async fn execute_intent(&self, operation: Operation) -> ApiResult<()> {
+        tracing::info!(?operation, "admin request");
+        Ok(self.catalog.execute(operation, INTENT_TIMEOUT).await.map(drop)?)
+    }
+
+    pub async fn list_intents(&self) -> ApiResult<Vec<IntentReport>> {
+        let intents = self.catalog.list_intents(INTENT_TIMEOUT).await?;
+        let reports = intents.into_iter().map(|intent| IntentReport {
+            kind: intent.kind,
+            name: intent.name,
+            age_seconds: get_unix_time().saturating_sub(intent.unix_time),
+            last_error: intent.last_error,
+        });
+        Ok(reports.collect())
+    }
+}
+
+pub fn get_unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+impl From<StoreHealth> for StoreReport {
+    fn from(health: StoreHealth) -> Self {
+        let is_available = health.state == StoreState::Available;
+        Self {
+            kind: health.kind,
+            is_available,
+            state_age_seconds: (health.state != StoreState::Unknown)
+                .then(|| get_unix_time().saturating_sub(health.since_unix_time)),
+            error: health.last_error.filter(|_| !is_available),
+            is_repairing: health.is_repairing,
+            reconciler: health.reconciler,
+        }
+    }
+}
+
+impl From<IntentError> for ApiError {
+    fn from(error: IntentError) -> Self {
+        use IntentError::*;
+        match error {
+            Invalid(message) => Self::invalid(message),
+            NotFound(message) => Self::not_found(message),
+            AlreadyExists(message) | Refused(message) => Self::refused(message),
+            Unavailable(message) | UnknownOutcome(message) | Pending(message) => {
+                Self::unavailable(message)
+            }
+        }
+    }
+}

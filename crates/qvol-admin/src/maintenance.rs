@@ -1,0 +1,128 @@
+//! Host maintenance without the store: whether hosts may stop, and live resync limits.
+
+use std::collections::BTreeSet;
+
+use bytesize::ByteSize;
+use qvol_core::{CatalogSnapshot, HostCall, NodeId, ResyncLimits, VolumeState};
+
+use crate::{
+    cluster::Cluster,
+    diagnosis::describe_defect,
+    survey::{Survey, SurveyedVolume},
+    *,
+};
+
+pub fn find_host(catalog: &CatalogSnapshot, name: &str) -> ApiResult<NodeId> {
+    qvol_core::validate_name(name).map_err(ApiError::invalid)?;
+    Some(NodeId::from_name(name))
+        .filter(|node| catalog.hosts.contains_key(node))
+        .ok_or_else(|| ApiError::not_found(format!("no host {name:?}; see `qvol host list`")))
+}
+
+fn select_hosts(catalog: &CatalogSnapshot, selection: &HostSelection) -> ApiResult<Vec<NodeId>> {
+    let named_nodes = selection.nodes.iter().map(|name| find_host(catalog, name));
+    let mut nodes = named_nodes.collect::<ApiResult<BTreeSet<NodeId>>>()?;
+    if let Some(rack) = &selection.rack {
+        qvol_core::validate_name(rack).map_err(ApiError::invalid)?;
+        let mut hosts = catalog.hosts.iter().filter(|(_, host)| host.rack == *rack).peekable();
+        if hosts.peek().is_none() {
+            return Err(ApiError::not_found(format!("no rack {rack:?}; see `qvol host list`")));
+        }
+        nodes.extend(hosts.map(|(node, _)| *node));
+    }
+    Ok(nodes.into_iter().collect())
+}
+
+/// Decides whether every volume keeps a majority of complete replicas without the selected hosts.
+pub fn check_stop(survey: &Survey, selection: &HostSelection) -> ApiResult<StopVerdict> {
+    let nodes = select_hosts(&survey.catalog, selection)?;
+    if nodes.is_empty() {
+        return Err(ApiError::invalid("name at least one host, or a rack"));
+    }
+    let blockers: Vec<StopBlocker> = (survey.list_volumes().iter())
+        .filter(|volume| volume.location.nodes.iter().any(|node| nodes.contains(node)))
+        .filter_map(|volume| find_blocker(volume, &nodes))
+        .collect();
+    let attached_volumes: BTreeSet<String> = (nodes.iter())
+        .filter_map(|node| survey.answers.get(node))
+        .flat_map(|host| &host.attachments)
+        .filter(|attachment| attachment.connection_count > 0)
+        .map(|attachment| attachment.name.clone())
+        .collect();
+    let names: BTreeSet<String> = nodes.iter().map(|node| survey.get_name(*node)).collect();
+    Ok(StopVerdict {
+        is_ok: blockers.is_empty(),
+        nodes: names.into_iter().collect(),
+        blockers,
+        attached_volumes: attached_volumes.into_iter().collect(),
+    })
+}
+
+/// A stale replica would keep the volume writable, but some blocks would be left with one copy.
+fn find_blocker(volume: &SurveyedVolume, stopping: &[NodeId]) -> Option<StopBlocker> {
+    let report = &volume.report;
+    let cause = match (&volume.config, report.state) {
+        (None, _) | (_, VolumeState::Unknown) => "its state is unknown".to_owned(),
+        (_, VolumeState::Unavailable) => "it is unavailable".to_owned(),
+        (Some(config), _) => {
+            let replicas = || config.get_members().zip(&report.replicas);
+            let keeps_quorum = config.has_quorum(|voter| {
+                !stopping.contains(&voter.node)
+                    && replicas().any(|(member, replica)| {
+                        member == voter && replica.state == ReplicaState::Complete
+                    })
+            });
+            if keeps_quorum {
+                return None;
+            }
+            let causes = replicas().filter_map(|(member, replica)| {
+                let stops = stopping.contains(&member.node);
+                stops
+                    .then(|| format!("{} stops", replica.node))
+                    .or_else(|| describe_defect(replica))
+            });
+            causes.collect::<Vec<_>>().join(", ")
+        }
+    };
+    Some(StopBlocker { volume: report.name.clone(), cause })
+}
+
+/// Changes no host unless the new limits are valid on every selected host that answers.
+pub async fn set_resync_limits(
+    cluster: &Cluster,
+    request: &ResyncLimitsRequest,
+) -> ApiResult<BroadcastReport> {
+    let has_limit = request.concurrency.is_some()
+        || request.max_bytes_per_second.is_some()
+        || request.min_bytes_per_second.is_some();
+    if request.reset == has_limit {
+        return Err(ApiError::invalid("give either `reset` or at least one limit"));
+    }
+    let catalog = cluster.get_catalog().await?;
+    let mut nodes = select_hosts(&catalog, &request.hosts)?;
+    if nodes.is_empty() {
+        nodes.extend(catalog.hosts.keys());
+    }
+    let survey = cluster.survey_hosts(catalog, &nodes).await;
+    let mut calls = Vec::new();
+    for (node, host) in &survey.answers {
+        let limits = has_limit.then(|| merge_limits(host.resync_limits, request)).transpose()?;
+        calls.push((*node, HostCall::SetResyncLimits(limits)));
+    }
+    let mut report = cluster.broadcast(&survey, calls.into_iter()).await;
+    let unreachable_nodes = nodes.iter().filter(|node| !survey.answers.contains_key(node));
+    report.failed.extend(
+        unreachable_nodes
+            .map(|node| HostFailure { node: survey.get_name(*node), error: "unreachable".into() }),
+    );
+    Ok(report)
+}
+
+fn merge_limits(current: ResyncLimits, request: &ResyncLimitsRequest) -> ApiResult<ResyncLimits> {
+    let concurrency = request.concurrency.unwrap_or(current.concurrency);
+    let max_rate = request.max_bytes_per_second.map_or(current.max_rate, ByteSize);
+    // Lowering only the maximum lowers the floor with it.
+    let min_rate = request.min_bytes_per_second.map_or(current.min_rate.min(max_rate), ByteSize);
+    let limits = ResyncLimits { concurrency, max_rate, min_rate };
+    limits.validate().map(|()| limits).map_err(ApiError::invalid)
+}

@@ -1,0 +1,253 @@
+//! This node's Prometheus metrics, read at each scrape. `docs/metrics.md` lists them.
+//!
+//! Only gauges of volumes that are in trouble carry a `volume` label, so that a healthy node's
+//! series do not grow with its volumes.
+
+use std::{collections::BTreeMap, fmt, time::SystemTime};
+
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+use qvol_catalog::{StoreHealth, StoreState};
+use qvol_core::{HostStatus, LATENCY_BOUNDS_MICROS, LoopMetrics, ReplicaCondition, VolumeState};
+
+#[derive(Debug)]
+pub struct Snapshot {
+    /// `None` if the event loop did not answer.
+    pub host: Option<HostStatus>,
+    pub event_loop: LoopMetrics,
+    pub store: StoreHealth,
+    pub certificate_expiry: SystemTime,
+}
+
+impl Snapshot {
+    pub fn encode_text(self) -> Result<String, fmt::Error> {
+        let mut registry = Registry::with_prefix("qvol");
+        registry.register_collector(Box::new(self));
+        let mut output = String::new();
+        text::encode(&mut output, &registry)?;
+        Ok(output)
+    }
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let mut writer = MetricWriter(encoder);
+        let version = [(env!("CARGO_PKG_VERSION"), 1.0)];
+        writer.write_gauges("build_info", "Always 1.", "version", version)?;
+        let is_loop_up = self.host.is_some().into();
+        writer.write_gauge(
+            "event_loop_up",
+            "1 if the event loop answered this scrape.",
+            is_loop_up,
+        )?;
+        let expiry = self.certificate_expiry.duration_since(SystemTime::UNIX_EPOCH);
+        writer.write_gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When this host's certificate expires, in seconds since 1970.",
+            expiry.unwrap_or_default().as_secs(),
+        )?;
+        write_store(&mut writer, &self.store)?;
+        write_requests(&mut writer, &self.event_loop)?;
+        write_connections(&mut writer, &self.event_loop)?;
+        if let Some(host) = &self.host {
+            write_host(&mut writer, host)?;
+            write_volumes(&mut writer, host)?;
+            write_counters(&mut writer, host)?;
+        }
+        Ok(())
+    }
+}
+
+struct MetricWriter<'a>(DescriptorEncoder<'a>);
+
+impl MetricWriter<'_> {
+    fn write_gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn write_counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        metric.encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    /// Writes one series for each value of `label`. The values are validated names or constants.
+    fn write_gauges<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl IntoIterator<Item = (&'a str, f64)>,
+    ) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        // Two attachments or replicas here may share a name, and a series may appear only once.
+        let mut maxima = BTreeMap::new();
+        for (label_value, value) in series {
+            maxima.entry(label_value).and_modify(|max| *max = value.max(*max)).or_insert(value);
+        }
+        maxima.into_iter().try_for_each(|(label_value, value)| {
+            metric.encode_family(&[(label, label_value)])?.encode_gauge(&value)
+        })
+    }
+
+    fn write_counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        series: impl IntoIterator<Item = (&'static str, u64)>,
+    ) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        series.into_iter().try_for_each(|(operation, value)| {
+            let labels = [("operation", operation)];
+            metric.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&value, None)
+        })
+    }
+}
+
+#[rustfmt::skip]
+fn write_store(writer: &mut MetricWriter<'_>, store: &StoreHealth) -> fmt::Result {
+    writer.write_gauge("store_up", "1 if the coordination store answers this node.", (store.state == StoreState::Available).into())?;
+    writer.write_counter("store_writes", "Transactions that this node sent to the store.", store.write_count)?;
+    writer.write_counter("store_failed_writes", "Transactions that failed or timed out.", store.failed_write_count)
+}
+
+fn write_requests(writer: &mut MetricWriter<'_>, metrics: &LoopMetrics) -> fmt::Result {
+    let operations =
+        [("read", &metrics.reads), ("write", &metrics.writes), ("discard", &metrics.discards)];
+    let bytes = operations.map(|(operation, totals)| (operation, totals.bytes));
+    writer.write_counters("nbd_bytes", "Bytes in successful NBD requests.", bytes)?;
+    let errors = operations.map(|(operation, totals)| (operation, totals.error_count));
+    writer.write_counters("nbd_errors", "NBD requests answered with an error.", errors)?;
+
+    let (name, help) = ("nbd_latency_seconds", "Latency of successful NBD requests.");
+    let mut metric = writer.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (operation, totals) in operations {
+        // The encoder writes `f64::MAX` as `+Inf`.
+        let bounds = LATENCY_BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6);
+        let buckets: Vec<_> = bounds.chain([f64::MAX]).zip(totals.latency.bucket_counts).collect();
+        metric.encode_family(&[("operation", operation)])?.encode_histogram::<NoLabelSet>(
+            totals.latency.sum.as_secs_f64(),
+            totals.latency.get_count(),
+            &buckets,
+            None,
+        )?;
+    }
+    Ok(())
+}
+
+#[rustfmt::skip]
+fn write_connections(writer: &mut MetricWriter<'_>, metrics: &LoopMetrics) -> fmt::Result {
+    writer.write_gauge("nbd_connections", "Open NBD connections.", metrics.connection_count)?;
+    writer.write_counter("nbd_rejected_connections", "NBD connections closed for a protocol error, a limit or a lack of authorization.", metrics.rejected_connection_count)?;
+    writer.write_gauge("nbd_request_memory_bytes", "Memory held by unanswered requests and unsent replies.", metrics.request_memory_bytes)?;
+    writer.write_gauge("peer_links", "Established peer connections.", metrics.link_count)?;
+    writer.write_counter("peer_link_failures", "Peer connections that broke or were refused.", metrics.link_failure_count)?;
+    writer.write_counter("event_loop_iterations", "Iterations of the event loop.", metrics.iteration_count)
+}
+
+fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+    let count_resyncs = |is_running: bool| {
+        let resyncs = host.replicas.iter().filter_map(|replica| replica.resync);
+        resyncs.filter(|resync| resync.is_running == is_running).count() as u64
+    };
+    let count_replicas = |is_selected: fn(&ReplicaCondition) -> bool| {
+        host.replicas.iter().filter(|replica| is_selected(&replica.condition)).count() as f64
+    };
+    let conditions = [
+        ("intact", count_replicas(|condition| *condition == ReplicaCondition::Intact)),
+        ("lost", count_replicas(|condition| matches!(condition, ReplicaCondition::Lost(_)))),
+        ("diverged", count_replicas(|condition| *condition == ReplicaCondition::Diverged)),
+    ];
+    writer.write_gauges("replicas", "Replicas on this host.", "condition", conditions)?;
+    #[rustfmt::skip]
+    let gauges = [
+        ("uptime_seconds", "Time since the node started.", host.uptime.as_secs()),
+        ("disk_capacity_bytes", "Size of the data directory's file system.", host.space.capacity_bytes),
+        ("disk_free_bytes", "Free space for replicas.", host.space.free_bytes),
+        ("disk_full", "1 if only the reserve is left.", host.space.is_full.into()),
+        ("draining", "1 if the host admits no new replica.", host.host.is_draining.into()),
+        ("replacement_suspended", "1 if so many peers are down that absence starts no replacement.", host.is_replacement_suspended.into()),
+        ("resyncs_running", "Resyncs into this host that are copying.", count_resyncs(true)),
+        ("resyncs_waiting", "Resyncs into this host that wait for admission.", count_resyncs(false)),
+    ];
+    gauges.into_iter().try_for_each(|(name, help, value)| writer.write_gauge(name, help, value))
+}
+
+fn write_volumes(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+    let list_volumes = |state| host.volumes.iter().filter(move |volume| volume.state == state);
+    let states = [
+        ("healthy", VolumeState::Healthy),
+        ("rebuilding", VolumeState::Rebuilding),
+        ("degraded", VolumeState::Degraded),
+        ("unavailable", VolumeState::Unavailable),
+    ];
+    let counts = states.map(|(label, state)| (label, list_volumes(state).count() as f64));
+    writer.write_gauges("volumes", "Volumes whose controller runs here.", "state", counts)?;
+
+    let list_ages = |state| {
+        list_volumes(state).map(|volume| (&*volume.config.name, volume.state_age.as_secs_f64()))
+    };
+    let absences = host.replicas.iter().filter_map(|replica| {
+        let config = replica.config.as_ref().filter(|config| config.has_voter(replica.replica))?;
+        let absence = replica.controller_absence?.as_secs_f64();
+        (replica.condition == ReplicaCondition::Intact).then_some((&*config.name, absence))
+    });
+    writer.write_gauges(
+        "volume_unavailable_seconds",
+        "How long a controller here has had no majority, or a voter here no controller.",
+        "volume",
+        list_ages(VolumeState::Unavailable).chain(absences),
+    )?;
+    writer.write_gauges(
+        "volume_degraded_seconds",
+        "How long a volume controlled here has been degraded.",
+        "volume",
+        list_ages(VolumeState::Degraded),
+    )?;
+    let corrupt_volumes = host.volumes.iter().filter(|volume| volume.failed_read_count > 0);
+    writer.write_gauges(
+        "volume_failed_reads",
+        "Reads that failed under this controller because every copy was corrupt.",
+        "volume",
+        corrupt_volumes.map(|volume| (&*volume.config.name, volume.failed_read_count as f64)),
+    )?;
+    let stalls = host.attachments.iter().filter_map(|attachment| {
+        let age = attachment.oldest_request_age?.as_secs_f64();
+        (age >= 1.0).then_some((&*attachment.name, age))
+    });
+    let help = "Age of the oldest unanswered request of a client here, from 1 s.";
+    writer.write_gauges("volume_stall_seconds", help, "volume", stalls)?;
+    let displaced = host.attachments.iter().filter(|attachment| attachment.is_displaced);
+    writer.write_gauges(
+        "volume_writer_displaced",
+        "1 while a client here is fenced because another writer took over.",
+        "volume",
+        displaced.map(|attachment| (&*attachment.name, 1.0)),
+    )
+}
+
+fn write_counters(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+    let totals = &host.counters;
+    #[rustfmt::skip]
+    let counters = [
+        ("takeovers", "Takeovers that this node completed.", totals.takeovers),
+        ("stale_entries_rejected", "Entries rejected here because their epoch was superseded.", totals.stale_entries_rejected),
+        ("stale_requests_rejected", "Writes rejected here for their epoch, attachment or number.", totals.stale_requests_rejected),
+        ("entries_committed", "Entries that controllers here committed.", totals.entries_committed),
+        ("entries_stored", "Entries that replicas here stored.", totals.entries_stored),
+        ("members_skipped", "Times that a controller here skipped a slow or full member.", totals.members_skipped),
+        ("reads_hedged", "Slow reads that were repeated on another replica.", totals.reads_hedged),
+        ("resyncs_completed", "Resyncs that finished.", totals.resyncs_completed),
+        ("resync_sent_bytes", "Bytes sent for resyncs.", totals.resync_bytes_sent),
+        ("resync_received_bytes", "Bytes received for resyncs.", totals.resync_bytes_received),
+        ("scrubbed_bytes", "Bytes that the scrubber verified.", totals.scrubbed_bytes),
+        ("corrupt_blocks", "Blocks that failed their checksum.", totals.corrupt_blocks_found),
+        ("repaired_blocks", "Corrupt blocks rewritten from another replica.", totals.blocks_repaired),
+        ("replicas_lost", "Replicas found wiped, rolled back or damaged.", totals.replicas_lost),
+        ("replacements_started", "Replica replacements that controllers here started.", totals.replacements_started),
+    ];
+    counters.into_iter().try_for_each(|(name, help, value)| writer.write_counter(name, help, value))
+}

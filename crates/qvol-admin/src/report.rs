@@ -1,0 +1,382 @@
+//! The JSON bodies of the admin API. `--json` prints the same shapes.
+
+use qvol_core::{MemberState, VolumeState};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The most names in one [`CreateRequest`].
+pub const MAX_CREATE_BATCH: usize = 1024;
+
+/// The cluster as one node sees it, from the answers of all hosts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StatusReport {
+    /// The node that asked the hosts.
+    pub node: String,
+    pub store: StoreReport,
+    pub hosts: Vec<HostReport>,
+    pub volumes: VolumeCounts,
+    /// Running ones first.
+    pub resyncs: Vec<ResyncReport>,
+    /// The most severe first.
+    pub problems: Vec<Problem>,
+}
+
+/// The coordination store as the answering node last saw it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StoreReport {
+    pub kind: String,
+    pub is_available: bool,
+    /// Null until the node's first request to the store has ended.
+    pub state_age_seconds: Option<u64>,
+    pub error: Option<String>,
+    /// The store was empty or restored, and its repair from the replicas has not finished.
+    pub is_repairing: bool,
+    /// The host that finishes the intents.
+    pub reconciler: Option<String>,
+}
+
+/// A create, resize, delete or drain that is recorded in the store and not finished.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct IntentReport {
+    /// `create`, `resize`, `delete`, `drain` or `cancel_drain`.
+    #[schema(value_type = String)]
+    pub kind: qvol_catalog::IntentKind,
+    /// The volume's or the host's name.
+    pub name: String,
+    pub age_seconds: u64,
+    /// Why the last attempt failed, if the answering node made it.
+    pub last_error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeCounts {
+    pub total: usize,
+    pub healthy: usize,
+    pub rebuilding: usize,
+    pub degraded: usize,
+    pub unavailable: usize,
+    pub unknown: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HostState {
+    Up,
+    Draining,
+    Full,
+    Unreachable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HostReport {
+    pub name: String,
+    /// Empty if the host has no rack label.
+    pub rack: String,
+    pub state: HostState,
+    pub is_draining: bool,
+    pub peer_address: String,
+    pub admin_address: String,
+    pub nbd_socket: Option<String>,
+    pub nbd_address: Option<String>,
+    /// The volumes whose membership includes this host, whether or not it answered.
+    pub replica_count: usize,
+    pub controller_count: usize,
+    /// This and the following fields are null if the host did not answer.
+    pub uptime_seconds: Option<u64>,
+    pub capacity_bytes: Option<u64>,
+    pub free_bytes: Option<u64>,
+    pub resync_limits: Option<ResyncLimitsReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NbdListeners {
+    /// The path of the Unix socket.
+    pub socket: Option<String>,
+    /// `HOST:PORT`.
+    pub address: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ResyncLimitsReport {
+    pub concurrency: u32,
+    pub max_bytes_per_second: u64,
+    pub min_bytes_per_second: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct VolumeReport {
+    pub name: String,
+    pub id: String,
+    /// This, `epoch` and `generation` are 0 if no node that holds the volume answered.
+    pub size_bytes: u64,
+    /// `healthy`, `rebuilding`, `degraded`, `unavailable` or `unknown`.
+    #[schema(value_type = String)]
+    pub state: VolumeState,
+    /// A lower bound on the time in `state`: it restarts when the controller changes.
+    pub state_age_seconds: Option<u64>,
+    pub epoch: u64,
+    pub generation: u64,
+    pub controller: Option<String>,
+    /// A node's name, or the id of a `qvol attach` frontend.
+    pub writer: Option<String>,
+    /// The frontends that have the volume open.
+    pub frontends: Vec<String>,
+    pub replicas: Vec<ReplicaReport>,
+    /// A membership change is in progress.
+    pub is_moving: bool,
+    /// Reads that failed because every copy was corrupt.
+    pub failed_read_count: u64,
+    /// Recent takeovers and membership changes, oldest first. Empty in lists.
+    pub events: Vec<EventReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    Voter,
+    Learner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    Complete,
+    Stale,
+    Unreachable,
+}
+
+impl From<MemberState> for ReplicaState {
+    fn from(state: MemberState) -> Self {
+        match state {
+            MemberState::Complete => Self::Complete,
+            MemberState::Stale | MemberState::Full | MemberState::Lost => Self::Stale,
+            MemberState::Unreachable => Self::Unreachable,
+        }
+    }
+}
+
+/// Why a stale replica does not simply resync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaFault {
+    /// Its disk is full.
+    Full,
+    /// Its disk was wiped, rolled back or damaged. It does not vote.
+    Lost,
+    /// It holds commits that the volume's history lacks.
+    Diverged,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaReport {
+    pub node: String,
+    pub role: ReplicaRole,
+    pub state: ReplicaState,
+    pub fault: Option<ReplicaFault>,
+    pub allocated_bytes: Option<u64>,
+    pub resync: Option<ResyncProgress>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ResyncProgress {
+    /// False while the resync waits for admission.
+    pub is_running: bool,
+    /// The scan has reached this offset of the volume.
+    pub scanned_bytes: u64,
+    pub copied_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ResyncReport {
+    pub volume: String,
+    /// The target.
+    pub node: String,
+    pub size_bytes: u64,
+    pub progress: ResyncProgress,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EventReport {
+    /// Seconds since 1970 on the controller's clock.
+    pub unix_time: u64,
+    pub epoch: u64,
+    pub generation: u64,
+    pub description: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Guests are, or may be, affected now.
+    Critical,
+    /// Redundancy or administration is reduced.
+    Warning,
+    /// Heals without an operator.
+    Info,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    VolumeUnavailable,
+    VolumeUnknown,
+    DataCorrupt,
+    RequestStalled,
+    ReplicaDiverged,
+    HostUnreachable,
+    HostFull,
+    ReplacementSuspended,
+    StoreUnavailable,
+    WriterDisplaced,
+    VolumeDegraded,
+    VolumeRebuilding,
+}
+
+/// Something that needs attention.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    pub severity: Severity,
+    pub kind: ProblemKind,
+    /// Such as `volume vm-1`, `host node3`, `rack r2` or `store`.
+    pub subject: String,
+    /// A lower bound on how long it has lasted, if one is known.
+    pub age_seconds: Option<u64>,
+    pub cause: String,
+    pub action: String,
+}
+
+/// One interval of the answering node's guest I/O.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LatencySample {
+    /// The end of the interval, in seconds since 1970.
+    pub unix_time: u64,
+    pub read: OperationSample,
+    pub write: OperationSample,
+}
+
+/// The percentiles are estimated from histogram buckets, and null without requests.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct OperationSample {
+    pub requests_per_second: f64,
+    pub p50_seconds: Option<f64>,
+    pub p99_seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateRequest {
+    /// At most 1,024.
+    pub names: Vec<String>,
+    pub size_bytes: u64,
+    /// Up to three hosts that each get a replica. The others are placed by rack and free space.
+    #[serde(default)]
+    pub nodes: Vec<String>,
+}
+
+/// The outcome for one name of a [`CreateRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CreateOutcome {
+    pub name: String,
+    /// Null if the volume was created and is writable.
+    pub error: Option<crate::ApiError>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResizeRequest {
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveRequest {
+    pub from: String,
+    /// If null, the controller picks the host.
+    pub to: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HandoverRequest {
+    /// If null, any other frontend may become the writer.
+    pub to: Option<String>,
+}
+
+/// The hosts that a call to several hosts did and did not take effect on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct BroadcastReport {
+    pub succeeded: Vec<String>,
+    pub failed: Vec<HostFailure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HostFailure {
+    pub node: String,
+    pub error: String,
+}
+
+/// What a recovery would do. Send it back unchanged to confirm it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryPlan {
+    pub volume_id: String,
+    /// The host whose replica becomes the volume.
+    pub survivor: String,
+    /// The survivor holds every write through this log index.
+    pub complete_index: u64,
+    /// Writes past `complete_index` that a reachable replica knows to be acknowledged. The survivor
+    /// may lack any of them.
+    pub doubtful_write_count: u64,
+    /// Set if the survivor itself was rolled back or damaged.
+    pub survivor_damage: Option<String>,
+    /// Reachable hosts whose replicas the recovery deletes.
+    pub discarded_nodes: Vec<String>,
+    /// Members that do not answer. They must stay off, or be wiped.
+    pub lost_nodes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryReport {
+    pub plan: RecoveryPlan,
+    pub new_volume_id: String,
+    /// Where the old volume id is now tombstoned.
+    pub tombstones: BroadcastReport,
+}
+
+/// Selects the named hosts and the hosts of `rack`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HostSelection {
+    #[serde(default)]
+    pub nodes: Vec<String>,
+    pub rack: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StopVerdict {
+    pub is_ok: bool,
+    pub nodes: Vec<String>,
+    /// Volumes that would be left without a majority of complete replicas.
+    pub blockers: Vec<StopBlocker>,
+    /// Volumes that clients have open through these hosts. Their I/O pauses until the node returns.
+    pub attached_volumes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StopBlocker {
+    pub volume: String,
+    pub cause: String,
+}
+
+/// A null field keeps each host's current value.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ResyncLimitsRequest {
+    /// All hosts, if it selects none.
+    pub hosts: HostSelection,
+    /// Returns to the limits in each host's config. Excludes the fields below.
+    pub reset: bool,
+    pub concurrency: Option<u32>,
+    pub max_bytes_per_second: Option<u64>,
+    pub min_bytes_per_second: Option<u64>,
+}

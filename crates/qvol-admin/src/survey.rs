@@ -1,0 +1,316 @@
+//! Merges the hosts' answers into one view of each volume and host. No I/O.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use qvol_core::{
+    CatalogSnapshot, HostInfo, HostStatus, Member, MemberState, NodeId, ReplicaCondition,
+    ReplicaStatus, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
+};
+
+use crate::*;
+
+/// The local node's cached catalog, and the status of each host that answered.
+pub struct Survey {
+    pub catalog: CatalogSnapshot,
+    pub answers: BTreeMap<NodeId, HostStatus>,
+}
+
+pub struct SurveyedVolume {
+    pub location: VolumeLocation,
+    /// The newest config that a node reported.
+    pub config: Option<Arc<VolumeConfig>>,
+    /// Its `replicas` are in the order of `location.nodes`.
+    pub report: VolumeReport,
+}
+
+/// Everything that the hosts said about one volume.
+#[derive(Default)]
+struct Evidence<'a> {
+    catalog_entry: Option<(&'a String, &'a VolumeLocation)>,
+    controller: Option<&'a VolumeStatus>,
+    replicas: Vec<&'a ReplicaStatus>,
+}
+
+impl Survey {
+    /// Returns the host's name, or the id of a frontend that is not a host.
+    pub fn get_name(&self, node: NodeId) -> String {
+        self.catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone())
+    }
+
+    /// Returns the volumes that are not known to be deleted, sorted by name.
+    pub fn list_volumes(&self) -> Vec<SurveyedVolume> {
+        self.merge_volumes(|_| true)
+    }
+
+    pub fn find_volume(&self, name: &str) -> ApiResult<SurveyedVolume> {
+        let mut volumes = self.merge_volumes(|candidate| candidate == name);
+        // A name has two ids if a host missed a deletion. The catalog says which one is current.
+        let current_id = self.catalog.volumes.get(name).map(|location| location.volume);
+        if volumes.iter().any(|volume| volume.config.is_some()) {
+            volumes.retain(|volume| volume.config.is_some());
+        }
+        volumes.sort_by_key(|volume| {
+            (Some(volume.location.volume) != current_id, volume.report.state)
+        });
+        volumes.into_iter().next().ok_or_else(|| {
+            let qualifier = match self.catalog.hosts.len().saturating_sub(self.answers.len()) {
+                0 => String::new(),
+                count => format!(" on the hosts that answered ({count} did not)"),
+            };
+            ApiError::not_found(format!("no volume {name:?}{qualifier}; see `qvol volume list`"))
+        })
+    }
+
+    fn merge_volumes(&self, is_selected: impl Fn(&str) -> bool) -> Vec<SurveyedVolume> {
+        let mut evidence: HashMap<VolumeId, Evidence<'_>> = HashMap::new();
+        let mut deleted_volumes = HashSet::new();
+        for (name, location) in self.catalog.volumes.iter().filter(|(name, _)| is_selected(name)) {
+            evidence.entry(location.volume).or_default().catalog_entry = Some((name, location));
+        }
+        for host in self.answers.values() {
+            deleted_volumes.extend(host.deleted_volumes.iter().copied());
+            for status in host.volumes.iter().filter(|status| is_selected(&status.config.name)) {
+                deleted_volumes.extend(status.config.is_deleted.then_some(status.config.volume));
+                let controller = &mut evidence.entry(status.config.volume).or_default().controller;
+                if controller.is_none_or(|other| other.config.stamp < status.config.stamp) {
+                    *controller = Some(status);
+                }
+            }
+            for replica in &host.replicas {
+                if let Some(config) = replica.config.as_ref().filter(|c| is_selected(&c.name)) {
+                    deleted_volumes.extend(config.recovered_from);
+                    evidence.entry(replica.volume).or_default().replicas.push(replica);
+                }
+            }
+        }
+        let mut volumes: Vec<SurveyedVolume> = evidence
+            .iter()
+            .filter(|(volume, _)| !deleted_volumes.contains(volume))
+            .filter_map(|(_, evidence)| self.merge_volume(evidence))
+            .collect();
+        volumes.sort_by(|left, right| {
+            (&left.report.name, &left.report.id).cmp(&(&right.report.name, &right.report.id))
+        });
+        volumes
+    }
+
+    fn merge_volume(&self, evidence: &Evidence<'_>) -> Option<SurveyedVolume> {
+        let replica_configs = evidence.replicas.iter().filter_map(|status| status.config.as_ref());
+        let replica_config = replica_configs.max_by_key(|config| config.stamp);
+        // A controller below a replica's epoch has been deposed, whatever it believes.
+        let controller = evidence.controller.filter(|status| {
+            replica_config.is_none_or(|config| config.stamp.epoch <= status.config.stamp.epoch)
+        });
+        let Some(config) = controller.map(|status| &status.config).or(replica_config) else {
+            return evidence.catalog_entry.map(|(name, entry)| self.describe_unknown(name, entry));
+        };
+        let replicas: Vec<ReplicaReport> = config
+            .get_members()
+            .map(|member| self.describe_replica(config, member, controller, &evidence.replicas))
+            .collect();
+        let (state, state_age) = match controller {
+            Some(status) => self.qualify_state(status, &replicas),
+            None => infer_state(config, &evidence.replicas),
+        };
+        let frontends = controller.iter().flat_map(|status| &status.frontends);
+        let report = VolumeReport {
+            name: config.name.clone(),
+            id: config.volume.to_string(),
+            size_bytes: config.size_bytes,
+            state,
+            state_age_seconds: state_age.map(|age| age.as_secs()),
+            epoch: config.stamp.epoch.number,
+            generation: config.stamp.generation,
+            controller: controller.map(|_| self.get_name(config.stamp.epoch.node)),
+            writer: config.writer.as_ref().map(|writer| self.get_name(writer.attachment.frontend)),
+            frontends: frontends.map(|node| self.get_name(*node)).collect(),
+            replicas,
+            is_moving: config.is_joint() || !config.learners.is_empty(),
+            failed_read_count: controller.map_or(0, |status| status.failed_read_count),
+            events: Vec::new(),
+        };
+        Some(SurveyedVolume { location: (&**config).into(), config: Some(config.clone()), report })
+    }
+
+    /// Lowers the state that a controller reports if members' hosts do not confirm it.
+    fn qualify_state(
+        &self,
+        status: &VolumeStatus,
+        replicas: &[ReplicaReport],
+    ) -> (VolumeState, Option<Duration>) {
+        let has_quorum = status.config.has_quorum(|member| self.answers.contains_key(&member.node));
+        let is_incomplete = |replica: &ReplicaReport| replica.state != ReplicaState::Complete;
+        match status.state {
+            VolumeState::Unavailable => (status.state, Some(status.state_age)),
+            _ if !has_quorum => (VolumeState::Unknown, None),
+            VolumeState::Healthy if replicas.iter().any(is_incomplete) => {
+                (VolumeState::Degraded, None)
+            }
+            state => (state, Some(status.state_age)),
+        }
+    }
+
+    fn describe_replica(
+        &self,
+        config: &VolumeConfig,
+        member: Member,
+        controller: Option<&VolumeStatus>,
+        replicas: &[&ReplicaStatus],
+    ) -> ReplicaReport {
+        let own_status = replicas.iter().find(|status| status.replica == member.replica);
+        let controller_view = controller
+            .and_then(|status| status.members.iter().find(|status| status.member == member))
+            .map(|status| status.state);
+        let has_answered = self.answers.contains_key(&member.node);
+        let is_voter = config.has_voter(member.replica);
+        let fault = match (own_status.map(|status| &status.condition), controller_view) {
+            _ if !has_answered => None,
+            (Some(ReplicaCondition::Diverged), _) => Some(ReplicaFault::Diverged),
+            (Some(ReplicaCondition::Lost(_)), _) | (_, Some(MemberState::Lost)) => {
+                Some(ReplicaFault::Lost)
+            }
+            (_, Some(MemberState::Full)) => Some(ReplicaFault::Full),
+            // A learner may have been created after its host answered.
+            (None, None) if is_voter => Some(ReplicaFault::Lost),
+            _ => None,
+        };
+        let known_commit_index = replicas.iter().map(|status| status.commit_index).max();
+        let state = match (own_status, controller_view) {
+            _ if !has_answered => ReplicaState::Unreachable,
+            _ if fault.is_some() => ReplicaState::Stale,
+            (None, Some(MemberState::Complete)) => ReplicaState::Stale,
+            (_, Some(state)) => state.into(),
+            (Some(status), None) if Some(status.complete_index) >= known_commit_index => {
+                ReplicaState::Complete
+            }
+            _ => ReplicaState::Stale,
+        };
+        ReplicaReport {
+            node: self.get_name(member.node),
+            role: if is_voter { ReplicaRole::Voter } else { ReplicaRole::Learner },
+            state,
+            fault,
+            allocated_bytes: own_status.map(|status| status.allocated_bytes),
+            resync: own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
+                is_running: resync.is_running,
+                scanned_bytes: resync.scanned_bytes,
+                copied_bytes: resync.copied_bytes,
+            }),
+        }
+    }
+
+    /// Describes a volume that only the catalog mentions.
+    fn describe_unknown(&self, name: &str, location: &VolumeLocation) -> SurveyedVolume {
+        let replicas = location.nodes.iter().map(|node| ReplicaReport {
+            node: self.get_name(*node),
+            role: ReplicaRole::Voter,
+            state: ReplicaState::Unreachable,
+            fault: self.answers.contains_key(node).then_some(ReplicaFault::Lost),
+            allocated_bytes: None,
+            resync: None,
+        });
+        let report = VolumeReport {
+            name: name.to_owned(),
+            id: location.volume.to_string(),
+            size_bytes: 0,
+            state: VolumeState::Unknown,
+            state_age_seconds: None,
+            epoch: 0,
+            generation: 0,
+            controller: None,
+            writer: None,
+            frontends: Vec::new(),
+            replicas: replicas.collect(),
+            is_moving: false,
+            failed_read_count: 0,
+            events: Vec::new(),
+        };
+        SurveyedVolume { location: location.clone(), config: None, report }
+    }
+
+    /// Returns every known host, sorted by rack and name.
+    pub fn list_hosts(&self, volumes: &[SurveyedVolume]) -> Vec<HostReport> {
+        let mut replica_counts: HashMap<NodeId, usize> = HashMap::new();
+        for node in volumes.iter().flat_map(|volume| &volume.location.nodes) {
+            *replica_counts.entry(*node).or_default() += 1;
+        }
+        let mut hosts: Vec<HostReport> = (self.catalog.hosts.iter())
+            .map(|(node, host)| {
+                let replica_count = replica_counts.get(node).copied().unwrap_or(0);
+                describe_host(host, self.answers.get(node), replica_count)
+            })
+            .collect();
+        hosts.sort_by(|left, right| (&left.rack, &left.name).cmp(&(&right.rack, &right.name)));
+        hosts
+    }
+}
+
+impl SurveyedVolume {
+    /// Returns the report with the volume's recent events.
+    pub fn into_detailed_report(self) -> VolumeReport {
+        let events =
+            self.config.iter().flat_map(|config| &config.events).map(|event| EventReport {
+                unix_time: event.unix_time,
+                epoch: event.epoch,
+                generation: event.generation,
+                description: event.description.clone(),
+            });
+        VolumeReport { events: events.collect(), ..self.report }
+    }
+}
+
+/// Returns the state of a volume whose controller did not report. It is unknown while a member
+/// still hears from a controller, whose host then merely did not answer this node.
+fn infer_state(
+    config: &VolumeConfig,
+    replicas: &[&ReplicaStatus],
+) -> (VolumeState, Option<Duration>) {
+    let absences: Vec<Option<Duration>> = replicas
+        .iter()
+        .filter(|status| status.condition == ReplicaCondition::Intact)
+        .filter(|status| config.has_member(status.replica))
+        .map(|status| status.controller_absence)
+        .collect();
+    if absences.contains(&None) {
+        (VolumeState::Unknown, None)
+    } else {
+        (VolumeState::Unavailable, absences.into_iter().flatten().min())
+    }
+}
+
+fn describe_host(
+    cached: &HostInfo,
+    status: Option<&HostStatus>,
+    replica_count: usize,
+) -> HostReport {
+    let host = status.map_or(cached, |status| &status.host);
+    HostReport {
+        name: host.name.clone(),
+        rack: host.rack.clone(),
+        state: match status {
+            None => HostState::Unreachable,
+            Some(status) if status.space.is_full => HostState::Full,
+            Some(_) if host.is_draining => HostState::Draining,
+            Some(_) => HostState::Up,
+        },
+        is_draining: host.is_draining,
+        peer_address: host.peer_address.clone(),
+        admin_address: host.admin_address.clone(),
+        nbd_socket: host.nbd_socket.clone(),
+        nbd_address: host.nbd_address.clone(),
+        replica_count,
+        controller_count: status.map_or(0, |status| status.volumes.len()),
+        uptime_seconds: status.map(|status| status.uptime.as_secs()),
+        capacity_bytes: status.map(|status| status.space.capacity_bytes),
+        free_bytes: status.map(|status| status.space.free_bytes),
+        resync_limits: status.map(|status| ResyncLimitsReport {
+            concurrency: status.resync_limits.concurrency,
+            max_bytes_per_second: status.resync_limits.max_rate.0,
+            min_bytes_per_second: status.resync_limits.min_rate.0,
+        }),
+    }
+}

@@ -1,0 +1,198 @@
+//! `qvol host`: maintenance.
+
+use anyhow::{Context, ensure};
+use qvol_admin::{Client, HostReport, HostSelection, ResyncLimitsRequest, StopVerdict};
+
+use super::admin::*;
+use crate::config::Config;
+
+#[derive(clap::Args)]
+pub struct HostArgs {
+    #[command(subcommand)]
+    command: HostCommand,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum HostCommand {
+    /// List the hosts by rack
+    List,
+    /// Move every replica off a host, and admit no new one there
+    Drain {
+        name: String,
+        /// End the drain. Replicas that have moved stay where they are
+        #[arg(long)]
+        cancel: bool,
+        /// Return once the drain is recorded
+        #[arg(long, conflicts_with = "cancel")]
+        no_wait: bool,
+    },
+    /// Exit with 0 if every volume keeps a majority of complete replicas without these hosts
+    #[command(arg_required_else_help = true)]
+    OkToStop(Selection),
+    /// Show or change the resync limits of running hosts (default: all), without the store
+    ResyncLimits(ResyncLimitsArgs),
+}
+
+#[derive(clap::Args)]
+struct Selection {
+    #[arg(value_name = "HOST", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// Select every host of this rack
+    #[arg(long)]
+    rack: Option<String>,
+}
+
+impl From<Selection> for HostSelection {
+    fn from(selection: Selection) -> Self {
+        Self { nodes: selection.nodes, rack: selection.rack }
+    }
+}
+
+#[derive(clap::Args)]
+struct ResyncLimitsArgs {
+    #[command(flatten)]
+    hosts: Selection,
+    /// Resyncs that run at once on each host
+    #[arg(long, value_name = "COUNT")]
+    concurrency: Option<u32>,
+    /// Bytes a second while guest latency is normal, such as 300MiB
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_rate: Option<u64>,
+    /// Bytes a second below which the rate never backs off
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    min_rate: Option<u64>,
+    /// Return to the limits in the config
+    #[arg(long, conflicts_with_all = ["concurrency", "max_rate", "min_rate"])]
+    reset: bool,
+}
+
+impl HostArgs {
+    pub fn run(self, config: &Config) -> anyhow::Result<()> {
+        let (client, output) = (connect_client(config)?, self.output);
+        match self.command {
+            HostCommand::List => {
+                output.print_report(&client.list_hosts()?, |hosts| format_hosts(hosts))
+            }
+            HostCommand::Drain { name, cancel, no_wait } => {
+                client.set_draining(&name, !cancel)?;
+                let (host, effect) = match (cancel, no_wait) {
+                    (true, _) => (get_host(&client, &name)?, "admits replicas again"),
+                    (_, true) => (get_host(&client, &name)?, "is draining; see `qvol host list`"),
+                    _ => (wait_for_drain(&client, &name)?, "is drained and holds no replica"),
+                };
+                output.print_report(&host, |_| format!("{name} {effect}"))
+            }
+            HostCommand::OkToStop(selection) => {
+                let verdict = client.check_stop(&selection.into())?;
+                output.print_report(&verdict, format_verdict)?;
+                ensure!(
+                    verdict.is_ok,
+                    "not ok to stop {}; wait until those volumes are healthy, or stop fewer hosts",
+                    join_names(&verdict.nodes)
+                );
+                Ok(())
+            }
+            HostCommand::ResyncLimits(arguments) => arguments.run(&client, output),
+        }
+    }
+}
+
+impl ResyncLimitsArgs {
+    fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        if self.reset || self.concurrency.is_some() || self.max_rate.or(self.min_rate).is_some() {
+            let report = client.set_resync_limits(&ResyncLimitsRequest {
+                hosts: self.hosts.into(),
+                reset: self.reset,
+                concurrency: self.concurrency,
+                max_bytes_per_second: self.max_rate,
+                min_bytes_per_second: self.min_rate,
+            })?;
+            return output.print_broadcast(&report, "resync limits changed");
+        }
+        let Selection { nodes, rack } = self.hosts;
+        let mut hosts = client.list_hosts()?;
+        if !nodes.is_empty() || rack.is_some() {
+            hosts.retain(|host| nodes.contains(&host.name) || rack.as_ref() == Some(&host.rack));
+            ensure!(!hosts.is_empty(), "no such host or rack; see `qvol host list`");
+        }
+        output.print_report(&hosts, |hosts| {
+            let rows = hosts.iter().map(|host| {
+                let limits = host.resync_limits;
+                let format_rate =
+                    |rate: Option<u64>| format_optional(rate, |r| format_size(r) + "/s");
+                [
+                    host.name.clone(),
+                    format_optional(limits, |limits| limits.concurrency.to_string()),
+                    format_rate(limits.map(|limits| limits.min_bytes_per_second)),
+                    format_rate(limits.map(|limits| limits.max_bytes_per_second)),
+                ]
+            });
+            format_table(["HOST", "CONCURRENCY", "MIN RATE", "MAX RATE"], rows)
+        })
+    }
+}
+
+fn get_host(client: &Client, name: &str) -> anyhow::Result<HostReport> {
+    let host = client.list_hosts()?.into_iter().find(|host| host.name == name);
+    host.with_context(|| format!("no host {name:?}; see `qvol host list`"))
+}
+
+fn wait_for_drain(client: &Client, name: &str) -> anyhow::Result<HostReport> {
+    eprintln!("Draining {name}. Interrupting this command does not end the drain; --cancel does.");
+    let bar = create_progress_bar(0, "{pos}/{len} replicas")?;
+    let mut was_draining = false;
+    let host = poll_until(|| {
+        let host = get_host(client, name)?;
+        ensure!(host.is_draining || !was_draining, "the drain of {name} was cancelled");
+        was_draining = host.is_draining;
+        let total_count = bar.length().unwrap_or(0).max(host.replica_count as u64);
+        bar.set_length(total_count);
+        bar.set_position(total_count - host.replica_count as u64);
+        Ok((host.replica_count == 0).then_some(host))
+    });
+    bar.finish_and_clear();
+    host
+}
+
+fn format_hosts(hosts: &[HostReport]) -> String {
+    let rows = hosts.iter().map(|host| {
+        [
+            host.name.clone(),
+            if host.rack.is_empty() { "-".into() } else { host.rack.clone() },
+            format_variant(host.state),
+            host.replica_count.to_string(),
+            host.controller_count.to_string(),
+            format_optional(host.free_bytes, format_size),
+            format_optional(host.capacity_bytes, format_size),
+            format_optional(host.uptime_seconds, format_age),
+            host.peer_address.clone(),
+        ]
+    });
+    let header = [
+        "NAME",
+        "RACK",
+        "STATE",
+        "REPLICAS",
+        "CONTROLLERS",
+        "FREE",
+        "CAPACITY",
+        "UPTIME",
+        "ADDRESS",
+    ];
+    format_table(header, rows)
+}
+
+fn format_verdict(verdict: &StopVerdict) -> String {
+    if !verdict.is_ok {
+        let rows = verdict.blockers.iter().map(|item| [item.volume.clone(), item.cause.clone()]);
+        return format_table(["VOLUME", "WHY IT WOULD HAVE NO COMPLETE MAJORITY"], rows);
+    }
+    let mut text = format!("ok to stop {}\n", join_names(&verdict.nodes));
+    if !verdict.attached_volumes.is_empty() {
+        let names = join_names(&verdict.attached_volumes);
+        text += &format!("Clients connected there pause until their node returns: {names}");
+    }
+    text
+}

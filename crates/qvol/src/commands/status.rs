@@ -1,0 +1,202 @@
+//! `qvol status`: the whole cluster on one screen.
+
+use qvol_admin::{HostState, IntentReport, Problem, StatusReport};
+
+use super::admin::*;
+use crate::config::Config;
+
+/// Each takes two lines. With the summary, they fill 24 lines at most.
+const MAX_PROBLEM_COUNT: usize = 8;
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    /// List every problem and resync, instead of what fits on one screen
+    #[arg(long)]
+    all: bool,
+    /// List the unfinished creates, resizes, deletes and drains instead. Needs the store
+    #[arg(long, conflicts_with = "all")]
+    intents: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl StatusArgs {
+    pub fn run(self, config: &Config) -> anyhow::Result<()> {
+        let client = connect_client(config)?;
+        if self.intents {
+            return self
+                .output
+                .print_report(&client.list_intents()?, |intents| format_intents(intents));
+        }
+        self.output.print_report(&client.get_status()?, |status| format_status(status, self.all))
+    }
+}
+
+fn format_intents(intents: &[IntentReport]) -> String {
+    let rows = intents.iter().map(|intent| {
+        let error = format_optional(intent.last_error.as_ref(), String::clone);
+        [format_variant(intent.kind), intent.name.clone(), format_age(intent.age_seconds), error]
+    });
+    format_table(["INTENT", "NAME", "AGE", "LAST ERROR"], rows)
+}
+
+fn format_status(status: &StatusReport, shows_all: bool) -> String {
+    let store_state = match (status.store.is_available, status.store.is_repairing) {
+        (true, false) => "available",
+        (true, true) => "available, being repaired from the replicas",
+        (false, _) => "UNAVAILABLE",
+    };
+    let volumes = status.volumes;
+    let volume_counts = [
+        ("healthy", volumes.healthy),
+        ("rebuilding", volumes.rebuilding),
+        ("degraded", volumes.degraded),
+        ("UNAVAILABLE", volumes.unavailable),
+        ("UNKNOWN", volumes.unknown),
+    ];
+    let mut text = format!(
+        "Store    {}, {store_state} (as seen from {})\nHosts    {}\nVolumes  {}\nResyncs  {}\n\n",
+        status.store.kind,
+        status.node,
+        format_hosts(status),
+        format_counts(&volume_counts),
+        format_resyncs(status),
+    );
+    if status.problems.is_empty() {
+        return text + "Nothing needs attention.";
+    }
+    let shown = if shows_all {
+        status.problems.iter().collect()
+    } else {
+        select_problems(&status.problems)
+    };
+    text.extend(shown.iter().map(|problem| format_problem(problem)));
+    if shown.len() < status.problems.len() {
+        text +=
+            &format!("and {} more; see `qvol status --all`", status.problems.len() - shown.len());
+    }
+    if shows_all && !status.resyncs.is_empty() {
+        let rows = status.resyncs.iter().map(|resync| {
+            let progress = format_resync(resync.progress, resync.size_bytes);
+            [resync.volume.clone(), resync.node.clone(), progress]
+        });
+        text += &format!("\n{}", format_table(["VOLUME", "TARGET", "RESYNC"], rows));
+    }
+    text
+}
+
+/// Takes problems from each kind in turn, so that 500 degraded volumes do not hide a full disk.
+fn select_problems(problems: &[Problem]) -> Vec<&Problem> {
+    let kinds = problems.chunk_by(|left, right| left.kind == right.kind);
+    let mut ranked: Vec<(usize, &Problem)> =
+        kinds.flat_map(|kind| kind.iter().enumerate()).collect();
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.truncate(MAX_PROBLEM_COUNT);
+    ranked.sort_by_key(|(_, problem)| (problem.severity, problem.kind));
+    ranked.into_iter().map(|(_, problem)| problem).collect()
+}
+
+pub fn format_problem(problem: &Problem) -> String {
+    let age = problem.age_seconds.map(|age| format!(", for {}", format_age(age)));
+    format!(
+        "{:<8} {}{}: {}\n         -> {}\n",
+        format_variant(problem.severity).to_uppercase(),
+        problem.subject,
+        age.unwrap_or_default(),
+        problem.cause,
+        problem.action
+    )
+}
+
+pub fn format_resync(progress: qvol_admin::ResyncProgress, size_bytes: u64) -> String {
+    if !progress.is_running {
+        return "waiting".into();
+    }
+    let percent = progress.scanned_bytes.min(size_bytes) * 100 / size_bytes.max(1);
+    format!("{percent}% scanned, {} copied", format_size(progress.copied_bytes))
+}
+
+/// Returns the total, and its parts that are not 0.
+fn format_counts(counts: &[(&str, usize)]) -> String {
+    let parts = counts.iter().filter(|(_, count)| *count > 0);
+    let parts: Vec<String> = parts.map(|(label, count)| format!("{count} {label}")).collect();
+    match counts.iter().map(|(_, count)| count).sum::<usize>() {
+        0 => "none".into(),
+        total => format!("{total}: {}", parts.join(", ")),
+    }
+}
+
+fn format_hosts(status: &StatusReport) -> String {
+    let count_hosts = |state| status.hosts.iter().filter(|host| host.state == state).count();
+    let counts = format_counts(&[
+        ("up", count_hosts(HostState::Up)),
+        ("draining", count_hosts(HostState::Draining)),
+        ("FULL", count_hosts(HostState::Full)),
+        ("UNREACHABLE", count_hosts(HostState::Unreachable)),
+    ]);
+    let free_bytes = status.hosts.iter().filter_map(|host| host.free_bytes).sum();
+    let capacity_bytes = status.hosts.iter().filter_map(|host| host.capacity_bytes).sum();
+    format!("{counts}; {} of {} free", format_size(free_bytes), format_size(capacity_bytes))
+}
+
+fn format_resyncs(status: &StatusReport) -> String {
+    let running_count = status.resyncs.iter().filter(|resync| resync.progress.is_running).count();
+    let counts = format_counts(&[
+        ("running", running_count),
+        ("waiting", status.resyncs.len() - running_count),
+    ]);
+    match status.resyncs.iter().map(|resync| resync.progress.copied_bytes).sum() {
+        0 => counts,
+        copied_bytes => format!("{counts}; {} copied", format_size(copied_bytes)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qvol_admin::{ProblemKind, Severity, StoreReport, VolumeCounts};
+
+    use super::*;
+
+    #[test]
+    fn thousands_of_problems_fit_one_screen_and_hide_no_kind() {
+        let kinds = [
+            (Severity::Critical, ProblemKind::VolumeUnavailable, 300),
+            (Severity::Warning, ProblemKind::HostFull, 1),
+            (Severity::Warning, ProblemKind::VolumeDegraded, 4000),
+        ];
+        let problems = kinds.into_iter().flat_map(|(severity, kind, count)| {
+            (0..count).map(move |index| Problem {
+                severity,
+                kind,
+                subject: format!("{kind:?}-{index}"),
+                age_seconds: Some(3725),
+                cause: "cause".into(),
+                action: "action".into(),
+            })
+        });
+        let status = StatusReport {
+            node: "node1".into(),
+            store: StoreReport {
+                kind: "etcd".into(),
+                is_available: true,
+                state_age_seconds: Some(0),
+                is_repairing: false,
+                reconciler: None,
+                error: None,
+            },
+            hosts: Vec::new(),
+            volumes: VolumeCounts::default(),
+            resyncs: Vec::new(),
+            problems: problems.collect(),
+        };
+
+        let text = format_status(&status, false);
+        assert!(text.lines().count() <= 24, "{text}");
+        for expected in
+            ["VolumeUnavailable-0, for 1h 2m", "HostFull-0", "VolumeDegraded-0", "4293 more"]
+        {
+            assert!(text.contains(expected), "{text}");
+        }
+        assert!(format_status(&status, true).contains("VolumeDegraded-3999"));
+    }
+}

@@ -1,0 +1,76 @@
+//! `qvol volume move`.
+
+use anyhow::ensure;
+use qvol_admin::{Client, MoveRequest, ReplicaRole, VolumeReport};
+
+use crate::commands::{admin::*, status::format_resync};
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    name: String,
+    /// The host that gives up its replica. It may be down
+    #[arg(long, value_name = "HOST", required_unless_present = "abort")]
+    from: Option<String>,
+    /// The host that receives it [default: chosen by rack and free space]
+    #[arg(long, value_name = "HOST")]
+    to: Option<String>,
+    /// Abandon the move in progress
+    #[arg(long, conflicts_with_all = ["from", "to", "no_wait"])]
+    abort: bool,
+    /// Return once the move has started
+    #[arg(long)]
+    no_wait: bool,
+}
+
+impl MoveArgs {
+    pub fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let name = &self.name;
+        let Some(from) = &self.from else {
+            client.abort_move(name)?;
+            return super::print_change(client, output, name, format!("{name} is not moving now"));
+        };
+        client.start_move(name, &MoveRequest { from: from.clone(), to: self.to.clone() })?;
+        if self.no_wait {
+            let text = format!("moving {name} off {from}; see `qvol volume show {name}`");
+            return super::print_change(client, output, name, text);
+        }
+        let volume = wait_for_move(client, name)?;
+        let nodes: Vec<&String> = volume.replicas.iter().map(|replica| &replica.node).collect();
+        let has_moved = match &self.to {
+            Some(to) => nodes.contains(&to) && (to == from || !nodes.contains(&from)),
+            None => !nodes.contains(&from),
+        };
+        let placement = format!("its replicas are on {}", join_names(&nodes));
+        ensure!(
+            has_moved,
+            "the move of {name} was aborted, and {placement}; see `qvol volume show {name}`"
+        );
+        output.print_report(&volume, |_| format!("moved {name}; {placement}"))
+    }
+}
+
+fn wait_for_move(client: &Client, name: &str) -> anyhow::Result<VolumeReport> {
+    eprintln!("Moving {name}. Interrupting this command does not end the move; --abort does.");
+    let bar = create_progress_bar(1, "{percent}%")?;
+    let volume = poll_until(|| {
+        let volume = client.get_volume(name)?;
+        let learner = volume.replicas.iter().find(|replica| replica.role == ReplicaRole::Learner);
+        if let Some((learner, progress)) =
+            learner.and_then(|learner| Some((learner, learner.resync?)))
+        {
+            bar.set_length(volume.size_bytes);
+            bar.set_position(progress.scanned_bytes);
+            bar.set_message(format!(
+                "{}: {}",
+                learner.node,
+                format_resync(progress, volume.size_bytes)
+            ));
+        } else {
+            bar.set_message(format_variant(volume.state));
+        }
+        // Without a controller, the config may be an uncommitted one.
+        Ok((volume.controller.is_some() && !volume.is_moving).then_some(volume))
+    });
+    bar.finish_and_clear();
+    volume
+}

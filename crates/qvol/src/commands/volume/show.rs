@@ -1,0 +1,81 @@
+//! The text of `qvol volume list` and `qvol volume show`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use qvol_admin::{ReplicaReport, ReplicaRole, ReplicaState, VolumeReport, diagnose_volume};
+
+use crate::commands::{
+    admin::*,
+    status::{format_problem, format_resync},
+};
+
+pub fn format_list(volumes: &[VolumeReport]) -> String {
+    let rows = volumes.iter().map(|volume| {
+        let replicas: Vec<String> = volume.replicas.iter().map(format_member).collect();
+        [
+            volume.name.clone(),
+            format_volume_size(volume),
+            format_variant(volume.state),
+            format_optional(volume.controller.as_ref(), String::clone),
+            format_optional(volume.writer.as_ref(), String::clone),
+            replicas.join(", "),
+        ]
+    });
+    format_table(["NAME", "SIZE", "STATE", "CONTROLLER", "WRITER", "REPLICAS"], rows)
+}
+
+fn format_volume_size(volume: &VolumeReport) -> String {
+    format_optional(Some(volume.size_bytes).filter(|size_bytes| *size_bytes > 0), format_size)
+}
+
+fn format_member(replica: &ReplicaReport) -> String {
+    match (replica.role, replica.state) {
+        (ReplicaRole::Voter, ReplicaState::Complete) => replica.node.clone(),
+        (ReplicaRole::Voter, _) => format!("{} ({})", replica.node, format_replica_state(replica)),
+        (ReplicaRole::Learner, _) => format!("{} (learner)", replica.node),
+    }
+}
+
+fn format_replica_state(replica: &ReplicaReport) -> String {
+    replica.fault.map_or_else(|| format_variant(replica.state), format_variant)
+}
+
+pub fn format_volume(volume: &VolumeReport) -> String {
+    let age = volume.state_age_seconds.map(|age| format!(" for {}", format_age(age)));
+    let fields = [
+        ("Name", format!("{} (id {})", volume.name, volume.id)),
+        ("Size", format_volume_size(volume)),
+        ("State", format_variant(volume.state) + &age.unwrap_or_default()),
+        ("Epoch", format!("{}, generation {}", volume.epoch, volume.generation)),
+        ("Controller", format_optional(volume.controller.as_ref(), String::clone)),
+        ("Writer", format_optional(volume.writer.as_ref(), String::clone)),
+        ("Open on", join_names(&volume.frontends)),
+    ];
+    let replicas = volume.replicas.iter().map(|replica| {
+        [
+            replica.node.clone(),
+            format_variant(replica.role),
+            format_replica_state(replica),
+            format_optional(replica.allocated_bytes, format_size),
+            format_optional(replica.resync, |progress| format_resync(progress, volume.size_bytes)),
+        ]
+    });
+    let mut sections = vec![
+        fields.map(|(label, value)| format!("{label:<12}{value}\n")).concat(),
+        format_table(["REPLICA", "ROLE", "STATE", "ALLOCATED", "RESYNC"], replicas),
+    ];
+    if !volume.events.is_empty() {
+        let events = volume.events.iter().map(|event| {
+            let time = UNIX_EPOCH + Duration::from_secs(event.unix_time);
+            [
+                humantime::format_rfc3339_seconds(time).to_string(),
+                event.epoch.to_string(),
+                event.generation.to_string(),
+                event.description.clone(),
+            ]
+        });
+        sections.push(format_table(["TIME", "EPOCH", "GENERATION", "EVENT"], events));
+    }
+    sections.extend(diagnose_volume(volume).iter().map(format_problem));
+    sections.join("\n")
+}

@@ -1,0 +1,179 @@
+//! A scripted cluster: each host answers with the status that the test gave it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use qvol_core::*;
+
+pub const COMMIT_INDEX: LogIndex = 1000;
+
+/// Host `index` is called `host{index}`. The server runs on host 0.
+#[derive(Default)]
+pub struct Fleet {
+    pub hosts: BTreeMap<NodeId, HostStatus>,
+    pub volumes: BTreeMap<String, VolumeLocation>,
+    /// Calls to these hosts are never answered.
+    pub silent_hosts: BTreeSet<NodeId>,
+    /// The catalog's own calls are among them.
+    pub calls: Vec<Call>,
+}
+
+pub fn get_node_id(index: usize) -> NodeId {
+    NodeId::from_name(&format!("host{index}"))
+}
+
+impl Fleet {
+    /// Puts the hosts in racks of 20.
+    pub fn new(host_count: usize) -> Self {
+        let hosts = (0..host_count).map(|index| {
+            let status = HostStatus {
+                host: HostInfo {
+                    name: format!("host{index}"),
+                    rack: format!("rack{}", index / 20),
+                    peer_address: format!("host{index}.invalid:7400"),
+                    admin_address: format!("host{index}.invalid:7401"),
+                    nbd_socket: Some("/run/qvol/nbd.sock".into()),
+                    nbd_address: None,
+                    is_draining: false,
+                    version: 1,
+                },
+                uptime: Duration::from_secs(3600),
+                space: DiskSpace { capacity_bytes: 12 << 40, free_bytes: 3 << 40, is_full: false },
+                volumes: Vec::new(),
+                replicas: Vec::new(),
+                attachments: Vec::new(),
+                deleted_volumes: Vec::new(),
+                resync_limits: ResyncLimits::default(),
+                is_replacement_suspended: false,
+                counters: Counters::default(),
+            };
+            (get_node_id(index), status)
+        });
+        Self { hosts: hosts.collect(), ..Self::default() }
+    }
+
+    /// 600 hosts and 9,000 volumes, each in three racks. Rack 7 and hosts 33 and 410 do not answer.
+    pub fn build_large() -> Self {
+        let mut fleet = Self::new(600);
+        for index in 0..9000 {
+            let hosts = [0, 21 + index / 600 * 7, 270 + index / 600 * 13].map(|n| (index + n) % 600);
+            fleet.add_volume(&format!("vm-{index}"), hosts);
+        }
+        (140..160).chain([33, 410]).for_each(|index| fleet.silence_host(index));
+        fleet
+    }
+
+    /// Adds a healthy volume whose controller is on the first host.
+    pub fn add_volume(&mut self, name: &str, hosts: [usize; 3]) -> Arc<VolumeConfig> {
+        let volume = VolumeId(fastrand::u64(..));
+        let voters =
+            hosts.map(|index| Member { replica: ReplicaId(fastrand::u64(..)), node: get_node_id(index) });
+        let mut config = VolumeConfig::new(volume, name.into(), 200 << 30, voters.into());
+        config.stamp.epoch = Epoch { number: 5, node: voters[0].node, ..Epoch::default() };
+        let config = Arc::new(config);
+        self.volumes.insert(name.into(), VolumeLocation::from(&*config));
+        self.get_host(hosts[0]).volumes.push(VolumeStatus {
+            config: config.clone(),
+            state: VolumeState::Healthy,
+            state_age: Duration::from_secs(90),
+            commit_index: COMMIT_INDEX,
+            members: Vec::from(voters.map(|member| MemberStatus {
+                member,
+                is_voter: true,
+                state: MemberState::Complete,
+                complete_index: COMMIT_INDEX,
+            })),
+            frontends: Vec::new(),
+            failed_read_count: 0,
+        });
+        for (index, member) in hosts.into_iter().zip(voters) {
+            self.get_host(index).replicas.push(ReplicaStatus {
+                replica: member.replica,
+                volume,
+                config: Some(config.clone()),
+                condition: ReplicaCondition::Intact,
+                commit_index: COMMIT_INDEX,
+                complete_index: COMMIT_INDEX,
+                allocated_bytes: 1 << 30,
+                controller_absence: None,
+                resync: None,
+            });
+        }
+        config
+    }
+
+    pub fn get_host(&mut self, index: usize) -> &mut HostStatus {
+        self.hosts.get_mut(&get_node_id(index)).unwrap()
+    }
+
+    pub fn get_replica(&mut self, index: usize, name: &str) -> &mut ReplicaStatus {
+        let mut replicas = self.get_host(index).replicas.iter_mut();
+        replicas.find(|replica| replica.config.as_ref().unwrap().name == name).unwrap()
+    }
+
+    pub fn get_controller(&mut self, name: &str) -> &mut VolumeStatus {
+        let mut volumes = self.hosts.values_mut().flat_map(|host| &mut host.volumes);
+        volumes.find(|volume| volume.config.name == name).unwrap()
+    }
+
+    pub fn silence_host(&mut self, index: usize) {
+        self.silent_hosts.insert(get_node_id(index));
+    }
+
+    /// Leaves the volume's replicas without a controller for 42 s.
+    pub fn remove_controller(&mut self, name: &str) {
+        let id = self.volumes[name].volume;
+        for host in self.hosts.values_mut() {
+            host.volumes.retain(|volume| volume.config.volume != id);
+            for replica in host.replicas.iter_mut().filter(|replica| replica.volume == id) {
+                replica.controller_absence = Some(Duration::from_secs(42));
+            }
+        }
+    }
+
+    /// Returns the calls to hosts that change something.
+    pub fn list_changes(&self) -> Vec<(NodeId, HostCall)> {
+        let changes = self.calls.iter().filter_map(|call| match call {
+            Call::Host(node, call) if *call != HostCall::GetStatus => Some((*node, call.clone())),
+            _ => None,
+        });
+        changes.collect()
+    }
+
+    fn answer_call(&self, call: &Call) -> Option<Reply> {
+        match call {
+            Call::Host(node, _) if self.silent_hosts.contains(node) => None,
+            _ if self.silent_hosts.contains(&get_node_id(0)) => None,
+            Call::Host(node, HostCall::GetStatus) => Some(Reply::Host(self.hosts[node].clone().into())),
+            Call::GetCatalog => Some(Reply::Catalog(CatalogSnapshot {
+                hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
+                volumes: Arc::new(self.volumes.clone()),
+            })),
+            _ => Some(Reply::Done),
+        }
+    }
+}
+
+pub struct FleetNode(pub Mutex<Fleet>);
+
+impl NodeClient for FleetNode {
+    fn get_node_id(&self) -> NodeId {
+        get_node_id(0)
+    }
+
+    fn start_call(&self, call: Call, timeout: Duration, on_result: Box<dyn FnOnce(CallResult) + Send>) {
+        let mut fleet = self.0.lock().unwrap();
+        match fleet.answer_call(&call) {
+            Some(reply) => on_result(Ok(reply)),
+            // Later than the real node would, as from an overloaded event loop.
+            None => drop(tokio::spawn(async move {
+                tokio::time::sleep(timeout + Duration::from_secs(3600)).await;
+                on_result(Err(CallError::Timeout));
+            })),
+        }
+        fleet.calls.push(call);
+    }
+}

@@ -1,0 +1,51 @@
+//! `ok-to-stop` and the live resync limits.
+
+use qvol_admin::{ErrorKind, HostSelection, ResyncLimitsRequest};
+use qvol_core::{HostCall, MemberState, ResyncLimits};
+
+use crate::{fleet::*, server::TestServer};
+
+fn list_blockers(server: &TestServer, nodes: &[&str], rack: Option<&str>) -> Vec<String> {
+    let nodes = nodes.iter().map(|node| node.to_string()).collect();
+    let verdict = server.client.check_stop(&HostSelection { nodes, rack: rack.map(Into::into) });
+    let verdict = verdict.unwrap();
+    assert_eq!(verdict.is_ok, verdict.blockers.is_empty());
+    verdict.blockers.into_iter().map(|blocker| blocker.volume).collect()
+}
+
+#[test]
+fn stop_needs_a_remaining_majority_of_complete_replicas() {
+    let mut fleet = Fleet::new(60);
+    fleet.add_volume("spread", [1, 21, 41]);
+    fleet.add_volume("two-in-rack0", [2, 3, 42]);
+    fleet.add_volume("one-stale", [4, 24, 44]);
+    fleet.get_controller("one-stale").members[2].state = MemberState::Stale;
+    let server = TestServer::start(fleet);
+
+    assert!(list_blockers(&server, &["host1", "host2", "host44"], None).is_empty());
+    assert!(list_blockers(&server, &[], Some("rack2")).is_empty());
+    assert_eq!(list_blockers(&server, &["host1", "host21"], None), ["spread"]);
+    assert_eq!(list_blockers(&server, &[], Some("rack0")), ["one-stale", "two-in-rack0"]);
+    server.lock_fleet().silence_host(41);
+    assert_eq!(list_blockers(&server, &["host21"], None), ["spread"]);
+
+    let unknown_rack = HostSelection { nodes: Vec::new(), rack: Some("rack9".into()) };
+    assert_eq!(server.client.check_stop(&unknown_rack).unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[test]
+fn resync_limits_keep_unset_values_and_report_unreachable_hosts() {
+    let mut fleet = Fleet::new(2);
+    fleet.silence_host(1);
+    let server = TestServer::start(fleet);
+
+    let invalid = ResyncLimitsRequest { min_bytes_per_second: Some(1 << 40), ..Default::default() };
+    assert_eq!(server.client.set_resync_limits(&invalid).unwrap_err().kind, ErrorKind::Invalid);
+    let valid = ResyncLimitsRequest { concurrency: Some(9), ..Default::default() };
+    let report = server.client.set_resync_limits(&valid).unwrap();
+
+    assert_eq!((report.succeeded, report.failed[0].node.as_str()), (vec!["host0".into()], "host1"));
+    let limits = ResyncLimits { concurrency: 9, ..ResyncLimits::default() };
+    let expected = [(get_node_id(0), HostCall::SetResyncLimits(Some(limits)))];
+    assert_eq!(server.lock_fleet().list_changes(), expected);
+}

@@ -1,0 +1,86 @@
+//! The metrics, and the alert rules and documents that name them.
+
+use std::{collections::BTreeSet, process::Command, time::Duration};
+
+use qvol_core::{AttachmentStatus, VolumeState};
+
+use crate::{assert_contains, fleet::Fleet, run_command, server::TestServer};
+
+const RULES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus");
+const RULES: &str = include_str!("../../../../packaging/prometheus/alerts.yml");
+
+/// Scrapes a node that has every kind of trouble, so that every metric has a series.
+fn scrape_troubled_node() -> String {
+    let mut fleet = Fleet::new(3);
+    let config = fleet.add_volume("degraded", [0, 1, 2]);
+    fleet.get_controller("degraded").state = VolumeState::Degraded;
+    fleet.get_controller("degraded").failed_read_count = 2;
+    fleet.add_volume("blocked", [0, 1, 2]);
+    fleet.get_controller("blocked").state = VolumeState::Unavailable;
+    fleet.get_replica(0, "blocked").controller_absence = Some(Duration::from_secs(7));
+    fleet.add_volume("fine", [0, 1, 2]);
+    fleet.get_host(0).attachments.push(AttachmentStatus {
+        volume: config.volume,
+        name: config.name.clone(),
+        connection_count: 1,
+        is_writer: false,
+        is_displaced: true,
+        oldest_request_age: Some(Duration::from_secs(12)),
+    });
+    run_command(&mut TestServer::start(fleet).build_read_only_request("/metrics"))
+}
+
+fn list_metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|next: char| !next.is_ascii_alphanumeric() && next != '_');
+    words.filter(|word| word.starts_with("qvol_")).collect()
+}
+
+#[test]
+fn only_volumes_in_trouble_have_series() {
+    let text = scrape_troubled_node();
+    let volume_series: Vec<&str> = text.lines().filter(|line| line.contains("volume=")).collect();
+    let expected = [
+        r#"qvol_volume_unavailable_seconds{volume="blocked"} 90.0"#,
+        r#"qvol_volume_degraded_seconds{volume="degraded"} 90.0"#,
+        r#"qvol_volume_failed_reads{volume="degraded"} 2.0"#,
+        r#"qvol_volume_stall_seconds{volume="degraded"} 12.0"#,
+        r#"qvol_volume_writer_displaced{volume="degraded"} 1.0"#,
+    ];
+    assert_eq!(volume_series, expected);
+    assert_contains(&text, r#"qvol_nbd_latency_seconds_bucket{le="0.001",operation="write"} 0"#);
+    assert_contains(&text, r#"qvol_nbd_latency_seconds_bucket{le="+Inf",operation="write"}"#);
+}
+
+#[test]
+fn rules_and_manual_name_exactly_the_metrics_that_exist() {
+    let text = scrape_troubled_node();
+    let samples: Vec<&str> = text.lines().filter(|line| !line.starts_with('#')).collect();
+    let samples = samples.join("\n");
+    let mut exported = list_metric_names(&samples);
+    let named = list_metric_names(RULES);
+    assert!(named.len() > 10 && named.is_subset(&exported), "{:?}", named.difference(&exported));
+
+    exported.retain(|name| !name.starts_with("qvol_nbd_latency_seconds_"));
+    exported.insert("qvol_nbd_latency_seconds");
+    assert_eq!(list_metric_names(include_str!("../../../../docs/metrics.md")), exported);
+}
+
+#[test]
+fn every_alert_passes_its_unit_test_and_has_a_runbook_section() {
+    for arguments in [["check", "rules", "alerts.yml"], ["test", "rules", "alerts.test.yml"]] {
+        run_command(Command::new("promtool").args(arguments).current_dir(RULES_DIRECTORY));
+    }
+    let unit_tests = include_str!("../../../../packaging/prometheus/alerts.test.yml");
+    for alert in RULES.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert_contains(unit_tests, &format!("- alertname: {alert}\n"));
+        assert_contains(include_str!("../../../../docs/runbook.md"), &format!("### {alert}\n"));
+    }
+}
+
+#[test]
+fn stuck_event_loop_is_a_metric_and_not_a_failed_scrape() {
+    let mut fleet = Fleet::new(1);
+    fleet.silence_host(0);
+    let text = run_command(&mut TestServer::start(fleet).build_read_only_request("/metrics"));
+    assert_contains(&text, "qvol_event_loop_up 0\n");
+}

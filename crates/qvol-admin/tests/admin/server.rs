@@ -11,7 +11,7 @@ use std::{
 use qvol_admin::{Client, ServerOptions};
 use qvol_catalog::{Catalog, StoreConfig};
 use qvol_core::LoopMetrics;
-use qvol_transport::credentials::{Authority, Credentials, Role};
+use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
@@ -103,14 +103,14 @@ impl TestServer {
     /// Returns a curl command for the API, without a client certificate.
     pub fn build_anonymous_request(&self, path: &str) -> Command {
         let mut command = build_curl_command(&format!("https://{}{path}", self.address));
-        command.arg("--cacert").arg(self.directory.path().join("admin").join(CA_FILE));
+        command.arg("--cacert").arg(self.directory.path().join("admin").join(CA_CERTIFICATE_FILE));
         command
     }
 
     pub fn build_admin_request(&self, path: &str) -> Command {
         let directory = self.directory.path().join("admin");
         let mut command = self.build_anonymous_request(path);
-        command.arg("--cert").arg(directory.join(CERT_FILE)).arg("--key").arg(directory.join(KEY_FILE));
+        command.arg("--cert").arg(directory.join(CERTIFICATE_FILE)).arg("--key").arg(directory.join(KEY_FILE));
         command
     }
 }

@@ -3,7 +3,7 @@
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
 const MAX_LIST_ROWS = 100;
-const MAX_ROWS_PER_PROBLEM_KIND = 20;
+const MAX_PROBLEM_ROWS = 20;
 /** With more hosts than this, each is a square instead of a card. */
 const MAX_HOST_CARDS = 24;
 const HOST_STATES = ["up", "draining", "full", "unreachable"];
@@ -71,8 +71,14 @@ function createStateCard(title, parts) {
   const labels = parts
     .filter(([, count]) => count > 0)
     .map(([state, count]) => createElement("span", state, `${formatCount(count)} ${state}`));
-  const figure = `${formatCount(firstCount)} of ${formatCount(total)} ${firstState}`;
-  return createCard(title, figure, "", createBar(parts, total), createElement("div", "legend", ...labels));
+  const figure = `${formatCount(firstCount)} ${firstState}`;
+  return createCard(
+    `${title} (${formatCount(total)})`,
+    figure,
+    "",
+    createBar(parts, total),
+    createElement("div", "legend", ...labels),
+  );
 }
 
 function createStoreCard(store) {
@@ -90,8 +96,14 @@ function renderSummary({ hosts, volumes, store }) {
   const free = sumField(hosts, "free_bytes");
   const countHosts = (state) => hosts.filter((host) => host.state === state).length;
   getElement("summary").replaceChildren(
-    createStateCard("Volumes", VOLUME_STATES.map((state) => [state, volumes[state]])),
-    createStateCard("Hosts", HOST_STATES.map((state) => [state, countHosts(state)])),
+    createStateCard(
+      "Volumes",
+      VOLUME_STATES.map((state) => [state, volumes[state]]),
+    ),
+    createStateCard(
+      "Hosts",
+      HOST_STATES.map((state) => [state, countHosts(state)]),
+    ),
     createCard(
       "Disk space",
       `${formatSize(free)} free`,
@@ -116,10 +128,15 @@ function renderVerdict(className, text) {
   document.title = `${text} · qvol`;
 }
 
-function renderList(id, rows, totalCount, emptyText) {
-  const hiddenCount = totalCount - rows.length;
-  const note = totalCount === 0 ? emptyText : hiddenCount && `and ${formatCount(hiddenCount)} more`;
-  getElement(id).replaceChildren(...rows, ...(note ? [createElement("li", "muted", note)] : []));
+/** Returns rows for the first `limit` items, and one that counts the others. */
+function listRows(items, limit, createRow) {
+  const rows = items.slice(0, limit).map(createRow);
+  if (items.length > limit) rows.push(createElement("li", "muted", `and ${formatCount(items.length - limit)} more`));
+  return rows;
+}
+
+function renderList(id, rows, emptyText) {
+  getElement(id).replaceChildren(...(rows.length ? rows : [createElement("li", "muted", emptyText)]));
 }
 
 function createProblemRow({ severity, subject, age_seconds: age, cause, action }) {
@@ -140,9 +157,10 @@ function renderProblems({ problems }) {
   const matches = problems.filter(({ subject, cause }) => `${subject} ${cause}`.toLowerCase().includes(filter));
   // A limit for each kind, so that hundreds of degraded volumes hide no other problem.
   const kinds = [...Map.groupBy(matches, (problem) => problem.kind).values()];
-  const rows = kinds.flatMap((kind) => kind.slice(0, MAX_ROWS_PER_PROBLEM_KIND)).map(createProblemRow);
+  const rowsPerKind = filter ? MAX_LIST_ROWS : Math.ceil(MAX_PROBLEM_ROWS / kinds.length);
+  const rows = kinds.flatMap((kind) => listRows(kind, rowsPerKind, createProblemRow));
   getElement("problem-count").textContent = problems.length ? formatCount(problems.length) : "";
-  renderList("problems", rows, matches.length, filter ? "No problem matches the filter." : "Nothing needs attention.");
+  renderList("problems", rows, filter ? "No problem matches the filter." : "Nothing needs attention.");
 }
 
 function createResyncRow({ volume, node, size_bytes: size, progress }) {
@@ -161,7 +179,7 @@ function renderResyncs({ resyncs }) {
   const runningCount = resyncs.filter((resync) => resync.progress.is_running).length;
   const counts = `${formatCount(runningCount)} running, ${formatCount(resyncs.length - runningCount)} waiting`;
   getElement("resync-count").textContent = resyncs.length ? counts : "";
-  renderList("resyncs", resyncs.slice(0, MAX_LIST_ROWS).map(createResyncRow), resyncs.length, "None in progress.");
+  renderList("resyncs", listRows(resyncs, MAX_LIST_ROWS, createResyncRow), "None in progress.");
 }
 
 function createHostTile(host, isCompact) {
@@ -198,7 +216,8 @@ function createLatencyChart(samples, values) {
   const getX = (time) => left + ((width - left - 2) * (time - start)) / (end - start);
   const getY = (exponent) => top + ((height - top - bottom) * (maxExponent - exponent)) / (maxExponent - minExponent);
   const chart = createSvgElement("svg", { height, role: "img", "aria-label": "Latency over time" });
-  const addLabel = (x, y, anchor, text) => chart.append(createSvgElement("text", { x, y, "text-anchor": anchor }, text));
+  const addLabel = (x, y, anchor, text) =>
+    chart.append(createSvgElement("text", { x, y, "text-anchor": anchor }, text));
   for (let exponent = minExponent; exponent <= maxExponent; exponent++) {
     const y = getY(exponent);
     const [shift, unit] = exponent < -3 ? [6, "µs"] : exponent < 0 ? [3, "ms"] : [0, "s"];

@@ -125,9 +125,9 @@ fn write_requests(writer: &mut MetricWriter<'_>, metrics: &LoopMetrics) -> fmt::
     let (name, help) = ("nbd_latency_seconds", "Latency of successful NBD requests.");
     let mut metric = writer.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
     for (operation, totals) in operations {
-        // The encoder writes `f64::MAX` as `+Inf`.
         let bounds = LATENCY_BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6);
-        let buckets: Vec<_> = bounds.chain([f64::MAX]).zip(totals.latency.bucket_counts).collect();
+        let buckets: Vec<_> =
+            bounds.chain([f64::INFINITY]).zip(totals.latency.bucket_counts).collect();
         metric.encode_family(&[("operation", operation)])?.encode_histogram::<NoLabelSet>(
             totals.latency.sum.as_secs_f64(),
             totals.latency.get_count(),

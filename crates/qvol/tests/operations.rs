@@ -33,7 +33,8 @@ fn wait_until_state(cluster: &TestCluster, volume: &str, state: &str) {
 fn start_writer(cluster: &TestCluster, node: &str) -> TestProcess {
     let mut command = Command::new("qemu-io");
     command.args(["-f", "raw", &cluster.get_uri(node, "vm")]);
-    let process = cluster.spawn("writer", command.args(["-c", "write 50M 4k", "-c", "sleep 600000"]));
+    let process =
+        cluster.spawn("writer", command.args(["-c", "write 50M 4k", "-c", "sleep 600000"]));
     wait_until("the client is the writer", || cluster.show_volume("vm")["writer"] == node);
     process
 }
@@ -105,7 +106,9 @@ fn printed_uris_and_qemu_options_open_the_volume() {
     let cluster = start_cluster_with_data(&[]);
     let attach = cluster.start_attach("a,b c&%41", &[]);
     let socket = attach.socket.to_str().unwrap();
-    for options in [&[][..], &["--node", "node4", "--tcp", "--client-id", "guest1"], &["--socket", socket]] {
+    for options in
+        [&[][..], &["--node", "node4", "--tcp", "--client-id", "guest1"], &["--socket", socket]]
+    {
         let arguments = [&["volume", "uri", "vm"], options].concat();
         let uri = cluster.run(&arguments);
         assert_eq!(run_command(Command::new("nbdinfo").args(["--size", uri.trim()])), "67108864\n");
@@ -113,7 +116,12 @@ fn printed_uris_and_qemu_options_open_the_volume() {
         let report = cluster.run_json(&arguments);
         let blockdev = report["qemu_arguments"][1].as_str().unwrap();
         assert_contains(blockdev, "reconnect-delay=");
-        run_command(Command::new("qemu-io").args(["--image-opts", blockdev, "-c", READ_PATTERN[0]]));
+        run_command(Command::new("qemu-io").args([
+            "--image-opts",
+            blockdev,
+            "-c",
+            READ_PATTERN[0],
+        ]));
     }
     run_qemu_io(cluster.run(&["volume", "uri", "vm"]).trim(), &READ_PATTERN);
 }
@@ -157,8 +165,20 @@ fn move_abort_scrub_and_limits_work_without_the_store() {
     cluster.run(&["host", "resync-limits", "--max-rate", "64KiB"]);
     let hosts = cluster.run_json(&["host", "resync-limits", "node4"]);
     assert_eq!(hosts[0]["resync_limits"]["max_bytes_per_second"], 64 << 10);
-    let moving = cluster.run_json(&["volume", "move", "vm", "--from", "node1", "--to", "node4", "--no-wait"]);
-    assert_eq!((&moving["replicas"][3]["node"], &moving["replicas"][3]["role"]), (&json!("node4"), &json!("learner")));
+    let moving = cluster.run_json(&[
+        "volume",
+        "move",
+        "vm",
+        "--from",
+        "node1",
+        "--to",
+        "node4",
+        "--no-wait",
+    ]);
+    assert_eq!(
+        (&moving["replicas"][3]["node"], &moving["replicas"][3]["role"]),
+        (&json!("node4"), &json!("learner"))
+    );
     let aborted = cluster.run_json(&["volume", "move", "vm", "--abort"]);
     assert_eq!(list_replica_nodes(&aborted), FIRST_NODES.into());
 
@@ -184,7 +204,8 @@ fn handover_lets_another_node_write() {
 #[test]
 fn drain_empties_a_host_until_it_is_cancelled() {
     let cluster = start_cluster_with_data(&[]);
-    cluster.run(&["volume", "create", "more", "--size", "8MiB", "--count", "6", "--nodes", "node2"]);
+    cluster
+        .run(&["volume", "create", "more", "--size", "8MiB", "--count", "6", "--nodes", "node2"]);
 
     let host = cluster.run_json(&["host", "drain", "node2"]);
     assert_eq!((&host["state"], &host["replica_count"]), (&json!("draining"), &json!(0)));
@@ -228,7 +249,9 @@ fn status_and_ok_to_stop_follow_failures_with_the_store_down() {
     cluster.run_dev(&["node", "resume", "node1"]);
     cluster.run_dev(&["node", "start", "node2", "node3"]);
     cluster.wait_until_healthy("vm");
-    wait_until("status shows the store", || cluster.run(&["status"]).contains("sqlite, UNAVAILABLE"));
+    wait_until("status shows the store", || {
+        cluster.run(&["status"]).contains("sqlite, UNAVAILABLE")
+    });
 }
 
 #[test]

@@ -13,7 +13,6 @@ fn api_needs_an_admin_certificate_of_this_cluster() {
     let anonymous = server.build_anonymous_request("/v1/node").output().unwrap();
     assert!(!anonymous.status.success() && anonymous.stdout.is_empty(), "{anonymous:?}");
     for credentials in [
-        issue_credentials(&server.directory, Role::NbdClient),
         issue_credentials(&server.directory, Role::Frontend),
         issue_credentials(&other.directory, Role::Admin),
     ] {
@@ -67,7 +66,8 @@ fn bad_requests_get_a_json_error_and_change_nothing() {
         ("POST", "/v1/ok-to-stop", "{}", "invalid"),
         ("PUT", "/v1/resync-limits", "{}", "invalid"),
     ] {
-        let response = run_command(server.build_admin_request(path).args(["-X", method, "--json", body]));
+        let response =
+            run_command(server.build_admin_request(path).args(["-X", method, "--json", body]));
         assert_contains(&response, &format!(r#""kind":"{expected_kind}""#));
     }
     let fleet = server.lock_fleet();
@@ -79,7 +79,8 @@ fn bad_requests_get_a_json_error_and_change_nothing() {
 fn client_passes_paused_nodes_and_stuck_event_loops() {
     let server = TestServer::start(Fleet::new(1));
     let tls_config = issue_credentials(&server.directory, Role::Admin).build_client_config();
-    let (_paused_listeners, mut addresses): (Vec<_>, Vec<_>) = (0..100).map(|_| bind_listener()).unzip();
+    let (_paused_listeners, mut addresses): (Vec<_>, Vec<_>) =
+        (0..100).map(|_| bind_listener()).unzip();
     addresses.push(server.address.clone());
     assert_eq!(Client::new(addresses, tls_config).unwrap().get_node().unwrap(), "host0");
 

@@ -59,7 +59,8 @@ impl Fleet {
     pub fn build_large() -> Self {
         let mut fleet = Self::new(600);
         for index in 0..9000 {
-            let hosts = [0, 21 + index / 600 * 7, 270 + index / 600 * 13].map(|n| (index + n) % 600);
+            let hosts =
+                [0, 21 + index / 600 * 7, 270 + index / 600 * 13].map(|n| (index + n) % 600);
             fleet.add_volume(&format!("vm-{index}"), hosts);
         }
         (140..160).chain([33, 410]).for_each(|index| fleet.silence_host(index));
@@ -69,8 +70,10 @@ impl Fleet {
     /// Adds a healthy volume whose controller is on the first host.
     pub fn add_volume(&mut self, name: &str, hosts: [usize; 3]) -> Arc<VolumeConfig> {
         let volume = VolumeId(fastrand::u64(..));
-        let voters =
-            hosts.map(|index| Member { replica: ReplicaId(fastrand::u64(..)), node: get_node_id(index) });
+        let voters = hosts.map(|index| Member {
+            replica: ReplicaId(fastrand::u64(..)),
+            node: get_node_id(index),
+        });
         let mut config = VolumeConfig::new(volume, name.into(), 200 << 30, voters.into());
         config.stamp.epoch = Epoch { number: 5, node: voters[0].node, ..Epoch::default() };
         let config = Arc::new(config);
@@ -147,7 +150,9 @@ impl Fleet {
         match call {
             Call::Host(node, _) if self.silent_hosts.contains(node) => None,
             _ if self.silent_hosts.contains(&get_node_id(0)) => None,
-            Call::Host(node, HostCall::GetStatus) => Some(Reply::Host(self.hosts[node].clone().into())),
+            Call::Host(node, HostCall::GetStatus) => {
+                Some(Reply::Host(self.hosts[node].clone().into()))
+            }
             Call::GetCatalog => Some(Reply::Catalog(CatalogSnapshot {
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
                 volumes: Arc::new(self.volumes.clone()),
@@ -164,7 +169,12 @@ impl NodeClient for FleetNode {
         get_node_id(0)
     }
 
-    fn start_call(&self, call: Call, timeout: Duration, on_result: Box<dyn FnOnce(CallResult) + Send>) {
+    fn start_call(
+        &self,
+        call: Call,
+        timeout: Duration,
+        on_result: Box<dyn FnOnce(CallResult) + Send>,
+    ) {
         let mut fleet = self.0.lock().unwrap();
         match fleet.answer_call(&call) {
             Some(reply) => on_result(Ok(reply)),

@@ -10,7 +10,12 @@ use crate::{assert_contains, fleet::Fleet, run_command, server::TestServer};
 fn render_page(server: &TestServer, screenshot_name: &str) -> String {
     let mut command = Command::new("chromium");
     // Chromium's sandbox does not start as root, which CI is.
-    command.args(["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking"]);
+    command.args([
+        "--headless",
+        "--no-sandbox",
+        "--no-proxy-server",
+        "--disable-background-networking",
+    ]);
     command.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
     command.arg(format!("--user-data-dir={}/chromium", server.directory.path().display()));
     command.args(["--window-size=1400,1100", "--virtual-time-budget=1500", "--dump-dom"]);
@@ -30,7 +35,11 @@ fn large_fleet_shows_every_host_and_bounded_lists() {
         fleet.get_controller(&name).state = VolumeState::Rebuilding;
         fleet.get_controller(&name).members[0].state = MemberState::Stale;
         let scanned_bytes = if index < 240 { (index as u64 * 37 % 200) << 30 } else { 0 };
-        let resync = ResyncStatus { is_running: index < 240, scanned_bytes, copied_bytes: scanned_bytes / 9 };
+        let resync = ResyncStatus {
+            is_running: index < 240,
+            scanned_bytes,
+            copied_bytes: scanned_bytes / 9,
+        };
         fleet.get_replica(index, &name).resync = Some(resync);
     }
     fleet.remove_controller("vm-140");

@@ -42,7 +42,10 @@ fn recovery_keeps_the_intact_survivor_and_tombstones_on_every_reachable_host() {
     assert_contains(&server.client.recover_volume("vm", &plan).unwrap_err().message, "a majority");
     server.lock_fleet().silence_host(3);
     let outdated_plan = qvol_admin::RecoveryPlan { survivor: "host1".into(), ..plan.clone() };
-    assert_contains(&server.client.recover_volume("vm", &outdated_plan).unwrap_err().message, "changed");
+    assert_contains(
+        &server.client.recover_volume("vm", &outdated_plan).unwrap_err().message,
+        "changed",
+    );
     assert_eq!(server.lock_fleet().list_changes(), []);
 
     let report = server.client.recover_volume("vm", &plan).unwrap();

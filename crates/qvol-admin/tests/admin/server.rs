@@ -11,7 +11,9 @@ use std::{
 use qvol_admin::{Client, ServerOptions};
 use qvol_catalog::{Catalog, StoreConfig};
 use qvol_core::LoopMetrics;
-use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role};
+use qvol_transport::credentials::{
+    Authority, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role,
+};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
@@ -110,7 +112,11 @@ impl TestServer {
     pub fn build_admin_request(&self, path: &str) -> Command {
         let directory = self.directory.path().join("admin");
         let mut command = self.build_anonymous_request(path);
-        command.arg("--cert").arg(directory.join(CERTIFICATE_FILE)).arg("--key").arg(directory.join(KEY_FILE));
+        command
+            .arg("--cert")
+            .arg(directory.join(CERTIFICATE_FILE))
+            .arg("--key")
+            .arg(directory.join(KEY_FILE));
         command
     }
 }

@@ -11,9 +11,13 @@ fn socket_path_stays_one_value_in_every_format() {
 
     let expected_uri = "nbd+unix:///vm@guest1?socket=/run/a%2Cb%20c%26%27%3C%2541/nbd.sock";
     assert_eq!(export.format_uri(), expected_uri);
-    let expected_options = "server.path=/run/a,,b c&'<%41/nbd.sock,export=vm@guest1,reconnect-delay=";
+    let expected_options =
+        "server.path=/run/a,,b c&'<%41/nbd.sock,export=vm@guest1,reconnect-delay=";
     assert_contains(&export.list_qemu_arguments()[1], expected_options);
-    assert_contains(&export.format_libvirt_xml("vda"), "socket='/run/a,b c&#38;&#39;&#60;%41/nbd.sock'");
+    assert_contains(
+        &export.format_libvirt_xml("vda"),
+        "socket='/run/a,b c&#38;&#39;&#60;%41/nbd.sock'",
+    );
 }
 
 #[test]

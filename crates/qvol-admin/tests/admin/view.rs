@@ -91,13 +91,21 @@ fn tombstone_outranks_older_reports_and_the_catalog() {
 fn show_asks_only_the_volumes_nodes_and_follows_a_stale_catalog() {
     let mut fleet = Fleet::new(50);
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [10, 11, 12]));
-    config.events.push(ConfigEvent { unix_time: 1, epoch: 5, generation: 0, description: "moved".into() });
+    config.events.push(ConfigEvent {
+        unix_time: 1,
+        epoch: 5,
+        generation: 0,
+        description: "moved".into(),
+    });
     fleet.get_controller("vm").config = Arc::new(config);
     fleet.volumes.get_mut("vm").unwrap().nodes = [12, 13, 14].map(get_node_id).into();
     let server = TestServer::start(fleet);
 
     let volume = server.client.get_volume("vm").unwrap();
-    assert_eq!((volume.state, volume.events[0].description.as_str()), (VolumeState::Healthy, "moved"));
+    assert_eq!(
+        (volume.state, volume.events[0].description.as_str()),
+        (VolumeState::Healthy, "moved")
+    );
     let calls = std::mem::take(&mut server.lock_fleet().calls);
     let asked_nodes: BTreeSet<NodeId> = (calls.iter())
         .filter_map(|call| if let Call::Host(node, _) = call { Some(*node) } else { None })

@@ -19,6 +19,10 @@ it still moves each record into a `Vec`. So rustls does the handshake and the ke
 KeyUpdate every 2^23 records. A test runs it against stock rustls. All connections share one read
 buffer and one write buffer.
 
+Measured once on a busy machine, with both ends on one thread over loopback: 11.4 µs for a lone 4 KiB
+message, 3.1 µs each in batches of 32, and 340 µs for one of 256 KiB. An idle connection takes 5 KB of
+user memory at each end.
+
 Queues hold messages, not bytes, and a message is encoded when the socket has room. The queues of a
 volume's replicas then share one copy of the data, and nothing is encrypted for a paused peer.
 

@@ -17,7 +17,7 @@ pub use self::{
 };
 use crate::{
     NbdUri,
-    client::{Reconnect, raise_open_file_limit},
+    client::{MAX_REQUEST_BYTES, Reconnect, raise_open_file_limit},
     history::{History, Verdict},
     statistics::to_milliseconds,
     uri::UriArgs,
@@ -39,11 +39,11 @@ pub struct CheckArgs {
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Connections to each URI
-    #[arg(long, default_value_t = LoadOptions::default().connection_count)]
-    connections: usize,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    connections: u8,
     /// Requests in flight on each connection
-    #[arg(long, default_value_t = LoadOptions::default().depth)]
-    depth: usize,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
+    depth: u8,
     /// The most requests a second, over all volumes. The history takes 48 bytes for each block of each
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -153,6 +153,11 @@ impl CheckArgs {
         raise_open_file_limit()?;
         let uris = self.uris.load_uris()?;
         let endpoints = self.list_endpoints(&uris)?;
+        let request_bytes = self.block_size.saturating_mul(self.request_blocks.into());
+        ensure!(
+            request_bytes <= MAX_REQUEST_BYTES,
+            "--request-blocks times --block-size exceeds 32 MiB"
+        );
         let file = self.save.as_ref().map(|path| {
             File::create_new(path).with_context(|| format!("cannot create {}", path.display()))
         });
@@ -167,8 +172,8 @@ impl CheckArgs {
         let mut recorder = Recorder::initialize(&uris, options)?;
         recorder.options.reconnect = self.reconnect;
         let options = LoadOptions {
-            connection_count: self.connections,
-            depth: self.depth,
+            connection_count: self.connections.into(),
+            depth: self.depth.into(),
             read_percent: self.read_percent,
             max_request_blocks: self.request_blocks.into(),
             block_skew: self.skew,

@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use super::{Endpoint, Load, LoadOptions};
 use crate::{
     NbdUri,
-    client::{Client, Event, MAX_REQUEST_BYTES, Reconnect, RequestError},
+    client::{Client, Event, Reconnect, RequestError},
     history::{Action, History, INITIAL_VALUE, Operation, UNBOUNDED},
     pattern::Pattern,
 };
@@ -85,11 +85,6 @@ impl Recorder {
 
     /// Starts a load on its own thread. Several loads may run at once.
     pub fn start_load(&self, endpoints: &[Endpoint], options: LoadOptions) -> Result<Load> {
-        ensure!(
-            options.max_request_blocks * u64::from(self.options.block_size) <= MAX_REQUEST_BYTES,
-            "a request of {} blocks exceeds 32 MiB",
-            options.max_request_blocks
-        );
         Load::start(self.clone(), endpoints, options)
     }
 
@@ -190,7 +185,7 @@ impl Recorder {
             }
             let mut failure = None;
             client.poll(deadline, |volume, event| {
-                let mut fail = |cause: String| drop(failure.get_or_insert((volume, cause)));
+                let mut fail = |cause: String| failure = failure.take().or(Some((volume, cause)));
                 match event {
                     Event::Connected { size } if size < required_size => fail(format!(
                         "it has {size} bytes and the check needs {required_size}; use fewer blocks"

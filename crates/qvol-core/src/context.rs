@@ -96,6 +96,11 @@ impl Context {
         Epoch { number: self.last_epoch_number, node: self.id, incarnation: self.incarnation }
     }
 
+    /// Makes every later epoch of this node higher than `epoch`.
+    pub fn observe_epoch(&mut self, epoch: Epoch) {
+        self.last_epoch_number = self.last_epoch_number.max(epoch.number);
+    }
+
     pub fn record_guest_latency(&mut self, started_at: Duration) {
         self.guest_latency.0 += self.get_elapsed(started_at);
         self.guest_latency.1 = self.guest_latency.1.saturating_add(1);

@@ -199,7 +199,9 @@ impl Controller {
                 follower.stamp = crate::Stamp::default();
                 return;
             }
-            ReplicaReply::Refused { config, .. } => {
+            ReplicaReply::Refused { promised, config } => {
+                // The next epoch must exceed this one even if the member misses the pre-vote.
+                context.observe_epoch(promised);
                 follower.refused_since.get_or_insert(context.now);
                 self.is_deposed |= config.stamp.epoch > self.config.stamp.epoch;
                 return;

@@ -6,7 +6,7 @@ use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, Segment, VolumeId};
 
 use crate::{
     ClientIndex, NodeIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
-    pattern::{FIRST_UNIFORM_VALUE, decode_sectors, encode_sectors},
+    pattern::{FILL_DATA, FILL_VALUE, decode_sectors, encode_sectors},
 };
 
 pub type RequestIndex = usize;
@@ -20,8 +20,9 @@ pub enum Access {
     /// Block status.
     Extents,
     Write,
-    /// A write whose blocks are all equal, for volumes that would not fit in memory otherwise.
-    UniformWrite,
+    /// A write of a constant, for volumes that would not fit in memory otherwise. At most once for
+    /// each sector, and at most [`crate::MAX_FILL_BYTES`] long.
+    Fill,
     Zero,
 }
 
@@ -144,7 +145,7 @@ impl History {
         let index = self.requests.len();
         let value = match access {
             Access::Write => index as Value + 1,
-            Access::UniformWrite => index as Value + FIRST_UNIFORM_VALUE,
+            Access::Fill => FILL_VALUE,
             Access::Read | Access::Extents | Access::Zero => 0,
         };
         self.requests.push(Request {
@@ -172,7 +173,8 @@ impl History {
             Access::Read => IoRequest::Read { offset, length },
             Access::Extents => IoRequest::Extents { offset, length },
             Access::Zero => IoRequest::Zero { offset, length },
-            Access::Write | Access::UniformWrite => IoRequest::Write {
+            Access::Fill => IoRequest::Write { offset, data: FILL_DATA.slice(..length as usize) },
+            Access::Write => IoRequest::Write {
                 offset,
                 data: encode_sectors(request.value, request.sectors.clone()),
             },

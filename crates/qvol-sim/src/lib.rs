@@ -23,7 +23,7 @@ use std::time::Duration;
 pub use disk::{DiskConditions, StorageKind};
 pub use history::{Access, Outcome, Request, RequestIndex};
 pub use network::{ANY, Action, Envelope, LinkConditions, RuleId};
-pub use pattern::{SECTOR_SIZE, Value};
+pub use pattern::{MAX_FILL_BYTES, SECTOR_SIZE, Value};
 pub use seeds::{Failure, run_seeds};
 pub use swarm::{Fault, Plan, Summary, run_plan};
 pub use world::{

@@ -1,5 +1,7 @@
 //! The data that clients write. Each sector names its write and its position.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 
 pub const SECTOR_SIZE: u64 = 512;
@@ -8,11 +10,15 @@ const WORD_SIZE: usize = 8;
 /// What a sector holds: the number of a write, or 0 for zeroes.
 pub type Value = u32;
 
-/// Writes from here up leave out the position, so that `MemoryStorage` keeps an entry as one range.
-pub(crate) const FIRST_UNIFORM_VALUE: Value = 1 << 31;
+pub const MAX_FILL_BYTES: u64 = 4 << 20;
+/// Its sectors leave out their position, so that all fills share one buffer, and `MemoryStorage`
+/// keeps each entry as one range.
+pub(crate) const FILL_VALUE: Value = Value::MAX;
+pub(crate) static FILL_DATA: LazyLock<Bytes> =
+    LazyLock::new(|| encode_sectors(FILL_VALUE, 0..MAX_FILL_BYTES / SECTOR_SIZE));
 
 fn build_word(value: Value, sector: u64) -> [u8; WORD_SIZE] {
-    let position = if (1..FIRST_UNIFORM_VALUE).contains(&value) { sector } else { 0 };
+    let position = if (1..FILL_VALUE).contains(&value) { sector } else { 0 };
     (position << 32 | u64::from(value)).to_le_bytes()
 }
 

@@ -1,5 +1,6 @@
 //! The storage under a simulated node, and the faults that it can suffer.
 
+mod engine;
 mod model;
 mod observer;
 
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 pub(crate) use observer::{Observation, ObservedStorage, ReplicaRecord};
 use qvol_core::{ReplicaId, Storage};
+use qvol_storage::SimulatedDisk;
 
 use crate::from_micros;
 
@@ -21,7 +23,8 @@ pub enum StorageKind {
 impl StorageKind {
     pub(crate) fn create_image(self, seed: u64) -> Box<dyn Image> {
         match self {
-            Self::Model | Self::Engine => Box::new(model::ModelImage::new(seed)),
+            Self::Model => Box::new(model::ModelImage::new(seed)),
+            Self::Engine => Box::new(SimulatedDisk::new(seed, Default::default())),
         }
     }
 }

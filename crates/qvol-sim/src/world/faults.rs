@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{CatalogSnapshot, Member};
+use qvol_core::{CatalogSnapshot, Member, Role};
 
 use super::{
     NodeIndex, World,
@@ -57,6 +57,14 @@ impl World {
             process.is_none_or(|process| process.inbox.is_empty() && process.node.is_stopped())
         });
         self.crash(node);
+    }
+
+    /// Restarts a standalone frontend, which then asks for its controllers to run on `host`.
+    pub fn set_preferred_controller(&mut self, frontend: NodeIndex, host: NodeIndex) {
+        let (id, preferred_controller) = (self.get_node_id(frontend), Some(self.get_node_id(host)));
+        self.machines[frontend].role = Role::Frontend { id, preferred_controller };
+        self.crash(frontend);
+        self.start_node(frontend);
     }
 
     /// While a process is paused, its messages and client requests wait unread.

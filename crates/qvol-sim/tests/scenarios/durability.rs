@@ -1,0 +1,216 @@
+//! Acknowledged writes survive stale majorities, power loss and disks that forget.
+
+use bytesize::ByteSize;
+use qvol_core::{ResyncLimits, Settings};
+use qvol_sim::{MAX_FILL_BYTES, SECTOR_SIZE};
+
+use crate::cluster::*;
+
+/// C misses `missed_bytes`. Then the majority is A and C, and then, before any resync ends, B and C.
+fn run_stale_majority(storage: StorageKind, missed_bytes: u64, resync: ResyncLimits) {
+    let settings =
+        Settings { resync, replace_delay: std::time::Duration::MAX, ..Settings::default() };
+    let options = WorldOptions { storage, settings, skips_entry_checks: true, ..build_options() };
+    let mut cluster = Cluster::new(options, missed_bytes);
+    let client = cluster.attach_writer(F);
+    cluster.cut_power(C);
+    let fill_sector_count = MAX_FILL_BYTES / SECTOR_SIZE;
+    let fill_starts = (0..missed_bytes / SECTOR_SIZE).step_by(fill_sector_count as usize);
+    for start in fill_starts.clone() {
+        cluster.check_success(client, Access::Fill, start..start + fill_sector_count);
+    }
+
+    cluster.cut_power(B);
+    cluster.run_for(TIMEOUT);
+    cluster.start_node(C);
+    let first_stall = cluster.time_write(client, X);
+    assert!(first_stall < from_millis(5000));
+    cluster.write(client, Y);
+    cluster.run_for(from_millis(500));
+    assert!(cluster.is_stale(C));
+
+    cluster.wipe_disk(A);
+    cluster.start_node(B);
+    let second_stall = cluster.time_write(client, Z);
+    assert!(second_stall < from_millis(5000));
+    // The first blocks of each fill, from the end, where the resync has yet to come.
+    for start in fill_starts.collect::<Vec<_>>().into_iter().rev() {
+        cluster.check_success(client, Access::Read, start..start + 32);
+    }
+    assert!(cluster.is_stale(C));
+    cluster.check_history();
+    println!(
+        "{} stale: writable after {first_stall:?}, then {second_stall:?}",
+        ByteSize(missed_bytes)
+    );
+}
+
+#[test]
+fn a_majority_with_a_stale_member_serves_every_write() {
+    let slow =
+        ResyncLimits { max_rate: ByteSize::mib(2), min_rate: ByteSize::mib(2), concurrency: 4 };
+    run_stale_majority(StorageKind::Engine, 64 << 20, slow);
+    run_stale_majority(StorageKind::Model, 2 << 30, ResyncLimits::default());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_majority_with_a_member_100_gib_stale_serves_every_write() {
+    run_stale_majority(StorageKind::Model, 100 << 30, ResyncLimits::default());
+}
+
+#[test]
+fn a_controller_crash_plus_the_loss_of_any_replica_loses_no_write() {
+    for controller in [A, E] {
+        for lost in [A, B, C] {
+            run_scenario(|cluster| {
+                let client = cluster.attach_writer(controller);
+                cluster.block_resync(ANY);
+                cluster.set_workload(
+                    client,
+                    Some(Workload { max_think_time: from_millis(1), ..Workload::default() }),
+                );
+                // Each remote replica misses writes of its own.
+                for (node, block) in [(A, 10), (B, 11), (C, 12)] {
+                    if node != controller {
+                        cluster.write_without(&[node], client, block);
+                    }
+                    cluster.run_for(from_millis(20));
+                }
+                let value = cluster.write(client, 13);
+                cluster.cut_power(controller);
+                cluster.wipe_disk(lost);
+                cluster.remove_client(client);
+                cluster.start_node(controller);
+
+                let reader = cluster.connect(F);
+                assert_eq!(cluster.read(reader, 13), value);
+                cluster.check_success(reader, Access::Read, 0..128);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_power_loss_of_every_host_loses_no_write_and_no_replica() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let voters = cluster.get_config(VOLUME).voters.clone();
+        cluster.set_workload(
+            client,
+            Some(Workload { max_think_time: from_millis(1), ..Workload::default() }),
+        );
+        for _ in 0..5 {
+            cluster.run_for(from_millis(50));
+            cluster.list_hosts().for_each(|host| cluster.cut_power(host));
+            cluster.restore_all();
+            assert!(cluster.time_write(client, 10) < from_millis(5000));
+        }
+        cluster.stop_workload(client);
+        assert_eq!(cluster.get_config(VOLUME).voters, voters);
+    });
+}
+
+#[test]
+fn a_cluster_of_three_hosts_heals_a_wiped_disk() {
+    run_scenario_with(WorldOptions { host_count: 3, ..build_options() }, |cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        let old = cluster.get_member(C);
+        cluster.wipe_disk(C);
+        cluster.run_for(TIMEOUT);
+        cluster.start_node(C);
+        cluster.run_until(from_millis(2000), |world| {
+            !world.get_config(VOLUME).has_member(old.replica)
+        });
+    });
+}
+
+/// Rolls C back to before a write that only it and A hold. Returns the client and that write.
+fn roll_back_c(cluster: &mut Cluster) -> (ClientIndex, Value) {
+    let client = cluster.attach_writer(F);
+    let snapshot = cluster.take_snapshot(C).unwrap();
+    cluster.block_resync(&[B]);
+    let value = cluster.write_without(&[B], client, X);
+    cluster.run_for(from_millis(2500));
+    cluster.cut_power(A);
+    cluster.restore_snapshot(snapshot);
+    (client, value)
+}
+
+#[test]
+fn a_rolled_back_disk_does_not_vote() {
+    run_scenario(|cluster| {
+        let (client, value) = roll_back_c(cluster);
+        cluster.restart(B);
+        cluster.start_node(C);
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, TIMEOUT);
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+        cluster.start_node(A);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn a_promise_that_another_member_contradicts_is_void() {
+    run_scenario(|cluster| {
+        // The candidate on E has witnessed nothing, and C cannot hear from B, which has.
+        let isolation = cluster.partition(&[C], &[E]);
+        cluster.set_preferred_controller(F, E);
+        let invitations = cluster
+            .intercept(Action::Hold, &[F], &[E], |message| matches!(message, Message::TakeOver(_)));
+        let (client, value) = roll_back_c(cluster);
+        cluster.partition(&[B], &[C]);
+        cluster.start_node(C);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 0);
+
+        let promises = cluster.intercept(Action::Watch, &[C], &[E], match_reply!(Promise(_)));
+        cluster.remove_rules(&[isolation[0], isolation[1], invitations]);
+        cluster.wait_for_match(promises);
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, from_millis(5000));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+        cluster.restore_all();
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn a_replica_whose_sync_lost_an_entry_does_not_acknowledge_it() {
+    run_scenario_with(build_options(), |cluster| {
+        let client = cluster.attach_writer(A);
+        let old = cluster.get_member(C);
+        cluster.cut_power(B);
+        cluster.set_sync_failing(C, true);
+        let write = cluster.start_write(client, X);
+        cluster.check_blocked(write, from_millis(3000));
+        cluster.start_node(B);
+        cluster.finish_write(write);
+        cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).has_member(old.replica));
+    });
+}
+
+#[test]
+fn writes_fail_only_while_a_majority_is_full() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let full = DiskConditions { is_full: true, ..DiskConditions::default() };
+        cluster.set_disk_conditions(B, full);
+        cluster.run_for(from_millis(3000));
+        let value = cluster.write(client, X);
+
+        cluster.set_disk_conditions(C, full);
+        cluster.run_for(from_millis(3000));
+        let write = cluster.start_write(client, X);
+        assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NoSpace));
+        cluster.restart(A);
+        assert_eq!(cluster.read(client, X), value);
+        cluster.check_success(client, Access::Zero, get_sectors(X));
+
+        cluster.restore_node(C);
+        cluster.run_for(from_millis(3000));
+        cluster.write(client, X);
+    });
+}

@@ -1,0 +1,14 @@
+//! Scripted traces that break plausible implementations of the protocol.
+//!
+//! The voters are A, B and C, and D replaces C. E is a host without a replica, and F a standalone
+//! frontend. Set `QVOL_SIM_TRACE=1` to print every event.
+
+#[macro_use]
+mod cluster;
+mod durability;
+mod membership;
+mod reads;
+mod stalls;
+mod takeover;
+mod writes;
+mod zombies;

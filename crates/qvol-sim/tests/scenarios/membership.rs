@@ -1,0 +1,293 @@
+//! Changes of the voters.
+
+use std::time::Duration;
+
+use qvol_core::{CallError, HostCall, Reply, Settings};
+
+use crate::cluster::*;
+
+/// Starts to replace C with D, and holds back D's report that its resync has finished.
+fn hold_complete_learner(cluster: &mut Cluster) -> RuleId {
+    let reports = cluster.intercept(
+        Action::Hold,
+        &[D],
+        ANY,
+        match_reply!(Report(report) if report.complete_index > 0),
+    );
+    cluster.start_move(C, D);
+    cluster.wait_for_match(reports);
+    reports
+}
+
+fn wait_until_joint(cluster: &mut Cluster) {
+    cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).is_joint());
+}
+
+#[test]
+fn t03_a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        cluster.block_resync(&[B]);
+        let value = cluster.write_without(&[B], client, X);
+        let chunks = cluster.intercept(Action::Hold, ANY, &[D], match_reply!(QueryResult { .. }));
+        cluster.start_move(C, D);
+        cluster.wait_for_match(chunks);
+        cluster.set_disk_stalled(D, true);
+        cluster.remove_rules(&[chunks]);
+
+        wait_until_joint(cluster);
+        cluster.run_for(from_millis(400));
+        assert_eq!(cluster.get_counters(D).resyncs_completed, 1);
+        assert_eq!(cluster.list_voters(), [A, B, C]);
+        cluster.cut_power(D);
+        cluster.cut_power(A);
+        cluster.restore_node(D);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn t08_a_successor_leaves_joint_only_past_its_cut() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let reports = hold_complete_learner(cluster);
+        cluster.block_resync(&[B]);
+        let resync = cluster.block_resync(&[D]);
+        let value = cluster.write_without(&[B, D], client, X);
+        cluster.write(client, Y);
+        cluster.remove_rules(&[reports]);
+        wait_until_joint(cluster);
+
+        cluster.remove_client(client);
+        cluster.cut_power(E);
+        cluster.run_until(TIMEOUT, |world| world.get_controller(VOLUME) != E);
+        cluster.run_for(from_millis(1000));
+        assert!(cluster.get_config(VOLUME).is_joint() && cluster.is_stale(D));
+
+        cluster.remove_rules(&[resync]);
+        cluster.wait_for_voters(&[A, B, D]);
+        cluster.cut_power(A);
+        cluster.cut_power(C);
+        assert_eq!(cluster.read_via(B, X), value);
+    });
+}
+
+#[test]
+fn t08_an_entry_needs_the_quorum_in_force_when_it_commits() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let reports = hold_complete_learner(cluster);
+        let match_block = |block| match_request!(Append { entry, .. } if entry.operation.get_blocks().start == block);
+        let first_entry = cluster.intercept(Action::Hold, ANY, ANY, match_block(X));
+        let second_entry = cluster.intercept(Action::Hold, ANY, &[B, D], match_block(Y));
+        let acks = cluster.intercept(Action::Watch, &[A, C], ANY, match_reply!(Ack { .. }));
+        let [first, second] = [X, Y].map(|block| cluster.start_write(client, block));
+        cluster.run_until(TIMEOUT, |world| world.get_matches(acks).len() == 2);
+
+        cluster.remove_rules(&[reports]);
+        wait_until_joint(cluster);
+        cluster.remove_rules(&[first_entry]);
+        cluster.finish_write(first);
+        cluster.check_blocked(second, from_millis(100));
+        cluster.remove_rules(&[second_entry]);
+        cluster.finish_write(second);
+    });
+}
+
+#[test]
+fn t09_a_delayed_config_from_before_a_replica_joined_does_not_delete_it() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        let old_configs = cluster.intercept(Action::Duplicate, &[A], &[D], |message| {
+            matches!(message, Message::Location(location) if location.is_committed && location.config.learners.is_empty())
+        });
+        cluster.read_via(D, X);
+        assert!(!cluster.get_matches(old_configs).is_empty());
+        cluster.start_move(C, D);
+        cluster.wait_for_voters(&[A, B, D]);
+
+        let member = cluster.get_member(D);
+        cluster.remove_rules(&[old_configs]);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.list_replicas(VOLUME, D), [member]);
+    });
+}
+
+#[test]
+fn a_replica_stays_while_the_config_without_it_is_uncommitted() {
+    run_scenario(|cluster| {
+        cluster.attach_writer(A);
+        let exit = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Configure(config) if config.voters.len() == 3 && config.outgoing_voter.is_none()));
+        cluster.start_move(C, D);
+        cluster.wait_for_match(exit);
+        // No rival ends the step, and C has time to ask A whether it is still a member.
+        cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
+        let c_id = cluster.get_node_id(C);
+        let news = cluster.intercept(Action::Watch, &[A], &[C], move |message| {
+            matches!(message, Message::Location(location) if location.config.get_members().all(|member| member.node != c_id))
+        });
+        cluster.wait_for_match(news);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.list_replicas(VOLUME, C).len(), 1);
+    });
+}
+
+#[test]
+fn t15_a_delayed_create_does_not_revive_a_wiped_voter() {
+    run_scenario(|cluster| {
+        let first_config = Box::new((**cluster.list_configs(VOLUME).next().unwrap()).clone());
+        let old_replica = cluster.get_member(C).replica;
+        let configs = cluster.intercept(Action::Duplicate, ANY, &[C], match_request!(Configure(_)));
+        let client = cluster.attach_writer(E);
+        cluster.block_resync(&[B]);
+        let value = cluster.write_without(&[B], client, X);
+        cluster.cut_power(A);
+        cluster.wipe_disk(C);
+        cluster.start_node(C);
+
+        let create = HostCall::CreateReplica { volume: first_config.volume, required_bytes: 0 };
+        assert!(
+            matches!(cluster.call_host(C, create), Ok(Reply::Replica(replica)) if replica != old_replica)
+        );
+        assert_eq!(
+            cluster.call_host(C, HostCall::ActivateVolume(first_config)),
+            Err(CallError::NotFound)
+        );
+        assert!(!cluster.get_matches(configs).is_empty());
+        cluster.remove_rules(&[configs]);
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, from_millis(8000));
+        cluster.start_node(A);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn t20_a_joint_config_on_one_replica_blocks_the_old_majority_until_a_member_returns() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let value = cluster.write(client, X);
+        let joint = cluster.intercept(
+            Action::Drop,
+            &[A],
+            ANY,
+            match_request!(Configure(config) if config.is_joint()),
+        );
+        cluster.start_move(C, D);
+        cluster.wait_for_match(joint);
+        cluster.run_for(from_millis(10));
+        cluster.cut_power(B);
+        cluster.cut_power(D);
+        cluster.remove_rules(&[joint]);
+
+        let write = cluster.start_write(client, Y);
+        cluster.check_blocked(write, TIMEOUT);
+        cluster.start_node(B);
+        cluster.finish_write(write);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn t20_an_incomplete_learner_costs_no_availability_and_can_be_aborted() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let resync = cluster.block_resync(&[D]);
+        cluster.start_move(C, D);
+        cluster.wait_for_match(resync);
+        cluster.run_for(from_millis(2000));
+        cluster.cut_power(B);
+        cluster.cut_power(D);
+
+        assert!(cluster.time_write(client, X) < from_millis(100));
+        assert!(cluster.list_configs(VOLUME).all(|config| !config.is_joint()));
+        cluster.call_volume(A, VOLUME, VolumeCall::AbortMove).unwrap();
+        assert!(cluster.get_config(VOLUME).learners.is_empty());
+    });
+}
+
+#[test]
+fn t20_an_abort_needs_the_joint_quorum_until_its_config_is_stored() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        cluster.intercept(
+            Action::Drop,
+            &[D],
+            ANY,
+            match_reply!(Report(report) if report.durable_complete_index > 0),
+        );
+        cluster.start_move(C, D);
+        wait_until_joint(cluster);
+        cluster.run_for(from_millis(10));
+
+        let exit = cluster.intercept(Action::Hold, &[E], ANY, match_request!(Configure(_)));
+        cluster.start_volume_call(E, VOLUME, VolumeCall::AbortMove);
+        cluster.wait_for_match(exit);
+        let appends = cluster.intercept(Action::Hold, &[E], &[B, D], match_request!(Append { .. }));
+        let write = cluster.start_write(client, X);
+        cluster.check_blocked(write, from_millis(100));
+        cluster.remove_rules(&[exit]);
+        cluster.finish_write(write);
+        cluster.remove_rules(&[appends]);
+        assert_eq!(cluster.list_voters(), [A, B, C]);
+    });
+}
+
+#[test]
+fn a_crash_of_any_node_at_any_step_of_a_move_loses_nothing() {
+    for node in [A, B, C, D] {
+        for step_count in 1..=3 {
+            run_scenario(|cluster| {
+                let client = cluster.attach_writer(F);
+                cluster.set_workload(client, Some(Workload::default()));
+                cluster.run_for(from_millis(200));
+                let config_count = cluster.list_configs(VOLUME).count();
+                let call = VolumeCall::Move {
+                    from: cluster.get_node_id(C),
+                    to: Some(cluster.get_node_id(D)),
+                };
+                cluster.start_volume_call(E, VOLUME, call);
+                cluster.run_until(TIMEOUT, |world| {
+                    world.list_configs(VOLUME).count() == config_count + step_count
+                });
+                cluster.cut_power(node);
+                cluster.run_for(from_millis(3000));
+                cluster.start_node(node);
+                cluster.stop_workload(client);
+                cluster.wait_for_voters(&[A, B, D]);
+                cluster.check_no_request_failed();
+            });
+        }
+    }
+}
+
+#[test]
+fn a_host_that_stays_down_is_replaced_after_the_delay() {
+    let settings = Settings { replace_delay: Duration::from_secs(30), ..Settings::default() };
+    run_scenario_with(WorldOptions { settings, ..build_options() }, |cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        cluster.cut_power(C);
+        cluster.run_for(from_millis(29_000));
+        assert_eq!(cluster.list_voters(), [A, B, C]);
+        cluster.run_for(from_millis(5000));
+        assert!(!cluster.list_voters().contains(&C));
+    });
+}
+
+#[test]
+fn a_move_to_a_full_host_is_refused() {
+    run_scenario_with(build_options(), |cluster| {
+        cluster.attach_writer(E);
+        cluster
+            .set_disk_conditions(E, DiskConditions { is_full: true, ..DiskConditions::default() });
+        let call =
+            VolumeCall::Move { from: cluster.get_node_id(C), to: Some(cluster.get_node_id(E)) };
+        let result = cluster.call_volume(A, VOLUME, call);
+        assert!(
+            matches!(&result, Err(CallError::Refused(reason)) if reason.contains("disk space")),
+            "{result:?}"
+        );
+    });
+}

@@ -1,0 +1,170 @@
+//! Reads and resyncs that have no complete replica to go to.
+
+use crate::cluster::*;
+
+#[test]
+fn t04_a_merged_read_includes_a_write_whose_commit_no_survivor_heard_of() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        cluster.block_resync(ANY);
+        cluster.write(client, X);
+        cluster.write_without(&[B], client, Y);
+        let value = cluster.write_without(&[C], client, X);
+        cluster.cut_power(A);
+
+        assert!(cluster.is_stale(B));
+        assert_eq!(cluster.get_tail(cluster.get_member(B)).len(), 1);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn t05_replies_under_different_configs_are_no_quorum() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        cluster.block_resync(&[B]);
+        let value = cluster.write_without(&[B], client, X);
+        let scans = cluster.intercept(Action::Hold, &[D], ANY, match_request!(Scan { .. }));
+        cluster.start_move(C, D);
+        cluster.wait_for_match(scans);
+
+        let lost_queries =
+            cluster.intercept(Action::Drop, ANY, &[A, C], match_request!(Query { .. }));
+        let late_reply =
+            cluster.intercept(Action::Hold, &[B], &[E], match_reply!(QueryResult { .. }));
+        let early_reply = cluster.intercept(
+            Action::Watch,
+            &[D],
+            &[E],
+            match_reply!(QueryResult { is_complete: false, .. }),
+        );
+        let read = cluster.start_read(client, X);
+        cluster.wait_for_match(early_reply);
+        cluster.wait_for_match(late_reply);
+        cluster.intercept(Action::Drop, ANY, &[D], match_request!(Query { .. }));
+        cluster.remove_rules(&[scans]);
+        cluster.wait_for_voters(&[A, B, D]);
+        cluster.run_for(from_millis(5));
+
+        cluster.remove_rules(&[late_reply]);
+        cluster.check_blocked(read, from_millis(100));
+        cluster.remove_rules(&[lost_queries]);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+/// Leaves the newest X corrupt on A and intact on C. B has an older X.
+fn corrupt_newest_version(cluster: &mut Cluster) -> (ClientIndex, Value, RuleId) {
+    let client = cluster.attach_writer(E);
+    cluster.write(client, X);
+    let resync = cluster.block_resync(&[B]);
+    let value = cluster.write_without(&[B], client, X);
+    cluster.write(client, Y);
+    cluster.run_for(from_millis(500));
+    let member = cluster.get_member(A);
+    cluster.corrupt_block(member, X);
+    (client, value, resync)
+}
+
+// The engine would serve these blocks from memory.
+#[test]
+fn t06_an_older_version_never_stands_in_for_a_corrupt_one() {
+    run_scenario_with(build_options(), |cluster| {
+        let (client, value, resync) = corrupt_newest_version(cluster);
+        cluster.cut_power(C);
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, from_millis(2000));
+        assert!(cluster.get_counters(A).corrupt_blocks_found > 0);
+
+        cluster.remove_rules(&[resync]);
+        cluster.run_for(from_millis(4000));
+        assert!(!cluster.is_stale(B));
+        let read_after_resync = cluster.start_read(client, X);
+        cluster.check_blocked(read_after_resync, from_millis(2000));
+
+        cluster.start_node(C);
+        assert_eq!([read, read_after_resync].map(|read| cluster.finish_read(read)), [value; 2]);
+    });
+}
+
+#[test]
+fn t06_a_read_fails_if_every_copy_of_the_newest_version_is_corrupt() {
+    run_scenario_with(build_options(), |cluster| {
+        let (client, ..) = corrupt_newest_version(cluster);
+        let member = cluster.get_member(C);
+        cluster.corrupt_block(member, X);
+        let read = cluster.start_read(client, X);
+        assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+        let value = cluster.write(client, X);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn t07_a_discard_wins_a_merge_against_older_data() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        cluster.block_resync(ANY);
+        cluster.write(client, X);
+        cluster.write_without(&[A], client, Y);
+        cluster.run_without(&[B], client, Access::Zero, X);
+        cluster.write(client, Z);
+        cluster.cut_power(C);
+
+        assert_eq!(cluster.read(client, X), 0);
+        assert!(cluster.is_stale(A) && cluster.is_stale(B));
+    });
+}
+
+#[test]
+fn t10_a_resync_completes_only_through_the_index_fixed_before_its_scan() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let chunks = cluster.intercept(Action::Hold, ANY, &[C], match_reply!(QueryResult { .. }));
+        cluster.write_without(&[C], client, X);
+        cluster.wait_for_match(chunks);
+
+        let scanned_index = cluster.get_complete_index(A);
+        let value = cluster.write_without(&[C], client, X);
+        cluster.write(client, Y);
+        cluster.run_for(from_millis(1));
+        cluster.block_resync(&[C]);
+        cluster.remove_rules(&[chunks]);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.get_counters(C).resyncs_completed, 1);
+        assert_eq!(cluster.get_complete_index(C), scanned_index);
+
+        cluster.intercept(Action::Drop, &[E], &[A], match_request!(Query { .. }));
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn two_stale_replicas_complete_each_other() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let resyncs = cluster.block_resync(ANY);
+        cluster.write_without(&[A], client, X);
+        cluster.write_without(&[B], client, Y);
+        cluster.write(client, Z);
+        cluster.cut_power(C);
+        cluster.run_for(from_millis(2000));
+        assert!(cluster.is_stale(A) && cluster.is_stale(B));
+
+        cluster.remove_rules(&[resyncs]);
+        cluster.run_for(from_millis(4000));
+        assert!(!cluster.is_stale(A) && !cluster.is_stale(B));
+    });
+}
+
+#[test]
+fn a_stale_replica_does_not_report_a_missed_write_as_a_hole() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        cluster.block_resync(ANY);
+        cluster.write_without(&[B], client, X);
+        cluster.intercept(Action::Drop, ANY, &[A, C], match_request!(Query { .. }));
+        let request = cluster.check_success(client, Access::Extents, get_sectors(X));
+        assert_eq!(cluster.get_request(request).outcome, Some(Outcome::Read(vec![None; 8])));
+    });
+}

@@ -1,0 +1,247 @@
+//! Changes of the controller.
+
+use std::collections::BTreeSet;
+
+use qvol_core::Epoch;
+
+use crate::cluster::*;
+
+fn list_epochs(cluster: &Cluster, rule: RuleId) -> BTreeSet<Epoch> {
+    let addresses =
+        cluster.get_matches(rule).iter().filter_map(|envelope| match envelope.message {
+            Message::ToReplica(address, _) => Some(address),
+            _ => None,
+        });
+    addresses.map(|address| address.epoch).collect()
+}
+
+/// Leaves a write to X in the tail of A alone, and ends its client.
+fn strand_write_on_a(cluster: &mut Cluster, client: ClientIndex) -> (RequestIndex, RuleId) {
+    let appends = cluster.intercept(Action::Drop, ANY, &[B, C], match_request!(Append { .. }));
+    let write = cluster.start_write(client, X);
+    cluster.run_for(from_millis(10));
+    assert_eq!(cluster.get_tail(cluster.get_member(A)).len(), 1);
+    cluster.remove_client(client);
+    (write, appends)
+}
+
+#[test]
+fn t11_an_entry_below_the_pruned_history_is_never_applied() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let (write, appends) = strand_write_on_a(cluster, client);
+        let index = cluster.get_tail(cluster.get_member(A))[0].index;
+        cluster.cut_power(A);
+        cluster.remove_rules(&[appends]);
+        for node in [B, C].repeat(6) {
+            let client = cluster.attach_writer(node);
+            cluster.remove_client(client);
+        }
+        assert_eq!(cluster.get_config(VOLUME).epoch_history.get_epoch(index), None);
+
+        cluster.start_node(A);
+        cluster.wait_until_healthy(VOLUME);
+        assert!(!cluster.is_applied(write));
+        assert_eq!(cluster.read_via(A, X), 0);
+    });
+}
+
+#[test]
+fn t12_a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
+    run_scenario(|cluster| {
+        let invitations = cluster.intercept(Action::Duplicate, &[F], &[E], |message| {
+            matches!(message, Message::TakeOver(_))
+        });
+        let grants = cluster.intercept(Action::Duplicate, ANY, &[E], match_reply!(PreVote { .. }));
+        let client = cluster.attach_remote_writer();
+        let old_epoch = cluster.get_config(VOLUME).stamp.epoch;
+        let pre_votes = cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
+        let (write, appends) = strand_write_on_a(cluster, client);
+        cluster.crash(F);
+        cluster.partition(&[E], &[A]);
+        let isolation = cluster.partition(&[E], &[B, C]);
+        cluster.run_for(from_millis(7000));
+        assert!(cluster.get_host_status(E).volumes.is_empty(), "the controller has resigned");
+
+        cluster.remove_rules(&[isolation[0], isolation[1], appends, invitations]);
+        let prepares = cluster.intercept(Action::Watch, &[E], ANY, match_request!(Prepare));
+        cluster.run_for(from_millis(1));
+        cluster.remove_rules(&[grants]);
+        cluster.wait_for_match(prepares);
+        cluster.run_for(from_millis(100));
+        cluster.remove_rules(&[pre_votes]);
+        cluster.attach_writer(E);
+        assert!(list_epochs(cluster, prepares).iter().all(|epoch| *epoch > old_epoch));
+        assert!(!cluster.is_applied(write));
+    });
+}
+
+#[test]
+fn t13_the_higher_epoch_wins_over_the_higher_generation() {
+    run_scenario(|cluster| {
+        // Each takeover that only A stores raises the generation there.
+        let configs = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Configure(_)));
+        let rivals = cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(PreVote { .. }));
+        for _ in 0..8 {
+            cluster.restart(A);
+            cluster.run_for(from_millis(2000));
+        }
+        let old_stamp = cluster.get_adopted_config(cluster.get_member(A)).unwrap().stamp;
+        cluster.crash(A);
+        cluster.remove_rules(&[configs, rivals]);
+
+        let client = cluster.attach_writer(B);
+        let value = cluster.write(client, X);
+        cluster.cut_power(B);
+        let stamp = cluster.get_config(VOLUME).stamp;
+        assert!(stamp.epoch > old_stamp.epoch && stamp.generation < old_stamp.generation);
+        cluster.start_node(A);
+        assert_eq!(cluster.read_via(C, X), value);
+    });
+}
+
+#[test]
+fn t13_removed_members_that_return_are_no_quorum() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        for (from, to, voters) in [(C, D, [A, B, D]), (B, E, [A, D, E])] {
+            cluster.cut_power(from);
+            cluster.start_move(from, to);
+            cluster.wait_for_voters(&voters);
+            cluster.run_for(from_millis(100));
+        }
+        let value = cluster.write(client, X);
+        [A, D, E].into_iter().for_each(|node| cluster.cut_power(node));
+        [B, C].into_iter().for_each(|node| cluster.start_node(node));
+
+        let grants = cluster.intercept(
+            Action::Watch,
+            ANY,
+            ANY,
+            match_reply!(PreVote { is_granted: true, .. }),
+        );
+        let reader = cluster.add_client(C, VOLUME);
+        let read = cluster.start_read(reader, X);
+        cluster.check_blocked(read, TIMEOUT);
+        assert!(!cluster.get_matches(grants).is_empty());
+        cluster.restore_all();
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let (write, appends) = strand_write_on_a(cluster, client);
+        let rivals = cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(PreVote { .. }));
+        let epoch_count = cluster.count_epochs(VOLUME);
+        cluster.restart(A);
+        cluster.run_until(TIMEOUT, |world| world.count_epochs(VOLUME) > epoch_count);
+
+        let reader = cluster.add_client(F, VOLUME);
+        let read = cluster.start_read(reader, X);
+        cluster.check_blocked(read, from_millis(3000));
+        cluster.cut_power(A);
+        cluster.remove_rules(&[appends, rivals]);
+        assert_eq!(cluster.finish_read(read), 0);
+        assert!(!cluster.is_applied(write));
+    });
+}
+
+#[test]
+fn a_takeover_recovers_no_entry_that_an_earlier_one_cut_off() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let (write, appends) = strand_write_on_a(cluster, client);
+        cluster.cut_power(A);
+        cluster.remove_rules(&[appends]);
+        assert_eq!(cluster.read_via(F, X), 0);
+
+        let controller = cluster.get_controller(VOLUME);
+        cluster.cut_power(controller);
+        cluster.start_node(A);
+        assert_eq!(cluster.read_via(F, X), 0);
+        assert!(!cluster.is_applied(write));
+    });
+}
+
+#[test]
+fn t17_a_controller_that_hears_a_quorum_but_cannot_commit_is_replaced() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_remote_writer();
+        cluster.partition(&[E], &[C]);
+        cluster.set_disk_stalled(A, true);
+        let reports = cluster.intercept(Action::Watch, &[A], &[E], match_reply!(Report(_)));
+        assert!(cluster.time_write(client, X) < from_millis(3000));
+        assert!(cluster.get_matches(reports).len() >= 4);
+        assert_ne!(cluster.get_controller(VOLUME), E);
+    });
+}
+
+#[test]
+fn t18_a_writer_that_cannot_reach_the_controller_is_served() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let [to_controller, _] = cluster.partition(&[F, C], &[A]);
+        assert!(cluster.time_write(client, X) < from_millis(2000));
+        assert!(cluster.get_matches(to_controller).iter().any(|envelope| envelope.from == F));
+    });
+}
+
+#[test]
+fn t18_a_reader_that_cannot_reach_the_controller_does_not_move_it() {
+    run_scenario(|cluster| {
+        let writer = cluster.attach_writer(A);
+        let value = cluster.write(writer, X);
+        let reader = cluster.connect(F);
+        let epoch_count = cluster.count_epochs(VOLUME);
+        cluster.partition(&[F, C], &[A]);
+        assert_eq!(cluster.read(reader, X), value);
+        cluster.run_for(TIMEOUT);
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    });
+}
+
+#[test]
+fn t19_candidates_do_not_preempt_each_other_while_syncs_are_slow() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let prepares = cluster.intercept(Action::Watch, ANY, ANY, match_request!(Prepare));
+        for node in [A, B, C] {
+            cluster.cut_power(node);
+            cluster.set_disk_conditions(
+                node,
+                DiskConditions { latency: from_millis(600), ..Default::default() },
+            );
+            cluster.start_node(node);
+        }
+        cluster.write(client, X);
+        let epoch_count = list_epochs(cluster, prepares).len();
+        assert!(epoch_count <= 3, "{epoch_count} epochs");
+        assert!(
+            cluster.get_matches(prepares).len() > 2 * epoch_count,
+            "a prepare was retransmitted"
+        );
+    });
+}
+
+#[test]
+fn t19_the_controller_prepares_above_the_promise_of_a_failed_candidate() {
+    run_scenario(|cluster| {
+        let prepares = cluster.intercept(Action::Drop, &[E], &[A, B], match_request!(Prepare));
+        let refusals = cluster.intercept(Action::Watch, &[C], &[A], match_reply!(Refused { .. }));
+        cluster.set_preferred_controller(F, E);
+        let client = cluster.attach_writer(F);
+        cluster.wait_for_match(prepares);
+        cluster.run_for(from_millis(10));
+        cluster.cut_power(E);
+        cluster.wait_for_match(refusals);
+
+        cluster.run_for(from_millis(2000));
+        assert_eq!(cluster.get_controller(VOLUME), A);
+        cluster.cut_power(B);
+        assert!(cluster.time_write(client, X) < from_millis(100));
+    });
+}

@@ -1,0 +1,168 @@
+//! The order of writes, and the writer's role.
+
+use qvol_core::WriterRequest;
+
+use crate::cluster::*;
+
+fn is_acquire(message: &Message) -> bool {
+    matches!(message, Message::ToController(_, FrontendMessage::Report(report))
+        if matches!(report.request, Some(WriterRequest::Acquire(_))))
+}
+
+#[test]
+fn t01_a_late_copy_of_a_retried_write_is_rejected() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let mut is_first = true;
+        let first_copy = cluster.intercept(Action::Hold, &[F], &[A], move |message| {
+            matches!(message, Message::ToController(_, FrontendMessage::Write { .. }))
+                && std::mem::take(&mut is_first)
+        });
+        let epoch = cluster.get_config(VOLUME).stamp.epoch;
+        cluster.write(client, X);
+        let second = cluster.write(client, X);
+
+        assert_eq!(cluster.get_matches(first_copy).len(), 1);
+        cluster.remove_rules(&[first_copy]);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.read(client, X), second);
+        assert_eq!(cluster.get_counters(A).stale_requests_rejected, 1);
+        assert_eq!(cluster.get_config(VOLUME).stamp.epoch, epoch);
+    });
+}
+
+#[test]
+fn a_retry_never_overwrites_a_later_write_to_its_block() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_remote_writer();
+        // The first write commits, its reply is lost, and a successor gets its retry.
+        let reply = cluster.intercept(Action::Drop, &[E], &[F], |message| {
+            matches!(message, Message::ToFrontend(_, qvol_core::ControllerMessage::Reply { .. }))
+        });
+        let first = cluster.start_write(client, X);
+        cluster.wait_for_match(reply);
+        cluster.remove_rules(&[reply]);
+        let reader = cluster.connect(B);
+        assert_eq!(cluster.read(reader, X), cluster.get_request(first).value);
+        let second = cluster.start_write(client, X);
+        cluster.run_for(from_millis(20));
+        cluster.read(reader, X);
+        cluster.crash(E);
+        cluster.finish_write(first);
+        let second = cluster.finish_write(second);
+        assert_eq!(cluster.read(reader, X), second);
+    });
+}
+
+#[test]
+fn t02_a_sector_write_builds_on_an_uncommitted_write() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let acks = cluster.intercept(Action::Hold, ANY, &[E], match_reply!(Ack { .. }));
+        let whole = cluster.start_write(client, X);
+        cluster.wait_for_match(acks);
+        let sector = cluster.submit(client, Access::Write, 0..1);
+        cluster.check_blocked(whole, from_millis(100));
+        cluster.remove_rules(&[acks]);
+
+        let mut expected = vec![Some(cluster.finish_write(whole)); 8];
+        expected[0] = Some(cluster.finish_write(sector));
+        let read = cluster.start_read(client, X);
+        assert_eq!(cluster.wait_for_outcome(read), Outcome::Read(expected));
+    });
+}
+
+#[test]
+fn t14_the_writer_changes_only_after_its_entries_are_committed() {
+    run_scenario(|cluster| {
+        let old_client = cluster.attach_writer(F);
+        let old_writer = cluster.get_config(VOLUME).writer.clone();
+        let appends = cluster.intercept(Action::Hold, &[A], ANY, match_request!(Append { .. }));
+        let pending = cluster.start_write(old_client, X);
+        cluster.wait_for_match(appends);
+        cluster.remove_client(old_client);
+        cluster.restart(F);
+
+        let acquires = cluster.intercept(Action::Watch, &[F], ANY, is_acquire);
+        let client = cluster.connect(F);
+        let write = cluster.start_write(client, Y);
+        cluster.wait_for_match(acquires);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.get_config(VOLUME).writer, old_writer);
+
+        cluster.remove_rules(&[appends]);
+        cluster.finish_write(write);
+        assert_eq!(cluster.read(client, X), cluster.get_request(pending).value);
+    });
+}
+
+#[test]
+fn t14_a_delayed_acquire_does_not_take_the_volume_back() {
+    run_scenario(|cluster| {
+        let acquires = cluster.intercept(Action::Duplicate, &[F], ANY, is_acquire);
+        let old_client = cluster.attach_writer(F);
+        cluster.remove_client(old_client);
+        cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).writer.is_none());
+        cluster.run_for(from_millis(100));
+
+        assert!(!cluster.get_matches(acquires).is_empty());
+        cluster.remove_rules(&[acquires]);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.get_config(VOLUME).writer, None);
+    });
+}
+
+#[test]
+fn t16_a_skipped_member_gets_the_entries_that_the_quorum_needs() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.reset_links(C);
+        cluster.run_for(from_millis(1));
+        assert_eq!(cluster.get_counters(A).members_skipped, 1);
+
+        cluster.set_disk_stalled(B, true);
+        let appends = cluster.intercept(Action::Watch, &[A], &[C], match_request!(Append { .. }));
+        let write = cluster.start_write(client, X);
+        cluster.check_blocked(write, from_millis(5));
+        assert!(cluster.get_matches(appends).is_empty());
+        cluster.cut_power(B);
+        cluster.run_until(from_millis(100), |world| world.get_request(write).outcome.is_some());
+        cluster.finish_write(write);
+    });
+}
+
+#[test]
+fn a_second_writer_waits_then_fails_and_succeeds_after_a_handover() {
+    run_scenario(|cluster| {
+        let first = cluster.attach_writer(A);
+        let second = cluster.connect(B);
+        let refused = cluster.start_write(second, X);
+        cluster.check_blocked(refused, from_millis(19_000));
+        assert_eq!(cluster.wait_for_outcome(refused), Outcome::Failed(IoError::NotWriter));
+        let value = cluster.write(first, X);
+        assert_eq!(cluster.read(second, X), value);
+
+        for (client, node) in [(second, B), (first, A)] {
+            let to = Some(cluster.get_node_id(node));
+            cluster.call_volume(C, VOLUME, VolumeCall::Handover { to }).unwrap();
+            assert!(cluster.time_write(client, X) < from_millis(1000));
+        }
+    });
+}
+
+#[test]
+fn a_handshake_waits_for_the_writes_of_a_closed_connection() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let writes = cluster.intercept(Action::Hold, &[F], ANY, |message| {
+            matches!(message, Message::ToController(_, FrontendMessage::Write { .. }))
+        });
+        cluster.start_write(client, X);
+        cluster.wait_for_match(writes);
+        cluster.reconnect_client(client, F);
+        cluster.run_for(from_millis(3000));
+        assert!(!cluster.is_connected(client));
+        cluster.remove_rules(&[writes]);
+        cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) == 0);
+    });
+}

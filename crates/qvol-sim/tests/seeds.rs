@@ -1,0 +1,43 @@
+//! The randomized runs that every change must pass.
+
+use qvol_sim::{Plan, Summary, run_seeds};
+
+const FIXED_SEED_COUNT: u64 = 1500;
+
+fn check_seeds(seeds: &[u64]) -> Vec<Summary> {
+    let results = run_seeds(seeds, Plan::new);
+    let failures: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+    assert!(failures.is_empty(), "replay with `qvol-sim replay SEED`: {failures:#?}");
+    results.into_iter().flatten().collect()
+}
+
+#[test]
+fn fixed_seeds_pass() {
+    let summaries = check_seeds(&(0..FIXED_SEED_COUNT).collect::<Vec<_>>());
+    let get_mean = |get_field: fn(&Summary) -> u64| {
+        summaries.iter().map(get_field).sum::<u64>() as f64 / FIXED_SEED_COUNT as f64
+    };
+    assert!(get_mean(|summary| summary.write_count) > 100.0);
+    assert!(get_mean(|summary| summary.read_count) > 100.0);
+    assert!(get_mean(|summary| summary.epoch_count) > 4.0);
+    assert!(get_mean(|summary| summary.voter_change_count) > 0.5);
+    assert!(get_mean(|summary| summary.writable_after.is_some().into()) > 0.6);
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds: Vec<u64> =
+        lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect();
+    assert!(!check_seeds(&seeds).is_empty());
+}
+
+#[test]
+fn a_seed_determines_the_run() {
+    let seeds: Vec<u64> = (0..40).collect();
+    let [mut first, second] = [(); 2]
+        .map(|()| check_seeds(&seeds).iter().map(|summary| summary.digest).collect::<Vec<_>>());
+    assert_eq!(first, second);
+    first.dedup();
+    assert_eq!(first.len(), seeds.len());
+}

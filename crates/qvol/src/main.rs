@@ -1,8 +1,10 @@
 //! The `qvol` binary: the command line, the wiring of a node, and the local cluster.
 
 mod commands;
-#[allow(dead_code)]
 mod config;
+mod dev;
+mod files;
+mod runtime;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -12,10 +14,10 @@ use crate::config::Config;
 
 /// Replicated block storage over NBD that keeps serving without its coordination store.
 #[derive(Parser)]
-#[command(name = "qvol", version)]
+#[command(name = "qvol", version, after_help = "To try it: `qvol demo`, or `qvol dev up`.")]
 struct Cli {
     /// The cluster's config file [default: /etc/qvol/qvol.toml, then the local cluster's]
-    #[arg(long, global = true, env = "QVOL_CONFIG", value_name = "FILE")]
+    #[arg(long, global = true, env = "QVOL_CONFIG", value_name = "FILE", display_order = 100)]
     config: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
@@ -23,28 +25,61 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Show the store, hosts, volumes, resyncs, and what needs attention
+    /// Show the store, the hosts, the volumes, and what needs attention
     Status(commands::status::StatusArgs),
-    /// Create, inspect and repair volumes
+    /// Create, inspect and change volumes
     Volume(commands::volume::VolumeArgs),
     /// List and maintain hosts
     Host(commands::host::HostArgs),
+    /// Run this host's node
+    Node(commands::node::NodeArgs),
+    /// Run an NBD frontend whose clients outlive the failure of any node
+    Attach(commands::attach::AttachArgs),
+    /// Create a cluster's CA and config
+    Init(commands::init::InitArgs),
+    /// Print the config and a new certificate for a host, to be piped to `qvol join` there
+    Invite(commands::join::InviteArgs),
+    /// Install the invitation on standard input; the first time, also format the data directory
+    Join(commands::join::JoinArgs),
+    /// Format this host's data directory if it is empty, such as after a disk was replaced
+    Format,
+    /// Issue client certificates and rotate the CA
+    #[command(subcommand)]
+    Cert(commands::cert::CertCommand),
     /// Check the config file and print the settings in force
     Config(commands::config::ConfigArgs),
+    /// Run a cluster on this machine, and inject faults into it
+    Dev(commands::dev::DevArgs),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
+    /// Write the manual pages
+    Manpages { output_directory: PathBuf },
 }
 
 fn run_command(cli: Cli) -> anyhow::Result<()> {
-    let load_config = || Config::find_and_load(cli.config.as_deref());
+    let config_path = cli.config.as_deref();
+    let load_config = || Config::find_and_load(config_path);
     match cli.command {
         Command::Status(arguments) => arguments.run(&load_config()?),
         Command::Volume(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
+        Command::Node(arguments) => arguments.run(&load_config()?),
+        Command::Attach(arguments) => arguments.run(&load_config()?),
+        Command::Init(arguments) => arguments.run(config_path),
+        Command::Invite(arguments) => arguments.run(&load_config()?),
+        Command::Join(arguments) => arguments.run(config_path),
+        Command::Format => commands::format::run(&load_config()?),
+        Command::Cert(command) => command.run(&load_config()?),
         Command::Config(arguments) => arguments.run(&load_config()?),
+        Command::Dev(arguments) => arguments.run(config_path),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "qvol", &mut std::io::stdout());
-            Ok(())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "qvol", &mut script);
+            Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+        }
+        Command::Manpages { output_directory } => {
+            std::fs::create_dir_all(&output_directory)?;
+            Ok(clap_mangen::generate_to(Cli::command(), output_directory)?)
         }
     }
 }

@@ -139,6 +139,10 @@ impl Credentials {
         Ok(())
     }
 
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
     pub fn get_identity(&self) -> Identity {
         self.get_snapshot().identity.clone()
     }

@@ -1,10 +1,11 @@
 //! The cluster's config file, which all hosts can share. `docs/configuration.md` is its reference.
 
 mod node;
+mod size;
 
 use std::{
     collections::BTreeMap,
-    env, fs,
+    env,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
@@ -13,7 +14,7 @@ use anyhow::{Context, bail, ensure};
 use qvol_transport::credentials::{Credentials, Role};
 use serde::{Deserialize, Serialize};
 
-pub use self::node::*;
+pub use self::{node::*, size::*};
 
 pub const FILE_NAME: &str = "qvol.toml";
 pub const SYSTEM_DIRECTORY: &str = "/etc/qvol";
@@ -62,29 +63,14 @@ struct ConfigFile {
 impl Config {
     /// Loads `explicit_path`, or else the system's config, or else the default local cluster's.
     pub fn find_and_load(explicit_path: Option<&Path>) -> anyhow::Result<Self> {
-        if let Some(path) = explicit_path {
-            return Self::load(path);
+        match explicit_path {
+            Some(path) => Self::load(path),
+            None => Self::load(&find_default_path()?),
         }
-        let system_path = Path::new(SYSTEM_DIRECTORY).join(FILE_NAME);
-        // An unreadable system config is an error, not a reason to act on another cluster.
-        if system_path.try_exists().unwrap_or(true) {
-            return Self::load(&system_path);
-        }
-        let local_path = get_default_dev_directory()?.join(FILE_NAME);
-        ensure!(
-            local_path.exists(),
-            "no config at {} or {}; pass --config, set QVOL_CONFIG, or start a local cluster with \
-             `qvol dev up`",
-            system_path.display(),
-            local_path.display()
-        );
-        Self::load(&local_path)
     }
 
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = fs::read_to_string(path)
-            .with_context(|| format!("cannot read the config {}", path.display()))?;
-        Self::parse(&text, path)
+        Self::parse(&crate::files::read_text(path)?, path)
     }
 
     /// Parses `text`, and resolves relative paths against the directory of `path`.
@@ -141,6 +127,14 @@ impl Config {
         })
     }
 
+    /// Returns the seeds and a few other hosts, for a frontend, which has no cached host list.
+    pub fn list_peer_addresses(&self) -> Vec<String> {
+        const OTHER_HOST_COUNT: usize = 8;
+        let hosts = self.hosts.iter().map(|(name, host)| host.get_peer_address(name));
+        let other_hosts = hosts.filter(|address| !self.seeds.contains(address));
+        [self.seeds.clone(), fastrand::choose_multiple(other_hosts, OTHER_HOST_COUNT)].concat()
+    }
+
     /// Returns the `HOST:PORT` of admin APIs, in the order in which a client should try them.
     pub fn list_admin_addresses(&self) -> Vec<String> {
         let port = self.node.admin_listen.port();
@@ -167,6 +161,25 @@ impl Config {
 }
 
 impl StoreConfig {
+    pub fn to_catalog_config(&self) -> qvol_catalog::StoreConfig {
+        match self.clone() {
+            Self::Sqlite { path } => qvol_catalog::StoreConfig::Sqlite { path },
+            Self::Etcd { endpoints, ca_file, certificate_file, key_file } => {
+                let identity_files = certificate_file.zip(key_file);
+                let tls = ca_file.map(|ca_file| qvol_catalog::EtcdTls { ca_file, identity_files });
+                qvol_catalog::StoreConfig::Etcd { endpoints, tls }
+            }
+        }
+    }
+
+    /// Returns those of the CA, certificate and key files that are set, in this order.
+    pub fn list_tls_files(&self) -> Vec<&Path> {
+        let Self::Etcd { ca_file, certificate_file, key_file, .. } = self else {
+            return Vec::new();
+        };
+        [ca_file, certificate_file, key_file].into_iter().filter_map(Option::as_deref).collect()
+    }
+
     fn resolve_paths(mut self, directory: &Path) -> anyhow::Result<Self> {
         match &mut self {
             Self::Sqlite { path } => *path = directory.join(&path),
@@ -211,6 +224,32 @@ fn is_valid_host(host: &str) -> bool {
     let is_name_character = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
     format!("{host}:1").parse::<SocketAddr>().is_ok()
         || (!host.is_empty() && host.chars().all(is_name_character))
+}
+
+/// Returns the path of the system's config, or else of the default local cluster's.
+pub fn find_default_path() -> anyhow::Result<PathBuf> {
+    let system_path = Path::new(SYSTEM_DIRECTORY).join(FILE_NAME);
+    // An unreadable system config is an error, not a reason to act on another cluster.
+    if system_path.try_exists().unwrap_or(true) {
+        return Ok(system_path);
+    }
+    let local_path = get_default_dev_directory()?.join(FILE_NAME);
+    ensure!(
+        local_path.exists(),
+        "no config at {} or {}; pass --config, set QVOL_CONFIG, or start a local cluster with \
+         `qvol dev up`",
+        system_path.display(),
+        local_path.display()
+    );
+    Ok(local_path)
+}
+
+/// Returns where `qvol init` and `qvol join` write the config.
+pub fn get_install_path(directory: Option<&Path>, config_path: Option<&Path>) -> PathBuf {
+    match (directory, config_path) {
+        (None, Some(path)) => path.to_owned(),
+        _ => directory.unwrap_or(Path::new(SYSTEM_DIRECTORY)).join(FILE_NAME),
+    }
 }
 
 /// Returns the directory that `qvol dev` uses without `--dir`.

@@ -6,11 +6,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
 use qvol_core::{ResyncLimits, Settings};
+use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_WAL_BYTES};
 use serde::{Deserialize, Serialize};
+
+use super::Size;
 
 pub const DEFAULT_PEER_PORT: u16 = 7400;
 const DEFAULT_ADMIN_PORT: u16 = 7401;
@@ -31,7 +34,12 @@ pub struct NodeConfig {
     pub nbd_listen: Option<SocketAddr>,
     /// TCP clients in these networks need no certificate.
     pub nbd_allowed_networks: Vec<IpNet>,
-    pub wal_size: ByteSize,
+    pub wal_size: Size,
+    pub table_cache_size: Size,
+    pub block_cache_size: Size,
+    /// The node treats its disk as full when its files reach this size.
+    pub capacity: Option<Size>,
+    pub io_backend: IoBackend,
     #[serde(with = "humantime_serde")]
     pub failure_timeout: Duration,
     #[serde(with = "humantime_serde")]
@@ -40,12 +48,20 @@ pub struct NodeConfig {
     pub writer_wait: Duration,
     #[serde(with = "humantime_serde")]
     pub replace_delay: Duration,
-    pub scrub_rate: ByteSize,
+    pub scrub_rate: Size,
     pub resync_concurrency: u32,
-    pub resync_max_rate: ByteSize,
-    pub resync_min_rate: ByteSize,
+    pub resync_max_rate: Size,
+    pub resync_min_rate: Size,
     pub log_level: LogLevel,
     pub log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IoBackend {
+    Auto,
+    IoUring,
+    Threads,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
@@ -68,7 +84,7 @@ pub enum LogFormat {
 
 impl Default for NodeConfig {
     fn default() -> Self {
-        let settings = Settings::default();
+        let (settings, engine) = (Settings::default(), EngineOptions::default());
         Self {
             rack: String::new(),
             data_directory: "/var/lib/qvol".into(),
@@ -79,15 +95,19 @@ impl Default for NodeConfig {
             status_listen: None,
             nbd_listen: None,
             nbd_allowed_networks: Vec::new(),
-            wal_size: ByteSize::mib(256),
+            wal_size: Size(engine.wal_bytes),
+            table_cache_size: Size(engine.table_cache_bytes),
+            block_cache_size: Size(engine.block_cache_bytes),
+            capacity: None,
+            io_backend: IoBackend::Auto,
             failure_timeout: settings.failure_timeout,
             writer_timeout: settings.writer_timeout,
             writer_wait: settings.writer_wait,
             replace_delay: settings.replace_delay,
-            scrub_rate: settings.scrub_rate,
+            scrub_rate: Size(settings.scrub_rate.0),
             resync_concurrency: settings.resync.concurrency,
-            resync_max_rate: settings.resync.max_rate,
-            resync_min_rate: settings.resync.min_rate,
+            resync_max_rate: Size(settings.resync.max_rate.0),
+            resync_min_rate: Size(settings.resync.min_rate.0),
             log_level: LogLevel::Info,
             log_format: LogFormat::Text,
         }
@@ -130,14 +150,15 @@ impl NodeConfig {
                  address in brackets, without a port"
             );
         }
-        ensure!(self.resync_concurrency > 0, "`resync_concurrency` must be at least 1");
         ensure!(
-            ByteSize(0) < self.resync_min_rate && self.resync_min_rate <= self.resync_max_rate,
-            "`resync_min_rate` is {}; it must be above 0 and at most `resync_max_rate`, {}",
-            self.resync_min_rate,
-            self.resync_max_rate
+            self.wal_size.0 >= MIN_WAL_BYTES,
+            "`wal_size` is {}; it must be at least {}",
+            String::from(self.wal_size),
+            String::from(Size(MIN_WAL_BYTES))
         );
-        Ok(())
+        self.get_settings().resync.validate().map_err(|reason| {
+            anyhow!("check `resync_concurrency`, `resync_min_rate` and `resync_max_rate`: {reason}")
+        })
     }
 
     pub fn get_settings(&self) -> Settings {
@@ -146,13 +167,31 @@ impl NodeConfig {
             writer_timeout: self.writer_timeout,
             writer_wait: self.writer_wait,
             replace_delay: self.replace_delay,
-            scrub_rate: self.scrub_rate,
+            scrub_rate: ByteSize(self.scrub_rate.0),
             resync: ResyncLimits {
                 concurrency: self.resync_concurrency,
-                max_rate: self.resync_max_rate,
-                min_rate: self.resync_min_rate,
+                max_rate: ByteSize(self.resync_max_rate.0),
+                min_rate: ByteSize(self.resync_min_rate.0),
             },
         }
+    }
+
+    pub fn get_engine_options(&self) -> EngineOptions {
+        EngineOptions {
+            wal_bytes: self.wal_size.0,
+            table_cache_bytes: self.table_cache_size.0,
+            block_cache_bytes: self.block_cache_size.0,
+            ..EngineOptions::default()
+        }
+    }
+
+    pub fn get_disk_options(&self, may_format: bool) -> FileDiskOptions {
+        let backend = match self.io_backend {
+            IoBackend::Auto => Backend::Auto,
+            IoBackend::IoUring => Backend::IoUring,
+            IoBackend::Threads => Backend::Threads,
+        };
+        FileDiskOptions { may_format, backend, capacity_limit: self.capacity.map(|size| size.0) }
     }
 
     pub fn get_peer_address(&self, name: &str) -> String {
@@ -165,6 +204,13 @@ impl NodeConfig {
 
     pub fn get_nbd_address(&self, name: &str) -> Option<String> {
         Some(self.get_advertised_address(name, self.nbd_listen?))
+    }
+
+    /// Returns what the host's certificate must name, besides the node's name, for TLS clients.
+    pub fn list_host_names(&self) -> Vec<String> {
+        let addresses = [Some(self.admin_listen), self.nbd_listen].into_iter().flatten();
+        let ips = addresses.map(|address| address.ip()).filter(|ip| !ip.is_unspecified());
+        ips.map(|ip| ip.to_string()).chain(self.advertise_host.clone()).collect()
     }
 
     /// Returns the `HOST:PORT` at which others reach `listener` on the host called `name`.

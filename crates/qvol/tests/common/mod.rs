@@ -131,10 +131,14 @@ impl TestCluster {
     /// Runs `qvol dev up` with `options`, such as `["--store", "etcd", "--nodes", "3"]`.
     #[track_caller]
     pub fn start(options: &[&str]) -> Self {
-        let permit = acquire_cluster_permit();
-        let directory = TempDir::with_prefix("qvol-test-").unwrap();
-        let cluster = Self { directory, _permit: permit };
-        cluster.run_dev(&[&["up"], options].concat());
+        Self::start_in(TempDir::with_prefix("qvol-test-").unwrap(), options)
+    }
+
+    #[track_caller]
+    pub fn start_in(directory: TempDir, options: &[&str]) -> Self {
+        let cluster = Self { directory, _permit: acquire_cluster_permit() };
+        // A small WAL starts quickly and wraps during a test. `options` can override it.
+        cluster.run_dev(&[&["up", "--set", "wal_size=32MiB"], options].concat());
         cluster
     }
 
@@ -184,10 +188,12 @@ impl TestCluster {
         command
     }
 
+    pub fn get_dev_status(&self) -> serde_json::Value {
+        serde_json::from_str(&self.run_dev(&["status"])).unwrap()
+    }
+
     pub fn list_nodes(&self) -> Vec<NodeInfo> {
-        let mut status: serde_json::Value =
-            serde_json::from_str(&self.run_dev(&["status"])).unwrap();
-        serde_json::from_value(status["nodes"].take()).unwrap()
+        serde_json::from_value(self.get_dev_status()["nodes"].take()).unwrap()
     }
 
     #[track_caller]

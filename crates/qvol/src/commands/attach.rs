@@ -1,0 +1,84 @@
+//! `qvol attach`: runs a frontend alone, whose clients outlive the failure of any node.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use qvol_core::{MemoryStorage, NodeId};
+use qvol_node::{EventLoop, NbdOptions, Options};
+use qvol_transport::{
+    LinkOptions,
+    credentials::{Credentials, Role},
+};
+
+use crate::{
+    config::Config,
+    runtime::{self, Supervisor, listeners::NbdListeners, logging},
+};
+
+#[derive(clap::Args)]
+pub struct AttachArgs {
+    /// The Unix socket on which to serve NBD
+    #[arg(long, value_name = "PATH")]
+    socket: PathBuf,
+    /// Prefer this node as the controller of the volumes written here
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+    /// Serve only these volumes [default: all]
+    #[arg(long = "volume", value_name = "NAME", value_delimiter = ',')]
+    volumes: Vec<String>,
+    /// Refuse writes
+    #[arg(long)]
+    read_only: bool,
+    /// The directory of the certificate [default: credentials/frontend, then credentials/host]
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+}
+
+impl AttachArgs {
+    pub fn run(self, config: &Config) -> anyhow::Result<()> {
+        runtime::raise_open_files_limit(runtime::MIN_FRONTEND_OPEN_FILES)?;
+        for name in self.node.iter().chain(&self.volumes) {
+            qvol_core::validate_name(name).map_err(anyhow::Error::msg)?;
+        }
+        let has_credentials = |role| config.get_credentials_directory(role).exists();
+        let credentials = match &self.credentials {
+            Some(directory) => Credentials::load(directory)?,
+            None if !has_credentials(Role::Frontend) && has_credentials(Role::Host) => {
+                config.load_credentials(Role::Host)?
+            }
+            None => config.load_credentials(Role::Frontend)?,
+        };
+        let (log_monitor, _log_guard) = logging::start_logging(&config.node);
+        let listeners = NbdListeners::open(&self.socket, None)?;
+
+        // A frontend that restarts keeps its id, and so succeeds itself as the writer at once.
+        let socket = self.socket.canonicalize().context("cannot resolve --socket")?;
+        let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let instance = format!("{machine}:{}", socket.display());
+        let id = credentials.get_identity().get_node_id(Some(&instance)).map_err(anyhow::Error::msg)?;
+        let preferred_controller = self.node.as_deref().map(NodeId::from_name);
+        let role = qvol_core::Role::Frontend { id, preferred_controller };
+        let options = Options {
+            node: runtime::build_node_options(role, &config.node),
+            links: LinkOptions {
+                credentials: credentials.clone(),
+                instance: Some(instance),
+                listener: None,
+                seeds: config.list_peer_addresses(),
+            },
+            nbd: NbdOptions {
+                unix_listener: listeners.unix,
+                allowed_volumes: (!self.volumes.is_empty()).then(|| self.volumes.into_iter().collect()),
+                is_read_only: self.read_only,
+                ..NbdOptions::default()
+            },
+            catalog_cache: None,
+        };
+        let event_loop = EventLoop::new(options, MemoryStorage::default(), None)?;
+        Supervisor { node: event_loop.get_handle(), credentials, log_monitor }.spawn(async {})?;
+        tracing::info!(socket = %socket.display(), %id, "the frontend is ready");
+        runtime::notify_ready();
+        event_loop.run()?;
+        Ok(())
+    }
+}

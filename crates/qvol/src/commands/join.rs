@@ -1,0 +1,172 @@
+//! `qvol invite` and `qvol join`: carry the config and a new certificate from the CA to a host.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, IsTerminal, Read},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use qvol_transport::credentials::{
+    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role,
+};
+use serde::{Deserialize, Serialize};
+use toml_edit::{DocumentMut, Item, Table, value};
+
+use super::cert::open_authority;
+use crate::{
+    config::{self, Config},
+    files::{self, PRIVATE_MODE, PUBLIC_MODE},
+    runtime::disk,
+};
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_INVITATION_BYTES: u64 = 16 << 20;
+const CREDENTIAL_FILES: [&str; 3] = [CA_CERTIFICATE_FILE, KEY_FILE, CERTIFICATE_FILE];
+
+/// Contains private keys.
+#[derive(Deserialize, Serialize)]
+struct Invitation {
+    format_version: u32,
+    config: String,
+    /// By file name.
+    credentials: BTreeMap<String, String>,
+    /// In the order of [`config::StoreConfig::list_tls_files`].
+    store_tls_files: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct InviteArgs {
+    /// The node's name, which stays the same for as long as it holds replicas
+    name: String,
+    /// Record this rack label for the host in the config
+    #[arg(long)]
+    rack: Option<String>,
+    /// Record the DNS name or IP address at which other hosts reach it, if that is not NAME
+    #[arg(long, value_name = "HOST")]
+    advertise_host: Option<String>,
+}
+
+impl InviteArgs {
+    pub fn run(self, config: &Config) -> anyhow::Result<()> {
+        ensure!(
+            !io::stdout().is_terminal(),
+            "an invitation contains a private key; pipe it to `qvol join` on the host, as in \
+             `qvol invite HOST | ssh HOST sudo qvol join`"
+        );
+        qvol_core::validate_name(&self.name).map_err(anyhow::Error::msg)?;
+        let authority = open_authority(config)?;
+        let text = self.record_host(&config.path)?;
+        let config = Config::parse(&text, &config.path)?;
+        let directory = tempfile::tempdir()?;
+        let host_names = config.get_node(&self.name).list_host_names();
+        authority.issue(Role::Host, &self.name, &host_names, directory.path())?;
+        let read_credential = |name: &str| {
+            anyhow::Ok((name.to_owned(), files::read_text(&directory.path().join(name))?))
+        };
+        let store_tls_files = config.store.list_tls_files().into_iter().map(files::read_text);
+        let invitation = Invitation {
+            format_version: FORMAT_VERSION,
+            config: text,
+            credentials: CREDENTIAL_FILES.map(read_credential).into_iter().collect::<Result<_, _>>()?,
+            store_tls_files: store_tls_files.collect::<Result<_, _>>()?,
+        };
+        println!("{}", serde_json::to_string(&invitation)?);
+        Ok(())
+    }
+
+    /// Writes the host's options to its `[hosts.NAME]` table, and returns the config's text.
+    fn record_host(&self, path: &Path) -> anyhow::Result<String> {
+        // Invitations run in parallel, and each rewrites the file.
+        let directory_lock = std::fs::File::open(path.parent().unwrap_or(path))?;
+        directory_lock.lock()?;
+        let original_text = files::read_text(path)?;
+        if self.rack.is_none() && self.advertise_host.is_none() {
+            return Ok(original_text);
+        }
+        let mut document: DocumentMut = original_text.parse()?;
+        let mut new_table = Table::new();
+        new_table.set_implicit(true);
+        let hosts = document.entry("hosts").or_insert(Item::Table(new_table.clone()));
+        let host = hosts[&self.name].or_insert(Item::Table(new_table));
+        for (key, text) in [("rack", &self.rack), ("advertise_host", &self.advertise_host)] {
+            if let Some(text) = text {
+                host[key] = value(text);
+            }
+        }
+        let text = document.to_string();
+        Config::parse(&text, path)?;
+        files::write_atomically(path, &text, PUBLIC_MODE)?;
+        Ok(text)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    /// Where to install qvol.toml and the credentials [default: that of --config, or /etc/qvol]
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: Option<PathBuf>,
+}
+
+impl JoinArgs {
+    pub fn run(self, config_path: Option<&Path>) -> anyhow::Result<()> {
+        let invitation = read_invitation()
+            .context("standard input is not an invitation; pipe `qvol invite NAME` into this")?;
+        let path = config::get_install_path(self.directory.as_deref(), config_path);
+        let config = Config::parse(&invitation.config, &path)?;
+        let staging_directory = tempfile::tempdir()?;
+        invitation.write_credentials(staging_directory.path())?;
+        let identity = Credentials::load(staging_directory.path())?.get_identity();
+
+        let host_directory = config.get_credentials_directory(Role::Host);
+        let certificate_path = host_directory.join(CERTIFICATE_FILE);
+        if certificate_path.exists() {
+            // Only the first join formats: later, an empty directory may be a failed mount.
+            let installed = super::cert::read_identity(&certificate_path)?;
+            ensure!(
+                installed == identity,
+                "this machine is already {installed}, and the invitation is for {identity}; to \
+                 change that, drain the node, then delete {} and empty its data directory",
+                host_directory.display()
+            );
+        } else {
+            disk::format_if_empty(config.get_node(&identity.name), identity.cluster)?;
+        }
+
+        for (path, pem) in config.store.list_tls_files().into_iter().zip(&invitation.store_tls_files) {
+            files::write_atomically(path, pem, PRIVATE_MODE)?;
+            files::chown_to_service_user(path)?;
+        }
+        // The machine with the CA holds the original, which may be newer than the invitation's copy.
+        if !(config.get_ca_directory().exists() && path.exists()) {
+            files::write_atomically(&path, &invitation.config, PUBLIC_MODE)?;
+        }
+        invitation.write_credentials(&host_directory)?;
+        files::chown_to_service_user(&host_directory)?;
+        println!("This machine is {identity}.");
+        println!("Start its node with: systemctl enable --now qvol");
+        Ok(())
+    }
+}
+
+impl Invitation {
+    fn write_credentials(&self, directory: &Path) -> anyhow::Result<()> {
+        CREDENTIAL_FILES.into_iter().try_for_each(|name| {
+            let pem = self.credentials.get(name).with_context(|| format!("{name} is missing"))?;
+            let mode = if name == KEY_FILE { PRIVATE_MODE } else { PUBLIC_MODE };
+            files::write_atomically(&directory.join(name), pem, mode)
+        })
+    }
+}
+
+fn read_invitation() -> anyhow::Result<Invitation> {
+    ensure!(!io::stdin().is_terminal(), "it is a terminal");
+    let invitation: Invitation =
+        serde_json::from_reader(io::stdin().lock().take(MAX_INVITATION_BYTES))?;
+    ensure!(
+        invitation.format_version == FORMAT_VERSION,
+        "its format version is {}, and this qvol reads version {FORMAT_VERSION}",
+        invitation.format_version
+    );
+    Ok(invitation)
+}

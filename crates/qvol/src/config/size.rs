@@ -1,0 +1,42 @@
+//! Sizes with units, in the config and on the command line.
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// Parses a size with a unit. `K`, `M`, `G` and `T` are powers of 1024, as in `qemu-img`.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let digit_count = text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len());
+    let (number, unit) = text.split_at(digit_count);
+    let unit = unit.trim_start().to_ascii_lowercase();
+    let suffix = if ["k", "m", "g", "t", "p"].contains(&unit.as_str()) { "ib" } else { "" };
+    match format!("{number}{unit}{suffix}").parse::<ByteSize>() {
+        Ok(size) if !unit.is_empty() => Ok(size.0),
+        _ => Err("expected a number and a unit, such as 10GiB, 10G or 512B".into()),
+    }
+}
+
+/// A number of bytes that is written with a unit.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(try_from = "toml::Value", into = "String")]
+pub struct Size(pub u64);
+
+impl TryFrom<toml::Value> for Size {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        match value {
+            toml::Value::Integer(0) => Ok(Self(0)),
+            _ => parse_size(value.as_str().unwrap_or_default()).map(Self),
+        }
+    }
+}
+
+impl From<Size> for String {
+    /// Uses the largest unit that loses nothing.
+    fn from(size: Size) -> Self {
+        const UNITS: [&str; 5] = ["B", "KiB", "MiB", "GiB", "TiB"];
+        let exponent = if size.0 == 0 { 0 } else { size.0.trailing_zeros() as usize / 10 };
+        let exponent = exponent.min(UNITS.len() - 1);
+        format!("{}{}", size.0 >> (10 * exponent), UNITS[exponent])
+    }
+}

@@ -1,0 +1,49 @@
+//! File operations that the setup commands share.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::Command,
+};
+
+use anyhow::{Context, ensure};
+
+pub const PRIVATE_MODE: u32 = 0o600;
+pub const PUBLIC_MODE: u32 = 0o644;
+/// The user that the systemd unit runs the node as.
+const SERVICE_USER: &str = "qvol";
+
+pub fn read_text(path: &Path) -> anyhow::Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces `path` atomically and durably, and creates its directory if need be.
+pub fn write_atomically(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().unwrap_or(&path);
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Lets the service read and write what root has created at `path`. Does nothing for other users, or
+/// on a machine without the service's user.
+pub fn chown_to_service_user(path: &Path) -> anyhow::Result<()> {
+    if !rustix::process::geteuid().is_root()
+        || !Command::new("id").arg(SERVICE_USER).output()?.status.success()
+    {
+        return Ok(());
+    }
+    let status = Command::new("chown").args(["-RH", SERVICE_USER, "--"]).arg(path).status()?;
+    ensure!(status.success(), "cannot give {} to the user {SERVICE_USER}", path.display());
+    Ok(())
+}

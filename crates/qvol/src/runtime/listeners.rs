@@ -1,0 +1,108 @@
+//! Listening sockets: bound here, or inherited from systemd so that they outlive the process.
+
+use std::{
+    fs::{self, Permissions},
+    io::ErrorKind,
+    net::{SocketAddr, TcpListener},
+    os::{
+        fd::{FromRawFd, OwnedFd},
+        unix::{
+            fs::{FileTypeExt, PermissionsExt},
+            net::UnixListener,
+        },
+    },
+    path::Path,
+};
+
+use anyhow::{Context, bail, ensure};
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+
+/// Every peer or guest may connect at once after a power cut. Linux caps this at `somaxconn`.
+const BACKLOG: i32 = 4096;
+/// Whoever can connect to the socket can write every volume.
+const SOCKET_MODE: u32 = 0o660;
+
+#[derive(Default)]
+pub struct NbdListeners {
+    pub unix: Option<UnixListener>,
+    pub tcp: Option<TcpListener>,
+}
+
+impl NbdListeners {
+    /// Takes the sockets of systemd's socket activation, and binds those that it did not pass.
+    /// Call this once.
+    pub fn open(socket_path: &Path, tcp_address: Option<SocketAddr>) -> anyhow::Result<Self> {
+        let mut listeners = Self::default();
+        for descriptor in sd_notify::listen_fds()? {
+            // SAFETY: LISTEN_FDS gives this process the descriptor, and only this loop claims it.
+            let socket = unsafe { OwnedFd::from_raw_fd(descriptor) };
+            listeners.insert_inherited(socket, socket_path).context("invalid socket activation")?;
+        }
+        if listeners.unix.is_none() {
+            let listener = bind_unix(socket_path)
+                .with_context(|| format!("cannot listen on {}", socket_path.display()))?;
+            listeners.unix = Some(listener);
+        }
+        if listeners.tcp.is_none() {
+            listeners.tcp = tcp_address.map(|address| bind_tcp(address, "nbd_listen")).transpose()?;
+        }
+        Ok(listeners)
+    }
+
+    fn insert_inherited(&mut self, socket: OwnedFd, socket_path: &Path) -> anyhow::Result<()> {
+        ensure!(net::sockopt::socket_acceptconn(&socket)?, "use ListenStream= with Accept=no");
+        rustix::io::ioctl_fionbio(&socket, true)?;
+        let previous_exists = if net::sockopt::socket_domain(&socket)? == AddressFamily::UNIX {
+            let listener = UnixListener::from(socket);
+            let address = listener.local_addr()?;
+            // `qvol volume uri` prints the configured path.
+            ensure!(
+                address.as_pathname().and_then(|path| path.canonicalize().ok())
+                    == Some(socket_path.canonicalize().unwrap_or_default()),
+                "ListenStream= is {address:?}, but the configured NBD socket is {}",
+                socket_path.display()
+            );
+            self.unix.replace(listener).is_some()
+        } else {
+            self.tcp.replace(socket.into()).is_some()
+        };
+        ensure!(!previous_exists, "pass at most one Unix socket and one TCP socket");
+        Ok(())
+    }
+}
+
+/// Returns a non-blocking listener. `key` names the setting that `address` comes from.
+pub fn bind_tcp(address: SocketAddr, key: &str) -> anyhow::Result<TcpListener> {
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot listen on {address} (`{key}` in the config)"))?;
+    net::listen(&listener, BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// Replaces the socket file of an exited process, and nothing else.
+fn bind_unix(path: &Path) -> anyhow::Result<UnixListener> {
+    let address = SocketAddrUnix::new(path)
+        .context("a Unix socket's path holds at most 107 bytes; choose a shorter one")?;
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let create_socket = || net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None);
+    match fs::symlink_metadata(path) {
+        Ok(metadata) if !metadata.file_type().is_socket() => bail!("it exists and is not a socket"),
+        Ok(_) => match net::connect(create_socket()?, &address) {
+            Err(rustix::io::Errno::CONNREFUSED) => fs::remove_file(path)?,
+            Ok(()) | Err(rustix::io::Errno::AGAIN) => {
+                bail!("another process listens there; stop it, or choose another path")
+            }
+            Err(error) => return Err(error.into()),
+        },
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            fs::create_dir_all(path.parent().unwrap_or(path))?;
+        }
+        Err(error) => return Err(error.into()),
+    }
+    let socket = create_socket()?;
+    net::bind(&socket, &address)?;
+    fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
+    net::listen(&socket, BACKLOG)?;
+    Ok(socket.into())
+}

@@ -1,0 +1,47 @@
+//! What `qvol node` and `qvol attach` share: process limits, logs, sockets and supervision.
+
+pub mod disk;
+pub mod listeners;
+pub mod logging;
+mod supervisor;
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::SystemTime,
+};
+
+use anyhow::ensure;
+use qvol_core::{CatalogSnapshot, NodeOptions, Role};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+pub use self::supervisor::{Supervisor, notify_ready};
+use crate::config::NodeConfig;
+
+/// A host of 45 replicas in a fleet of 600 has 3 files for each replica, up to 3 connections for each
+/// peer, and its clients.
+pub const MIN_NODE_OPEN_FILES: u64 = 4096;
+pub const MIN_FRONTEND_OPEN_FILES: u64 = 1024;
+
+/// Raises the soft limit on open files to the hard one, which must be at least `minimum`.
+pub fn raise_open_files_limit(minimum: u64) -> anyhow::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = maximum.unwrap_or(u64::MAX);
+    ensure!(
+        limit >= minimum,
+        "the hard limit on open files is {limit}, and qvol needs at least {minimum}; raise it with \
+         LimitNOFILE= in the systemd unit, or with `ulimit -Hn`"
+    );
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+pub fn build_node_options(role: Role, config: &NodeConfig) -> NodeOptions {
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    NodeOptions {
+        role,
+        settings: config.get_settings(),
+        // The standard library keys this hasher from the kernel's random source.
+        seed: RandomState::new().hash_one(start_time),
+        start_time,
+        catalog: CatalogSnapshot::default(),
+    }
+}

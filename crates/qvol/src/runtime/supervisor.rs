@@ -1,0 +1,96 @@
+//! The control thread: signals, systemd's watchdog, certificate reloads, and the admin API.
+
+use std::{fs, thread, time::Duration};
+
+use qvol_node::Handle;
+use qvol_transport::credentials::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE};
+use sd_notify::NotifyState;
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    time::{sleep, timeout},
+};
+
+use super::logging::LogMonitor;
+
+const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct Supervisor {
+    pub node: Handle,
+    pub credentials: Credentials,
+    pub log_monitor: LogMonitor,
+}
+
+impl Supervisor {
+    /// Starts the thread, which also runs `service`. A task that panics there ends alone, and the
+    /// event loop keeps serving I/O.
+    pub fn spawn(self, service: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        {
+            let _context = runtime.enter();
+            for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+                runtime.spawn(shut_down_on(signal(kind)?, self.node.clone()));
+            }
+            let hangup = signal(SignalKind::hangup())?;
+            runtime.spawn(reload_credentials(hangup, self.credentials));
+        }
+        if let Some(watchdog_timeout) = sd_notify::watchdog_enabled() {
+            runtime.spawn(feed_watchdog(self.node, watchdog_timeout));
+        }
+        runtime.spawn(service);
+        let log_monitor = self.log_monitor;
+        thread::Builder::new()
+            .name("control".into())
+            .spawn(move || runtime.block_on(log_monitor.run()))?;
+        Ok(())
+    }
+}
+
+/// Tells systemd or `qvol dev` that this process serves.
+pub fn notify_ready() {
+    notify(&[NotifyState::Ready, NotifyState::MainPid(std::process::id())]);
+}
+
+fn notify(states: &[NotifyState]) {
+    if let Err(error) = sd_notify::notify(states) {
+        tracing::warn!(%error, "cannot notify the service manager");
+    }
+}
+
+async fn shut_down_on(mut signal: Signal, node: Handle) {
+    signal.recv().await;
+    tracing::info!("shutting down");
+    node.request_shutdown();
+}
+
+async fn feed_watchdog(node: Handle, watchdog_timeout: Duration) {
+    let mut previous_count = 0;
+    loop {
+        sleep(watchdog_timeout / 8).await;
+        let count = node.get_iteration_count();
+        if count != previous_count {
+            notify(&[NotifyState::Watchdog]);
+        }
+        previous_count = count;
+    }
+}
+
+/// Reloads on SIGHUP, and when the files differ from those last loaded.
+async fn reload_credentials(mut hangup: Signal, credentials: Credentials) {
+    let directory = credentials.get_directory();
+    let read_files =
+        || [CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| fs::read(directory.join(name)).ok());
+    let mut loaded_files = read_files();
+    loop {
+        let is_requested = timeout(CREDENTIALS_CHECK_INTERVAL, hangup.recv()).await.is_ok();
+        let files = read_files();
+        if is_requested || files != loaded_files {
+            match credentials.reload() {
+                Ok(()) => {
+                    tracing::info!("reloaded the certificates");
+                    loaded_files = files;
+                }
+                Err(error) => tracing::error!(%error, "keeping the previous certificates"),
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! `qvol dev`: the local cluster's life cycle and faults.
+
+mod common;
+
+use std::{fs, path::Path};
+
+use common::*;
+
+#[test]
+fn down_stops_paused_processes_and_up_restores_the_data_and_settings() {
+    let cluster = TestCluster::start(&["--nodes", "3", "--store", "etcd", "--racks", "2"]);
+    cluster.create_volume("disk", "16MiB", &[]);
+    let uri = cluster.get_tcp_uri("node2", "disk");
+    run_qemu_io(&uri, &["write -P 7 0 64k"]);
+    cluster.run_dev(&["node", "pause", "node1"]);
+    cluster.run_dev(&["store", "stall"]);
+    assert_eq!(cluster.get_dev_status()["store"]["pids"].as_array().unwrap().len(), 3);
+
+    cluster.run_dev(&["down"]);
+    assert!(cluster.list_nodes().iter().all(|node| node.pid.is_none()));
+    assert_eq!(cluster.get_dev_status()["store"]["pids"], serde_json::json!([]));
+
+    cluster.run_dev(&["up", "--set", "replace_delay=5s"]);
+    run_qemu_io(&uri, &["read -P 7 0 64k"]);
+    let settings = &cluster.run_json(&["config", "--node", "node2"])["node"];
+    assert_eq!((&settings["replace_delay"], &settings["rack"]), (&"5s".into(), &"rack2".into()));
+}
+
+#[test]
+fn three_nodes_heal_a_wiped_disk() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "16MiB", &[]);
+    run_qemu_io(&cluster.get_uri("node1", "disk"), &["write -P 7 0 4M"]);
+    for node in ["node1", "node2", "node3"] {
+        let generation = cluster.show_volume("disk")["generation"].as_u64();
+        cluster.run_dev(&["node", "kill", node]);
+        cluster.run_dev(&["node", "wipe", node]);
+        cluster.run_dev(&["node", "start", node]);
+        wait_until("the replica is replaced", || {
+            let volume = cluster.show_volume("disk");
+            volume["state"] == "healthy" && volume["generation"].as_u64() > generation
+        });
+    }
+    run_qemu_io(&cluster.get_uri("node1", "disk"), &["read -P 7 0 4M"]);
+}
+
+#[test]
+fn stalled_store_blocks_creation_until_it_is_restored() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.run_dev(&["store", "stall"]);
+    assert_contains(&cluster.run_failing(&["volume", "create", "a", "--size", "1MiB"]), "store");
+    cluster.run_dev(&["store", "restore"]);
+    cluster.create_volume("b", "1MiB", &[]);
+}
+
+#[test]
+fn invalid_commands_are_refused_and_change_nothing() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    let status = cluster.get_dev_status();
+    let config = fs::read(cluster.get_config_path()).unwrap();
+    for (arguments, expected) in [
+        (&["node", "wipe", "node1"][..], "node1 is running"),
+        (&["node", "kill", "node1", "node9"], "no node \"node9\""),
+        (&["store", "kill"], "SQLite"),
+        (&["up", "--nodes", "4"], "has 3 nodes"),
+        (&["up", "--set", "replace_dealy=5s"], "replace_dealy"),
+        (&["up", "--set", "replace_delay"], "KEY=VALUE"),
+    ] {
+        assert_contains(&run_failing_command(&mut cluster.build_dev_command(arguments)), expected);
+    }
+    assert_eq!(cluster.get_dev_status(), status);
+    assert_eq!(fs::read(cluster.get_config_path()).unwrap(), config);
+}
+
+#[test]
+fn refuses_the_directory_of_a_real_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    run_command(build_qvol_command().args(["init", "--dir"]).arg(directory.path()));
+    for arguments in [&["up"][..], &["node", "wipe", "node1"]] {
+        let mut command = build_qvol_command();
+        command.arg("dev").args(arguments).arg("--dir").arg(directory.path());
+        assert_contains(&run_failing_command(&mut command), "--dir");
+    }
+}
+
+#[test]
+fn works_in_a_directory_too_long_for_a_unix_socket() {
+    let prefix = format!("qvol test \"{}\" ", "x".repeat(120));
+    let directory = tempfile::TempDir::with_prefix(prefix).unwrap();
+    let cluster = TestCluster::start_in(directory, &["--nodes", "3"]);
+    cluster.create_volume("disk", "1MiB", &[]);
+    run_qemu_io(cluster.run(&["volume", "uri", "disk"]).trim(), &["write -P 1 0 4k"]);
+    let socket = cluster.get_node("node1").nbd_socket;
+    drop(cluster);
+    assert!(!socket.parent().is_some_and(Path::exists));
+}

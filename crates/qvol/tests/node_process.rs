@@ -1,0 +1,144 @@
+//! `qvol node` and `qvol attach` as processes: what they refuse, and how systemd runs them.
+
+mod common;
+
+use std::{
+    fs,
+    os::{
+        fd::OwnedFd,
+        unix::net::{UnixDatagram, UnixListener},
+    },
+    process::Command,
+};
+
+use common::*;
+use rustix::process::Signal;
+
+/// Returns a command that runs the shell's `setup`, and then `node` as the same process.
+fn build_node_command(cluster: &TestCluster, node: &str, setup: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("{setup}\nexec \"$0\" \"$@\""), env!("CARGO_BIN_EXE_qvol")]);
+    command.args(["node", "--credentials"]).arg(cluster.get_node(node).credentials_dir);
+    command.arg("--config").arg(cluster.get_config_path());
+    command
+}
+
+#[test]
+fn second_node_on_one_data_directory_is_refused() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "1MiB", &[]);
+    let error = run_failing_command(&mut build_node_command(&cluster, "node1", ""));
+    assert_contains(&error, "locked by another qvol node");
+    run_qemu_io(&cluster.get_uri("node1", "disk"), &["write -P 1 0 4k", "read -P 1 0 4k"]);
+}
+
+#[test]
+fn node_never_formats_a_directory_that_failed_to_mount() {
+    let cluster = TestCluster::start(&["--nodes", "1"]);
+    cluster.run_dev(&["node", "kill", "node1"]);
+    cluster.run_dev(&["node", "wipe", "node1"]);
+    let data_directory = cluster.get_node("node1").data_dir;
+    let mut command = build_node_command(&cluster, "node1", "");
+    assert_contains(&run_failing_command(&mut command), "qvol format");
+    fs::remove_dir(&data_directory).expect("the directory is still empty");
+    assert_contains(&run_failing_command(&mut command), "mounted");
+    assert!(!data_directory.exists());
+}
+
+#[test]
+fn low_open_files_limit_is_raised_or_refused() {
+    let cluster = TestCluster::start(&["--nodes", "1"]);
+    cluster.run_dev(&["node", "kill", "node1"]);
+    let error = run_failing_command(&mut build_node_command(&cluster, "node1", "ulimit -n 256"));
+    assert_contains(&error, "open files is 256");
+
+    let node = cluster.spawn("raised", &mut build_node_command(&cluster, "node1", "ulimit -Sn 256"));
+    wait_until("the node is ready", || node.read_log().contains("the node is ready"));
+    let limits = fs::read_to_string(format!("/proc/{}/limits", node.get_pid())).unwrap();
+    let line = limits.lines().find(|line| line.starts_with("Max open files")).unwrap();
+    let fields: Vec<_> = line.split_whitespace().collect();
+    assert_eq!(fields[3], fields[4], "{line}");
+}
+
+#[test]
+fn node_of_another_cluster_is_refused() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "1MiB", &[]);
+    let foreign = TestCluster::start(&["--nodes", "4"]);
+    foreign.run_dev(&["down"]);
+    let mut config: toml::Table =
+        fs::read_to_string(foreign.get_config_path()).unwrap().parse().unwrap();
+    config["seeds"] = vec![cluster.get_node("node1").peer_address].into();
+    fs::write(foreign.get_config_path(), config.to_string()).unwrap();
+    foreign.run_dev(&["node", "start", "node4"]);
+
+    let log_file = foreign.get_node("node4").log_file;
+    wait_until("the handshake has failed", || {
+        fs::read_to_string(&log_file).unwrap().contains("certificate")
+    });
+    assert!(!cluster.run(&["host", "list"]).contains("node4"));
+    assert!(!foreign.run(&["volume", "list"]).contains("disk"));
+
+    foreign.run_dev(&["node", "kill", "node4"]);
+    let mut command = cluster.build_command(&["node", "--credentials"]);
+    cluster.run_dev(&["node", "kill", "node1"]);
+    command.arg(foreign.get_node("node1").credentials_dir);
+    assert_contains(&run_failing_command(&mut command), "names the cluster");
+}
+
+#[test]
+fn activated_socket_queues_clients_while_the_node_is_down() {
+    let cluster = TestCluster::start(&["--nodes", "3", "--store", "etcd"]);
+    cluster.create_volume("disk", "1MiB", &[]);
+    cluster.run_dev(&["store", "kill"]);
+    cluster.run_dev(&["node", "kill", "node1"]);
+    let socket_path = cluster.get_node("node1").nbd_socket;
+    fs::remove_file(&socket_path).unwrap();
+    let listener = UnixListener::bind(&socket_path).unwrap();
+    let uri = cluster.get_uri("node1", "disk");
+
+    for (index, command) in ["write -P 9 0 4k", "read -P 9 0 4k"].into_iter().enumerate() {
+        let mut qemu_io = Command::new("qemu-io");
+        let mut client = cluster.spawn("client", qemu_io.args(["-f", "raw", &uri, "-c", command]));
+        let mut descriptors = [rustix::event::PollFd::new(&listener, rustix::event::PollFlags::IN)];
+        rustix::event::poll(&mut descriptors, Some(&WAIT_TIMEOUT.try_into().unwrap())).unwrap();
+
+        let notify_path = cluster.get_directory().join(format!("notify{index}"));
+        let notify_socket = UnixDatagram::bind(&notify_path).unwrap();
+        notify_socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+        let setup = "export LISTEN_PID=$$ LISTEN_FDS=1 WATCHDOG_USEC=1000000; exec 3<&0 </dev/null";
+        let mut command = build_node_command(&cluster, "node1", setup);
+        command.stdin(OwnedFd::from(listener.try_clone().unwrap())).env("NOTIFY_SOCKET", notify_path);
+        let mut node = cluster.spawn("activated", &mut command);
+        for expected in ["READY=1", "WATCHDOG=1", "WATCHDOG=1"] {
+            let mut buffer = [0; 256];
+            let length = notify_socket.recv(&mut buffer).unwrap();
+            assert_contains(str::from_utf8(&buffer[..length]).unwrap(), expected);
+        }
+        drop(notify_socket);
+        client.wait_for_success();
+        node.send_signal(Signal::TERM);
+        node.wait_for_success();
+    }
+}
+
+#[test]
+fn attach_limits_volumes_and_writes_and_replaces_only_a_dead_socket() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    for name in ["allowed", "other"] {
+        cluster.create_volume(name, "1MiB", &[]);
+    }
+    let attach = cluster.start_attach("limited", &["--volume", "allowed", "--read-only"]);
+    run_command(Command::new("nbdinfo").args(["--is", "read-only", &attach.get_uri("allowed")]));
+    run_failing_command(Command::new("nbdinfo").arg(attach.get_uri("other")));
+
+    let socket = attach.socket.to_str().unwrap().to_owned();
+    assert_contains(&cluster.run_failing(&["attach", "--socket", &socket]), "another process");
+    let config_path = cluster.get_config_path();
+    let error = cluster.run_failing(&["attach", "--socket", config_path.to_str().unwrap()]);
+    assert_contains(&error, "not a socket");
+
+    drop(attach);
+    let attach = cluster.start_attach("limited", &[]);
+    run_qemu_io(&attach.get_uri("other"), &["write -P 1 0 4k"]);
+}

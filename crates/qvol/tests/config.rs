@@ -59,3 +59,20 @@ fn errors_name_the_key() {
         assert_contains(&error, "qvol.toml");
     }
 }
+
+#[test]
+fn init_writes_the_true_defaults_as_comments() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("qvol.toml");
+    run_command(build_qvol_command().args(["init", "--config"]).arg(&path));
+    run_command(build_qvol_command().args(["invite", "a", "--rack", "r1", "--config"]).arg(&path));
+    let text = fs::read_to_string(path).unwrap();
+    let defaults = run_command(&mut build_config_command(&directory, &text));
+
+    let is_setting = |line: &&str| line.starts_with(|first: char| first.is_ascii_lowercase());
+    let lines = text.lines().map(|line| line.strip_prefix('#').filter(is_setting).unwrap_or(line));
+    let uncommented = lines.collect::<Vec<_>>().join("\n");
+    let table: toml::Table = uncommented.parse().unwrap();
+    assert_eq!(table["node"]["replace_delay"].as_str(), Some("10min"));
+    assert_eq!(run_command(&mut build_config_command(&directory, &uncommented)), defaults);
+}

@@ -50,6 +50,10 @@ enum Command {
     Config(commands::config::ConfigArgs),
     /// Run a cluster on this machine, and inject faults into it
     Dev(commands::dev::DevArgs),
+    /// Measure the throughput and latency of NBD exports, and verify the data
+    Bench(qvol_check::BenchArgs),
+    /// Record the I/O of concurrent NBD clients, and check it for linearizability
+    Check(qvol_check::CheckArgs),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
     /// Write the manual pages
@@ -72,6 +76,8 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Cert(command) => command.run(&load_config()?),
         Command::Config(arguments) => arguments.run(&load_config()?),
         Command::Dev(arguments) => arguments.run(config_path),
+        Command::Bench(arguments) => arguments.run(),
+        Command::Check(arguments) => arguments.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "qvol", &mut script);

@@ -27,10 +27,12 @@ impl Deployment {
     /// Starts an etcd that requires client certificates, and runs `qvol init` for it.
     fn create() -> Self {
         let network = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..));
-        let mut deployment = Self { processes: Vec::new(), directory: TempDir::new().unwrap(), network };
+        let mut deployment =
+            Self { processes: Vec::new(), directory: TempDir::new().unwrap(), network };
         let etcd_url = deployment.start_etcd();
         let seeds = format!("{0}.1:17400,{0}.2:17400", deployment.network);
-        let mut init = deployment.build_command("admin", &["init", "--seeds", &seeds, "--etcd", &etcd_url]);
+        let mut init =
+            deployment.build_command("admin", &["init", "--seeds", &seeds, "--etcd", &etcd_url]);
         init.args(["--etcd-ca-file=etcd/ca-cert.pem", "--etcd-certificate-file=etcd/cert.pem"]);
         run_command(init.arg("--etcd-key-file=etcd/key.pem"));
 
@@ -51,7 +53,9 @@ impl Deployment {
     fn start_etcd(&mut self) -> String {
         let ip = format!("{}.9", self.network);
         let authority = Authority::create(&self.get_path("etcd-ca")).unwrap();
-        authority.issue(Role::Host, "etcd", std::slice::from_ref(&ip), &self.get_path("etcd")).unwrap();
+        authority
+            .issue(Role::Host, "etcd", std::slice::from_ref(&ip), &self.get_path("etcd"))
+            .unwrap();
         let (url, peer_url) = (format!("https://{ip}:17379"), format!("http://{ip}:17380"));
         let mut etcd = Command::new("etcd");
         etcd.current_dir(self.get_path("etcd"));
@@ -92,14 +96,18 @@ impl Deployment {
         for name in HOSTS {
             run_command(&mut self.build_join_command(name, name));
             let log_path = self.get_path(&format!("{name}.log"));
-            self.processes.push(TestProcess::spawn(&mut self.build_command(name, &["node"]), &log_path));
+            self.processes
+                .push(TestProcess::spawn(&mut self.build_command(name, &["node"]), &log_path));
         }
         wait_until("every host is listed with its rack, and the store answers", || {
-            let read_output = |arguments| self.build_command("admin", arguments).output().unwrap().stdout;
+            let read_output =
+                |arguments| self.build_command("admin", arguments).output().unwrap().stdout;
             let status: serde_json::Value =
                 serde_json::from_slice(&read_output(&["status", "--json"])).unwrap_or_default();
             status["store"]["is_available"] == true
-                && HOSTS.iter().all(|name| status["hosts"].to_string().contains(&format!("rack-{name}")))
+                && HOSTS
+                    .iter()
+                    .all(|name| status["hosts"].to_string().contains(&format!("rack-{name}")))
         });
     }
 
@@ -109,7 +117,9 @@ impl Deployment {
         let mut command = Command::new("nbdsh");
         command.env("PATH", "/usr/bin:/bin").args(["-c", "h.set_uri_allow_local_file(True)", "-c"]);
         command.arg(match certificate_directory.map(|name| self.get_path(name)) {
-            Some(path) => format!("h.connect_uri('nbds://{location}?tls-certificates={}')", path.display()),
+            Some(path) => {
+                format!("h.connect_uri('nbds://{location}?tls-certificates={}')", path.display())
+            }
             None => format!("h.connect_uri('nbd://{location}')"),
         });
         command.args(["-c", "assert h.pread(512, 0) == bytes([5]) * 512"]);
@@ -141,14 +151,17 @@ fn joined_hosts_serve_and_rotate_their_ca_without_a_restart_or_the_store() {
             let node = &mut deployment.processes[index];
             let reload_count = node.read_log().matches("reloaded").count();
             node.send_signal(Signal::HUP);
-            wait_until("the node reloads", || node.read_log().matches("reloaded").count() > reload_count);
+            wait_until("the node reloads", || {
+                node.read_log().matches("reloaded").count() > reload_count
+            });
         }
         assert_contains(&deployment.run("admin", &["volume", "list"]), "disk");
     }
     deployment.issue_client_certificate("new");
     run_command(&mut deployment.build_tcp_read_command(Some("new")));
     // The old client trusts the new CA, so only the node's refusal can fail it.
-    fs::copy(deployment.get_path("new/ca-cert.pem"), deployment.get_path("old/ca-cert.pem")).unwrap();
+    fs::copy(deployment.get_path("new/ca-cert.pem"), deployment.get_path("old/ca-cert.pem"))
+        .unwrap();
     run_failing_command(&mut deployment.build_tcp_read_command(Some("old")));
 
     // A restarted node makes new peer connections, with the new certificates.
@@ -176,6 +189,12 @@ fn repeated_join_neither_formats_nor_renames_the_host() {
 
     let error = run_failing_command(&mut deployment.build_join_command("alpha", "beta"));
     assert_contains(&error, "already host \"alpha\"");
-    assert_contains(&run_failing_command(&mut deployment.build_command("admin", &["init"])), "exists");
-    assert_contains(&run_failing_command(&mut deployment.build_command("new", &["join"])), "invitation");
+    assert_contains(
+        &run_failing_command(&mut deployment.build_command("admin", &["init"])),
+        "exists",
+    );
+    assert_contains(
+        &run_failing_command(&mut deployment.build_command("new", &["join"])),
+        "invitation",
+    );
 }

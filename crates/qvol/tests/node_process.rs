@@ -52,7 +52,8 @@ fn low_open_files_limit_is_raised_or_refused() {
     let error = run_failing_command(&mut build_node_command(&cluster, "node1", "ulimit -n 256"));
     assert_contains(&error, "open files is 256");
 
-    let node = cluster.spawn("raised", &mut build_node_command(&cluster, "node1", "ulimit -Sn 256"));
+    let node =
+        cluster.spawn("raised", &mut build_node_command(&cluster, "node1", "ulimit -Sn 256"));
     wait_until("the node is ready", || node.read_log().contains("the node is ready"));
     let limits = fs::read_to_string(format!("/proc/{}/limits", node.get_pid())).unwrap();
     let line = limits.lines().find(|line| line.starts_with("Max open files")).unwrap();
@@ -108,7 +109,9 @@ fn activated_socket_queues_clients_while_the_node_is_down() {
         notify_socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         let setup = "export LISTEN_PID=$$ LISTEN_FDS=1 WATCHDOG_USEC=1000000; exec 3<&0 </dev/null";
         let mut command = build_node_command(&cluster, "node1", setup);
-        command.stdin(OwnedFd::from(listener.try_clone().unwrap())).env("NOTIFY_SOCKET", notify_path);
+        command
+            .stdin(OwnedFd::from(listener.try_clone().unwrap()))
+            .env("NOTIFY_SOCKET", notify_path);
         let mut node = cluster.spawn("activated", &mut command);
         for expected in ["READY=1", "WATCHDOG=1", "WATCHDOG=1"] {
             let mut buffer = [0; 256];

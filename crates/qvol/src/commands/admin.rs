@@ -13,6 +13,7 @@ use qvol_admin::{BroadcastReport, Client};
 use qvol_transport::credentials::Role;
 
 use crate::config::Config;
+pub use crate::config::parse_size;
 
 pub fn connect_client(config: &Config) -> anyhow::Result<Client> {
     let tls_config = config.load_credentials(Role::Admin)?.build_client_config();
@@ -56,18 +57,6 @@ impl Output {
             .map(|failure| format!("{} ({})", failure.node, failure.error))
             .collect();
         bail!("failed on {}; repeat the command when that is resolved", join_names(&failures))
-    }
-}
-
-/// Parses a size with a unit. `K`, `M`, `G` and `T` are powers of 1024, as in `qemu-img`.
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    let digit_count = text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len());
-    let (number, unit) = text.split_at(digit_count);
-    let unit = unit.trim_start().to_ascii_lowercase();
-    let suffix = if ["k", "m", "g", "t", "p"].contains(&unit.as_str()) { "ib" } else { "" };
-    match format!("{number}{unit}{suffix}").parse::<ByteSize>() {
-        Ok(size) if !unit.is_empty() => Ok(size.0),
-        _ => Err("expected a number and a unit, such as 10GiB, 10G or 512B".into()),
     }
 }
 
@@ -131,22 +120,5 @@ pub fn poll_until<T>(mut poll: impl FnMut() -> anyhow::Result<Option<T>>) -> any
         }
         let interval = 4 * start.elapsed();
         thread::sleep(interval.clamp(Duration::from_millis(200), Duration::from_secs(2)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn sizes_need_a_unit_and_short_units_are_binary() {
-        for text in ["10GiB", "10G", "10g", "10 GiB", "10240M"] {
-            assert_eq!(parse_size(text), Ok(10 << 30), "{text}");
-        }
-        assert_eq!(parse_size("1.5K"), Ok(1536));
-        assert_eq!(parse_size("10GB"), Ok(10_000_000_000));
-        for text in ["", "10", "G", "-1G", "1.2.3G", "10 apples", "1e3G", "١G"] {
-            assert!(parse_size(text).is_err(), "{text}");
-        }
     }
 }

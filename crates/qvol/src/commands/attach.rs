@@ -55,7 +55,8 @@ impl AttachArgs {
         let socket = self.socket.canonicalize().context("cannot resolve --socket")?;
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let instance = format!("{machine}:{}", socket.display());
-        let id = credentials.get_identity().get_node_id(Some(&instance)).map_err(anyhow::Error::msg)?;
+        let id =
+            credentials.get_identity().get_node_id(Some(&instance)).map_err(anyhow::Error::msg)?;
         let preferred_controller = self.node.as_deref().map(NodeId::from_name);
         let role = qvol_core::Role::Frontend { id, preferred_controller };
         let options = Options {
@@ -68,7 +69,8 @@ impl AttachArgs {
             },
             nbd: NbdOptions {
                 unix_listener: listeners.unix,
-                allowed_volumes: (!self.volumes.is_empty()).then(|| self.volumes.into_iter().collect()),
+                allowed_volumes: (!self.volumes.is_empty())
+                    .then(|| self.volumes.into_iter().collect()),
                 is_read_only: self.read_only,
                 ..NbdOptions::default()
             },

@@ -89,11 +89,16 @@ fn rotate_authority(config: &Config, step: RotationStep) -> anyhow::Result<()> {
                 let _ = fs::remove_file(&next_bundle_path);
                 authority.create_successor(&next_directory)?;
             }
-            files::write_atomically(&bundle_path, &files::read_text(&next_bundle_path)?, PUBLIC_MODE)
+            files::write_atomically(
+                &bundle_path,
+                &files::read_text(&next_bundle_path)?,
+                PUBLIC_MODE,
+            )
         }
         RotationStep::Activate => {
             ensure!(
-                is_prepared && files::read_text(&bundle_path)? == files::read_text(&next_bundle_path)?,
+                is_prepared
+                    && files::read_text(&bundle_path)? == files::read_text(&next_bundle_path)?,
                 "no new CA is prepared; run `qvol cert rotate-ca prepare` first"
             );
             fs::rename(next_directory.join(CA_KEY_FILE), directory.join(CA_KEY_FILE))?;
@@ -104,7 +109,11 @@ fn rotate_authority(config: &Config, step: RotationStep) -> anyhow::Result<()> {
             ensure!(!is_prepared, "the new CA is unused; run `qvol cert rotate-ca activate` first");
             let bundle = files::read_text(&bundle_path)?;
             let newest = bundle.split(END_OF_CERTIFICATE).next().unwrap_or_default();
-            files::write_atomically(&bundle_path, &format!("{newest}{END_OF_CERTIFICATE}\n"), PUBLIC_MODE)
+            files::write_atomically(
+                &bundle_path,
+                &format!("{newest}{END_OF_CERTIFICATE}\n"),
+                PUBLIC_MODE,
+            )
         }
     }
 }

@@ -1,8 +1,6 @@
 //! `qvol init`: creates a cluster's CA, its admin certificate and its config.
 
-use std::{
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use qvol_transport::credentials::{Authority, Role};
@@ -48,7 +46,8 @@ impl InitArgs {
         let text = self.build_config_text()?;
         let config = Config::parse(&text, &path)?;
         let etcd_files = [self.etcd_ca_file, self.etcd_certificate_file, self.etcd_key_file];
-        for (source, destination) in etcd_files.iter().flatten().zip(config.store.list_tls_files()) {
+        for (source, destination) in etcd_files.iter().flatten().zip(config.store.list_tls_files())
+        {
             write_atomically(destination, &read_text(source)?, PRIVATE_MODE)?;
         }
         create_authority(&config)?;

@@ -68,7 +68,10 @@ impl InviteArgs {
         let invitation = Invitation {
             format_version: FORMAT_VERSION,
             config: text,
-            credentials: CREDENTIAL_FILES.map(read_credential).into_iter().collect::<Result<_, _>>()?,
+            credentials: CREDENTIAL_FILES
+                .map(read_credential)
+                .into_iter()
+                .collect::<Result<_, _>>()?,
             store_tls_files: store_tls_files.collect::<Result<_, _>>()?,
         };
         println!("{}", serde_json::to_string(&invitation)?);
@@ -133,7 +136,9 @@ impl JoinArgs {
             disk::format_if_empty(config.get_node(&identity.name), identity.cluster)?;
         }
 
-        for (path, pem) in config.store.list_tls_files().into_iter().zip(&invitation.store_tls_files) {
+        for (path, pem) in
+            config.store.list_tls_files().into_iter().zip(&invitation.store_tls_files)
+        {
             files::write_atomically(path, pem, PRIVATE_MODE)?;
             files::chown_to_service_user(path)?;
         }

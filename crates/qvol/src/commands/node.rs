@@ -80,9 +80,9 @@ impl NodeArgs {
             tls_config: credentials.build_admin_server_config(),
             read_only_listener: status_listener.transpose()?,
             get_certificate_expiry: Arc::new({
- let credentials = credentials.clone();
- move || credentials.get_expiry()
-}),
+                let credentials = credentials.clone();
+                move || credentials.get_expiry()
+            }),
             get_loop_metrics: Arc::new(move || client.get_metrics()),
         };
         Supervisor { node, credentials, log_monitor }.spawn(async {

@@ -40,3 +40,20 @@ impl From<Size> for String {
         format!("{}{}", size.0 >> (10 * exponent), UNITS[exponent])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_need_a_unit_and_short_units_are_binary() {
+        for text in ["10GiB", "10G", "10g", "10 GiB", "10240M"] {
+            assert_eq!(parse_size(text), Ok(10 << 30), "{text}");
+        }
+        assert_eq!(parse_size("1.5K"), Ok(1536));
+        assert_eq!(parse_size("10GB"), Ok(10_000_000_000));
+        for text in ["", "10", "G", "-1G", "1.2.3G", "10 apples", "1e3G", "١G"] {
+            assert!(parse_size(text).is_err(), "{text}");
+        }
+    }
+}

@@ -75,7 +75,9 @@ pub fn build_config(
 /// Labels the nodes `rack1`, `rack2`, … in turn.
 pub fn assign_racks(config: &mut Table, rack_count: u32) {
     let hosts = config.get_mut("hosts").and_then(Value::as_table_mut).into_iter().flatten();
-    for (host, number) in hosts.filter_map(|(_, host)| host.as_table_mut()).zip((1..=rack_count).cycle()) {
+    for (host, number) in
+        hosts.filter_map(|(_, host)| host.as_table_mut()).zip((1..=rack_count).cycle())
+    {
         host.insert("rack".into(), format!("rack{number}").into());
     }
 }

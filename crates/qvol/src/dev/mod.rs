@@ -33,7 +33,8 @@ const DEFAULT_NODE_COUNT: u32 = 5;
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 /// Marks a directory as a local cluster's, so that no fault ever reaches a real host's data.
 const LOCK_FILE: &str = "dev.lock";
-const CONFIG_HEADER: &str = "# A local cluster. `qvol dev up --set KEY=VALUE` rewrites this file.\n";
+const CONFIG_HEADER: &str =
+    "# A local cluster. `qvol dev up --set KEY=VALUE` rewrites this file.\n";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum StoreKind {
@@ -165,7 +166,8 @@ impl LocalCluster {
         wait_until("the nodes have not all found each other", || {
             nodes.iter().try_for_each(Daemon::check_running)?;
             let hosts = client.list_hosts().unwrap_or_default();
-            Ok(hosts.iter().filter(|host| host.state != HostState::Unreachable).count() >= nodes.len())
+            Ok(hosts.iter().filter(|host| host.state != HostState::Unreachable).count()
+                >= nodes.len())
         })
     }
 

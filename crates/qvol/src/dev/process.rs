@@ -56,7 +56,8 @@ impl Daemon {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         // The command name, field 2 in proc(5), may contain spaces and parentheses.
         let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        let (state, thread_count, start_time) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+        let (state, thread_count, start_time) =
+            (*fields.first()?, *fields.get(17)?, fields.get(19)?);
         // The main thread can be a zombie while other threads still hold the files and ports.
         if matches!(state, "Z" | "X") && matches!(thread_count, "0" | "1") {
             return None;

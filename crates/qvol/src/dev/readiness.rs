@@ -29,7 +29,9 @@ pub fn start_all(
 
     let mut pending = BTreeMap::new();
     for daemon in daemons {
-        if let Some(pid) = daemon.start(build_command(daemon)?.env("NOTIFY_SOCKET", &socket_path))? {
+        if let Some(pid) =
+            daemon.start(build_command(daemon)?.env("NOTIFY_SOCKET", &socket_path))?
+        {
             pending.insert(format!("READY=1\nMAINPID={pid}\n").into_bytes(), daemon);
         }
     }
@@ -41,7 +43,9 @@ pub fn start_all(
                 pending.remove(&buffer[..length]);
                 deadline = Instant::now() + PROGRESS_TIMEOUT;
             }
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) =>
+            {
                 pending.values().try_for_each(|daemon| daemon.check_running())?;
                 if Instant::now() > deadline {
                     let (name, log) = (&daemon.name, daemon.log_path.display());

@@ -139,8 +139,11 @@ impl LocalCluster {
             let (host, port) = config::split_address(url.trim_start_matches("http://"))?;
             peer_urls.push(format!("http://{host}:{}", port.wrapping_add(1)));
         }
-        let initial_cluster: Vec<_> =
-            members.iter().zip(&peer_urls).map(|(member, url)| format!("{}={url}", member.name)).collect();
+        let initial_cluster: Vec<_> = members
+            .iter()
+            .zip(&peer_urls)
+            .map(|(member, url)| format!("{}={url}", member.name))
+            .collect();
         let name = &members[member_index].name;
         let (client_url, peer_url) = (&client_urls[member_index], &peer_urls[member_index]);
         let mut command = Command::new("etcd");

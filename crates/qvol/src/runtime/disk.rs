@@ -50,7 +50,8 @@ pub fn open_storage(
     };
     let engine = Engine::open(disk, config.get_engine_options())?;
     if recorded_cluster.is_none()
-        && let Err(error) = files::write_atomically(&cluster_path, &format!("{cluster}\n"), files::PUBLIC_MODE)
+        && let Err(error) =
+            files::write_atomically(&cluster_path, &format!("{cluster}\n"), files::PUBLIC_MODE)
     {
         tracing::warn!("{error:#}");
     }

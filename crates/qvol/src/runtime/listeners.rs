@@ -44,7 +44,8 @@ impl NbdListeners {
             listeners.unix = Some(listener);
         }
         if listeners.tcp.is_none() {
-            listeners.tcp = tcp_address.map(|address| bind_tcp(address, "nbd_listen")).transpose()?;
+            listeners.tcp =
+                tcp_address.map(|address| bind_tcp(address, "nbd_listen")).transpose()?;
         }
         Ok(listeners)
     }

@@ -40,7 +40,11 @@ impl RateLimiter {
         for (metadata, count) in counts.into_values() {
             if count > MAX_EVENTS_PER_CALLSITE {
                 let suppressed_count = count - MAX_EVENTS_PER_CALLSITE;
-                tracing::warn!(source = metadata.name(), suppressed_count, "log rate limit exceeded");
+                tracing::warn!(
+                    source = metadata.name(),
+                    suppressed_count,
+                    "log rate limit exceeded"
+                );
             }
         }
     }
@@ -74,7 +78,8 @@ pub fn start_logging(config: &NodeConfig) -> (LogMonitor, WorkerGuard) {
         .lossy(true)
         .thread_name("log")
         .finish(io::stderr());
-    let monitor = LogMonitor { limiter: RateLimiter::default(), dropped_lines: writer.error_counter() };
+    let monitor =
+        LogMonitor { limiter: RateLimiter::default(), dropped_lines: writer.error_counter() };
     let level = match config.log_level {
         LogLevel::Error => LevelFilter::ERROR,
         LogLevel::Warn => LevelFilter::WARN,

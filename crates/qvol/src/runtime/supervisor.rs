@@ -77,8 +77,10 @@ async fn feed_watchdog(node: Handle, watchdog_timeout: Duration) {
 /// Reloads on SIGHUP, and when the files differ from those last loaded.
 async fn reload_credentials(mut hangup: Signal, credentials: Credentials) {
     let directory = credentials.get_directory();
-    let read_files =
-        || [CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| fs::read(directory.join(name)).ok());
+    let read_files = || {
+        [CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE]
+            .map(|name| fs::read(directory.join(name)).ok())
+    };
     let mut loaded_files = read_files();
     loop {
         let is_requested = timeout(CREDENTIALS_CHECK_INTERVAL, hangup.recv()).await.is_ok();

@@ -23,13 +23,26 @@ struct Guest {
 }
 
 impl Guest {
-    fn start(cluster: &TestCluster, cache: &Path, name: &str, node: &str, options: &[&str]) -> Self {
-        let disk_options = cluster.run(&["volume", "uri", "disk", "--format", "qemu", "--node", node]);
+    fn start(
+        cluster: &TestCluster,
+        cache: &Path,
+        name: &str,
+        node: &str,
+        options: &[&str],
+    ) -> Self {
+        let disk_options =
+            cluster.run(&["volume", "uri", "disk", "--format", "qemu", "--node", node]);
         let monitor_path = cluster.get_directory().join(format!("{name}.qmp"));
         let (console_reader, console_input) = io::pipe().unwrap();
         let mut command = Command::new(cache.join("qemu"));
-        command.args("-accel tcg -m 192 -nodefaults -display none -serial stdio -no-reboot".split(' '));
-        command.arg("-kernel").arg(cache.join("kernel")).arg("-initrd").arg(cache.join("initramfs"));
+        command.args(
+            "-accel tcg -m 192 -nodefaults -display none -serial stdio -no-reboot".split(' '),
+        );
+        command
+            .arg("-kernel")
+            .arg(cache.join("kernel"))
+            .arg("-initrd")
+            .arg(cache.join("initramfs"));
         command.args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check"]);
         command.args(["-qmp", &format!("unix:{},server=on,wait=off", monitor_path.display())]);
         command.args(disk_options.split_whitespace()).args(options).stdin(console_reader);
@@ -74,7 +87,8 @@ impl Guest {
     /// Migrates to a new QEMU on `node`. Both are paused when this returns.
     fn migrate(&mut self, cluster: &TestCluster, cache: &Path, name: &str, node: &str) -> Self {
         let uri = format!("unix:{}/{name}.migration", cluster.get_directory().display());
-        let mut destination = Self::start(cluster, cache, name, node, &["-S", "-incoming", "defer"]);
+        let mut destination =
+            Self::start(cluster, cache, name, node, &["-S", "-incoming", "defer"]);
         destination.execute("migrate-incoming", json!({"uri": uri}));
         self.execute("migrate", json!({"uri": uri}));
         for guest in [self, &mut destination] {

@@ -48,6 +48,8 @@ enum Command {
     Cert(commands::cert::CertCommand),
     /// Check the config file and print the settings in force
     Config(commands::config::ConfigArgs),
+    /// Run a temporary cluster through store and node failures, and verify every reply
+    Demo(commands::demo::DemoArgs),
     /// Run a cluster on this machine, and inject faults into it
     Dev(commands::dev::DevArgs),
     /// Measure the throughput and latency of NBD exports, and verify the data
@@ -75,6 +77,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Format => commands::format::run(&load_config()?),
         Command::Cert(command) => command.run(&load_config()?),
         Command::Config(arguments) => arguments.run(&load_config()?),
+        Command::Demo(arguments) => arguments.run(),
         Command::Dev(arguments) => arguments.run(config_path),
         Command::Bench(arguments) => arguments.run(),
         Command::Check(arguments) => arguments.run(),

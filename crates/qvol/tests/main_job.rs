@@ -5,6 +5,7 @@ mod common;
 use std::{fs, path::Path, process::Command};
 
 use common::*;
+use qvol_check::check::{Endpoint, LoadOptions, Recorder, RecorderOptions};
 use rustix::process::Signal;
 
 const ALL_NODES: [&str; 5] = ["node1", "node2", "node3", "node4", "node5"];
@@ -82,4 +83,41 @@ fn interrupted_demo_fails_and_cleans_up() {
     demo.send_signal(Signal::INT);
     assert_eq!(demo.wait_for_exit().code(), Some(1), "{}", demo.read_log());
     assert_cleaned_up(directory.path());
+}
+
+#[test]
+fn rolling_restart_under_load_gives_clients_no_error() {
+    let cluster = TestCluster::start(&["--store", "etcd"]);
+    let attach = cluster.start_attach("attach", &["--node", "node1"]);
+    let mut uris = Vec::new();
+    for name in ["a", "b", "c", "d"] {
+        cluster.create_volume(name, "16MiB", &[]);
+        uris.push(attach.get_uri(name).parse().unwrap());
+    }
+    let recorder = Recorder::initialize(&uris, RecorderOptions::default()).unwrap();
+    let options = LoadOptions { rate: Some(4000.0), ..LoadOptions::default() };
+    let load = recorder.start_load(&Endpoint::list_writers(&uris), options).unwrap();
+    let mut phases = Vec::new();
+    for node in ALL_NODES {
+        wait_until("the node may stop", || {
+            cluster.build_command(&["host", "ok-to-stop", node]).output().unwrap().status.success()
+        });
+        cluster.run_dev(&["node", "stop", node]);
+        phases.push(load.finish_phase().unwrap());
+        wait_until("every volume is written without the node", || {
+            load.get_statistics().unwrap().volumes.iter().all(|volume| volume.write_count >= 50)
+        });
+        assert_contains(
+            &fs::read_to_string(cluster.get_node(node).log_file).unwrap(),
+            "has stopped",
+        );
+        cluster.run_dev(&["node", "start", node]);
+    }
+    phases.push(load.stop(WAIT_TIMEOUT).unwrap());
+    for phase in phases {
+        assert!(phase.errors.is_empty() && phase.disconnection_count == 0, "{phase:?}");
+    }
+    recorder.read_back(&uris).unwrap();
+    let verdict = recorder.lock_history().check();
+    assert!(verdict.has_passed(), "{verdict}");
 }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod attach;
 pub mod cert;
 pub mod config;
+pub mod demo;
 pub mod dev;
 pub mod format;
 pub mod host;

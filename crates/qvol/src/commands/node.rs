@@ -99,6 +99,7 @@ impl NodeArgs {
         );
         runtime::notify_ready();
         event_loop.run()?;
+        tracing::info!("the node has stopped");
         Ok(())
     }
 }

@@ -122,7 +122,8 @@ fn allocate_addresses(count: usize) -> anyhow::Result<Vec<SocketAddr>> {
 /// Returns the directory of `socket` if it was put outside a cluster whose path is too long for it.
 pub fn get_short_socket_directory(socket: &Path) -> Option<&Path> {
     let directory = socket.parent()?;
-    directory.to_str()?.starts_with(SHORT_SOCKET_DIRECTORY_PREFIX).then_some(directory)
+    let suffix = directory.to_str()?.strip_prefix(SHORT_SOCKET_DIRECTORY_PREFIX)?;
+    u64::from_str_radix(suffix, 16).is_ok().then_some(directory)
 }
 
 /// Creates a private directory in /tmp, which another user may have created first.

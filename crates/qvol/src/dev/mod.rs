@@ -184,6 +184,19 @@ impl LocalCluster {
         })
     }
 
+    /// Starts a `qvol attach` that stops with the cluster, and returns its socket.
+    pub fn start_frontend(&self, preferred_controller: &str) -> anyhow::Result<PathBuf> {
+        let node_socket = &self.config.get_node(preferred_controller).nbd_socket;
+        // No longer than a node's socket, so it fits too.
+        let socket = node_socket.with_file_name("nbd.sock");
+        readiness::start_all(&[Daemon::new(&self.directory, "attach")], |_| {
+            let mut command = self.build_qvol_command()?;
+            command.args(["attach", "--node", preferred_controller, "--socket"]).arg(&socket);
+            Ok(command)
+        })?;
+        Ok(socket)
+    }
+
     fn build_qvol_command(&self) -> anyhow::Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("--config").arg(&self.config.path).current_dir(&self.directory);
@@ -248,11 +261,9 @@ pub fn stop_cluster(directory: &Path) -> anyhow::Result<()> {
     }
     process::kill_all(&Daemon::list_all(directory))?;
     if let Ok(cluster) = LocalCluster::open(directory) {
-        for host in cluster.config.hosts.values() {
-            if let Some(socket_directory) = layout::get_short_socket_directory(&host.nbd_socket) {
-                let _ = fs::remove_file(&host.nbd_socket);
-                let _ = fs::remove_dir(socket_directory);
-            }
+        let sockets = cluster.config.hosts.values().map(|host| host.nbd_socket.as_path());
+        for socket_directory in sockets.filter_map(layout::get_short_socket_directory) {
+            let _ = fs::remove_dir_all(socket_directory);
         }
     }
     Ok(())

@@ -316,7 +316,9 @@ impl<S: Storage> ReplicaSet<S> {
                     context.record_guest_latency(started_at);
                 } else if !replica.has_served && address.epoch == replica.record.promised {
                     // The takeover is still under way, and has waited for this disk.
-                    replica.lease_expiry += context.get_elapsed(started_at);
+                    let max_expiry = context.now + context.settings.failure_timeout;
+                    replica.lease_expiry =
+                        max_expiry.min(replica.lease_expiry + context.get_elapsed(started_at));
                 }
                 if let Some(disk_position) = self.disk.get_published_position() {
                     let reply = ReplicaReply::Ack { stamp, indexes, disk_position };

@@ -65,6 +65,11 @@ impl<T: PartialEq> PageCache<T> {
         slot.page[..BLOCK_SIZE].copy_from_slice(page);
     }
 
+    /// Forgets the page. Its slot is reused by a later eviction.
+    pub fn remove(&mut self, key: CacheKey) {
+        self.indexes.remove(&key);
+    }
+
     /// Drops all pages and frees their memory.
     pub fn clear(&mut self) {
         *self = Self::new(self.page_limit, self.chunk_bytes);
@@ -76,7 +81,9 @@ impl<T: PartialEq> PageCache<T> {
             self.hand = (index + 1) % self.slots.len();
             let slot = &mut self.slots[index];
             if !std::mem::take(&mut slot.is_referenced) {
-                self.indexes.remove(&slot.key);
+                if self.indexes.get(&slot.key) == Some(&index) {
+                    self.indexes.remove(&slot.key);
+                }
                 return index;
             }
         }

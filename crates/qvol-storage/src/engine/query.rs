@@ -234,6 +234,8 @@ impl<D: Disk> Engine<D> {
             for (Piece { blocks, block }, bytes) in pieces.iter_mut().zip(data.chunks(BLOCK_SIZE)) {
                 let checksum = compute_checksum(bytes);
                 if get_checksum(block) != Some(checksum) {
+                    // A cached copy would hide the damage from the read that repairs it.
+                    self.block_cache.remove((pending.replica, blocks.start));
                     block.content = Content::Corrupt;
                 } else if pending.uses_block_cache() {
                     let key = (pending.replica, blocks.start);

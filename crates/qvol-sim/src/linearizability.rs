@@ -1,138 +1,187 @@
 //! Checks that each sector behaves as an atomic register.
 //!
-//! A write and the reads of its value must be adjacent in the linearization. Two such groups cannot
-//! be ordered if each has an operation that ended before one of the other started (Gibbons and
-//! Korach). That test is exact for unique values. Zero is not unique, so each read of zeroes is
-//! paired with the zeroing write that suits it best.
+//! The checker of `qvol check` decides that for distinct values. Zero is written many times, so it
+//! gets each zeroing as a value that nobody reads, and the reads of zeroes are checked here.
 
 use std::collections::BTreeMap;
 
+use qvol_check::history::{self, Action, INITIAL_VALUE, Operation};
+
 use crate::{
-    Outcome, Value,
+    Outcome, Request,
     history::{History, Tick},
 };
 
-/// A write, a read, or a write with its reads.
-#[derive(Clone, Copy, Debug)]
-struct Group {
-    value: Value,
-    last_start: Tick,
-    first_end: Tick,
+/// Stands for a zeroing, with its start added.
+const FIRST_ZEROING_VALUE: u64 = 1 << 32;
+
+/// Returns a read of zeroes that comes after data, with no zeroing that can lie between them.
+fn find_stale_zero_read(operations: &[Operation]) -> Option<Operation> {
+    let (mut zeroings, mut zero_reads) = (Vec::new(), Vec::new());
+    // For each other value: the first end and the last start of an operation that proves it present.
+    let mut spans: BTreeMap<u64, (Tick, Tick)> = BTreeMap::new();
+    for operation in operations {
+        match operation.action {
+            Action::Read(INITIAL_VALUE) => zero_reads.push(operation),
+            Action::Write(FIRST_ZEROING_VALUE..)
+            | Action::IndeterminateWrite(FIRST_ZEROING_VALUE..) => {
+                zeroings.push(operation);
+            }
+            Action::Write(value) | Action::Read(value) => {
+                let span = spans.entry(value).or_insert((Tick::MAX, 0));
+                *span = (span.0.min(operation.end), span.1.max(operation.start));
+            }
+            Action::IndeterminateWrite(_) | Action::TornRead => {}
+        }
+    }
+    let data = MaximumByTime::new(spans.into_values());
+    let zeroings = MaximumByTime::new(zeroings.iter().map(|write| (write.start, write.end)));
+    let is_stale = |read: &&Operation| {
+        data.get_before(read.start) > zeroings.get_before(read.end).min(read.end)
+    };
+    zero_reads.into_iter().find(is_stale).copied()
 }
 
-impl Group {
-    fn join(self, other: Self) -> Self {
-        let last_start = self.last_start.max(other.last_start);
-        Self { last_start, first_end: self.first_end.min(other.first_end), ..self }
+/// The running maximum of (time, value) pairs.
+struct MaximumByTime(Vec<(Tick, Tick)>);
+
+impl MaximumByTime {
+    fn new(pairs: impl Iterator<Item = (Tick, Tick)>) -> Self {
+        let mut pairs: Vec<_> = pairs.collect();
+        pairs.sort_unstable();
+        (1..pairs.len()).for_each(|index| pairs[index].1 = pairs[index].1.max(pairs[index - 1].1));
+        Self(pairs)
+    }
+
+    fn get_before(&self, time: Tick) -> Tick {
+        self.0[..self.0.partition_point(|pair| pair.0 < time)].last().map_or(0, |pair| pair.1)
     }
 }
 
-#[derive(Default)]
-struct Register {
-    /// With whether the write was acknowledged.
-    writes: Vec<(Group, bool)>,
-    reads: Vec<Group>,
+fn check_sector(mut operations: Vec<Operation>) -> Result<(), String> {
+    if let Some(read) = find_stale_zero_read(&operations) {
+        return Err(format!("{read:?} returned zeroes that were overwritten"));
+    }
+    operations.retain(|operation| operation.action != Action::Read(INITIAL_VALUE));
+    let verdict = history::History { operations }.check();
+    if verdict.violations.is_empty() { Ok(()) } else { Err(verdict.to_string()) }
 }
 
-/// Groups by their first end, each with the latest start among it and those before it.
-struct Timeline(Vec<(Tick, Group)>);
-
-impl Timeline {
-    fn find_conflict(&self, group: Group) -> Option<Group> {
-        let count = self.0.partition_point(|(first_end, _)| *first_end < group.last_start);
-        self.0[..count]
-            .last()
-            .map(|(_, other)| *other)
-            .filter(|other| other.last_start > group.first_end)
-    }
-
-    /// `group` ends no earlier than any before it.
-    fn push(&mut self, group: Group) {
-        let latest = self
-            .0
-            .last()
-            .map(|(_, other)| *other)
-            .filter(|other| other.last_start > group.last_start);
-        self.0.push((group.first_end, latest.unwrap_or(group)));
-    }
-}
-
-impl Register {
-    fn check(mut self) -> Result<(), String> {
-        self.reads.sort_by_key(|read| (read.value, read.first_end));
-        let get_reads = |value| {
-            let reads = &self.reads[self.reads.partition_point(|read| read.value < value)..];
-            &reads[..reads.partition_point(|read| read.value == value)]
-        };
-        let (mut groups, mut zeroings, mut explained_count) =
-            (Vec::new(), Vec::new(), get_reads(0).len());
-        for &(write, is_acknowledged) in &self.writes {
-            let reads = if write.value == 0 { &[] } else { get_reads(write.value) };
-            explained_count += reads.len();
-            let group = reads.iter().copied().fold(write, Group::join);
-            let is_possible = write.last_start < group.first_end;
-            if is_acknowledged || !reads.is_empty() {
-                if !is_possible {
-                    return Err(format!("{write:?} was read before it started, or passed a fence"));
-                }
-                groups.push(group);
-            }
-            zeroings.extend(Some(write).filter(|write| write.value == 0 && is_possible));
-        }
-        if explained_count < self.reads.len() {
-            return Err("a read returned a value that no client wrote".to_owned());
-        }
-
-        groups.sort_by_key(|group| group.first_end);
-        let (mut timeline, mut data_timeline) = (Timeline(Vec::new()), Timeline(Vec::new()));
-        for group in groups {
-            if let Some(other) = timeline.find_conflict(group) {
-                return Err(format!("{group:?} is both before and after {other:?}"));
-            }
-            timeline.push(group);
-            if group.value != 0 {
-                data_timeline.push(group);
-            }
-        }
-
-        zeroings.sort_by_key(|write| std::cmp::Reverse(write.last_start));
-        let mut last_zeroing_end = 0;
-        for read in get_reads(0) {
-            while let Some(write) = zeroings.pop_if(|write| write.last_start < read.first_end) {
-                last_zeroing_end = last_zeroing_end.max(write.first_end);
-            }
-            let group = Group { first_end: read.first_end.min(last_zeroing_end), ..*read };
-            if let Some(other) = data_timeline.find_conflict(group) {
-                return Err(format!("{read:?} returned zeroes after {other:?}"));
-            }
-        }
-        Ok(())
-    }
+fn build_operation(request: &Request, sector: u64, action: Action, end: Tick) -> Operation {
+    let client = request.client as u32;
+    Operation { client, volume: 0, block: sector, action, start: request.ticks.start, end }
 }
 
 impl History {
-    pub fn check_linearizability(&self) {
-        let mut registers: BTreeMap<_, Register> = BTreeMap::new();
-        for request in &self.requests {
-            let Some(Outcome::Read(values)) = &request.outcome else { continue };
-            for (value, sector) in values.iter().zip(request.sectors.start..) {
-                let (last_start, first_end) = (request.ticks.start, request.ticks.end);
-                let read = value.map(|value| Group { value, last_start, first_end });
-                registers.entry((request.volume, sector)).or_default().reads.extend(read);
+    pub fn check_linearizability(&self) -> Result<(), String> {
+        let mut sectors: BTreeMap<_, Vec<Operation>> = BTreeMap::new();
+        for read in &self.requests {
+            let Some(Outcome::Read(values)) = &read.outcome else { continue };
+            for (value, sector) in values.iter().zip(read.sectors.start..) {
+                let action = value.map(|value| Action::Read(value.into()));
+                let operation =
+                    action.map(|action| build_operation(read, sector, action, read.ticks.end));
+                sectors.entry((read.volume, sector)).or_default().extend(operation);
             }
         }
-        for (request, first_end) in self.list_write_deadlines() {
-            let write = Group { value: request.value, last_start: request.ticks.start, first_end };
-            let sectors =
-                (request.volume, request.sectors.start)..(request.volume, request.sectors.end);
-            for (_, register) in registers.range_mut(sectors) {
-                register.writes.push((write, request.outcome == Some(Outcome::Written)));
+        for (write, deadline) in self.list_write_deadlines() {
+            let value = if write.value == 0 {
+                FIRST_ZEROING_VALUE + write.ticks.start
+            } else {
+                write.value.into()
+            };
+            let action =
+                match (write.outcome == Some(Outcome::Written), write.ticks.start < deadline) {
+                    (true, true) => Action::Write(value),
+                    (false, true) => Action::IndeterminateWrite(value),
+                    (true, false) => {
+                        return Err(format!("{write:?} succeeded after its writer was displaced"));
+                    }
+                    (false, false) => continue,
+                };
+            let keys = (write.volume, write.sectors.start)..(write.volume, write.sectors.end);
+            for ((_, sector), operations) in sectors.range_mut(keys) {
+                operations.push(build_operation(write, *sector, action, deadline));
             }
         }
-        for ((volume, sector), register) in registers {
-            if let Err(reason) = register.check() {
-                panic!("not linearizable: sector {sector} of volume {volume}: {reason}");
+        sectors.into_iter().try_for_each(|((volume, _), operations)| {
+            check_sector(operations).map_err(|reason| format!("volume {volume}: {reason}"))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use qvol_core::{ConnectionId, VolumeId};
+
+    use super::*;
+    use crate::Access;
+
+    fn run_request(
+        history: &mut History,
+        connection: ConnectionId,
+        access: Access,
+        outcome: Outcome,
+    ) -> u32 {
+        let index = history.add_request(VolumeId(0), 0, access, 0..1, Duration::ZERO);
+        history.start_request(index, connection);
+        history.finish_request(index, outcome, Duration::ZERO);
+        history.requests[index].value
+    }
+
+    /// Runs `writes` in sequence, each on the connection to its node. Returns for each, and first for
+    /// the initial zeroes, whether a read may then return its value.
+    fn list_readable(writes: &[(usize, Access, Outcome)]) -> Vec<bool> {
+        let is_readable = |index: usize| {
+            let mut history = History::default();
+            let connections = [0, 1].map(|node| history.add_connection(0, node));
+            let mut values = vec![0];
+            for (node, access, outcome) in writes {
+                values.push(run_request(
+                    &mut history,
+                    connections[*node],
+                    *access,
+                    outcome.clone(),
+                ));
             }
-        }
+            run_request(
+                &mut history,
+                connections[1],
+                Access::Read,
+                Outcome::Read(vec![Some(values[index])]),
+            );
+            history.check_linearizability().is_ok()
+        };
+        (0..=writes.len()).map(is_readable).collect()
+    }
+
+    #[test]
+    fn only_the_last_acknowledged_write_is_readable() {
+        let [write, zero] =
+            [Access::Write, Access::Zero].map(|access| (0, access, Outcome::Written));
+        assert_eq!(
+            list_readable(&[zero.clone(), write.clone(), write.clone()]),
+            [false, false, false, true]
+        );
+        assert_eq!(list_readable(&[write, zero]), [true, false, true]);
+    }
+
+    #[test]
+    fn an_abandoned_write_may_land_until_a_successor_has_written() {
+        let abandoned = (0, Access::Write, Outcome::Abandoned);
+        let successor = (1, Access::Write, Outcome::Written);
+        assert_eq!(list_readable(std::slice::from_ref(&abandoned)), [true, true]);
+        assert_eq!(
+            list_readable(&[abandoned, successor.clone(), successor]),
+            [false, false, false, true]
+        );
+    }
+
+    #[test]
+    fn a_displaced_connection_cannot_write_again() {
+        let writes = [0, 1, 0].map(|node| (node, Access::Write, Outcome::Written));
+        assert_eq!(list_readable(&writes), [false; 4]);
     }
 }

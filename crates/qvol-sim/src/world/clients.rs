@@ -168,7 +168,9 @@ impl World {
 
     /// Panics unless what the clients saw is linearizable.
     pub fn check_history(&self) {
-        self.history.check_linearizability();
+        if let Err(reason) = self.history.check_linearizability() {
+            panic!("not linearizable: {reason}");
+        }
     }
 
     fn send_request(&mut self, client: ClientIndex, index: RequestIndex) {

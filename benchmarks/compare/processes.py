@@ -1,0 +1,112 @@
+"""Runs commands and servers, and reads their CPU time."""
+
+import os
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+
+COMMAND_TIMEOUT_SECONDS = 300
+START_TIMEOUT_SECONDS = 90
+
+
+class BenchmarkError(Exception):
+    """A system failed, so its figures do not count."""
+
+
+def run_command(
+    *command: object,
+    environment: Mapping[str, str] | None = None,
+    timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
+) -> str:
+    """Return the standard output of a command that must succeed."""
+    words = [str(word) for word in command]
+    try:
+        result = subprocess.run(
+            words,
+            env={**os.environ, **(environment or {})},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=timeout_seconds,
+            check=False,
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise BenchmarkError(f"cannot run {words[0]}: {error}") from error
+    if result.returncode != 0:
+        output = (result.stdout + result.stderr)[-2000:]
+        raise BenchmarkError(f"`{' '.join(words)[:300]}` failed:\n{output}")
+    return result.stdout
+
+
+@contextmanager
+def run_server(log_path: Path, *command: object) -> Iterator[int]:
+    """Yield the pid of a server, and kill it afterwards."""
+    with log_path.open("w") as log:
+        process = subprocess.Popen(
+            [str(word) for word in command],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+        )
+    try:
+        yield process.pid
+    except BenchmarkError as error:
+        if process.poll() is not None:
+            log_end = log_path.read_text(errors="replace")[-2000:]
+            raise BenchmarkError(f"{error}\n{command[0]} exited:\n{log_end}") from error
+        raise
+    finally:
+        process.kill()
+        process.wait()
+
+
+def wait_until(description: str, is_met: Callable[[], bool]) -> None:
+    """Poll `is_met`. A BenchmarkError from it counts as false until the timeout."""
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    last_error = ""
+    while time.monotonic() < deadline:
+        try:
+            if is_met():
+                return
+        except BenchmarkError as error:
+            last_error = f": {error}"
+        time.sleep(0.1)
+    raise BenchmarkError(f"timeout while waiting until {description}{last_error}")
+
+
+def find_free_port() -> int:
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        return int(listener.getsockname()[1])
+
+
+def read_cpu_seconds(pids: Iterable[int]) -> float:
+    """Return the user and system time of all threads, io_uring workers included."""
+    ticks = 0
+    for pid in pids:
+        try:
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        except OSError as error:
+            raise BenchmarkError(f"the server with pid {pid} has exited") from error
+        ticks += int(fields[11]) + int(fields[12])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def read_machine_cpu_seconds() -> float:
+    """Return the busy time of all cores, which includes kernel threads and clients."""
+    fields = Path("/proc/stat").read_text().split()[1:8]
+    user, nice, system, _idle, _iowait, irq, softirq = map(int, fields)
+    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
+def wait_for_idle(pids: list[int]) -> None:
+    """Let servers finish deferred work, so that it counts toward the run that caused it."""
+    interval_seconds, idle_core_fraction = 0.2, 0.15
+    for _ in range(15):
+        start = read_cpu_seconds(pids)
+        time.sleep(interval_seconds)
+        if read_cpu_seconds(pids) - start < interval_seconds * idle_core_fraction:
+            return

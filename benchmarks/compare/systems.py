@@ -1,0 +1,359 @@
+"""The systems under test. Each acknowledges a write only once it is durable."""
+
+import json
+import os
+import uuid
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import quote
+
+from processes import (
+    BenchmarkError,
+    find_free_port,
+    run_command,
+    run_server,
+    wait_until,
+)
+
+MIB = 1 << 20
+REPLICA_COUNT = 3
+PLACEMENT_GROUP_COUNT = 64
+
+FioOptions = dict[str, object]
+Item = TypeVar("Item")
+
+
+@dataclass(frozen=True)
+class Volume:
+    name: str
+    size_mib: int
+    #: Which host's guest uses the volume, where a system has such a notion.
+    host_index: int
+
+
+def run_in_parallel(function: Callable[[Item], object], items: Iterable[Item]) -> None:
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(function, items))
+
+
+def get_device_mib(volumes: list[Volume]) -> int:
+    """Return the size of an OSD that holds a copy of `volumes`, with room to rewrite."""
+    return sum(volume.size_mib for volume in volumes) * 9 // 8 + 1024
+
+
+def create_device_file(path: Path, size_mib: int) -> None:
+    """Write the whole file, so that an OSD pays for no allocation, as on a raw disk."""
+    options = ["bs=4M", "oflag=direct", "conv=fsync", f"count={size_mib // 4}"]
+    run_command("dd", "if=/dev/zero", f"of={path}", *options)
+
+
+class System(ABC):
+    #: Whether it keeps three copies, and so competes in the ratios.
+    is_replicated = True
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.directory = Path()
+        self.server_pids: list[int] = []
+        self.fio_environment: dict[str, str] = {}
+
+    @abstractmethod
+    def get_version(self) -> str: ...
+
+    @abstractmethod
+    def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
+        """Start in the empty `self.directory`, and create `volumes`."""
+
+    @abstractmethod
+    def get_fio_options(self, volume: Volume) -> FioOptions: ...
+
+    @abstractmethod
+    def check_health(self, volumes: list[Volume]) -> None:
+        """Raise BenchmarkError unless every copy took every write."""
+
+    def start_server(self, cleanup: ExitStack, name: str, *command: object) -> None:
+        log_path = self.directory / f"{name}.log"
+        self.server_pids.append(cleanup.enter_context(run_server(log_path, *command)))
+
+
+class Qvol(System):
+    def __init__(
+        self, name: str, binary: Path, node_count: int, settings: list[str]
+    ) -> None:
+        super().__init__(name)
+        self.binary = binary.resolve()
+        self.up_options = [f"--nodes={node_count}", *(f"--set={s}" for s in settings)]
+        self.sockets: list[str] = []
+
+    def get_version(self) -> str:
+        return " ".join(
+            [run_command(self.binary, "--version").strip(), *self.up_options]
+        )
+
+    def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
+        cleanup.callback(self.run_dev, "down")
+        self.run_dev("up", *self.up_options)
+        nodes = json.loads(self.run_dev("status"))["nodes"]
+        self.server_pids = [node["pid"] for node in nodes]
+        self.sockets = [node["nbd_socket"] for node in nodes]
+        run_in_parallel(
+            lambda v: self.run_volume("create", v.name, f"--size={v.size_mib}MiB"),
+            volumes,
+        )
+
+    def get_fio_options(self, volume: Volume) -> FioOptions:
+        socket = quote(self.sockets[volume.host_index % len(self.sockets)])
+        return {"ioengine": "nbd", "uri": f"nbd+unix:///{volume.name}?socket={socket}"}
+
+    def check_health(self, volumes: list[Volume]) -> None:
+        for volume in volumes:
+            status = json.loads(self.run_volume("show", volume.name, "--json"))
+            states = [replica["state"] for replica in status["replicas"]]
+            if status["state"] != "healthy" or states != ["complete"] * REPLICA_COUNT:
+                raise BenchmarkError(f"{volume.name} is {status['state']}: {states}")
+
+    def run_dev(self, *arguments: str) -> str:
+        return run_command(self.binary, "dev", *arguments, "--dir", self.directory)
+
+    def run_volume(self, *arguments: str) -> str:
+        config = self.directory / "qvol.toml"
+        return run_command(self.binary, "--config", config, "volume", *arguments)
+
+
+class Ceph(System):
+    """One monitor and three BlueStore OSDs with SSD settings, without cephx or logs."""
+
+    QUIET_SUBSYSTEMS = (
+        "ms osd bluestore bluefs bdev rocksdb optracker auth rbd objecter"
+    )
+
+    def get_version(self) -> str:
+        return run_command("ceph-osd", "--version").partition(" (")[0]
+
+    def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
+        fsid, address = uuid.uuid4(), f"[v2:127.0.0.1:{find_free_port()}]"
+        self.write_config(fsid, address)
+        monitor_map = self.directory / "monmap"
+        options = ["--create", "--fsid", fsid, "--addv", "a", address]
+        self.run_tool("monmaptool", *options, monitor_map)
+        self.run_tool("ceph-mon", "--mkfs", "-i", "a", "--monmap", monitor_map)
+        daemon_options = ["-c", self.fio_environment["CEPH_CONF"], "-f", "-i"]
+        self.start_server(cleanup, "mon", "ceph-mon", *daemon_options, "a")
+
+        def start_osd(index: int) -> None:
+            osd_uuid, directory = uuid.uuid4(), self.directory / f"osd{index}"
+            directory.mkdir()
+            create_device_file(directory / "block", get_device_mib(volumes))
+            self.run_tool("ceph", "osd", "new", osd_uuid, index)
+            self.run_tool("ceph-osd", "--mkfs", "-i", index, "--osd-uuid", osd_uuid)
+            self.start_server(
+                cleanup, f"osd{index}", "ceph-osd", *daemon_options, index
+            )
+
+        run_in_parallel(start_osd, range(REPLICA_COUNT))
+        wait_until("Ceph's OSDs are up", self.are_osds_up)
+        self.run_tool("ceph", "osd", "pool", "create", "rbd", PLACEMENT_GROUP_COUNT)
+        # Layering alone: the exclusive lock and the object map slow writes down.
+        create = ["rbd", "create", "--image-feature=layering"]
+        run_in_parallel(
+            lambda v: self.run_tool(*create, f"--size={v.size_mib}M", v.name), volumes
+        )
+
+    def write_config(self, fsid: uuid.UUID, monitor_address: str) -> None:
+        settings = {
+            "fsid": fsid,
+            "mon_host": monitor_address,
+            "public_addr": "127.0.0.1",
+            "cluster_addr": "127.0.0.1",
+            "ms_bind_msgr1": "false",
+            "auth_cluster_required": "none",
+            "auth_service_required": "none",
+            "auth_client_required": "none",
+            "run_dir": self.directory,
+            "crash_dir": self.directory,
+            "mon_data": self.directory / "mon",
+            "osd_data": self.directory / "osd$id",
+            "keyring": self.directory / "keyring",
+            "log_file": "/dev/null",
+            "mon_cluster_log_file": "/dev/null",
+            "paxos_propose_interval": 0.1,
+            "osd_crush_chooseleaf_type": 0,
+            "osd_pool_default_size": REPLICA_COUNT,
+            # A write cannot then succeed on fewer copies without notice.
+            "osd_pool_default_min_size": REPLICA_COUNT,
+            "osd_pool_default_pg_autoscale_mode": "off",
+            "osd_failsafe_full_ratio": 0.99,
+            "osd_objectstore": "bluestore",
+            "bluestore_block_create": "false",
+            # A virtual disk often claims to be rotational.
+            "bluestore_debug_enforce_settings": "ssd",
+            "osd_op_num_shards": 8,
+            "osd_op_num_threads_per_shard": 2,
+            "rbd_cache": "false",
+            **{f"debug_{name}": "0/0" for name in self.QUIET_SUBSYSTEMS.split()},
+        }
+        path = self.directory / "ceph.conf"
+        lines = [f"{key} = {value}\n" for key, value in settings.items()]
+        path.write_text("[global]\n" + "".join(lines))
+        self.fio_environment = {"CEPH_CONF": str(path)}
+
+    def get_fio_options(self, volume: Volume) -> FioOptions:
+        return {"ioengine": "rbd", "pool": "rbd", "rbdname": volume.name}
+
+    def check_health(self, volumes: list[Volume]) -> None:
+        """Nothing to check: with `min_size` 3, a missing OSD blocks writes."""
+
+    def are_osds_up(self) -> bool:
+        status = json.loads(self.run_tool("ceph", "osd", "stat", "--format=json"))
+        return bool(status["num_up_osds"] == REPLICA_COUNT)
+
+    def run_tool(self, *command: object) -> str:
+        return run_command(*command, environment=self.fio_environment)
+
+
+class Vitastor(System):
+    """etcd, one monitor and three OSDs, without checksums."""
+
+    def __init__(self, name: str, binary_directory: Path, mode: str) -> None:
+        super().__init__(name)
+        self.binaries = binary_directory.resolve()
+        self.mode = mode
+        self.engine = self.binaries / "libfio_vitastor.so"
+        self.fio_environment = {"LD_PRELOAD": str(self.engine)}
+
+    def get_version(self) -> str:
+        package = json.loads((self.binaries / "mon/package.json").read_text())
+        return f"Vitastor {package['version']}, {self.mode}"
+
+    def get_config_path(self) -> Path:
+        return self.directory / "vitastor.conf"
+
+    def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
+        immediate_commit = "all" if self.mode == "directsync" else "none"
+        config = {
+            "etcd_address": self.start_etcd(cleanup),
+            "bind_address": "127.0.0.1",
+            "enable_prometheus": False,
+            "use_rdma": False,
+            "immediate_commit": immediate_commit,
+        }
+        if self.mode == "directsync":
+            config |= {"data_io": "directsync", "disable_data_fsync": True}
+        self.get_config_path().write_text(json.dumps(config))
+        config_options = ["--config_path", self.get_config_path()]
+        monitor = self.binaries / "mon/mon-main.js"
+        self.start_server(cleanup, "mon", "node", monitor, *config_options)
+
+        def start_osd(number: int) -> None:
+            device = self.directory / f"osd{number}.bin"
+            create_device_file(device, get_device_mib(volumes))
+            layout_tool = [self.binaries / "vitastor-disk", "simple-offsets"]
+            layout = json.loads(run_command(*layout_tool, device, "--format", "json"))
+            options = {"osd_num": number, "data_device": device, **layout}
+            words = [word for k, v in options.items() for word in (f"--{k}", v)]
+            osd = self.binaries / "vitastor-osd"
+            self.start_server(cleanup, f"osd{number}", osd, *config_options, *words)
+
+        run_in_parallel(start_osd, range(1, REPLICA_COUNT + 1))
+        wait_until(
+            "Vitastor's OSDs are up",
+            lambda: self.get_status()["osd_up"] == REPLICA_COUNT,
+        )
+        pool_options = (
+            f"--pg_size {REPLICA_COUNT} --pg_minsize {REPLICA_COUNT} --failure_domain osd "
+            f"--pg_count {PLACEMENT_GROUP_COUNT} --immediate_commit {immediate_commit}"
+        )
+        self.run_cli("create-pool", "pool", *pool_options.split())
+        for volume in volumes:
+            self.run_cli("create", "-s", f"{volume.size_mib}M", volume.name)
+        wait_until("Vitastor's placement groups are active", self.are_groups_active)
+
+    def start_etcd(self, cleanup: ExitStack) -> str:
+        client_url, peer_url = (f"http://127.0.0.1:{find_free_port()}" for _ in "ab")
+        self.start_server(
+            cleanup,
+            "etcd",
+            "etcd",
+            f"--data-dir={self.directory / 'etcd'}",
+            f"--listen-client-urls={client_url}",
+            f"--advertise-client-urls={client_url}",
+            f"--listen-peer-urls={peer_url}",
+            f"--initial-advertise-peer-urls={peer_url}",
+            f"--initial-cluster=default={peer_url}",
+            "--max-txn-ops=100000",
+        )
+        health = ["etcdctl", f"--endpoints={client_url}", "endpoint", "health"]
+        wait_until("etcd is up", lambda: run_command(*health) is not None)
+        return client_url
+
+    def get_fio_options(self, volume: Volume) -> FioOptions:
+        return {
+            "ioengine": self.engine,
+            "conf": self.get_config_path(),
+            "image": volume.name,
+            "fsync": int(self.mode == "fsync"),
+        }
+
+    def check_health(self, volumes: list[Volume]) -> None:
+        if not self.are_groups_active():
+            raise BenchmarkError("some of Vitastor's placement groups are not active")
+
+    def are_groups_active(self) -> bool:
+        return self.get_status()["pg_states"] == {"active": PLACEMENT_GROUP_COUNT}
+
+    def get_status(self) -> dict[str, object]:
+        return dict(json.loads(self.run_cli("status", "--json")))
+
+    def run_cli(self, *arguments: str) -> str:
+        cli = self.binaries / "vitastor-cli"
+        return run_command(cli, "--config_path", self.get_config_path(), *arguments)
+
+
+class Files(System):
+    """fio on one plain file for each volume: the disk's own limit."""
+
+    is_replicated = False
+
+    def get_version(self) -> str:
+        return "O_DIRECT and O_DSYNC files"
+
+    def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
+        (self.directory / "volumes").mkdir()
+        for volume in volumes:
+            self.get_path(volume).touch()
+            os.truncate(self.get_path(volume), volume.size_mib * MIB)
+
+    def get_path(self, volume: Volume) -> Path:
+        return self.directory / "volumes" / volume.name
+
+    def get_fio_options(self, volume: Volume) -> FioOptions:
+        filename = str(self.get_path(volume)).replace(":", "\\:")
+        return {"ioengine": "libaio", "filename": filename, "sync": "dsync"}
+
+    def check_health(self, volumes: list[Volume]) -> None:
+        """Nothing to check: there is one copy."""
+
+
+class Nbdkit(Files):
+    """The same files behind nbdkit, which treats each write as FUA."""
+
+    def get_version(self) -> str:
+        return run_command("nbdkit", "--version").strip()
+
+    def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
+        super().start(cleanup, volumes)
+        pid_path = self.directory / "nbdkit.pid"
+        options = ["--foreground", "--pidfile", pid_path, "--filter=fua"]
+        plugin = ["file", f"dir={self.directory / 'volumes'}", "fuamode=force"]
+        socket = ["--unix", self.directory / "nbd.sock"]
+        self.start_server(cleanup, "nbdkit", "nbdkit", *options, *socket, *plugin)
+        wait_until("nbdkit listens", pid_path.exists)
+
+    def get_fio_options(self, volume: Volume) -> FioOptions:
+        socket = quote(str(self.directory / "nbd.sock"))
+        return {"ioengine": "nbd", "uri": f"nbd+unix:///{volume.name}?socket={socket}"}

@@ -13,7 +13,7 @@ pub const BLOCK_SIZE: usize = 4096;
 pub const MAX_ENTRY_BLOCKS: u64 = 64;
 
 /// [`BLOCK_SIZE`], for arithmetic on offsets.
-pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 pub(crate) const MAX_VOLUME_BLOCKS: u64 = crate::MAX_VOLUME_BYTES / BLOCK_BYTES;
 
 /// Returns the blocks that the bytes `offset..offset + length` touch.

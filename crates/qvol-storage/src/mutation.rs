@@ -4,14 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_SIZE, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex, MAX_VOLUME_BYTES,
-    Operation, Progress, RecordKey, ReplicaId, compute_checksum,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex,
+    MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId, compute_checksum,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{Side, table::Summary};
 
-pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 
 /// The data of a [`Change`]. A frame stores `bytes` and `side` apart from the mutation.

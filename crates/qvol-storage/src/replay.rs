@@ -87,3 +87,6 @@ fn find_frames(bytes: &Bytes, wal: &Wal) -> BTreeMap<u64, Frame<BatchHeader>> {
         .map(|(_, frame)| (frame.header.sequence, frame))
         .collect()
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,12 +2,11 @@
 
 use std::ops::{ControlFlow, Range};
 
-use qvol_core::{Extent, LogIndex, MAX_ENTRY_BLOCKS};
+use qvol_core::{BLOCK_BYTES, Extent, LogIndex, MAX_ENTRY_BLOCKS};
 use rangemap::RangeSet;
 
 use crate::{
     cache::PageCache,
-    mutation::BLOCK_BYTES,
     overlay::{Block, Content},
     replica::{MissingPage, Replica, Span},
     table::{EXTENT_BLOCKS, PAGE_BLOCKS},

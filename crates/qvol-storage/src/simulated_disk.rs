@@ -8,9 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use fastrand::Rng;
-use qvol_core::BLOCK_SIZE;
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
 
-use crate::{Disk, DiskError, DiskResult, FileId, Request, Response, mutation::BLOCK_BYTES};
+use crate::{Disk, DiskError, DiskResult, FileId, Request, Response};
 
 const SECTOR_BYTES: usize = 512;
 

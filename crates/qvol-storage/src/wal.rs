@@ -3,15 +3,10 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use bytes::Bytes;
-use qvol_core::{ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    FileId, Request,
-    buffer::Arena,
-    frame::FrameBuilder,
-    mutation::{BLOCK_BYTES, Mutation},
-};
+use crate::{FileId, Request, buffer::Arena, frame::FrameBuilder, mutation::Mutation};
 
 /// The most batches that are written at once.
 const MAX_STARTED_BATCH_COUNT: usize = 4;
@@ -143,6 +138,10 @@ impl Wal {
 
     pub fn get_salt(&self) -> u64 {
         self.salt
+    }
+
+    pub fn get_position(&self) -> WalPosition {
+        self.position
     }
 
     pub fn get_durable_position(&self) -> WalPosition {

@@ -11,14 +11,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
 use serde::{Deserialize, Serialize};
 
 use super::{Engine, Purpose, sweep::Sweep};
 use crate::{
     Disk, DiskResult, FileId, Request,
     frame::FrameBuilder,
-    mutation::{BLOCK_BYTES, Mutation, ReplicaMutation},
+    mutation::{Mutation, ReplicaMutation},
     replica::Generation,
     wal::{RETRY_DELAY, WalPoint},
 };

@@ -15,8 +15,9 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_SIZE, BlockContent, BlockRun, DiskSpace, Entry, Epoch, LogIndex, MAX_ENTRY_BLOCKS,
-    Progress, Query, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockRun, DiskSpace, Entry, Epoch, LogIndex,
+    MAX_ENTRY_BLOCKS, Progress, Query, RecordKey, ReplicaId, Storage, StorageError, StorageEvent,
+    WalPosition,
 };
 use slab::Slab;
 
@@ -30,7 +31,7 @@ use crate::{
     Disk, DiskResult, FileId, Request,
     buffer::{Arena, HUGE_PAGE_BYTES},
     cache::PageCache,
-    mutation::{BLOCK_BYTES, Mutation, ReplicaMutation},
+    mutation::{Mutation, ReplicaMutation},
     state::State,
     table::EXTENT_PAGES,
     wal::{Wal, WalWrite},
@@ -181,6 +182,11 @@ impl<D: Disk> Engine<D> {
         self.io.disk
     }
 
+    /// Returns the position of the last mutation, without requesting a sync.
+    pub fn get_position(&self) -> WalPosition {
+        self.wal.get_position()
+    }
+
     /// Returns about how many bytes of mutations no checkpoint covers yet.
     pub fn get_backlog_bytes(&self) -> u64 {
         self.wal.appended_weight - self.checkpointer.checkpointed_weight
@@ -299,8 +305,11 @@ impl<D: Disk> Storage for Engine<D> {
     fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex) {
         let Some(state) = self.state.get_replica(replica) else { return };
         let old_index = state.progress.commit_index;
-        let has_committed_entry = state.tail.keys().next().is_some_and(|&index| index <= old_index);
-        if commit_index > old_index || has_committed_entry {
+        let applies_entry = state.tail.range(..=commit_index.max(old_index)).next().is_some();
+        if applies_entry {
+            self.checkpointer.record_change(self.now, 0);
+        }
+        if applies_entry || commit_index > old_index {
             self.log_mutation(Mutation::Replica(replica, ReplicaMutation::Commit(commit_index)));
         }
     }

@@ -4,14 +4,13 @@ use std::{mem, ops::Range};
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_SIZE, BlockContent, BlockData, BlockRun, Query, QueryResult, ReplicaId, StorageError,
-    StorageEvent, compute_checksum,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Query, QueryResult, ReplicaId,
+    StorageError, StorageEvent, compute_checksum,
 };
 
 use super::{Engine, Purpose};
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, Side,
-    mutation::BLOCK_BYTES,
     overlay::{Block, Content},
     replica::MissingPage,
     scan::{self, Piece},

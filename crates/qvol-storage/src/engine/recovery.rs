@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, ReplicaId, StorageEvent};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, ReplicaId, StorageEvent};
 
 use super::{Engine, EngineOptions, MIN_WAL_BYTES, checkpoint::CheckpointHeader, query::take_data};
 use crate::{
     Buffer, Disk, DiskError, FileId, OpenError, Request, Response, Side,
     frame::{Frame, has_damaged_payload, peek_salt},
-    mutation::BLOCK_BYTES,
     replay::{self, damage_all_replicas, damage_replica},
     state::State,
     wal::Wal,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, ReplicaId};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, ReplicaId};
 use slab::Slab;
 
 use super::{
@@ -18,7 +18,6 @@ use super::{
 };
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request,
-    mutation::BLOCK_BYTES,
     replica::Generation,
     state::State,
     table::{EXTENT_BLOCKS, ExtentSummary},

@@ -3,12 +3,11 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::LogIndex;
+use qvol_core::{BLOCK_BYTES, LogIndex};
 use rangemap::RangeSet;
 
 use crate::{
     Buffer, FileId, Request, Side,
-    mutation::BLOCK_BYTES,
     overlay::{Block, Content, Overlay, list_overlaps},
     replica::Replica,
     table::{

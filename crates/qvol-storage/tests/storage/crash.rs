@@ -1,0 +1,352 @@
+//! Random mutations, queries and crashes, compared with [`MemoryStorage`].
+
+use std::{collections::BTreeMap, ops::Range, thread, time::Duration};
+
+use fastrand::Rng;
+use qvol_core::{
+    BLOCK_BYTES, BlockContent, BlockRun, Entry, LogIndex, MemoryStorage, Query, QueryResult,
+    RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+};
+use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
+use rangemap::{RangeMap, RangeSet};
+
+use crate::harness::{Harness, build_data, build_entry, build_write, build_zero};
+
+/// A little more than two extents of the table.
+const VOLUME_BLOCKS: u64 = 34_000;
+const STEP_COUNT: u32 = 1500;
+const DEFAULT_SEED_COUNT: u64 = 160;
+
+#[derive(Clone, Debug)]
+enum Call {
+    PutRecord(u8),
+    DeleteRecord,
+    Create,
+    Delete,
+    Append(Entry),
+    Drop(LogIndex),
+    Commit(LogIndex),
+    Repair(BlockRun),
+    MarkComplete(LogIndex),
+}
+
+impl Call {
+    fn apply(self, storage: &mut impl Storage, replica: ReplicaId) -> Result<(), StorageError> {
+        let key = RecordKey::Replica(replica);
+        match self {
+            Self::PutRecord(byte) => storage.put_record(key, vec![byte; 20 * byte as usize].into()),
+            Self::DeleteRecord => storage.delete_record(key),
+            Self::Create => storage.create_replica(replica)?,
+            Self::Delete => storage.delete_replica(replica),
+            Self::Append(entry) => storage.append_entry(replica, entry)?,
+            Self::Drop(index) => storage.drop_entry(replica, index),
+            Self::Commit(index) => storage.commit_entries(replica, index),
+            Self::Repair(run) => storage.repair_blocks(replica, vec![run])?,
+            Self::MarkComplete(index) => storage.mark_complete(replica, index),
+        }
+        Ok(())
+    }
+}
+
+/// Block values in a form that does not depend on how they are split into runs.
+type Values = RangeMap<u64, (LogIndex, BlockContent)>;
+
+fn collect_values(runs: Vec<BlockRun>) -> Values {
+    let mut values = Values::new();
+    for run in runs {
+        assert!(!values.overlaps(&run.get_blocks()));
+        let step = if run.get_payload_bytes() > 0 { 1 } else { run.block_count };
+        for start in run.get_blocks().step_by(step as usize) {
+            values
+                .insert(start..start + step, (run.version, run.slice(start..start + step).content));
+        }
+    }
+    values
+}
+
+fn query_model(model: &mut MemoryStorage, replica: ReplicaId, query: Query) -> Option<Values> {
+    model.start_query(0, replica, query);
+    let Some(StorageEvent::QueryCompleted { result, .. }) = model.pop_event() else { panic!() };
+    match result.ok()? {
+        QueryResult::Blocks(runs) | QueryResult::Changes { runs, .. } => Some(collect_values(runs)),
+        QueryResult::Extents(_) => panic!("extents have no values"),
+    }
+}
+
+struct PendingRead {
+    replica: ReplicaId,
+    blocks: Range<u64>,
+    /// The range's values after each mutation since the read started.
+    history: Vec<Option<Values>>,
+}
+
+struct Scenario {
+    rng: Rng,
+    harness: Harness,
+    model: MemoryStorage,
+    /// The model at the last restart, and the calls since then.
+    restart_model: MemoryStorage,
+    calls: Vec<(WalPosition, ReplicaId, Call)>,
+    reads: BTreeMap<u64, PendingRead>,
+    next_id: u64,
+    /// Per seed, so that runs differ in how often writes collide and how long tails grow.
+    hot_block_count: u64,
+    commit_percent: u32,
+}
+
+impl Scenario {
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let max_latency = Duration::from_micros([200, 5000][rng.usize(..2)]);
+        let disk = SimulatedDisk::new(seed, SimulatedDiskOptions { max_latency, ..<_>::default() });
+        let options = EngineOptions {
+            wal_bytes: [1 << 20, 1 << 20, 4 << 20][rng.usize(..3)],
+            min_bypass_blocks: [1, 8, u64::MAX][rng.usize(..3)],
+            ..EngineOptions::for_simulation()
+        };
+        Self {
+            hot_block_count: [20, 600, 5000][rng.usize(..3)],
+            commit_percent: [1, 10, 30][rng.usize(..3)],
+            rng,
+            harness: Harness::open(disk, options),
+            model: MemoryStorage::default(),
+            restart_model: MemoryStorage::default(),
+            calls: Vec::new(),
+            reads: BTreeMap::new(),
+            next_id: 0,
+        }
+    }
+
+    /// Draws blocks near the start or around the end of the first extent.
+    fn draw_blocks(&mut self, max_count: u64) -> Range<u64> {
+        let center = [self.hot_block_count / 2, 16_384][self.rng.usize(..2)];
+        let start = center - self.hot_block_count / 2 + self.rng.u64(..self.hot_block_count);
+        let count = if self.rng.bool() { 1 } else { self.rng.u64(1..=max_count) };
+        start..start + count
+    }
+
+    fn draw_discarded_blocks(&mut self) -> Range<u64> {
+        match self.rng.u8(..10) {
+            0 => 0..VOLUME_BLOCKS,
+            1 => 16_384..32_768,
+            2 | 3 => self.draw_blocks(3000),
+            _ => self.draw_blocks(40),
+        }
+    }
+
+    fn draw_call(&mut self, replica: ReplicaId) -> Call {
+        let commit_index = self.model.get_progress(replica).unwrap().commit_index;
+        let last_index = self.model.get_tail(replica).last().map_or(0, |entry| entry.index);
+        let next_index = last_index.max(commit_index) + 1;
+        let (seed, any_index) = (self.rng.u64(..), self.rng.u64(1..=next_index + 1));
+        if self.rng.u32(..100) < self.commit_percent {
+            return Call::Commit(next_index.saturating_sub(self.rng.u64(1..4)));
+        }
+        let index = if self.rng.u8(..8) == 0 { any_index } else { next_index };
+        match self.rng.u32(..200) {
+            0 => Call::Delete,
+            1..4 => Call::DeleteRecord,
+            4..12 => Call::PutRecord(seed as u8),
+            12..18 => Call::Drop(next_index.saturating_sub(self.rng.u64(1..4))),
+            18..20 => Call::MarkComplete(self.rng.u64(..=commit_index)),
+            20..50 => {
+                let blocks = self.draw_blocks(64);
+                let (blocks, content) = match self.rng.u8(..4) {
+                    0 => (self.draw_discarded_blocks(), BlockContent::Zero),
+                    1 => (blocks, BlockContent::Corrupt),
+                    _ => (blocks.clone(), BlockContent::Data(build_data(blocks, seed))),
+                };
+                let (first_block, block_count) = (blocks.start, blocks.end - blocks.start);
+                Call::Repair(BlockRun { first_block, block_count, version: any_index, content })
+            }
+            50..64 => Call::Append(build_entry(index, build_zero(self.draw_discarded_blocks()))),
+            _ => Call::Append(build_entry(index, build_write(self.draw_blocks(64), seed))),
+        }
+    }
+
+    fn call(&mut self, replica: ReplicaId, call: Call) {
+        match call.clone().apply(&mut self.harness.engine, replica) {
+            Ok(()) => call.clone().apply(&mut self.model, replica).unwrap(),
+            Err(StorageError::Busy | StorageError::NoSpace) => return,
+            Err(error) => panic!("{call:?} failed: {error}"),
+        }
+        self.calls.push((self.harness.get_position(), replica, call));
+        for read in self.reads.values_mut().filter(|read| read.replica == replica) {
+            let query = Query::Blocks(read.blocks.clone());
+            read.history.push(query_model(&mut self.model, replica, query));
+        }
+    }
+
+    fn start_read(&mut self, replica: ReplicaId) {
+        let blocks = self.draw_blocks(64);
+        let history = vec![query_model(&mut self.model, replica, Query::Blocks(blocks.clone()))];
+        self.next_id += 1;
+        self.harness.start_query(self.next_id, replica, Query::Blocks(blocks.clone()));
+        self.reads.insert(self.next_id, PendingRead { replica, blocks, history });
+    }
+
+    fn check_reads(&mut self) {
+        self.harness.collect_events();
+        for (token, result) in self.harness.results.drain(..) {
+            let PendingRead { blocks, history, .. } = self.reads.remove(&token).unwrap();
+            let Ok(QueryResult::Blocks(runs)) = result else {
+                assert!(history.contains(&None), "a read of an existing replica gave {result:?}");
+                continue;
+            };
+            assert!(runs.iter().flat_map(BlockRun::get_blocks).eq(blocks.clone()));
+            let values = collect_values(runs);
+            for block in blocks {
+                let value = values.get(&block);
+                let is_valid = history.iter().flatten().any(|values| values.get(&block) == value);
+                assert!(is_valid, "block {block} never had the value {value:?}");
+            }
+        }
+    }
+
+    fn check_changes(&mut self, replica: ReplicaId, excluded_versions: RangeSet<LogIndex>) {
+        let build_query = |start, max_bytes| Query::Changes {
+            blocks: start..VOLUME_BLOCKS,
+            excluded_versions: excluded_versions.clone(),
+            max_bytes,
+        };
+        let (mut all_runs, mut start) = (Vec::new(), 0);
+        while start < VOLUME_BLOCKS {
+            let result = self.harness.run_query(replica, build_query(start, 1 << 20));
+            let Ok(QueryResult::Changes { runs, next_block }) = result else {
+                panic!("{result:?}")
+            };
+            assert!(next_block > start);
+            all_runs.extend(runs);
+            start = next_block;
+        }
+        let expected = query_model(&mut self.model, replica, build_query(0, u32::MAX)).unwrap();
+        let actual = collect_values(all_runs);
+        let difference = actual.iter().zip(expected.iter()).find(|(left, right)| left != right);
+        assert_eq!((difference, actual.len()), (None, expected.len()));
+    }
+
+    fn check_extents(&mut self, replica: ReplicaId) {
+        let values =
+            query_model(&mut self.model, replica, Query::Blocks(0..VOLUME_BLOCKS)).unwrap();
+        let mut start = 0;
+        while start < VOLUME_BLOCKS {
+            let result = self.harness.run_query(replica, Query::Extents(start..VOLUME_BLOCKS));
+            let Ok(QueryResult::Extents(extents)) = result else { panic!("{result:?}") };
+            assert!(!extents.is_empty());
+            for extent in extents {
+                let blocks = start..start + extent.length / BLOCK_BYTES;
+                for (_, (_, content)) in values.overlapping(&blocks) {
+                    assert_eq!(*content == BlockContent::Zero, extent.is_zero, "in {blocks:?}");
+                }
+                start = blocks.end;
+            }
+        }
+        assert_eq!(start, VOLUME_BLOCKS);
+    }
+
+    fn check_state(&mut self, checks_blocks: bool) {
+        assert_eq!(self.harness.damaged, []);
+        assert_eq!(self.harness.list_records(), self.model.list_records());
+        assert_eq!(self.harness.list_replicas(), self.model.list_replicas());
+        for replica in self.model.list_replicas() {
+            assert_eq!(self.harness.get_progress(replica), self.model.get_progress(replica));
+            assert_eq!(self.harness.get_tail(replica), self.model.get_tail(replica));
+            if checks_blocks {
+                let commit_index = self.model.get_progress(replica).unwrap().commit_index;
+                let excluded_versions = 1..self.rng.u64(2..commit_index + 3);
+                self.check_changes(replica, RangeSet::new());
+                self.check_changes(replica, RangeSet::from_iter([excluded_versions]));
+                self.check_extents(replica);
+            }
+        }
+    }
+
+    fn crash(mut self) -> Self {
+        let durable_position = self.harness.get_durable_position();
+        let options = self.harness.options;
+        let mut disk = self.harness.engine.into_disk();
+        if self.rng.u8(..3) == 0 {
+            disk.kill_process()
+        } else {
+            disk.lose_power()
+        }
+        disk.stall_until(Duration::ZERO);
+        self.harness = Harness::open(disk, options);
+        let position = self.harness.get_durable_position();
+        assert!(position >= durable_position, "position {durable_position} fell to {position}");
+        for (_, replica, call) in self.calls.drain(..).filter(|(other, ..)| *other <= position) {
+            call.apply(&mut self.restart_model, replica).unwrap();
+        }
+        self.model = self.restart_model.clone();
+        self.reads.clear();
+        // Checking the blocks gives the sweep time to finish, which some crashes must not.
+        let checks_blocks = self.rng.bool();
+        self.check_state(checks_blocks);
+        self
+    }
+
+    fn run(mut self, varies_capacity: bool) {
+        for _ in 0..STEP_COUNT {
+            let replicas = self.model.list_replicas();
+            let Some(&replica) = self.rng.choice(&replicas).filter(|_| replicas.len() >= 2) else {
+                self.next_id += 1;
+                self.call(ReplicaId(self.next_id), Call::Create);
+                continue;
+            };
+            match self.rng.u32(..1000) {
+                0..12 => self = self.crash(),
+                12..14 => self.check_state(true),
+                14..17 => self.harness.run_for(Duration::from_millis(self.rng.u64(..15_000))),
+                17..20 => {
+                    let time = self.harness.now + Duration::from_secs(2);
+                    self.harness.get_disk_mut().stall_until(time);
+                }
+                20..50 if varies_capacity => {
+                    let disk = self.harness.get_disk_mut();
+                    let free_bytes = [0, 100 << 10, 1 << 40, 1 << 40][self.rng.usize(..4)];
+                    let capacity_bytes = disk.get_used_bytes() + free_bytes;
+                    disk.set_capacity(if self.rng.u8(..8) == 0 { 0 } else { capacity_bytes });
+                }
+                50..150 => _ = self.harness.request_sync(),
+                150..250 => self.start_read(replica),
+                250..500 => (0..self.rng.u8(1..12)).for_each(|_| self.harness.run_step()),
+                _ => {
+                    let call = self.draw_call(replica);
+                    self.call(replica, call);
+                }
+            }
+            self.check_reads();
+        }
+        self.harness.get_disk_mut().set_capacity(1 << 40);
+        self.harness.sync();
+        self.crash().check_state(true);
+    }
+}
+
+/// `QVOL_STORAGE_SEEDS` sets the number of seeds.
+fn run_seeds(varies_capacity: bool) {
+    let variable = std::env::var("QVOL_STORAGE_SEEDS");
+    let seed_count = variable.map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
+    let thread_count = thread::available_parallelism().map_or(1, usize::from).min(8);
+    thread::scope(|scope| {
+        for first_seed in 0..thread_count as u64 {
+            scope.spawn(move || {
+                for seed in (first_seed..seed_count).step_by(thread_count) {
+                    let result =
+                        std::panic::catch_unwind(|| Scenario::new(seed).run(varies_capacity));
+                    assert!(result.is_ok(), "seed {seed} failed");
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn state_after_a_crash_is_a_prefix_of_the_mutations() {
+    run_seeds(false);
+}
+
+#[test]
+fn running_out_of_space_loses_and_damages_nothing() {
+    run_seeds(true);
+}

@@ -1,0 +1,124 @@
+//! The engine on real files.
+
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
+
+use qvol_core::{BlockContent, Query, Storage, StorageError};
+use qvol_storage::{Backend, EngineOptions, FileDisk, FileDiskOptions, FileId, OpenError, Side};
+use tempfile::TempDir;
+
+use crate::harness::{FIRST, Harness, SECOND, build_write, build_zero};
+
+const MAY_FORMAT: FileDiskOptions =
+    FileDiskOptions { may_format: true, backend: Backend::Auto, capacity_limit: None };
+
+/// Not in `/tmp`, which may be a tmpfs without direct I/O.
+fn create_directory() -> TempDir {
+    TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+fn open_harness(path: &Path, options: FileDiskOptions) -> Harness<FileDisk> {
+    let mut harness =
+        Harness::open(FileDisk::open(path, options).unwrap(), EngineOptions::for_simulation());
+    harness.create_replica(FIRST).unwrap();
+    harness
+}
+
+fn get_file_bytes(directory: &Path, file: FileId) -> u64 {
+    fs::metadata(directory.join(file.to_string())).map_or(0, |metadata| metadata.blocks() * 512)
+}
+
+fn check_life_cycle(backend: Backend) {
+    let (directory, options) = (create_directory(), FileDiskOptions { backend, ..MAY_FORMAT });
+    let mut harness = open_harness(directory.path(), options);
+    let ranges: Vec<_> = (0..60).map(|index| index * 1000..index * 1000 + 1 + index).collect();
+    for seed in 0..3 {
+        ranges.iter().for_each(|blocks| harness.write(FIRST, blocks.clone(), seed));
+        drop(harness);
+        harness = open_harness(directory.path(), options);
+        ranges.iter().for_each(|blocks| harness.assert_data(FIRST, blocks.clone(), seed));
+    }
+    let get_block_bytes = || -> u64 {
+        Side::BOTH
+            .map(|side| get_file_bytes(directory.path(), FileId::Blocks(FIRST, side)))
+            .iter()
+            .sum()
+    };
+    assert!(get_block_bytes() > 6 << 20);
+    harness.apply(FIRST, build_zero(0..1 << 20)).unwrap();
+    harness.checkpoint();
+    assert!(get_block_bytes() < 64 << 10);
+    assert_eq!(harness.read(FIRST, 0..64)[0].content, BlockContent::Zero);
+
+    harness.delete_replica(FIRST);
+    let paths =
+        FileId::list_replica_files(FIRST).map(|file| directory.path().join(file.to_string()));
+    harness.run_until(|_| !paths.iter().any(|path| path.exists()));
+    assert_eq!(harness.damaged, []);
+}
+
+#[test]
+fn default_backend_writes_restarts_discards_and_deletes() {
+    check_life_cycle(Backend::Auto);
+}
+
+#[test]
+fn thread_backend_writes_restarts_discards_and_deletes() {
+    check_life_cycle(Backend::Threads);
+}
+
+#[test]
+fn truncated_files_give_corrupt_blocks_or_damage() {
+    let directory = create_directory();
+    let mut harness = open_harness(directory.path(), MAY_FORMAT);
+    harness.create_replica(SECOND).unwrap();
+    harness.write(FIRST, 0..4, 1);
+    harness.write(SECOND, 0..4, 1);
+    harness.checkpoint();
+    drop(harness);
+    for (file, length) in [(FileId::Blocks(FIRST, Side::A), 8200), (FileId::Table(SECOND), 0)] {
+        let path = directory.path().join(file.to_string());
+        fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+    }
+    let mut harness = open_harness(directory.path(), MAY_FORMAT);
+    harness.assert_data(FIRST, 0..2, 1);
+    assert_eq!(harness.read(FIRST, 0..4)[1].content, BlockContent::Corrupt);
+    assert_eq!(harness.run_query(SECOND, Query::Blocks(0..1)), Err(StorageError::Unavailable));
+    assert_eq!(harness.damaged, [SECOND]);
+}
+
+#[test]
+fn capacity_limit_makes_the_disk_full() {
+    let directory = create_directory();
+    let options = FileDiskOptions { capacity_limit: Some(8 << 20), ..MAY_FORMAT };
+    let mut harness = open_harness(directory.path(), options);
+    assert!(!harness.get_space().is_full);
+    let error =
+        (0..64).find_map(|n| harness.apply(FIRST, build_write(n * 64..n * 64 + 64, 1)).err());
+    assert_eq!((error, harness.get_space().is_full), (Some(StorageError::NoSpace), true));
+}
+
+#[test]
+fn second_node_on_a_directory_is_refused() {
+    let directory = create_directory();
+    let first_disk = FileDisk::open(directory.path(), MAY_FORMAT).unwrap();
+    assert!(matches!(FileDisk::open(directory.path(), MAY_FORMAT), Err(OpenError::Locked(_))));
+    drop(first_disk);
+    FileDisk::open(directory.path(), FileDiskOptions::default()).unwrap();
+}
+
+#[test]
+fn only_an_existing_empty_directory_is_formatted_and_only_if_allowed() {
+    let directory = create_directory();
+    let path = directory.path();
+    let result = FileDisk::open(&path.join("missing"), MAY_FORMAT);
+    assert!(matches!(result, Err(OpenError::Directory { .. })));
+    let result = FileDisk::open(path, FileDiskOptions::default());
+    assert!(matches!(result, Err(OpenError::NotFormatted(_))));
+    assert_eq!(fs::read_dir(path).unwrap().count(), 0);
+
+    fs::write(path.join("notes.txt"), "").unwrap();
+    assert!(matches!(FileDisk::open(path, MAY_FORMAT), Err(OpenError::NotEmpty { .. })));
+    fs::write(path.join("format"), "qvol data directory, format version 99\n").unwrap();
+    let result = FileDisk::open(path, MAY_FORMAT);
+    assert!(matches!(result, Err(OpenError::UnsupportedFormat { version: 99, .. })));
+}

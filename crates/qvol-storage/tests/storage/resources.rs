@@ -1,0 +1,213 @@
+//! Bounds on I/O, space, memory and stalls, in simulated time.
+
+use std::time::Duration;
+
+use qvol_core::{
+    BlockContent, BlockRun, Extent, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError,
+};
+use qvol_storage::{Engine, EngineOptions, OpenError, SimulatedDisk, SimulatedDiskOptions};
+use rangemap::RangeSet;
+
+use crate::harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero};
+
+const MIB: u64 = 1 << 20;
+
+fn create_harness() -> Harness {
+    Harness::create(EngineOptions::for_simulation())
+}
+
+#[test]
+fn tail_larger_than_the_wal_survives_checkpoints_and_a_restart() {
+    let options = EngineOptions { min_bypass_blocks: u64::MAX, ..EngineOptions::for_simulation() };
+    let mut harness = Harness::create(options);
+    let tail: Vec<_> =
+        (1..=32).map(|index| build_entry(index, build_write(0..64, index))).collect();
+    tail.iter().for_each(|entry| harness.append_entry(FIRST, entry.clone()).unwrap());
+    (0..20).for_each(|seed| harness.write(SECOND, 0..64, seed));
+    assert_eq!(harness.restart(|_| {}).get_tail(FIRST), tail);
+}
+
+#[test]
+fn stalled_disk_gives_busy_at_a_bounded_backlog_and_then_recovers() {
+    let mut harness = create_harness();
+    let stall_end = harness.now + Duration::from_secs(5);
+    harness.get_disk_mut().stall_until(stall_end);
+    let error = (1..).find_map(|index| {
+        harness.commit_entries(FIRST, index - 1);
+        harness.append_entry(FIRST, build_entry(index, build_write(0..64, index))).err()
+    });
+    assert_eq!(error, Some(StorageError::Busy));
+    assert!(harness.get_backlog_bytes() < 18 * MIB);
+    harness.checkpoint();
+    harness.write(FIRST, 0..1, 0);
+}
+
+#[test]
+fn large_writes_are_written_once_and_free_their_old_space() {
+    let options = EngineOptions { wal_bytes: 16 * MIB, ..EngineOptions::default() };
+    let mut harness = Harness::create(options);
+    let (old_used, old_written) =
+        (harness.get_disk().get_used_bytes(), harness.get_disk().get_written_bytes());
+    for seed in 0..3 {
+        (0..128).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, seed));
+    }
+    harness.checkpoint();
+    assert!(harness.get_disk().get_written_bytes() - old_written < 3 * 33 * MIB);
+    assert!(harness.get_disk().get_used_bytes() - old_used < 33 * MIB);
+    assert_eq!(harness.get_allocated_bytes(FIRST), 32 * MIB);
+    harness.restart(|_| {}).assert_data(FIRST, 100..164, 2);
+}
+
+#[test]
+fn discard_of_200_gb_frees_space_and_neither_it_nor_queries_scan() {
+    const BLOCK_COUNT: u64 = 200 << 18;
+    let mut harness = create_harness();
+    let empty_bytes = harness.get_disk().get_used_bytes();
+    (0..50).for_each(|index| harness.write(FIRST, index << 20..(index << 20) + 64, index));
+    harness.checkpoint();
+    let mut harness = harness.restart(|_| {});
+    let (old_read, old_written) =
+        (harness.get_disk().get_read_bytes(), harness.get_disk().get_written_bytes());
+
+    let build_query = |excluded_versions| Query::Changes {
+        blocks: 0..BLOCK_COUNT,
+        excluded_versions: RangeSet::from_iter([excluded_versions]),
+        max_bytes: 1 << 20,
+    };
+    let unchanged = QueryResult::Changes { runs: Vec::new(), next_block: BLOCK_COUNT };
+    assert_eq!(harness.run_query(FIRST, build_query(1..51)), Ok(unchanged));
+    harness.apply(FIRST, build_zero(0..BLOCK_COUNT)).unwrap();
+    harness.checkpoint();
+    let content = BlockContent::Zero;
+    let runs = vec![BlockRun { first_block: 0, block_count: BLOCK_COUNT, version: 51, content }];
+    let discarded = QueryResult::Changes { runs, next_block: BLOCK_COUNT };
+    assert_eq!(harness.run_query(FIRST, build_query(1..51)), Ok(discarded));
+    let extents = QueryResult::Extents(vec![Extent { length: 200 << 30, is_zero: true }]);
+    assert_eq!(harness.run_query(FIRST, Query::Extents(0..BLOCK_COUNT)), Ok(extents));
+
+    assert_eq!(harness.get_allocated_bytes(FIRST), 0);
+    assert_eq!(harness.get_disk().get_read_bytes(), old_read);
+    assert!(harness.get_disk().get_written_bytes() - old_written < 64 << 10);
+    assert!(harness.get_disk().get_used_bytes() - empty_bytes < 256 << 10);
+}
+
+#[test]
+fn reads_of_recent_writes_and_cached_blocks_complete_at_once() {
+    let mut harness = create_harness();
+    harness.write(FIRST, 0..1, 1);
+    harness.checkpoint();
+    harness.assert_data(FIRST, 0..1, 1);
+    harness.write(FIRST, 1..2, 1);
+    let time = harness.now;
+    harness.assert_data(FIRST, 0..2, 1);
+    assert_eq!(harness.now, time);
+}
+
+#[test]
+fn writers_that_outrun_the_sweep_are_slowed_without_a_stall() {
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 32 * MIB, ..<_>::default() });
+    // At this latency a sweep takes over 200 ms.
+    harness.get_disk_mut().set_latency(Duration::from_millis(4), Duration::from_millis(5));
+    let (mut rng, mut index) = (fastrand::Rng::with_seed(1), 0);
+    let mut longest_sync = Duration::ZERO;
+    for _ in 0..100 {
+        for _ in 0..256 {
+            let block = rng.u64(..1 << 18);
+            index += 1;
+            harness
+                .append_entry(FIRST, build_entry(index, build_write(block..block + 1, 0)))
+                .unwrap();
+        }
+        harness.commit_entries(FIRST, index);
+        let start_time = harness.now;
+        harness.sync();
+        longest_sync = longest_sync.max(harness.now - start_time);
+    }
+    assert!(longest_sync < Duration::from_millis(60), "a sync took {longest_sync:?}");
+}
+
+#[test]
+fn disk_reports_full_before_it_refuses_and_a_discard_frees_it() {
+    let mut harness = create_harness();
+    harness.get_disk_mut().set_capacity(12 * MIB);
+    harness.run_for(Duration::from_secs(3));
+    let mut accepted_while_full = 0;
+    for index in 0.. {
+        let is_full = harness.get_space().is_full;
+        match harness.apply(FIRST, build_write(index * 4..index * 4 + 4, 1)) {
+            Ok(()) => accepted_while_full += u32::from(is_full),
+            Err(error) => {
+                assert_eq!((error, is_full), (StorageError::NoSpace, true));
+                break;
+            }
+        }
+    }
+    assert!(accepted_while_full > 20);
+    harness.assert_data(FIRST, 0..4, 1);
+    harness.apply(FIRST, build_zero(0..1024)).unwrap();
+    harness.run_until(|harness| !harness.get_space().is_full);
+    harness.write(FIRST, 0..4, 2);
+    assert_eq!(harness.damaged, []);
+}
+
+#[test]
+fn disk_filled_by_another_program_keeps_records_restarts_and_deletes() {
+    let mut harness = create_harness();
+    (0..32).for_each(|index| harness.write(SECOND, index * 64..(index + 1) * 64, 1));
+    let used_bytes = harness.get_disk().get_used_bytes();
+    harness.get_disk_mut().set_capacity(used_bytes);
+    let build_blocks = |index: u64| index * 32..(index + 1) * 32;
+    let accepted_count = (0..100)
+        .take_while(|&index| harness.apply(FIRST, build_write(build_blocks(index), 1)).is_ok())
+        .count() as u64;
+    assert!(accepted_count > 0 && harness.get_space().is_full);
+    let mut harness = harness.restart(|_| {});
+    // Enough to wrap the WAL several times.
+    for byte in 0..200 {
+        harness.put_record(RecordKey::Replica(FIRST), vec![byte; 10_000].into());
+        harness.sync();
+    }
+    (0..accepted_count).for_each(|index| harness.assert_data(FIRST, build_blocks(index), 1));
+    harness.delete_replica(SECOND);
+    harness.run_until(|harness| !harness.get_space().is_full);
+    harness.write(FIRST, 0..4, 2);
+    assert_eq!(harness.damaged, []);
+}
+
+#[test]
+fn two_thousand_replicas_are_created_without_files_and_all_work() {
+    let mut harness = create_harness();
+    let replicas: Vec<_> = (10..2010).map(ReplicaId).collect();
+    replicas.iter().for_each(|&replica| harness.create_replica(replica).unwrap());
+    harness.sync();
+    assert!(harness.get_disk().get_used_bytes() < 3 * MIB);
+    replicas.iter().for_each(|&replica| harness.write(replica, 5..6, replica.0));
+    let mut harness = harness.restart(|_| {});
+    replicas.iter().for_each(|&replica| harness.assert_data(replica, 5..6, replica.0));
+}
+
+#[test]
+fn wal_is_resized_only_when_it_holds_no_unswept_write() {
+    let mut harness = create_harness();
+    harness.write(FIRST, 0..4, 1);
+    let position = harness.get_durable_position();
+    harness.options.wal_bytes = 4 * MIB;
+    let mut harness = harness.restart(|_| {});
+    assert!(harness.get_disk().get_used_bytes() < 3 * MIB);
+    harness.checkpoint();
+    let mut harness = harness.restart(|_| {});
+    assert!(harness.get_disk().get_used_bytes() > 8 * MIB);
+    assert_eq!(harness.get_durable_position(), position);
+    harness.write(FIRST, 4..8, 1);
+    harness.restart(|_| {}).assert_data(FIRST, 0..8, 1);
+}
+
+#[test]
+fn too_small_a_disk_or_wal_is_refused() {
+    let disk =
+        SimulatedDisk::new(0, SimulatedDiskOptions { capacity_bytes: 2 * MIB, ..<_>::default() });
+    let result = Engine::open(disk.clone(), EngineOptions::for_simulation());
+    assert!(matches!(result, Err(OpenError::NotEnoughSpace { .. })));
+    let result = Engine::open(disk, EngineOptions { wal_bytes: 4096, ..<_>::default() });
+    assert!(matches!(result, Err(OpenError::WalTooSmall(4096))));
+}

@@ -41,6 +41,10 @@ pub struct StoreHealth {
 }
 
 impl StoreHealth {
+    pub fn is_unavailable(&self) -> bool {
+        self.state == StoreState::Unavailable
+    }
+
     pub(crate) fn record_result(&mut self, now: Duration, is_write: bool, result: &StoreResult) {
         let mut state = StoreState::Available;
         if let Err(StoreError::Unavailable(cause)) = result {

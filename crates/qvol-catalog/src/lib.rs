@@ -3,7 +3,6 @@
 //! [`Agent`] holds all logic and does no I/O. [`Catalog`] runs one on its own thread against a real
 //! [`Store`]. `docs/catalog.md` describes the keys and the behaviour.
 #![forbid(unsafe_code)]
-#![allow(dead_code)]
 
 mod agent;
 mod driver;

@@ -1,6 +1,6 @@
 //! The store's keys and their JSON values.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use qvol_core::{
     HostStatus, Member, NodeId, ReplicaCondition, VolumeConfig, VolumeId, VolumeLocation,
@@ -14,6 +14,8 @@ pub const FORMAT_VERSION: u32 = 1;
 
 /// Holds an [`Identity`].
 pub const IDENTITY_KEY: &str = "identity";
+/// Holds the [`Identity::history`] whose repair from the replicas has finished.
+pub const REPAIRED_KEY: &str = "repaired";
 /// Holds the name of the host that runs the reconciler, which rewrites it to renew its lease.
 pub const LEADER_KEY: &str = "leader";
 /// What every node syncs.
@@ -50,6 +52,11 @@ pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
     format!("{DELETED_PREFIX}{volume}")
 }
 
+/// Returns the write that marks `volume` as deleted.
+pub(crate) fn build_tombstone(volume: VolumeId, name: &str) -> (String, Option<String>) {
+    (get_tombstone_key(volume), Some(encode(&name)))
+}
+
 pub(crate) fn get_create_key(name: &str) -> String {
     format!("{INTENT_PREFIX}create/{name}")
 }
@@ -58,9 +65,8 @@ pub(crate) fn get_create_key(name: &str) -> String {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub format_version: u32,
-    /// Random. Replaced by the first node that finds the store empty or restored.
-    pub history_id: u32,
-    pub is_repaired: bool,
+    /// Raised by the first node that finds the store empty or restored.
+    pub history: u64,
 }
 
 /// The part of a volume's config that the catalog follows.
@@ -204,6 +210,13 @@ pub enum Action {
 }
 
 impl Intent {
+    /// The volume ids that attempts at this intent choose from. Each attempt has its own id, so two
+    /// sets of replicas never share one, and the range tells which intent made a volume.
+    pub(crate) fn get_volume_range(&self) -> RangeInclusive<VolumeId> {
+        const ATTEMPT_MASK: u64 = (1 << 20) - 1;
+        VolumeId(self.id & !ATTEMPT_MASK)..=VolumeId(self.id | ATTEMPT_MASK)
+    }
+
     pub fn get_key(&self) -> String {
         match &self.action {
             Action::Create { spec, .. } => get_create_key(&spec.name),

@@ -3,13 +3,26 @@
 //! Its parts are `async` functions on a private single-threaded executor. They can wait only for
 //! what [`io::Io`] offers, so their behaviour depends on nothing but the inputs and the seed.
 
+mod client;
+mod commit;
+mod context;
+mod create;
+mod drain;
+mod follow;
+mod intent;
 mod io;
+mod reconciler;
+mod reporter;
+mod survey;
+mod sync;
+mod volume;
 
 use std::{rc::Rc, time::Duration};
 
 use futures::executor::LocalPool;
 use qvol_core::{Call, CallResult, NodeId};
 
+use self::context::Context;
 use crate::{Operation, OperationResult, StoreHealth, StoreRequest, StoreResult};
 
 /// What the caller must do on the agent's behalf.
@@ -29,49 +42,58 @@ pub enum AgentEvent {
 /// an input or [`Agent::get_deadline`]. The agent has no durable state.
 pub struct Agent {
     executor: LocalPool,
-    io: Rc<io::Io>,
+    context: Rc<Context>,
 }
 
 impl Agent {
     /// `seed` must differ at each start. `now` is monotonic, and is displayed as time since 1970.
-    pub fn new(_node: NodeId, seed: u64, now: Duration) -> Self {
-        Self { executor: LocalPool::new(), io: Rc::new(io::Io::new(seed, now)) }
+    pub fn new(node: NodeId, seed: u64, now: Duration) -> Self {
+        let executor = LocalPool::new();
+        let context = Rc::new(Context::new(node, io::Io::new(seed, now), executor.spawner()));
+        context.spawn(sync::run_polling);
+        Self { executor, context }
     }
 
     pub fn set_time(&mut self, now: Duration) {
-        self.io.now.set(now);
+        self.context.io.now.set(now);
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.io
-            .timers
-            .get_first_key()
-            .map_or(self.io.get_time() + Duration::from_secs(1), |(deadline, _)| deadline)
+        let io = &self.context.io;
+        io.timers.get_first_key().map_or(io.get_time(), |(deadline, _)| deadline)
     }
 
     pub fn poll(&mut self) {
+        let io = &self.context.io;
+        // Inputs first, so that a result that arrived during a pause is not taken for a timeout.
+        self.executor.run_until_stalled();
+        while let Some(timer) = io.timers.get_first_key().filter(|timer| timer.0 <= io.get_time()) {
+            io.timers.complete(timer, ());
+        }
         self.executor.run_until_stalled();
     }
 
     pub fn pop_event(&mut self) -> Option<AgentEvent> {
-        self.io.events.borrow_mut().pop_front()
+        self.context.io.events.borrow_mut().pop_front()
     }
 
     pub fn handle_store_result(&mut self, token: u64, result: StoreResult) {
-        self.io.store_requests.complete(token, result);
+        self.context.io.store_requests.complete(token, result);
     }
 
     pub fn handle_call_result(&mut self, token: u64, result: CallResult) {
-        self.io.calls.complete(token, result);
+        self.context.io.calls.complete(token, result);
     }
 
     /// `token` is only echoed, in [`AgentEvent::Completed`].
-    pub fn start_operation(&mut self, token: u64, _operation: Operation, _timeout: Duration) {
-        let result = Err(crate::IntentError::Unavailable("not implemented yet".into()));
-        self.io.events.borrow_mut().push_back(AgentEvent::Completed { token, result });
+    pub fn start_operation(&mut self, token: u64, operation: Operation, timeout: Duration) {
+        self.context.spawn(async move |context| {
+            let result = client::run_operation(context, operation, timeout).await;
+            context.io.events.borrow_mut().push_back(AgentEvent::Completed { token, result });
+        });
     }
 
     pub fn get_health(&self) -> StoreHealth {
-        self.io.health.borrow().clone()
+        self.context.io.health.borrow().clone()
     }
 }

@@ -69,7 +69,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    fn get_key(&self) -> &str {
+    pub(crate) fn get_key(&self) -> &str {
         let (Self::Equals(key, _) | Self::WrittenSince(key, _)) = self;
         key
     }

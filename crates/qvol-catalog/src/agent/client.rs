@@ -1,0 +1,417 @@
+//! Validates an operator's request, records its intent and waits for the outcome.
+
+use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
+
+use futures::{StreamExt, channel::oneshot, stream};
+use qvol_core::{
+    CallError, NodeId, REPLICA_COUNT, VolumeCall, VolumeLocation, validate_name, validate_size,
+};
+
+use super::{
+    commit::commit,
+    context::{Context, Failure},
+    create::{build_exists_error, find_existing_volume, get_outcome},
+    follow::update_record,
+    intent::{Outcome, list_intents, start_driving},
+    io::Backoff,
+    survey::survey_hosts,
+    sync::refresh,
+    volume::{build_not_found_error, record_deletion},
+};
+use crate::{records::*, *};
+
+/// Lets a request try two members that do not answer before it reaches one that does.
+const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
+/// Covers a host that is still joining or has just returned.
+const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the wait for the local catalog to show a change that is already complete.
+const FINAL_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_CREATE_COUNT: usize = 256;
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+struct Request<'a> {
+    context: &'a Rc<Context>,
+    deadline: Duration,
+    /// Set by the first failure to reach the store, so that the rest of a batch fails at once.
+    has_store_failed: Cell<bool>,
+}
+
+pub(super) async fn run_operation(
+    context: &Rc<Context>,
+    operation: Operation,
+    timeout: Duration,
+) -> OperationResult {
+    let io = &context.io;
+    let deadline = io.get_time() + timeout.min(MAX_TIMEOUT);
+    let request = Request { context, deadline, has_store_failed: Cell::new(false) };
+    validate_operation(&operation).map_err(IntentError::Invalid)?;
+    request.retry(async || refresh(context).await).await?;
+    let reply = match operation {
+        Operation::CreateVolumes(specs) => {
+            OperationReply::Created(request.create_volumes(specs).await)
+        }
+        Operation::ResizeVolume { name, size_bytes } => {
+            request.resize_volume(name, size_bytes).await?
+        }
+        Operation::DeleteVolume { name, force } => request.delete_volume(name, force).await?,
+        Operation::DrainHost(host) => return request.set_draining(host, true).await,
+        Operation::CancelDrain(host) => return request.set_draining(host, false).await,
+        Operation::ListIntents => {
+            let intents = request.retry(async || Ok(list_intents(context).await?)).await?;
+            let known = context.intents.borrow();
+            let pending = intents.iter().map(|intent| {
+                intent.to_pending(known.get(&intent.id).and_then(|known| known.last_error.clone()))
+            });
+            return Ok(OperationReply::Intents(pending.collect()));
+        }
+    };
+    io.run_until(io.get_time() + FINAL_SYNC_TIMEOUT, refresh(context)).await;
+    Ok(reply)
+}
+
+fn validate_operation(operation: &Operation) -> Result<(), String> {
+    match operation {
+        Operation::CreateVolumes(specs) if specs.len() > MAX_BATCH_SIZE => Err(format!(
+            "a batch of {} volumes exceeds the limit of {MAX_BATCH_SIZE}: split it",
+            specs.len()
+        )),
+        Operation::CreateVolumes(specs) => specs.iter().try_for_each(validate_spec),
+        Operation::ResizeVolume { name, size_bytes } => {
+            validate_name(name).and(validate_size(*size_bytes))
+        }
+        Operation::DeleteVolume { name, .. }
+        | Operation::DrainHost(name)
+        | Operation::CancelDrain(name) => validate_name(name),
+        Operation::ListIntents => Ok(()),
+    }
+}
+
+fn validate_spec(spec: &VolumeSpec) -> Result<(), String> {
+    validate_name(&spec.name)?;
+    validate_size(spec.size_bytes)?;
+    spec.nodes.iter().try_for_each(|name| validate_name(name))?;
+    if spec.nodes.len() > REPLICA_COUNT || BTreeSet::from_iter(&spec.nodes).len() < spec.nodes.len()
+    {
+        return Err(format!(
+            "invalid nodes for volume {}: name at most {REPLICA_COUNT} different hosts",
+            spec.name
+        ));
+    }
+    Ok(())
+}
+
+impl Request<'_> {
+    /// Retries `attempt`, which records no intent, until the deadline or a lasting store failure.
+    async fn retry<T>(
+        &self,
+        attempt: impl AsyncFn() -> Result<T, Failure>,
+    ) -> Result<T, IntentError> {
+        self.retry_or_explain(attempt).await.map_err(|cause| {
+            IntentError::Unavailable(format!(
+                "{cause}. No intent was recorded, and existing volumes are unaffected: see `qvol \
+                 status`, and retry"
+            ))
+        })
+    }
+
+    async fn retry_or_explain<T>(
+        &self,
+        attempt: impl AsyncFn() -> Result<T, Failure>,
+    ) -> Result<T, String> {
+        let io = &self.context.io;
+        let mut backoff = Backoff::new();
+        let mut deadline = self.deadline.min(io.get_time() + STORE_RETRY_TIMEOUT);
+        let mut cause = "the timeout passed".to_owned();
+        while io.get_time() < deadline && !self.has_store_failed.get() {
+            match io.run_until(deadline, attempt()).await {
+                Some(Ok(value)) => return Ok(value),
+                Some(Err(Failure::Cluster(error))) => {
+                    cause = error;
+                    deadline = self.deadline.min(io.get_time() + 2 * STORE_RETRY_TIMEOUT);
+                }
+                Some(Err(Failure::Store(error))) => {
+                    cause = format!("the store is unavailable ({error})")
+                }
+                None => break,
+            }
+            io.run_until(deadline, backoff.wait(io)).await;
+        }
+        let health = io.health.borrow();
+        if let Some(error) = &health.last_error
+            && (health.consecutive_failure_count > 0 || self.has_store_failed.get())
+        {
+            self.has_store_failed.set(true);
+            cause = format!("the store is unavailable ({error})");
+        }
+        Err(cause)
+    }
+
+    /// Stores `intent`, unless `resolve_conflict` answers the request first, and drives it.
+    ///
+    /// `resolve_conflict` runs when the write fails and the stored intent, which it is given, is not
+    /// this one. If it returns `None`, the write is retried over that intent.
+    async fn submit_intent(
+        &self,
+        intent: Intent,
+        guards: Vec<Guard>,
+        resolve_conflict: impl AsyncFn(Option<&Entry>) -> Result<Option<Outcome>, Failure>,
+    ) -> Outcome {
+        let context = self.context;
+        let (key, name) = (intent.get_key(), intent.to_pending(None).name);
+        let (may_be_recorded, is_first_attempt) = (Cell::new(false), Cell::new(true));
+        let record_intent = async || {
+            let mut stored = None;
+            if !is_first_attempt.replace(false) {
+                stored = context.get_entry(&key).await?;
+                let stored_intent = stored.as_ref().and_then(decode::<Intent>);
+                if let Some(own) = stored_intent.filter(|stored| stored.id == intent.id) {
+                    return Ok(Ok(own));
+                }
+                if let Some(outcome) = resolve_conflict(stored.as_ref()).await? {
+                    return Ok(Err(outcome));
+                }
+            }
+            let own_guard = Guard::Equals(key.clone(), stored.and_then(|entry| entry.value));
+            let guards = guards.iter().cloned().chain([own_guard]).collect();
+            let writes = vec![(key.clone(), Some(encode(&intent)))];
+            let was_uncertain = may_be_recorded.replace(true);
+            let result = commit(context, Transaction { guards, writes }).await;
+            may_be_recorded.set(was_uncertain || result != Err(StoreError::Conflict));
+            Ok(result.map(|()| Ok(intent.clone()))?)
+        };
+        let stored = match self.retry(record_intent).await {
+            Ok(Ok(stored)) => stored,
+            Ok(Err(outcome)) => return outcome,
+            Err(_) if may_be_recorded.get() => {
+                let cause = context.io.health.borrow().last_error.clone();
+                return Err(IntentError::UnknownOutcome(format!(
+                    "the store is unavailable ({}). The intent for {name} may have been recorded, \
+                     and then takes effect when the store returns: check then, or retry",
+                    cause.as_deref().unwrap_or("no answer within the timeout")
+                )));
+            }
+            Err(error) => return Err(error),
+        };
+        let (sender, receiver) = oneshot::channel();
+        start_driving(context, stored, self.deadline, Some(sender));
+        if let Some(Ok(outcome)) = context.io.run_until(self.deadline, receiver).await {
+            return outcome;
+        }
+        let cause =
+            context.intents.borrow().get(&intent.id).and_then(|known| known.last_error.clone());
+        Err(IntentError::Pending(format!(
+            "the intent for {name} is recorded but not finished ({}). It is retried until it is: \
+             see `qvol status`",
+            cause.as_deref().unwrap_or("the timeout passed")
+        )))
+    }
+
+    async fn create_volumes(
+        &self,
+        specs: Vec<VolumeSpec>,
+    ) -> Vec<Result<VolumeLocation, IntentError>> {
+        let placement_deadline = self.deadline.min(self.context.io.get_time() + PLACEMENT_TIMEOUT);
+        let create =
+            async |(index, spec)| (index, self.create_volume(spec, placement_deadline).await);
+        let creates = stream::iter(specs.into_iter().enumerate()).map(create);
+        let mut results: Vec<_> =
+            creates.buffer_unordered(MAX_CONCURRENT_CREATE_COUNT).collect().await;
+        results.sort_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    async fn create_volume(
+        &self,
+        spec: VolumeSpec,
+        placement_deadline: Duration,
+    ) -> Result<VolumeLocation, IntentError> {
+        let (context, name) = (self.context, spec.name.clone());
+        if self.retry(async || find_existing_volume(context, &name).await).await?.is_some() {
+            // Another node may have deleted it since the survey without reaching the store.
+            self.retry(async || survey_hosts(context, Duration::from_millis(100)).await).await?;
+            if self.retry(async || find_existing_volume(context, &name).await).await?.is_some() {
+                return Err(build_exists_error(&name));
+            }
+        }
+        self.wait_for_hosts(&spec, placement_deadline).await?;
+
+        let intent = context.build_intent(Action::Create { spec, placement: None });
+        let volume_key = get_volume_key(&name);
+        let resolve_conflict = async |stored: Option<&Entry>| {
+            if stored.and_then(decode::<Intent>).is_some() {
+                return Ok(Some(Err(build_exists_error(&name))));
+            }
+            let Some(entry) = context.get_entry(&volume_key).await? else { return Ok(None) };
+            let record = decode::<VolumeRecord>(&entry);
+            match record {
+                Some(record) if context.survey.borrow().volumes.is_deleted(record.volume) => {}
+                Some(record) => return Ok(Some(get_outcome(&intent, &name, &record))),
+                None => return Ok(Some(Err(build_exists_error(&name)))),
+            }
+            update_record(context, &name, Some(&entry)).await?;
+            Ok(None)
+        };
+        let guards = vec![Guard::Equals(volume_key.clone(), None)];
+        let location = self.submit_intent(intent.clone(), guards, resolve_conflict).await?;
+        location.ok_or_else(|| build_exists_error(&name))
+    }
+
+    async fn wait_for_hosts(
+        &self,
+        spec: &VolumeSpec,
+        deadline: Duration,
+    ) -> Result<(), IntentError> {
+        const RETRY_DELAY: Duration = Duration::from_millis(100);
+        let context = self.context;
+        // A batch gets here late, and still survives a survey that a busy host answered slowly.
+        let mut retry_count = 0;
+        loop {
+            let Err(cause) = context.survey.borrow().check_placement(&spec.nodes) else {
+                return Ok(());
+            };
+            let is_overdue = context.io.get_time() >= deadline && retry_count >= 3;
+            if is_overdue || context.io.get_time() >= self.deadline {
+                return Err(IntentError::Refused(format!(
+                    "cannot place volume {}: {cause}. See `qvol host list`",
+                    spec.name
+                )));
+            }
+            retry_count += 1;
+            self.retry(async || survey_hosts(context, RETRY_DELAY).await).await?;
+            context.io.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the location of the volume called `name`, from the store or else from the hosts.
+    async fn find_volume(&self, name: &str) -> Result<Option<VolumeLocation>, IntentError> {
+        let context = self.context;
+        let find = async || {
+            let entry = context.get_entry(&get_volume_key(name)).await?;
+            let stored = entry.as_ref().and_then(decode::<VolumeRecord>);
+            let is_repaired = context.sync.borrow().is_repaired;
+            let is_live =
+                |record: &VolumeRecord| !context.survey.borrow().volumes.is_deleted(record.volume);
+            let record = match stored {
+                Some(record) if is_repaired && is_live(&record) => Some(record),
+                _ => find_existing_volume(context, name).await?.or(stored.filter(is_live)),
+            };
+            Ok(record.map(|record| record.get_location()))
+        };
+        self.retry(find).await
+    }
+
+    async fn resize_volume(&self, name: String, size_bytes: u64) -> OperationResult {
+        // The record may be of a volume that a recovery has just superseded.
+        while let Some(location) = self.find_volume(&name).await? {
+            let volume = location.volume;
+            let action = Action::Resize { name: name.clone(), location, size_bytes };
+            let intent = self.context.build_intent(action);
+            match self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await {
+                Err(IntentError::NotFound(_)) => {
+                    self.context.survey.borrow_mut().volumes.mark_deleted(volume)
+                }
+                outcome => return outcome.map(|_| OperationReply::Done),
+            }
+        }
+        Err(build_not_found_error(&name))
+    }
+
+    async fn delete_volume(&self, name: String, force: bool) -> OperationResult {
+        let context = self.context;
+        while let Some(location) = self.find_volume(&name).await? {
+            // The volume is asked before any intent exists, so a refusal can leave none behind.
+            let result = match context.call_volume(&location, VolumeCall::GetStatus).await {
+                Err(CallError::Deleted) => {
+                    self.retry(
+                        async || Ok(record_deletion(context, &name, location.volume).await?),
+                    )
+                    .await?;
+                    continue;
+                }
+                Ok(_) => context.call_volume(&location, VolumeCall::Delete { force }).await,
+                Err(_) if force => Err(CallError::Timeout),
+                Err(_) => {
+                    return Err(IntentError::Unavailable(format!(
+                        "volume {name} has no reachable majority, so it may be attached. No intent \
+                         was recorded: retry, or use --force to delete it when a majority returns"
+                    )));
+                }
+            };
+            match result {
+                Err(CallError::Refused(cause)) => return Err(IntentError::Refused(cause)),
+                Ok(_) | Err(CallError::Deleted) => {
+                    // If this fails, the catalog follows the hosts' reports.
+                    let _ = self
+                        .retry(async || Ok(record_deletion(context, &name, location.volume).await?))
+                        .await;
+                }
+                Err(_) => {
+                    let intent = context.build_intent(Action::Delete {
+                        name: name.clone(),
+                        location,
+                        force,
+                    });
+                    self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await.map_err(|error| match error {
+                        IntentError::Unavailable(_) => IntentError::UnknownOutcome(format!(
+                            "neither volume {name} nor the store answered, and the volume may have \
+                             been deleted: retry"
+                        )),
+                        error => error,
+                    })?;
+                }
+            }
+            return Ok(OperationReply::Done);
+        }
+        self.retry(async || cancel_create(context, &name).await).await?
+    }
+
+    async fn set_draining(&self, host: String, is_draining: bool) -> OperationResult {
+        let context = self.context;
+        let catalog = self.retry(async || Ok(context.get_local_catalog().await?)).await?;
+        let node = NodeId::from_name(&host);
+        if !catalog.hosts.contains_key(&node) {
+            return Err(IntentError::NotFound(format!(
+                "host {host} is unknown: see `qvol host list`"
+            )));
+        }
+        let mut intent =
+            context.build_intent(Action::Drain { host: host.clone(), is_acknowledged: false });
+        if is_draining {
+            let others =
+                catalog.hosts.iter().filter(|(id, other)| **id != node && !other.is_draining);
+            let other_count = others.count();
+            let is_empty = catalog.volumes.values().all(|location| !location.nodes.contains(&node));
+            if other_count < REPLICA_COUNT && !is_empty {
+                return Err(IntentError::Refused(format!(
+                    "the volumes on host {host} need {REPLICA_COUNT} other hosts that are not \
+                     draining, and there are {other_count}: add a host or cancel another drain"
+                )));
+            }
+        } else {
+            let stored =
+                self.retry(async || Ok(context.get_entry(&intent.get_key()).await?)).await?;
+            let is_racing = stored.as_ref().and_then(decode::<Intent>).is_some_and(|stored| {
+                !matches!(stored.action, Action::Drain { is_acknowledged: true, .. })
+            });
+            intent.action = Action::CancelDrain { host, is_racing };
+        }
+        self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await?;
+        Ok(OperationReply::Done)
+    }
+}
+
+/// Answers a delete of `name`, which no volume has: removes a create that has no replicas yet.
+async fn cancel_create(context: &Rc<Context>, name: &str) -> Result<OperationResult, Failure> {
+    let Some(entry) = context.get_entry(&get_create_key(name)).await? else {
+        return Ok(Err(build_not_found_error(name)));
+    };
+    if let Some(Intent { action: Action::Create { placement: Some(_), .. }, .. }) = decode(&entry) {
+        return Ok(Err(IntentError::Refused(format!(
+            "volume {name} is being activated on its hosts: retry when it is listed"
+        ))));
+    }
+    let writes = vec![(entry.key.clone(), None)];
+    commit(context, Transaction { guards: vec![Guard::Equals(entry.key, entry.value)], writes })
+        .await?;
+    Ok(Ok(OperationReply::Done))
+}

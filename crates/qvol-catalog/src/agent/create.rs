@@ -1,0 +1,207 @@
+//! The two steps of a create: choose pending replicas, then activate exactly those.
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use qvol_core::{
+    CallError, HostCall, Member, NodeId, Reply, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
+};
+
+use super::{
+    context::{Context, Failure, build_reply_error},
+    intent::{Outcome, reload_intent, remove_intent, replace_intent, report_outcome},
+    io::Backoff,
+    survey::survey_hosts,
+    volume::finish_intent,
+};
+use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
+
+/// Volumes are thin, so a host only has to have room for their first writes.
+const MAX_REQUIRED_BYTES: u64 = 16 << 20;
+
+pub(super) fn build_exists_error(name: &str) -> IntentError {
+    IntentError::AlreadyExists(format!(
+        "volume {name} already exists or is being created: choose another name, or delete it first"
+    ))
+}
+
+/// The outcome of `intent`, given that `record` has its name.
+pub(super) fn get_outcome(intent: &Intent, name: &str, record: &VolumeRecord) -> Outcome {
+    let is_own = intent.get_volume_range().contains(&record.volume);
+    is_own.then(|| Some(record.get_location())).ok_or_else(|| build_exists_error(name))
+}
+
+/// Returns the volume that the hosts have under `name`, whatever the store says. Fails while the
+/// store is being repaired and too many hosts are missing to tell.
+pub(super) async fn find_existing_volume(
+    context: &Rc<Context>,
+    name: &str,
+) -> Result<Option<VolumeRecord>, Failure> {
+    let max_age = context.sync.borrow().get_poll_interval();
+    survey_hosts(context, max_age).await?;
+    loop {
+        let record = context.survey.borrow().volumes.find_volumes(name).next().cloned();
+        let Some(record) = record else { break };
+        if context.get_entry(&get_tombstone_key(record.volume)).await?.is_none() {
+            return Ok(Some(record));
+        }
+        context.survey.borrow_mut().volumes.mark_deleted(record.volume);
+    }
+    // A volume starts with two active replicas, so one missing host hides none.
+    match context.survey.borrow().count_missing_hosts() {
+        Some(count) if count <= 1 || context.sync.borrow().is_repaired => Ok(None),
+        _ => Err(Failure::Cluster(
+            "the store is new or restored, and its repair is waiting for unreachable hosts".into(),
+        )),
+    }
+}
+
+pub(super) async fn place_volume(
+    context: &Rc<Context>,
+    intent: &Intent,
+    spec: &VolumeSpec,
+) -> Result<Option<Intent>, Failure> {
+    let history = context.sync.borrow().history;
+    // A restored store can hold an intent that was finished, and whose volume was even deleted.
+    if let Some(record) = find_existing_volume(context, &spec.name).await? {
+        if intent.get_volume_range().contains(&record.volume)
+            && reload_intent(context, intent).await?.as_ref() != Some(intent)
+        {
+            return Err(StoreError::Conflict.into());
+        }
+        return remove_intent(context, intent, get_outcome(intent, &spec.name, &record)).await;
+    }
+    if context.survey.borrow().volumes.has_deleted_in(intent.get_volume_range()) {
+        return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
+    }
+
+    let (first, last) = intent.get_volume_range().into_inner();
+    let volume = VolumeId(context.io.rng.borrow_mut().u64(first.0..=last.0));
+    let members = create_pending_replicas(context, spec, volume).await?;
+    let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
+    let action = Action::Create { spec: spec.clone(), placement: Some((volume, members)) };
+    let placed = Intent { action, ..intent.clone() };
+    let mut backoff = Backoff::new();
+    // After a timeout the swap may still land, so the replicas stay until the intent has changed.
+    while context.sync.borrow().history == history {
+        let guards = vec![Guard::Equals(get_volume_key(&spec.name), None)];
+        let transaction = Transaction { guards, writes: Vec::new() };
+        let Err(error) = replace_intent(context, intent, Some(&placed), transaction).await else {
+            return Ok(Some(placed));
+        };
+        let keys = [intent.get_key(), get_volume_key(&spec.name)];
+        if let Ok((_, [stored, entry])) = context.get_entries([&keys[0], &keys[1]]).await {
+            let stored = stored.as_ref().and_then(decode::<Intent>);
+            if stored.as_ref() == Some(&placed) {
+                return Ok(stored);
+            }
+            let record = entry.as_ref().and_then(decode::<VolumeRecord>);
+            if stored.as_ref() != Some(intent) || entry.is_some() {
+                // Another node may have finished the intent with these very replicas.
+                if record.as_ref().is_none_or(|record| record.volume != volume) {
+                    discard_pending_replicas(context, volume, nodes);
+                }
+                if stored.as_ref() != Some(intent) {
+                    return Err(error.into());
+                }
+                let outcome = record.map(|record| get_outcome(intent, &spec.name, &record));
+                let outcome = outcome.unwrap_or_else(|| Err(build_exists_error(&spec.name)));
+                return remove_intent(context, intent, outcome).await;
+            }
+        }
+        backoff.wait(&context.io).await;
+    }
+    Err(StoreError::Conflict.into())
+}
+
+async fn create_pending_replicas(
+    context: &Rc<Context>,
+    spec: &VolumeSpec,
+    volume: VolumeId,
+) -> Result<Vec<Member>, Failure> {
+    let nodes =
+        context.survey.borrow_mut().choose_hosts(&spec.nodes, &mut context.io.rng.borrow_mut());
+    let nodes = nodes.map_err(Failure::Cluster)?;
+    let required_bytes = spec.size_bytes.min(MAX_REQUIRED_BYTES);
+    let create_replica = async |&node: &NodeId| {
+        let error =
+            match context.call_host(node, HostCall::CreateReplica { volume, required_bytes }).await
+            {
+                Ok(Reply::Replica(replica)) => return Ok(Member { replica, node }),
+                Ok(_) => build_reply_error(),
+                Err(error) => error,
+            };
+        if !matches!(error, CallError::Busy(_)) {
+            context.survey.borrow_mut().exclude_host(node);
+        }
+        Err(Failure::Cluster(format!("a host did not create its replica: {error}")))
+    };
+    let members: Result<_, _> =
+        join_all(nodes.iter().map(create_replica)).await.into_iter().collect();
+    members.inspect_err(|_| discard_pending_replicas(context, volume, nodes))
+}
+
+/// A host that misses this deletes its pending replica after an hour.
+fn discard_pending_replicas(context: &Rc<Context>, volume: VolumeId, nodes: Vec<NodeId>) {
+    context.spawn(async move |context| {
+        let discard = |node| context.call_host(node, HostCall::DiscardPendingReplica(volume));
+        join_all(nodes.into_iter().map(discard)).await;
+    });
+}
+
+pub(super) async fn activate_volume(
+    context: &Rc<Context>,
+    intent: &Intent,
+    spec: &VolumeSpec,
+    volume: VolumeId,
+    members: &[Member],
+) -> Result<Option<Intent>, Failure> {
+    let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
+    let activate = |member: &Member| {
+        context.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
+    };
+    let results = join_all(members.iter().map(activate)).await;
+    let missing_count =
+        results.iter().filter(|result| **result == Err(CallError::NotFound)).count();
+    let location = VolumeLocation::from(&config);
+    let record = match context.call_volume(&location, VolumeCall::GetStatus).await {
+        Ok(status) => VolumeRecord::from(&*status.config),
+        Err(CallError::Deleted) => {
+            return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
+        }
+        // The replicas expired or were wiped before they started, or the volume has moved on.
+        Err(_) if missing_count * 2 > members.len() => {
+            let record = find_existing_volume(context, &spec.name).await?;
+            if record.is_some() || missing_count < members.len() {
+                // What is left may be the last copy of data, so it keeps the name.
+                let message = format!(
+                    "volume {} lost most of its replicas: see `qvol volume show`, and recover it",
+                    spec.name
+                );
+                return remove_intent(context, intent, Err(IntentError::Refused(message))).await;
+            }
+            let action = Action::Create { spec: spec.clone(), placement: None };
+            let unplaced = Intent { action, ..intent.clone() };
+            replace_intent(context, intent, Some(&unplaced), Transaction::default()).await?;
+            return Ok(Some(unplaced));
+        }
+        Err(error) => return Err(Failure::Cluster(format!("the volume has not started: {error}"))),
+    };
+
+    let key = get_volume_key(&spec.name);
+    let guards =
+        vec![Guard::Equals(key.clone(), None), Guard::Equals(get_tombstone_key(volume), None)];
+    let transaction = Transaction { guards, writes: vec![(key, Some(encode(&record)))] };
+    let result = match replace_intent(context, intent, None, transaction).await {
+        // The reconciler wrote the record first, or the volume is deleted already.
+        Err(StoreError::Conflict) => finish_intent(context, intent, &spec.name, &record).await,
+        result => result,
+    };
+    // The volume is writable even if the store has just failed.
+    report_outcome(context, intent, Ok(Some(record.get_location())));
+    Ok(result.map(|()| None)?)
+}
+
+fn build_deleted_error(name: &str) -> IntentError {
+    IntentError::NotFound(format!("volume {name} was created and has been deleted since"))
+}

@@ -1,0 +1,178 @@
+//! The elected reconciler: finishes abandoned intents, repairs the catalog and compacts the store.
+//!
+//! Election only saves work. Every write is guarded, so two reconcilers at once are safe.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
+
+use qvol_core::REPLICA_COUNT;
+
+use super::{
+    commit::commit,
+    context::{CALL_TIMEOUT, Context, Failure},
+    drain::restore_drain_intents,
+    follow::follow_replicas,
+    intent::{adopt_intents, list_intents},
+    reporter::MAX_REPORTED_VOLUME_COUNT,
+    survey::survey_hosts,
+    sync::refresh,
+};
+use crate::{Entry, Guard, Revision, StoreRequest, Transaction, records::*};
+
+/// The reporter renews the lease every 10 to 17 s.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a repair waits for hosts that may hold every replica of some volume.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+/// The store keeps between one and two of these of history.
+const COMPACTION_INTERVAL: Duration = Duration::from_secs(60);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+const STATUS_PAGE_SIZE: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Election {
+    lease: Option<Entry>,
+    /// How long `lease` has been unchanged while the store answered. No two clocks are compared.
+    lease_age: Duration,
+    last_poll_time: Option<Duration>,
+    is_reconciling: Rc<Cell<bool>>,
+}
+
+impl Election {
+    /// Call after each poll.
+    pub async fn advance(&mut self, context: &Rc<Context>, is_available: bool) {
+        let now = context.io.get_time();
+        let last_poll_time =
+            std::mem::replace(&mut self.last_poll_time, is_available.then_some(now));
+        if !is_available {
+            return;
+        }
+        let lease = context.sync.borrow().leader.clone();
+        self.lease_age += now - last_poll_time.unwrap_or(now);
+        if lease != self.lease {
+            (self.lease, self.lease_age) = (lease, Duration::ZERO);
+        }
+        if context.sync.borrow().is_leader() {
+            if !self.is_reconciling.replace(true) {
+                let is_reconciling = self.is_reconciling.clone();
+                context.spawn(async move |context| {
+                    run_reconciler(context).await;
+                    is_reconciling.set(false);
+                });
+            }
+        } else if self.lease_age > LEASE_TIMEOUT {
+            self.lease_age = Duration::ZERO;
+            let holder = self.lease.as_ref().and_then(|entry| entry.value.clone());
+            let claim = Transaction {
+                guards: vec![Guard::Equals(LEADER_KEY.into(), holder)],
+                writes: vec![(LEADER_KEY.into(), Some(context.sync.borrow().host_name.clone()))],
+            };
+            // The next poll shows the outcome.
+            let _ = commit(context, claim).await;
+        }
+    }
+}
+
+#[derive(Default)]
+struct Reconciler {
+    start_time: Duration,
+    /// Of each status record that the survey has merged.
+    status_revisions: BTreeMap<String, Revision>,
+    /// The head revision, survey version and names being created at the last complete comparison.
+    followed: Option<(Revision, u64, BTreeSet<String>)>,
+    has_truncated_report: bool,
+    /// When to compact, and to which revision.
+    next_compaction: Option<(Duration, Revision)>,
+}
+
+/// Runs until this host loses the lease or the store's history changes.
+async fn run_reconciler(context: &Rc<Context>) {
+    tracing::info!("this node runs the reconciler");
+    let io = &context.io;
+    let history = context.sync.borrow().history;
+    let mut reconciler = Reconciler { start_time: io.get_time(), ..Reconciler::default() };
+    while context.sync.borrow().is_leader() && context.sync.borrow().history == history {
+        if let Err(error) = reconciler.run_pass(context, history).await {
+            tracing::debug!(%error, "a reconciler pass failed and will be retried");
+        }
+        let interval = context.sync.borrow().get_poll_interval();
+        let is_repaired = context.sync.borrow().is_repaired;
+        io.sleep(if is_repaired { interval.max(Duration::from_secs(1)) } else { interval / 2 })
+            .await;
+    }
+    context.intents.borrow_mut().retain(|_, progress| progress.is_active);
+}
+
+impl Reconciler {
+    async fn run_pass(&mut self, context: &Rc<Context>, history: u64) -> Result<(), Failure> {
+        // First, so that nothing else keeps the history from being compacted.
+        self.compact_history(context).await?;
+        let intents = list_intents(context).await?;
+        adopt_intents(context, &intents);
+        self.merge_status_records(context).await?;
+        let is_repaired = context.sync.borrow().is_repaired;
+        // The status records may be as old as a backup, so a new reconciler asks the hosts.
+        if !is_repaired || self.followed.is_none() {
+            survey_hosts(context, Duration::ZERO).await?;
+        } else if self.has_truncated_report {
+            survey_hosts(context, SURVEY_INTERVAL).await?;
+        }
+        let is_survey_complete = self.is_survey_complete(context);
+
+        let creating_names = intents.iter().filter_map(|intent| match &intent.action {
+            Action::Create { spec, .. } => Some(spec.name.clone()),
+            _ => None,
+        });
+        let head_revision = context.sync.borrow().head_revision;
+        let version = context.survey.borrow().volumes.version;
+        let inputs = (head_revision, version, creating_names.collect());
+        if self.followed.as_ref() != Some(&inputs) {
+            follow_replicas(context, &inputs.2).await?;
+            self.followed = Some(inputs);
+        }
+        if !is_repaired && is_survey_complete {
+            let writes = vec![(REPAIRED_KEY.into(), Some(encode(&history)))];
+            commit(context, Transaction { guards: Vec::new(), writes }).await?;
+            tracing::info!("the catalog is repaired");
+            refresh(context).await?;
+        }
+        restore_drain_intents(context, &intents).await
+    }
+
+    /// Whether some replica of every volume has been seen, or waiting longer is pointless.
+    fn is_survey_complete(&self, context: &Context) -> bool {
+        let survey = context.survey.borrow();
+        let elapsed = context.io.get_time() - self.start_time;
+        let max_missing_count = if elapsed > CALL_TIMEOUT { REPLICA_COUNT - 1 } else { 0 };
+        let has_seen_all = survey.count_hosts() >= REPLICA_COUNT
+            && survey.count_missing_hosts().is_some_and(|count| count <= max_missing_count);
+        has_seen_all || elapsed > REPAIR_TIMEOUT
+    }
+
+    async fn merge_status_records(&mut self, context: &Context) -> Result<(), Failure> {
+        let visit = |entry: Entry| {
+            if self.status_revisions.insert(entry.key.clone(), entry.revision)
+                != Some(entry.revision)
+                && let Some(report) = decode::<HostReport>(&entry)
+            {
+                self.has_truncated_report |= report.replicas.len() >= MAX_REPORTED_VOLUME_COUNT;
+                context.survey.borrow_mut().volumes.merge_report(report);
+            }
+        };
+        Ok(context.list_entries(STATUS_PREFIX, STATUS_PAGE_SIZE, visit).await?)
+    }
+
+    async fn compact_history(&mut self, context: &Context) -> Result<(), Failure> {
+        let now = context.io.get_time();
+        match self.next_compaction {
+            Some((time, _)) if now < time => return Ok(()),
+            Some((_, revision)) => drop(context.io.execute(StoreRequest::Compact(revision)).await?),
+            None => {}
+        }
+        self.next_compaction = Some((now + COMPACTION_INTERVAL, context.sync.borrow().revision));
+        Ok(())
+    }
+}

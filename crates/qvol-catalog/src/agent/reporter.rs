@@ -1,0 +1,89 @@
+//! Keeps this host's registration and status in the store true, with few writes.
+
+use std::{rc::Rc, time::Duration};
+
+use qvol_core::HostInfo;
+
+use super::{
+    commit::commit,
+    context::{Context, Failure},
+};
+use crate::{Entry, Guard, Transaction, records::*};
+
+/// The least time between two writes, failed ones included.
+const WRITE_INTERVAL: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Keeps two versions of a report within one transaction. The reconciler asks a host that reaches
+/// this many for the rest.
+pub(super) const MAX_REPORTED_VOLUME_COUNT: usize = 1000;
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    next_check_time: Duration,
+    /// `None` at the start and after a write, whose outcome may be unknown.
+    stored: Option<StoredRecords>,
+}
+
+struct StoredRecords {
+    history: u64,
+    host: Option<HostInfo>,
+    status: Option<Entry>,
+}
+
+impl Reporter {
+    pub async fn report_if_due(&mut self, context: &Rc<Context>) -> Result<(), Failure> {
+        let io = &context.io;
+        if io.get_time() < self.next_check_time {
+            return Ok(());
+        }
+        self.next_check_time = io.get_time() + CHECK_INTERVAL;
+        let (host, report) = build_report(context).await?;
+        let host_key = format!("{HOST_PREFIX}{}", host.name);
+        let status_key = format!("{STATUS_PREFIX}{}", host.name);
+        let history = context.sync.borrow().history;
+        let stored = match self.stored.take() {
+            Some(stored) if stored.history == history => stored,
+            _ => {
+                let (_, [host, status]) = context.get_entries([&host_key, &status_key]).await?;
+                StoredRecords { history, host: host.as_ref().and_then(decode), status }
+            }
+        };
+
+        // The guard makes a delayed write fail instead of undoing a later one.
+        let stored_value = stored.status.as_ref().and_then(|entry| entry.value.clone());
+        let guards = vec![Guard::Equals(status_key.clone(), stored_value)];
+        let mut transaction = Transaction { guards, writes: Vec::new() };
+        let stored_report = stored.status.as_ref().and_then(decode::<HostReport>);
+        if !stored_report.is_some_and(|stored| stored.is_equivalent(&report)) {
+            transaction.writes.push((status_key, Some(encode(&report))));
+        }
+        if stored.host.as_ref() != Some(&host) {
+            transaction.writes.push((host_key, Some(encode(&host))));
+        }
+        // The lease is renewed in the same transaction, so the reconciler writes no more often.
+        if context.sync.borrow().is_leader() {
+            transaction.guards.push(Guard::Equals(LEADER_KEY.into(), Some(host.name.clone())));
+            transaction.writes.push((LEADER_KEY.into(), Some(host.name)));
+        }
+        if transaction.writes.is_empty() {
+            self.stored = Some(stored);
+            return Ok(());
+        }
+        let jitter = io.generate_jitter(WRITE_INTERVAL / 5);
+        self.next_check_time = io.get_time() + WRITE_INTERVAL + jitter;
+        Ok(commit(context, transaction).await?)
+    }
+}
+
+async fn build_report(context: &Context) -> Result<(HostInfo, HostReport), Failure> {
+    let status = context.get_host_status(context.node).await?;
+    let mut report = HostReport::from(&*status);
+    report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
+    if !report.deleted_volumes.is_empty() {
+        let catalog = context.get_local_catalog().await?;
+        let listed = catalog.volumes.values().map(|location| location.volume);
+        let deleted = listed.filter(|volume| report.deleted_volumes.contains(volume));
+        report.deleted_volumes = deleted.take(MAX_REPORTED_VOLUME_COUNT).collect();
+    }
+    Ok((status.host, report))
+}

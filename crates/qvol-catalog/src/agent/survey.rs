@@ -1,0 +1,296 @@
+//! What the hosts themselves say: which volumes exist, and where there is room for more.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use qvol_core::{
+    HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, choose_host,
+};
+
+use super::context::{Context, Failure};
+use crate::records::{HostReport, VolumeRecord};
+
+/// Bounds the memory that replies take.
+const MAX_CONCURRENT_CALL_COUNT: usize = 128;
+/// After this long, a survey stops waiting for its last few hosts.
+const STRAGGLER_DELAY: Duration = Duration::from_millis(300);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The highest stamp seen of each volume, and the volumes known to be deleted.
+#[derive(Default)]
+pub(super) struct VolumeIndex {
+    /// A name has several volumes until the deletion of the older ones is reported.
+    by_name: BTreeMap<String, Vec<VolumeRecord>>,
+    deleted: BTreeSet<VolumeId>,
+    /// Counts the changes.
+    pub version: u64,
+}
+
+impl VolumeIndex {
+    pub fn merge_report(&mut self, report: HostReport) {
+        self.version += 1;
+        self.deleted.extend(report.deleted_volumes);
+        for replica in report.replicas {
+            self.deleted.extend(replica.record.recovered_from);
+            let records = self.by_name.entry(replica.name).or_default();
+            match records.iter_mut().find(|known| known.volume == replica.record.volume) {
+                Some(known) if known.stamp < replica.record.stamp => *known = replica.record,
+                Some(_) => {}
+                None => *records = [records.as_slice(), &[replica.record]].concat(),
+            }
+        }
+    }
+
+    pub fn mark_deleted(&mut self, volume: VolumeId) {
+        self.version += u64::from(self.deleted.insert(volume));
+    }
+
+    pub fn is_deleted(&self, volume: VolumeId) -> bool {
+        self.deleted.contains(&volume)
+    }
+
+    pub fn has_deleted_in(&self, range: std::ops::RangeInclusive<VolumeId>) -> bool {
+        self.deleted.range(range).next().is_some()
+    }
+
+    /// Returns the volumes called `name` that are not known to be deleted.
+    pub fn find_volumes(&self, name: &str) -> impl Iterator<Item = &VolumeRecord> {
+        let records = self.by_name.get(name).into_iter().flatten();
+        records.filter(|record| !self.is_deleted(record.volume))
+    }
+
+    pub fn list_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
+        let record = self.by_name.values().flatten().find(|record| record.volume == volume);
+        record.map(|record| record.nodes.clone()).unwrap_or_default()
+    }
+
+    pub fn list_names(&self) -> impl Iterator<Item = &String> {
+        self.by_name.keys()
+    }
+
+    pub fn prune_deleted(&mut self) {
+        self.by_name.retain(|_, records| {
+            records.retain(|record| !self.deleted.contains(&record.volume));
+            !records.is_empty()
+        });
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reachability {
+    Unknown,
+    Reachable,
+    Unreachable,
+}
+
+struct Observation {
+    host: HostInfo,
+    reachability: Reachability,
+    has_answered: bool,
+    is_being_asked: bool,
+    /// 0 if the host admits no replica.
+    free_bytes: u64,
+    replica_count: u64,
+}
+
+impl Observation {
+    fn is_eligible(&self) -> bool {
+        self.reachability == Reachability::Reachable
+            && !self.host.is_draining
+            && self.free_bytes > 0
+    }
+
+    /// Volumes are thin, so the replicas already there will claim their share of the free space.
+    fn get_weight(&self) -> u64 {
+        self.free_bytes / (self.replica_count + 1)
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.is_being_asked && self.reachability != Reachability::Unreachable
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub volumes: VolumeIndex,
+    hosts: BTreeMap<NodeId, Observation>,
+    completion_time: Option<Duration>,
+    /// Counts the resets, to discard replies that were requested before one.
+    generation: u64,
+}
+
+impl Survey {
+    pub fn reset(&mut self) {
+        *self = Self { generation: self.generation + 1, ..Self::default() };
+    }
+
+    pub fn release_if_idle(&mut self, now: Duration) {
+        if self.completion_time.is_some_and(|time| now > time + IDLE_TIMEOUT) {
+            self.reset();
+        }
+    }
+
+    /// Returns how many hosts have not answered since the last reset, or `None` if none was asked.
+    pub fn count_missing_hosts(&self) -> Option<usize> {
+        self.completion_time?;
+        Some(self.hosts.values().filter(|observation| !observation.has_answered).count())
+    }
+
+    pub fn count_hosts(&self) -> usize {
+        self.hosts.len()
+    }
+
+    /// Excludes `node` from placement until it answers a survey again.
+    pub fn exclude_host(&mut self, node: NodeId) {
+        if let Some(observation) = self.hosts.get_mut(&node) {
+            observation.reachability = Reachability::Unreachable;
+        }
+    }
+
+    /// Returns why `pinned` and the other hosts cannot hold a new volume now.
+    pub fn check_placement(&self, pinned: &[String]) -> Result<(), String> {
+        for name in pinned {
+            let problem = match self.hosts.get(&NodeId::from_name(name)) {
+                Some(observation) if observation.is_eligible() => continue,
+                None => "is unknown",
+                Some(observation) if observation.host.is_draining => "is draining",
+                Some(observation) if observation.reachability == Reachability::Reachable => {
+                    "is full"
+                }
+                Some(_) => "is unreachable or admits no replica",
+            };
+            return Err(format!("host {name} {problem}"));
+        }
+        let eligible = self.hosts.values().filter(|observation| observation.is_eligible());
+        match eligible.take(REPLICA_COUNT).count() {
+            REPLICA_COUNT => Ok(()),
+            count => Err(format!(
+                "a volume needs {REPLICA_COUNT} hosts that are reachable, not draining and not \
+                 full, and {count} of the {} known hosts qualify",
+                self.hosts.len()
+            )),
+        }
+    }
+
+    pub fn choose_hosts(
+        &mut self,
+        pinned: &[String],
+        rng: &mut fastrand::Rng,
+    ) -> Result<Vec<NodeId>, String> {
+        self.check_placement(pinned)?;
+        let mut nodes: Vec<_> = pinned.iter().map(|name| NodeId::from_name(name)).collect();
+        let eligible = self.hosts.iter().filter(|(_, observation)| observation.is_eligible());
+        let mut candidates =
+            Vec::from_iter(eligible.map(|(&node, observation)| PlacementCandidate {
+                node,
+                rack: &observation.host.rack,
+                weight: observation.get_weight(),
+            }));
+        while nodes.len() < REPLICA_COUNT {
+            candidates.retain(|candidate| !nodes.contains(&candidate.node));
+            let racks: Vec<_> =
+                nodes.iter().map(|node| self.hosts[node].host.rack.as_str()).collect();
+            // The better of two random choices balances far more evenly than one.
+            let choices = (0..2).filter_map(|_| choose_host(&candidates, &racks, rng));
+            let choice = choices.max_by_key(|node| self.hosts[node].get_weight());
+            nodes.push(choice.ok_or("too few hosts qualify")?);
+        }
+        for node in &nodes {
+            self.hosts.entry(*node).and_modify(|observation| observation.replica_count += 1);
+        }
+        Ok(nodes)
+    }
+
+    fn record_answer(&mut self, node: NodeId, status: Option<Box<HostStatus>>) {
+        let Some(observation) = self.hosts.get_mut(&node) else { return };
+        let Some(status) = status else {
+            observation.reachability = Reachability::Unreachable;
+            observation.is_being_asked = false;
+            return;
+        };
+        self.volumes.merge_report(HostReport::from(&*status));
+        *observation = Observation {
+            reachability: Reachability::Reachable,
+            has_answered: true,
+            is_being_asked: false,
+            free_bytes: if status.space.is_full { 0 } else { status.space.free_bytes },
+            replica_count: status.replicas.len() as u64,
+            host: status.host,
+        };
+    }
+}
+
+/// Asks all hosts for their status, unless that was done within `max_age`. Hosts that were
+/// unreachable are asked too, but not waited for.
+pub(super) async fn survey_hosts(context: &Rc<Context>, max_age: Duration) -> Result<(), Failure> {
+    let io = &context.io;
+    let oldest_time = io.get_time().saturating_sub(max_age);
+    let is_fresh =
+        || context.survey.borrow().completion_time.is_some_and(|time| time > oldest_time);
+    if is_fresh() {
+        return Ok(());
+    }
+    let _lock = context.survey_lock.lock().await;
+    while !is_fresh() {
+        let hosts = context.get_local_catalog().await?.hosts;
+        let generation = start_calls(context, hosts.values());
+        let straggler_time = io.get_time() + STRAGGLER_DELAY;
+        let max_straggler_count = (hosts.len() / 50).max(REPLICA_COUNT - 1);
+        loop {
+            io.sleep(Duration::from_millis(2)).await;
+            let mut survey = context.survey.borrow_mut();
+            if survey.generation != generation {
+                break;
+            }
+            let awaited = survey.hosts.values_mut().filter(|observation| observation.is_awaited());
+            let awaited: Vec<_> = awaited.collect();
+            let is_overdue =
+                io.get_time() >= straggler_time && awaited.len() <= max_straggler_count;
+            if awaited.is_empty() || is_overdue {
+                for straggler in awaited {
+                    straggler.reachability = Reachability::Unreachable;
+                }
+                survey.completion_time = Some(io.get_time());
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the survey's generation.
+fn start_calls<'a>(context: &Rc<Context>, hosts: impl Iterator<Item = &'a HostInfo>) -> u64 {
+    let mut survey = context.survey.borrow_mut();
+    let generation = survey.generation;
+    let mut nodes = Vec::new();
+    for host in hosts {
+        let observation = survey.hosts.entry(host.get_id()).or_insert_with(|| Observation {
+            host: host.clone(),
+            reachability: Reachability::Unknown,
+            has_answered: false,
+            is_being_asked: false,
+            free_bytes: 0,
+            replica_count: 0,
+        });
+        if !std::mem::replace(&mut observation.is_being_asked, true) {
+            nodes.push((observation.reachability == Reachability::Unreachable, host.get_id()));
+        }
+    }
+    // Unreachable hosts go last, because each holds a slot for a whole timeout.
+    nodes.sort_unstable();
+    context.spawn(async move |context| {
+        let ask_host = async |(_, node)| {
+            let status = context.get_host_status(node).await.ok();
+            let mut survey = context.survey.borrow_mut();
+            if survey.generation == generation {
+                survey.record_answer(node, status);
+            }
+        };
+        stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_CALL_COUNT, ask_host).await;
+    });
+    generation
+}

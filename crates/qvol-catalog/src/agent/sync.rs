@@ -1,0 +1,290 @@
+//! Polls the store, notices that it was wiped or restored, and keeps the node's catalog current.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use qvol_core::{Call, CatalogSnapshot, HostInfo};
+
+use super::{
+    context::{CALL_TIMEOUT, Context, Failure},
+    reconciler::Election,
+    reporter::Reporter,
+};
+use crate::{
+    Entry, Guard, MAX_OPERATION_COUNT, Revision, StoreError, StoreRequest, StoreState, Transaction,
+    records::*,
+};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// Holds the store's load at 125 polls a second between those bounds.
+const POLL_INTERVAL_PER_HOST: Duration = Duration::from_millis(8);
+pub(super) const PAGE_SIZE: usize = 1000;
+/// How long a cached name outlives a full sync that has neither it nor its tombstone. The store may
+/// have been restored while no node ran, and the reconciler needs an election and a survey.
+const RETENTION: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct SyncState {
+    /// [`Identity::history`], or 0 before the first poll.
+    pub history: u64,
+    pub is_repaired: bool,
+    /// The store's revision at the last poll.
+    pub revision: Revision,
+    /// The latest known write of [`HEAD_KEY`].
+    pub head_revision: Revision,
+    pub leader: Option<Entry>,
+    pub host_name: String,
+    identity_value: Option<String>,
+    host_count: usize,
+    /// The node's catalog has every change through this revision of `history`.
+    applied_revision: Option<Revision>,
+    retained_names: BTreeSet<String>,
+    retention_deadline: Duration,
+    started_poll_count: u64,
+    last_successful_poll: u64,
+}
+
+impl SyncState {
+    pub fn get_poll_interval(&self) -> Duration {
+        (POLL_INTERVAL_PER_HOST * self.host_count as u32)
+            .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
+    }
+
+    /// These fail in a store that lacks a catalog change that this agent has seen, so that the
+    /// agent cannot hide a restore by writing to it.
+    pub fn get_history_guards(&self) -> [Guard; 2] {
+        [
+            Guard::Equals(IDENTITY_KEY.into(), self.identity_value.clone()),
+            Guard::WrittenSince(HEAD_KEY.into(), self.head_revision),
+        ]
+    }
+
+    pub fn record_own_change(&mut self, history_guards: &[Guard; 2], revision: Revision) {
+        if history_guards[0] == self.get_history_guards()[0] {
+            self.head_revision = self.head_revision.max(revision);
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.leader.as_ref().is_some_and(|entry| entry.value.as_ref() == Some(&self.host_name))
+    }
+}
+
+pub(super) async fn run_polling(context: &Rc<Context>) {
+    let io = &context.io;
+    let (mut reporter, mut election) = (Reporter::default(), Election::default());
+    // A fleet that starts at once spreads its full syncs over one interval.
+    let _ = read_local_catalog(context).await;
+    let spread = context.sync.borrow().get_poll_interval() - MIN_POLL_INTERVAL;
+    io.sleep(io.generate_jitter(spread)).await;
+    loop {
+        let is_available = refresh(context).await.is_ok();
+        election.advance(context, is_available).await;
+        if is_available && let Err(error) = reporter.report_if_due(context).await {
+            tracing::debug!(%error, "the host's report failed and will be retried");
+        }
+        if !context.sync.borrow().is_leader() {
+            context.survey.borrow_mut().release_if_idle(io.get_time());
+        }
+        let interval = context.sync.borrow().get_poll_interval();
+        // After one failure the store's client has moved to another member, so try that at once.
+        let is_failing_over = io.health.borrow().consecutive_failure_count == 1;
+        let delay = if is_failing_over { Duration::ZERO } else { interval * 3 / 4 };
+        io.sleep(delay + io.generate_jitter(interval / 4)).await;
+    }
+}
+
+/// Returns once a poll that started after this call has succeeded, or this call's own has failed.
+pub(super) async fn refresh(context: &Context) -> Result<(), Failure> {
+    let earlier_poll_count = context.sync.borrow().started_poll_count;
+    let _lock = context.sync_lock.lock().await;
+    if context.sync.borrow().last_successful_poll > earlier_poll_count {
+        return Ok(());
+    }
+    context.sync.borrow_mut().started_poll_count += 1;
+    let catalog = read_local_catalog(context).await?;
+    let head_revision = poll_identity(context).await?;
+    // Until the repair ends, the node's cache is newer than the store.
+    if context.sync.borrow().is_repaired {
+        update_local_catalog(context, catalog, head_revision).await?;
+    }
+    let mut state = context.sync.borrow_mut();
+    state.last_successful_poll = state.started_poll_count;
+    Ok(())
+}
+
+async fn read_local_catalog(context: &Context) -> Result<CatalogSnapshot, Failure> {
+    let catalog = context.get_local_catalog().await?;
+    let own_host = catalog.hosts.get(&context.node);
+    let own_host = own_host.ok_or_else(|| Failure::Cluster("this node is not a host".into()))?;
+    let mut state = context.sync.borrow_mut();
+    state.host_name.clone_from(&own_host.name);
+    state.host_count = catalog.hosts.len();
+    Ok(catalog)
+}
+
+/// Starts a new history if the store is empty or has gone back. Returns the revision of the head.
+async fn poll_identity(context: &Context) -> Result<Revision, StoreError> {
+    let io = &context.io;
+    loop {
+        // Taken before the request, because a concurrent commit advances it.
+        let known_head_revision = context.sync.borrow().head_revision;
+        let keys = [IDENTITY_KEY, HEAD_KEY, REPAIRED_KEY, LEADER_KEY];
+        let (revision, [identity, head, repaired, leader]) = context.get_entries(keys).await?;
+        let history = read_history(context, identity.as_ref())?;
+        let identity_value = identity.and_then(|entry| entry.value);
+        let head_revision = head.map_or(0, |entry| entry.revision);
+        let transaction = {
+            let mut state = context.sync.borrow_mut();
+            let has_gone_back = revision < state.revision || head_revision < known_head_revision;
+            let is_continuous = history == state.history && !has_gone_back;
+            if history > 0 && head_revision > 0 && (is_continuous || history > state.history) {
+                if !is_continuous {
+                    (state.applied_revision, state.head_revision) = (None, 0);
+                    context.survey.borrow_mut().reset();
+                }
+                state.history = history;
+                state.identity_value = identity_value;
+                state.revision = revision;
+                state.head_revision = state.head_revision.max(head_revision);
+                state.is_repaired = repaired.as_ref().and_then(decode) == Some(history);
+                let mut health = io.health.borrow_mut();
+                health.is_repairing = !state.is_repaired;
+                health.reconciler = leader.as_ref().and_then(|entry| entry.value.clone());
+                state.leader = leader;
+                return Ok(head_revision);
+            }
+            // The clock only makes it likely that a node that knows no history raises it at once.
+            let history = (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
+            let identity = Identity { format_version: FORMAT_VERSION, history };
+            Transaction {
+                guards: vec![Guard::Equals(IDENTITY_KEY.into(), identity_value)],
+                writes: vec![
+                    (IDENTITY_KEY.into(), Some(encode(&identity))),
+                    (HEAD_KEY.into(), Some("{}".into())),
+                    (LEADER_KEY.into(), Some(state.host_name.clone())),
+                ],
+            }
+        };
+        match io.execute(StoreRequest::Commit(transaction)).await {
+            Ok(_) => tracing::info!("the store is new or restored; repairing it from the replicas"),
+            Err(StoreError::Conflict) => io.sleep(Duration::from_millis(10)).await,
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Returns 0 if the identity is absent or damaged.
+fn read_history(context: &Context, entry: Option<&Entry>) -> Result<u64, StoreError> {
+    let Some(identity) = entry.and_then(decode::<Identity>) else { return Ok(0) };
+    if identity.format_version == FORMAT_VERSION {
+        return Ok(identity.history);
+    }
+    let cause = format!(
+        "the catalog has format version {}, and this node reads only {FORMAT_VERSION}: upgrade it",
+        identity.format_version
+    );
+    let mut health = context.io.health.borrow_mut();
+    (health.state, health.last_error) = (StoreState::Unavailable, Some(cause.clone()));
+    Err(StoreError::Unavailable(cause))
+}
+
+async fn update_local_catalog(
+    context: &Context,
+    cached: CatalogSnapshot,
+    head_revision: Revision,
+) -> Result<(), Failure> {
+    let now = context.io.get_time();
+    let (applied_revision, mut revision) = {
+        let state = context.sync.borrow();
+        (state.applied_revision, state.revision)
+    };
+    // The node merges hosts, so only the changed ones are sent. The volumes are copied on write.
+    let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes: cached.volumes.clone() };
+    let changes = match applied_revision {
+        Some(after) if head_revision <= after => Ok(Vec::new()),
+        Some(after) => {
+            let prefix = CATALOG_PREFIX.into();
+            let request = StoreRequest::ReadChanges { prefix, after, through: head_revision };
+            context.io.execute(request).await.map(|reply| {
+                revision = revision.max(reply.revision);
+                reply.entries
+            })
+        }
+        None => Err(StoreError::Compacted),
+    };
+    match changes {
+        Ok(entries) => {
+            let mut state = context.sync.borrow_mut();
+            for entry in entries {
+                if let Some(name) = apply_entry(&mut catalog, &entry) {
+                    state.retained_names.remove(name);
+                }
+            }
+            if now >= state.retention_deadline {
+                for name in &state.retained_names {
+                    Arc::make_mut(&mut catalog.volumes).remove(name);
+                }
+            }
+        }
+        Err(StoreError::Compacted) => catalog = read_full_catalog(context, &cached).await?,
+        Err(error) => return Err(error.into()),
+    }
+    if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
+        context.io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
+    }
+    let mut state = context.sync.borrow_mut();
+    state.applied_revision = Some(revision);
+    if now >= state.retention_deadline {
+        state.retained_names.clear();
+    }
+    Ok(())
+}
+
+/// The pages are of different revisions. The next incremental sync replays what changed meanwhile.
+async fn read_full_catalog(
+    context: &Context,
+    cached: &CatalogSnapshot,
+) -> Result<CatalogSnapshot, StoreError> {
+    let mut catalog = CatalogSnapshot::default();
+    let visit = |entry| {
+        apply_entry(&mut catalog, &entry);
+    };
+    context.list_entries(CATALOG_PREFIX, PAGE_SIZE, visit).await?;
+    let missing = cached.volumes.iter().filter(|(name, _)| !catalog.volumes.contains_key(*name));
+    let mut missing: BTreeMap<_, _> =
+        missing.map(|cached| (get_tombstone_key(cached.1.volume), cached)).collect();
+    if !missing.is_empty() {
+        let keys = missing.keys().take(MAX_OPERATION_COUNT).cloned().collect();
+        for tombstone in context.io.execute(StoreRequest::Get(keys)).await?.entries {
+            missing.remove(&tombstone.key);
+        }
+    }
+    let retained = missing.values().map(|&(name, location)| (name.clone(), location.clone()));
+    Arc::make_mut(&mut catalog.volumes).extend(retained);
+    let mut state = context.sync.borrow_mut();
+    state.retained_names = missing.values().map(|&(name, _)| name.clone()).collect();
+    state.retention_deadline = context.io.get_time() + RETENTION;
+    Ok(catalog)
+}
+
+/// Returns the volume's name, if `entry` is of a volume.
+fn apply_entry<'a>(catalog: &mut CatalogSnapshot, entry: &'a Entry) -> Option<&'a str> {
+    if entry.key.starts_with(HOST_PREFIX) {
+        let host: HostInfo = decode(entry)?;
+        Arc::make_mut(&mut catalog.hosts).insert(host.get_id(), host);
+        return None;
+    }
+    let name = entry.key.strip_prefix(VOLUME_PREFIX)?;
+    let volumes = Arc::make_mut(&mut catalog.volumes);
+    match decode::<VolumeRecord>(entry) {
+        Some(record) => volumes.insert(name.into(), record.get_location()),
+        None => volumes.remove(name),
+    };
+    Some(name)
+}

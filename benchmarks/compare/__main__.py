@@ -3,7 +3,7 @@
 The systems take turns, each on a new cluster on loopback, so only one has data on the
 disk at a time. A turn counts only if its data verifies and its replicas are complete.
 Needs the Debian packages fio, nbdkit, ceph-mon, ceph-osd and ceph-common, and for
-Vitastor etcd-server, etcd-client and nodejs.
+Vitastor etcd-server, etcd-client, nodejs and lp-solve.
 """
 
 import argparse

@@ -240,10 +240,10 @@ class Vitastor(System):
             "bind_address": "127.0.0.1",
             "enable_prometheus": False,
             "use_rdma": False,
-            "immediate_commit": immediate_commit,
         }
+        durability = ["--immediate_commit", immediate_commit]
         if self.mode == "directsync":
-            config |= {"data_io": "directsync", "disable_data_fsync": True}
+            durability += ["--data_io", "directsync", "--disable_data_fsync", "true"]
         self.get_config_path().write_text(json.dumps(config))
         config_options = ["--config_path", self.get_config_path()]
         monitor = self.binaries / "mon/mon-main.js"
@@ -254,21 +254,19 @@ class Vitastor(System):
             create_device_file(device, get_device_mib(volumes))
             layout_tool = [self.binaries / "vitastor-disk", "simple-offsets"]
             layout = json.loads(run_command(*layout_tool, device, "--format", "json"))
-            options = {"osd_num": number, "data_device": device, **layout}
+            options = {"osd_num": number, **layout}
             words = [word for k, v in options.items() for word in (f"--{k}", v)]
+            words += durability
             osd = self.binaries / "vitastor-osd"
             self.start_server(cleanup, f"osd{number}", osd, *config_options, *words)
 
         run_in_parallel(start_osd, range(1, REPLICA_COUNT + 1))
-        wait_until(
-            "Vitastor's OSDs are up",
-            lambda: self.get_status()["osd_up"] == REPLICA_COUNT,
-        )
         pool_options = (
             f"--pg_size {REPLICA_COUNT} --pg_minsize {REPLICA_COUNT} --failure_domain osd "
             f"--pg_count {PLACEMENT_GROUP_COUNT} --immediate_commit {immediate_commit}"
         )
-        self.run_cli("create-pool", "pool", *pool_options.split())
+        create_pool = ["create-pool", "pool", *pool_options.split()]
+        wait_until("the OSDs can hold a pool", lambda: bool(self.run_cli(*create_pool)))
         for volume in volumes:
             self.run_cli("create", "-s", f"{volume.size_mib}M", volume.name)
         wait_until("Vitastor's placement groups are active", self.are_groups_active)

@@ -200,6 +200,7 @@ impl Run {
         }
         let replicas =
             self.world.list_volumes().flat_map(|volume| self.world.list_replicas(volume, host));
+        self.forgetful_disk_count += 1;
         self.forgetful_replicas.extend(replicas.map(|member| member.replica));
         match fault {
             Fault::Wipe => self.disturb_node(host, |world| world.wipe_disk(host)),

@@ -12,8 +12,8 @@ use qvol_core::{HostCall, IoError, VolumeConfig};
 
 pub use self::plan::{Fault, Plan};
 use crate::{
-    Access, ClientIndex, DiskSnapshot, LinkConditions, NodeIndex, Outcome, RuleId, VolumeIndex,
-    World, from_millis, random::Draw,
+    Access, ClientIndex, DiskSnapshot, LinkConditions, NodeIndex, Outcome, RuleId,
+    SECTORS_PER_BLOCK, VolumeIndex, World, from_millis, random::Draw,
 };
 
 /// The promise: a volume is writable within this time of a majority returning.
@@ -52,8 +52,9 @@ struct Run {
     readers: Vec<ClientIndex>,
     repairs: Vec<(Duration, Repair)>,
     snapshot: Option<DiskSnapshot>,
-    /// Replicas that have lost state, or will at a sync error. Each volume may have one such voter.
+    /// Replicas that may have lost state. Each volume may have one such voter.
     forgetful_replicas: Vec<qvol_core::ReplicaId>,
+    forgetful_disk_count: usize,
     rotten_blocks: Vec<(VolumeIndex, u64)>,
     deleted_volume: Option<VolumeIndex>,
     summary: Summary,
@@ -90,6 +91,7 @@ impl Run {
             repairs: Vec::new(),
             snapshot: None,
             forgetful_replicas: Vec::new(),
+            forgetful_disk_count: 0,
             rotten_blocks: Vec::new(),
             deleted_volume: None,
             summary: Summary::default(),
@@ -172,6 +174,21 @@ impl Run {
             && has_quorum(self.world.get_config(volume))
     }
 
+    /// Whether an unanswered write changes part of a rotten block. It blocks while the intact copy is
+    /// unreachable, and so does the next writer.
+    fn may_wait_for_intact_copy(&self, volume: VolumeIndex) -> bool {
+        self.world.list_requests().iter().any(|request| {
+            let is_rotten_patch = |sector: u64| {
+                !sector.is_multiple_of(SECTORS_PER_BLOCK)
+                    && self.rotten_blocks.contains(&(volume, sector / SECTORS_PER_BLOCK))
+            };
+            request.volume == self.world.get_volume(volume).id
+                && request.access.is_write()
+                && matches!(request.outcome, None | Some(Outcome::Abandoned))
+                && (is_rotten_patch(request.sectors.start) || is_rotten_patch(request.sectors.end))
+        })
+    }
+
     /// Draws a smallest set of hosts that is a quorum of `volume`.
     fn draw_majority(&mut self, volume: VolumeIndex) -> Vec<NodeIndex> {
         let mut hosts: Vec<_> = self.world.list_hosts().collect();
@@ -233,7 +250,7 @@ impl Run {
                 Some(_) => self.world.remove_client(client),
                 None => {
                     break assert!(
-                        !self.has_majority(volume),
+                        !self.has_majority(volume) || self.may_wait_for_intact_copy(volume),
                         "volume{volume} has a majority, and is not writable"
                     );
                 }
@@ -268,8 +285,10 @@ impl Run {
             }
             self.world.check_replicas_are_identical(volume);
         }
-        if let Some(volume) =
-            self.deleted_volume.filter(|volume| self.world.get_config(*volume).is_deleted)
+        // Tombstones are not replaced, so two disks that forget can take both that a quorum has.
+        if let Some(volume) = self.deleted_volume
+            && self.world.get_config(volume).is_deleted
+            && self.forgetful_disk_count < 2
         {
             self.world.wait_until_replica_count(volume, 0);
         }

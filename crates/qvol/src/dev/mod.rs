@@ -163,11 +163,14 @@ impl LocalCluster {
         let nodes = self.list_nodes();
         self.start_nodes(&nodes)?;
         let client = self.connect()?;
-        wait_until("the nodes have not all found each other", || {
+        wait_until("the nodes have not all found each other and the store", || {
             nodes.iter().try_for_each(Daemon::check_running)?;
-            let hosts = client.list_hosts().unwrap_or_default();
-            Ok(hosts.iter().filter(|host| host.state != HostState::Unreachable).count()
-                >= nodes.len())
+            Ok(client.get_status().is_ok_and(|status| {
+                let hosts = status.hosts.iter().filter(|host| host.state != HostState::Unreachable);
+                hosts.count() >= nodes.len()
+                    && status.store.is_available
+                    && !status.store.is_repairing
+            }))
         })
     }
 

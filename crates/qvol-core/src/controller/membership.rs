@@ -149,7 +149,9 @@ impl Controller {
             self.get_follower(member)
                 .is_some_and(|follower| follower.get_state(context) == MemberState::Complete)
         };
-        if is_complete(learner) && has_majority(&next_voters, is_complete) {
+        // Without a durable config the learner would have no vote after a power loss.
+        let has_config = follower.stamp.epoch == self.get_epoch();
+        if has_config && is_complete(learner) && has_majority(&next_voters, is_complete) {
             self.propose_config(context, None, |config| {
                 config.learners.clear();
                 config.next_voters = next_voters;

@@ -17,6 +17,9 @@ pub(super) const CHUNK_BYTES: u32 = 1 << 20;
 /// A chunk can wait behind others at a source that is throttled to its minimum rate.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = from_millis(100);
+/// How long a learner waits for its source's corrupt blocks to be repaired. The voter that it
+/// replaces may hold their only intact copy.
+const REPAIR_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Hash)]
 struct Chunk {
@@ -35,6 +38,8 @@ pub(super) struct Resync {
     chunk: Option<Chunk>,
     retry_at: Duration,
     advanced_at: Option<Duration>,
+    /// Since when the chunk at the cursor has had corrupt blocks.
+    corrupt_since: Option<Duration>,
     copied_bytes: u64,
 }
 
@@ -107,6 +112,7 @@ impl Replica {
                         chunk: None,
                         retry_at: context.now,
                         advanced_at: None,
+                        corrupt_since: None,
                         copied_bytes: 0,
                     });
                 }
@@ -162,7 +168,14 @@ impl Replica {
         let Some(resync) = &mut self.resync else { return };
         let Some(chunk) = &mut resync.chunk else { return };
         let payload_bytes: usize = runs.iter().map(BlockRun::get_payload_bytes).sum();
-        if !(is_complete || chunk.is_quorum)
+        let is_learner =
+            self.record.config.as_ref().is_some_and(|config| !config.has_voter(self.id));
+        let is_repair_pending = |since| context.get_elapsed(since) < REPAIR_WAIT;
+        let needs_repair = is_learner
+            && runs.iter().any(BlockRun::is_corrupt)
+            && is_repair_pending(*resync.corrupt_since.get_or_insert(context.now));
+        if needs_repair
+            || !(is_complete || chunk.is_quorum)
             || !runs.iter().all(BlockRun::is_well_formed)
             || (!runs.is_empty() && disk.storage.repair_blocks(self.id, runs).is_err())
         {
@@ -177,6 +190,8 @@ impl Replica {
         resync.cursor.next_block = chunk.next_block;
         resync.chunk = None;
         resync.advanced_at = Some(context.now);
+        // Once a wait has been in vain there is no other, so that the resync ends.
+        resync.corrupt_since.take_if(|since| is_repair_pending(*since));
         if resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS {
             self.finish_resync(context, disk);
         } else if payload_bytes > 0 {

@@ -91,6 +91,8 @@ pub(crate) struct Ledger {
     durable_records: BTreeMap<ReplicaId, Arc<ReplicaRecord>>,
     /// Only configs are tracked, for runs whose entries would not fit in memory.
     pub skips_entries: bool,
+    /// The distinct configs saved so far, of all volumes.
+    pub config_count: usize,
 }
 
 impl Ledger {
@@ -103,6 +105,7 @@ impl Ledger {
         match observation {
             Observation::RecordSaved(record) => {
                 let Some(config) = &record.config else { return };
+                self.config_count += usize::from(!ledger.configs.contains_key(&config.stamp));
                 let known = ledger.configs.entry(config.stamp).or_insert_with(|| config.clone());
                 assert_eq!(known, config, "two configs share a stamp");
             }

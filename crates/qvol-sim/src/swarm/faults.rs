@@ -2,7 +2,7 @@
 
 use std::{mem::discriminant, time::Duration};
 
-use qvol_core::{BLOCK_SIZE, Channel, Message, VolumeCall};
+use qvol_core::{BLOCK_SIZE, Channel, Message, ReplicaRequest, VolumeCall};
 
 use super::{Fault, Repair, Run};
 use crate::{
@@ -57,6 +57,19 @@ impl Run {
                 self.partition(&left, &right);
             }
             Fault::SelectiveLoss => self.intercept_selectively(),
+            Fault::LostEntries => {
+                let (mut rng, percent) = (self.rng.fork(), self.rng.draw_item(&[5, 30, 70]));
+                self.intercept_for_a_while(Action::Drop, move |message| {
+                    matches!(message, Message::ToReplica(_, ReplicaRequest::Append { .. }))
+                        && rng.draw_percent(percent)
+                });
+            }
+            Fault::BlockedResync => {
+                let action = self.rng.draw_item(&[Action::Drop, Action::Hold]);
+                self.intercept_for_a_while(action, |message| {
+                    message.get_channel() == Channel::Resync
+                });
+            }
             Fault::Flapping => self.flap_links(node),
             Fault::LinkReset => self.world.reset_links(node),
             Fault::BadLinks => self.degrade_links(),
@@ -147,6 +160,14 @@ impl Run {
             }
         };
         let action = self.rng.draw_item(&[Action::Drop, Action::Hold, Action::Duplicate]);
+        self.intercept_for_a_while(action, filter);
+    }
+
+    fn intercept_for_a_while(
+        &mut self,
+        action: Action,
+        filter: impl FnMut(&Message) -> bool + 'static,
+    ) {
         let [senders, receivers] =
             [(); 2].map(|()| if self.rng.bool() { self.draw_side() } else { ANY.to_vec() });
         let rule = self.world.intercept(action, &senders, &receivers, filter);

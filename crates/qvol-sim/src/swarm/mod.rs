@@ -130,25 +130,37 @@ impl Run {
         let end_time = self.world.get_time() + self.plan.fault_duration;
         while self.world.get_time() < end_time {
             let gap = self.rng.draw_scale(self.plan.min_fault_gap, self.plan.max_fault_gap);
-            self.run_for(gap);
+            if self.rng.draw_percent(self.plan.aimed_fault_percent) {
+                let config_count = self.world.ledger.config_count;
+                self.run_until(gap, |world| world.ledger.config_count > config_count);
+                let delay = self.rng.draw_duration(self.plan.links.latency[1] * 4);
+                self.run_for(delay);
+            } else {
+                self.run_for(gap);
+            }
             let fault = self.rng.draw_item(&self.plan.faults);
             self.inject_fault(fault);
         }
     }
 
-    /// Runs the world, and ends the faults whose time is up.
     fn run_for(&mut self, duration: Duration) {
-        let end_time = self.world.get_time() + duration;
+        self.run_until(duration, |_| false);
+    }
+
+    /// Runs the world until `condition` or `timeout`, and ends the faults whose time is up.
+    fn run_until(&mut self, timeout: Duration, condition: impl Fn(&World) -> bool) {
+        let end_time = self.world.get_time() + timeout;
         self.repairs.sort_by_key(|(time, _)| std::cmp::Reverse(*time));
-        while let Some((time, repair)) = self.repairs.pop_if(|(time, _)| *time <= end_time) {
-            self.world.run_for(time.saturating_sub(self.world.get_time()));
-            match repair {
-                Repair::Node(node) => self.world.restore_node(node),
-                Repair::Rules(rules) => self.world.remove_rules(&rules),
-                Repair::Links => self.world.link_conditions = self.plan.links,
+        loop {
+            let next_time = self.repairs.last().map_or(end_time, |(time, _)| end_time.min(*time));
+            self.world.try_run_until(next_time.saturating_sub(self.world.get_time()), &condition);
+            match self.repairs.pop_if(|(time, _)| *time <= self.world.get_time()) {
+                Some((_, Repair::Node(node))) => self.world.restore_node(node),
+                Some((_, Repair::Rules(rules))) => self.world.remove_rules(&rules),
+                Some((_, Repair::Links)) => self.world.link_conditions = self.plan.links,
+                None => return,
             }
         }
-        self.world.run_for(end_time.saturating_sub(self.world.get_time()));
     }
 
     fn restore_nodes(&mut self, nodes: &[NodeIndex]) {

@@ -26,6 +26,10 @@ pub enum Fault {
     Partition,
     /// Of one kind of message, or one channel.
     SelectiveLoss,
+    /// Leaves holes in the replicas.
+    LostEntries,
+    /// Keeps the replicas stale.
+    BlockedResync,
     Flapping,
     LinkReset,
     /// Loss, duplication, reordering and a low bandwidth on every link.
@@ -49,7 +53,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    const ALL: [Self; 28] = {
+    const ALL: [Self; 30] = {
         use Fault::*;
         [
             Crash,
@@ -64,6 +68,8 @@ impl Fault {
             Isolation,
             Partition,
             SelectiveLoss,
+            LostEntries,
+            BlockedResync,
             Flapping,
             LinkReset,
             BadLinks,
@@ -102,6 +108,8 @@ pub struct Plan {
     pub fault_duration: Duration,
     pub min_fault_gap: Duration,
     pub max_fault_gap: Duration,
+    /// Faults that come just after a replica has saved a new config, if one does within the gap.
+    pub aimed_fault_percent: u32,
     pub max_outage: Duration,
 }
 
@@ -152,6 +160,7 @@ impl Plan {
             fault_duration: Duration::from_secs(rng.u64(3..=25)),
             min_fault_gap: rng.draw_item(&[from_micros(100), from_millis(20)]),
             max_fault_gap: from_millis(rng.draw_item(&[1000, 2000, 4000])),
+            aimed_fault_percent: rng.draw_item(&[0, 30, 80]),
             max_outage: from_millis(rng.draw_item(&[500, 3000, 8000, 25_000])),
         }
     }

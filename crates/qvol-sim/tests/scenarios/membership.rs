@@ -95,6 +95,30 @@ fn t08_an_entry_needs_the_quorum_in_force_when_it_commits() {
 }
 
 #[test]
+fn a_write_while_joint_needs_a_majority_of_both_sets_of_voters() {
+    for missing in [[B, C], [B, D]] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(E);
+            cluster.intercept(
+                Action::Drop,
+                &[D],
+                ANY,
+                match_reply!(Report(report) if report.durable_complete_index > 0),
+            );
+            cluster.start_move(C, D);
+            wait_until_joint(cluster);
+            let appends =
+                cluster.intercept(Action::Hold, ANY, &missing, match_request!(Append { .. }));
+            let write = cluster.start_write(client, X);
+            cluster.check_blocked(write, from_millis(100));
+            assert!(cluster.get_config(VOLUME).is_joint());
+            cluster.remove_rules(&[appends]);
+            cluster.finish_write(write);
+        });
+    }
+}
+
+#[test]
 fn t09_a_delayed_config_from_before_a_replica_joined_does_not_delete_it() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
@@ -289,5 +313,61 @@ fn a_move_to_a_full_host_is_refused() {
             matches!(&result, Err(CallError::Refused(reason)) if reason.contains("disk space")),
             "{result:?}"
         );
+    });
+}
+
+#[test]
+fn an_attachment_finds_a_volume_that_has_left_every_member_it_can_reach() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        cluster.set_paused(F, true);
+        for (from, to, voters) in [(B, D, [A, C, D]), (C, E, [A, D, E])] {
+            cluster.start_move(from, to);
+            cluster.wait_for_voters(&voters);
+            cluster.run_for(from_millis(100));
+        }
+        [A, B, C].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.set_paused(F, false);
+        assert!(cluster.time_write(client, X) < from_millis(5000));
+    });
+}
+
+#[test]
+fn a_learner_without_a_durable_config_gets_no_vote() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let configs = cluster.intercept(Action::Hold, &[A], &[D], match_request!(Configure(_)));
+        cluster.wipe_disk(B);
+        cluster.run_for(from_millis(2000));
+        cluster.start_move(C, D);
+        cluster.set_disk_stalled(D, true);
+        cluster.remove_rules(&[configs]);
+        cluster.run_for(from_millis(1000));
+        assert_eq!(cluster.get_counters(D).resyncs_completed, 1);
+
+        cluster.cut_power(D);
+        cluster.restart(A);
+        assert!(cluster.time_write(client, X) < from_millis(5000));
+    });
+}
+
+#[test]
+fn a_move_keeps_the_voter_with_the_only_intact_copy_until_the_block_is_repaired() {
+    run_scenario_with(build_options(), |cluster| {
+        let client = cluster.attach_writer(C);
+        cluster.block_resync(&[B]);
+        let value = cluster.write_without(&[B], client, X);
+        cluster.write(client, Y);
+        cluster.run_for(from_millis(2000));
+        let member = cluster.get_member(A);
+        cluster.corrupt_block(member, X);
+
+        let reports = cluster.intercept(Action::Drop, ANY, ANY, match_reply!(Corrupt(_)));
+        cluster.start_move(C, D);
+        cluster.wait_for_match(reports);
+        cluster.run_for(from_millis(2000));
+        cluster.remove_rules(&[reports]);
+        cluster.wait_for_voters(&[A, B, D]);
+        assert_eq!(cluster.read(client, X), value);
     });
 }

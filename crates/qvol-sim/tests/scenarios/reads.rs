@@ -168,3 +168,22 @@ fn a_stale_replica_does_not_report_a_missed_write_as_a_hole() {
         assert_eq!(cluster.get_request(request).outcome, Some(Outcome::Read(vec![None; 8])));
     });
 }
+
+#[test]
+fn a_scrub_repairs_a_rotten_block_that_is_also_cached() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        // More than the WAL holds, so that X reaches its file.
+        for _ in 0..600 {
+            cluster.write(client, Y);
+        }
+        cluster.read(client, X);
+        let member = cluster.get_member(A);
+        cluster.corrupt_block(member, X);
+        let volume = cluster.get_volume(VOLUME).id;
+        cluster.call_host(A, qvol_core::HostCall::StartScrub(volume)).unwrap();
+        cluster.run_for(from_millis(1000));
+        assert_eq!(cluster.get_counters(A).blocks_repaired, 1);
+    });
+}

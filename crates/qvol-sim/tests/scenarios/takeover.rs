@@ -47,6 +47,45 @@ fn t11_an_entry_below_the_pruned_history_is_never_applied() {
 }
 
 #[test]
+fn t11_the_history_keeps_an_entry_that_a_quorum_still_needs() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.block_resync(ANY);
+        let value = cluster.write_without(&[C], client, X);
+        assert_eq!(cluster.get_tail(cluster.get_member(B)).len(), 1);
+        cluster.cut_power(B);
+        cluster.remove_client(client);
+        for node in [C, A].repeat(6) {
+            let client = cluster.attach_writer(node);
+            cluster.remove_client(client);
+        }
+
+        assert!(cluster.is_stale(C));
+        cluster.cut_power(A);
+        cluster.start_node(B);
+        assert_eq!(cluster.read_via(C, X), value);
+    });
+}
+
+#[test]
+fn a_promise_stops_the_old_controller_before_the_new_config_arrives() {
+    run_scenario(|cluster| {
+        let configs = cluster.intercept(Action::Hold, &[E], ANY, match_request!(Configure(_)));
+        cluster.set_preferred_controller(F, E);
+        let client = cluster.connect(F);
+        let first = cluster.start_write(client, X);
+        cluster.wait_for_match(configs);
+        let second = cluster.start_write(client, Y);
+        cluster.check_blocked(second, from_millis(100));
+        assert!(cluster.get_counters(B).stale_entries_rejected > 0);
+
+        cluster.remove_rules(&[configs]);
+        let values = [first, second].map(|write| cluster.finish_write(write));
+        assert_eq!([X, Y].map(|block| cluster.read(client, block)), values);
+    });
+}
+
+#[test]
 fn t12_a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
     run_scenario(|cluster| {
         let invitations = cluster.intercept(Action::Duplicate, &[F], &[E], |message| {
@@ -160,9 +199,11 @@ fn a_takeover_recovers_no_entry_that_an_earlier_one_cut_off() {
         assert_eq!(cluster.read_via(F, X), 0);
 
         let controller = cluster.get_controller(VOLUME);
+        let epoch_count = cluster.count_epochs(VOLUME);
         cluster.cut_power(controller);
         cluster.start_node(A);
         assert_eq!(cluster.read_via(F, X), 0);
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
         assert!(!cluster.is_applied(write));
     });
 }
@@ -243,5 +284,29 @@ fn t19_the_controller_prepares_above_the_promise_of_a_failed_candidate() {
         assert_eq!(cluster.get_controller(VOLUME), A);
         cluster.cut_power(B);
         assert!(cluster.time_write(client, X) < from_millis(100));
+    });
+}
+
+#[test]
+fn a_replica_votes_promptly_after_a_long_disk_stall() {
+    run_scenario(|cluster| {
+        // Each copy of the successor's config waits for the disk of B.
+        let configs = cluster.intercept(
+            Action::Duplicate,
+            ANY,
+            &[B],
+            match_request!(Configure(config) if config.stamp.epoch.number > 1),
+        );
+        cluster.intercept(Action::Drop, &[E], &[B], match_request!(Lease(_)));
+        cluster.set_disk_stalled(B, true);
+        let client = cluster.attach_remote_writer();
+        cluster.wait_for_match(configs);
+        cluster.remove_rules(&[configs]);
+        cluster.run_for(from_millis(20_000));
+
+        cluster.cut_power(E);
+        cluster.cut_power(A);
+        cluster.set_disk_stalled(B, false);
+        assert!(cluster.time_write(client, X) < from_millis(5000));
     });
 }

@@ -166,3 +166,27 @@ fn a_handshake_waits_for_the_writes_of_a_closed_connection() {
         cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) == 0);
     });
 }
+
+#[test]
+fn t01_a_late_copy_above_the_watermark_is_not_appended_again() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let match_block = |block| move |message: &Message| matches!(message, Message::ToController(_, FrontendMessage::Write { write, .. }) if write.get_blocks().start == block);
+        // The write to Y keeps the watermark below both writes to X.
+        let held = cluster.intercept(Action::Hold, &[F], ANY, match_block(Y));
+        let oldest = cluster.start_write(client, Y);
+        let mut is_first = true;
+        let copy = cluster.intercept(Action::Duplicate, &[F], ANY, move |message| {
+            match_block(X)(message) && std::mem::take(&mut is_first)
+        });
+        cluster.write(client, X);
+        let second = cluster.write(client, X);
+
+        assert_eq!(cluster.get_matches(copy).len(), 1);
+        cluster.remove_rules(&[copy]);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.read(client, X), second);
+        cluster.remove_rules(&[held]);
+        cluster.finish_write(oldest);
+    });
+}

@@ -154,3 +154,25 @@ fn a_delayed_write_of_a_displaced_frontend_is_rejected_under_the_same_epoch() {
         assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
     });
 }
+
+#[test]
+fn a_confirmation_that_was_requested_before_a_read_does_not_count_for_it() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let reader = cluster.connect(A);
+        let confirmations =
+            cluster.intercept(Action::Hold, ANY, &[A], match_reply!(Confirmed { .. }));
+        cluster.start_read(reader, Y);
+        cluster.wait_for_match(confirmations);
+        let isolation = cluster.partition(&[A], ANY);
+        let value = cluster.write(client, X);
+
+        let read = cluster.start_read(reader, X);
+        cluster.run_for(from_millis(10));
+        assert_eq!(cluster.get_host_status(A).volumes.len(), 1, "A still runs its controller");
+        cluster.remove_rules(&[confirmations]);
+        cluster.check_blocked(read, from_millis(100));
+        cluster.remove_rules(&isolation);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}

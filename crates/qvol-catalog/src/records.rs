@@ -192,10 +192,10 @@ pub enum Action {
         location: VolumeLocation,
         size_bytes: u64,
     },
+    /// Only a forced delete is recorded: a delayed write or a backup could revive a refused one.
     Delete {
         name: String,
         location: VolumeLocation,
-        force: bool,
     },
     /// `is_acknowledged` is set once the host has stored its flag, which then rules.
     Drain {
@@ -239,7 +239,7 @@ impl Intent {
             Action::Resize { name, location, size_bytes } => {
                 (IntentKind::Resize, name, Some(location.volume), Some(*size_bytes))
             }
-            Action::Delete { name, location, .. } => {
+            Action::Delete { name, location } => {
                 (IntentKind::Delete, name, Some(location.volume), None)
             }
             Action::Drain { host, .. } => (IntentKind::Drain, host, None, None),

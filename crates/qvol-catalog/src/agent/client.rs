@@ -319,50 +319,58 @@ impl Request<'_> {
     async fn delete_volume(&self, name: String, force: bool) -> OperationResult {
         let context = self.context;
         while let Some(location) = self.find_volume(&name).await? {
-            // The volume is asked before any intent exists, so a refusal can leave none behind.
-            let result = match context.call_volume(&location, VolumeCall::GetStatus).await {
+            let record = async || Ok(record_deletion(context, &name, location.volume).await?);
+            match context.call_volume(&location, VolumeCall::GetStatus).await {
+                // The record is of an earlier volume of this name.
                 Err(CallError::Deleted) => {
-                    self.retry(
-                        async || Ok(record_deletion(context, &name, location.volume).await?),
-                    )
-                    .await?;
+                    self.retry(record).await?;
                     continue;
                 }
-                Ok(_) => context.call_volume(&location, VolumeCall::Delete { force }).await,
-                Err(_) if force => Err(CallError::Timeout),
+                _ if force => {
+                    let intent = context.build_intent(Action::Delete { name, location });
+                    self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await?;
+                }
+                Ok(_) => {
+                    self.delete_if_detached(&name, &location).await?;
+                    // If this fails, the catalog follows the hosts' reports.
+                    let _ = self.retry(record).await;
+                }
                 Err(_) => {
                     return Err(IntentError::Unavailable(format!(
                         "volume {name} has no reachable majority, so it may be attached. No intent \
                          was recorded: retry, or use --force to delete it when a majority returns"
                     )));
                 }
-            };
-            match result {
-                Err(CallError::Refused(cause)) => return Err(IntentError::Refused(cause)),
-                Ok(_) | Err(CallError::Deleted) => {
-                    // If this fails, the catalog follows the hosts' reports.
-                    let _ = self
-                        .retry(async || Ok(record_deletion(context, &name, location.volume).await?))
-                        .await;
-                }
-                Err(_) => {
-                    let intent = context.build_intent(Action::Delete {
-                        name: name.clone(),
-                        location,
-                        force,
-                    });
-                    self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await.map_err(|error| match error {
-                        IntentError::Unavailable(_) => IntentError::UnknownOutcome(format!(
-                            "neither volume {name} nor the store answered, and the volume may have \
-                             been deleted: retry"
-                        )),
-                        error => error,
-                    })?;
-                }
             }
             return Ok(OperationReply::Done);
         }
         self.retry(async || cancel_create(context, &name).await).await?
+    }
+
+    async fn delete_if_detached(
+        &self,
+        name: &str,
+        location: &VolumeLocation,
+    ) -> Result<(), IntentError> {
+        let io = &self.context.io;
+        let mut backoff = Backoff::new();
+        loop {
+            match self.context.call_volume(location, VolumeCall::Delete { force: false }).await {
+                Ok(_) | Err(CallError::Deleted) => return Ok(()),
+                Err(CallError::Refused(cause)) => {
+                    return Err(IntentError::Refused(format!(
+                        "cannot delete volume {name}: {cause}. Disconnect its clients, or use --force"
+                    )));
+                }
+                Err(error) if io.get_time() >= self.deadline => {
+                    return Err(IntentError::UnknownOutcome(format!(
+                        "volume {name} did not confirm its deletion ({error}), and may have been \
+                         deleted. No intent was recorded: retry"
+                    )));
+                }
+                Err(_) => backoff.wait(io).await,
+            }
+        }
     }
 
     async fn set_draining(&self, host: String, is_draining: bool) -> OperationResult {

@@ -174,8 +174,8 @@ async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Inten
         Action::Resize { name, location, size_bytes } => {
             volume::resize_volume(context, intent, name, location, *size_bytes).await
         }
-        Action::Delete { name, location, force } => {
-            volume::delete_volume(context, intent, name, location, *force).await
+        Action::Delete { name, location } => {
+            volume::delete_volume(context, intent, name, location).await
         }
         Action::Drain { host, is_acknowledged } => {
             drain::drain_host(context, intent, host, *is_acknowledged).await

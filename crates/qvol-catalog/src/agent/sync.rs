@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{Call, CatalogSnapshot, HostInfo};
+use qvol_core::{Call, CatalogSnapshot, HostInfo, VolumeLocation};
 
 use super::{
     context::{CALL_TIMEOUT, Context, Failure},
@@ -43,6 +43,8 @@ pub(super) struct SyncState {
     host_count: usize,
     /// The node's catalog has every change through this revision of `history`.
     applied_revision: Option<Revision>,
+    /// Shared with the node, unless that has taken a peer's copy instead.
+    applied_volumes: Arc<BTreeMap<String, VolumeLocation>>,
     retained_names: BTreeSet<String>,
     retention_deadline: Duration,
     started_poll_count: u64,
@@ -200,12 +202,12 @@ async fn update_local_catalog(
     head_revision: Revision,
 ) -> Result<(), Failure> {
     let now = context.io.get_time();
-    let (applied_revision, mut revision) = {
+    let (applied_revision, mut revision, volumes) = {
         let state = context.sync.borrow();
-        (state.applied_revision, state.revision)
+        (state.applied_revision, state.revision, state.applied_volumes.clone())
     };
     // The node merges hosts, so only the changed ones are sent. The volumes are copied on write.
-    let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes: cached.volumes.clone() };
+    let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes };
     let changes = match applied_revision {
         Some(after) if head_revision <= after => Ok(Vec::new()),
         Some(after) => {
@@ -235,11 +237,12 @@ async fn update_local_catalog(
         Err(StoreError::Compacted) => catalog = read_full_catalog(context, &cached).await?,
         Err(error) => return Err(error.into()),
     }
-    if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
+    let volumes = catalog.volumes.clone();
+    if !catalog.hosts.is_empty() || !Arc::ptr_eq(&volumes, &cached.volumes) {
         context.io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
     }
     let mut state = context.sync.borrow_mut();
-    state.applied_revision = Some(revision);
+    (state.applied_revision, state.applied_volumes) = (Some(revision), volumes);
     if now >= state.retention_deadline {
         state.retained_names.clear();
     }

@@ -62,14 +62,10 @@ pub(super) async fn delete_volume(
     intent: &Intent,
     name: &str,
     location: &VolumeLocation,
-    force: bool,
 ) -> Result<Option<Intent>, Failure> {
-    match context.call_volume(location, VolumeCall::Delete { force }).await {
+    match context.call_volume(location, VolumeCall::Delete { force: true }).await {
         Ok(_) | Err(CallError::Deleted) => {}
-        Err(CallError::Refused(cause)) => {
-            return remove_intent(context, intent, Err(IntentError::Refused(cause))).await;
-        }
-        Err(_) if force && has_no_replica(context, location).await? => {}
+        Err(_) if has_no_replica(context, location).await? => {}
         Err(error) => return Err(build_call_failure(&error)),
     }
     let transaction = plan_deletion(context, name, location.volume).await?;

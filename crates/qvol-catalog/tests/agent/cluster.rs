@@ -1,0 +1,447 @@
+//! Real nodes and agents around a [`MemoryStore`], in virtual time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use qvol_catalog::{records::*, *};
+use qvol_core::{
+    CatalogSnapshot, ClientId, ConnectionId, Event, HostInfo, MemoryStorage, Message, Node, NodeId,
+    NodeOptions, Role, Settings, VolumeId, VolumeLocation,
+};
+
+pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
+pub const SIZE_BYTES: u64 = 1 << 20;
+const LATENCY: Duration = Duration::from_millis(1);
+/// Tells the test's own calls from the agent's.
+const TEST_CALL_TOKEN: u64 = u64::MAX;
+
+pub fn get_host_name(index: usize) -> String {
+    format!("host{index}")
+}
+
+pub fn get_node_id(index: usize) -> NodeId {
+    NodeId::from_name(&get_host_name(index))
+}
+
+pub fn build_spec(name: &str, pinned: &[usize]) -> VolumeSpec {
+    let nodes = pinned.iter().map(|index| get_host_name(*index)).collect();
+    VolumeSpec { name: name.into(), size_bytes: SIZE_BYTES, nodes }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum StoreFault {
+    None,
+    /// Requests are lost.
+    Down,
+    /// Reads succeed, and writes are lost.
+    RejectingWrites,
+    /// Writes are applied, their replies are lost, and the store is then [`StoreFault::Down`].
+    DownAfterWrite,
+    /// Requests and replies are lost or delayed at random.
+    Unreliable,
+}
+
+struct Process {
+    node: Node<MemoryStorage>,
+    agent: Agent,
+    start_time: Duration,
+}
+
+enum Input {
+    Message(NodeId, Message),
+    StoreRequest(u64, StoreRequest),
+    StoreResult(u64, StoreResult),
+}
+
+#[derive(Default)]
+pub struct Host {
+    process: Option<Process>,
+    /// The disk of a stopped host.
+    disk: (MemoryStorage, CatalogSnapshot),
+    start_count: u64,
+    /// When the store received each of this host's transactions.
+    pub write_times: Vec<Duration>,
+}
+
+pub struct Cluster {
+    pub now: Duration,
+    pub hosts: Vec<Host>,
+    pub store: MemoryStore,
+    pub store_fault: StoreFault,
+    pub rng: fastrand::Rng,
+    pub results: BTreeMap<u64, OperationResult>,
+    pub listed_entry_count: usize,
+    rack_count: usize,
+    call_result: Option<qvol_core::CallResult>,
+    indexes: BTreeMap<NodeId, usize>,
+    /// By arrival time and sequence number: the host, its start count when sent, and the input.
+    inputs: BTreeMap<(Duration, u64), (usize, u64, Input)>,
+    last_token: u64,
+}
+
+impl Cluster {
+    pub fn new(host_count: usize) -> Self {
+        Self::with_options(host_count, host_count, 0)
+    }
+
+    pub fn with_options(host_count: usize, rack_count: usize, seed: u64) -> Self {
+        let mut cluster = Self {
+            now: Duration::from_secs(1_000_000),
+            hosts: (0..host_count).map(|_| Host::default()).collect(),
+            store: MemoryStore::default(),
+            store_fault: StoreFault::None,
+            rng: fastrand::Rng::with_seed(seed),
+            results: BTreeMap::new(),
+            listed_entry_count: 0,
+            rack_count,
+            call_result: None,
+            indexes: (0..host_count).map(|index| (get_node_id(index), index)).collect(),
+            inputs: BTreeMap::new(),
+            last_token: 0,
+        };
+        let infos = (0..host_count).map(|index| (get_node_id(index), cluster.build_info(index)));
+        let hosts = std::sync::Arc::new(infos.collect());
+        for index in 0..host_count {
+            cluster.hosts[index].disk.1.hosts = std::sync::Arc::clone(&hosts);
+            cluster.start_host(index);
+        }
+        cluster
+    }
+
+    fn build_info(&self, index: usize) -> HostInfo {
+        HostInfo {
+            name: get_host_name(index),
+            rack: format!("rack{}", index % self.rack_count),
+            peer_address: String::new(),
+            admin_address: String::new(),
+            nbd_socket: None,
+            nbd_address: None,
+            is_draining: false,
+            version: 1,
+        }
+    }
+
+    pub fn start_host(&mut self, index: usize) {
+        if self.hosts[index].process.is_some() {
+            return;
+        }
+        let (storage, catalog) = std::mem::take(&mut self.hosts[index].disk);
+        let options = NodeOptions {
+            role: Role::Host(self.build_info(index)),
+            settings: Settings::default(),
+            seed: self.rng.u64(..),
+            start_time: self.now,
+            catalog,
+        };
+        let agent = Agent::new(get_node_id(index), self.rng.u64(..), self.now);
+        let host = &mut self.hosts[index];
+        host.process =
+            Some(Process { node: Node::new(options, storage), agent, start_time: self.now });
+        host.start_count += 1;
+        self.poll_host(index);
+    }
+
+    pub fn kill_host(&mut self, index: usize) {
+        if let Some(Process { node, .. }) = self.hosts[index].process.take() {
+            let catalog = node.get_catalog().clone();
+            self.hosts[index].disk = (node.into_storage(), catalog);
+        }
+    }
+
+    pub fn wipe_host(&mut self, index: usize) {
+        self.kill_host(index);
+        self.hosts[index].disk.0 = MemoryStorage::default();
+    }
+
+    pub fn list_running_hosts(&self) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|index| self.hosts[*index].process.is_some()).collect()
+    }
+
+    fn get_process(&mut self, index: usize) -> &mut Process {
+        let process = self.hosts[index].process.as_mut().expect("the host is running");
+        process.node.set_time(self.now - process.start_time);
+        process.agent.set_time(self.now);
+        process
+    }
+
+    pub fn get_health(&mut self, index: usize) -> StoreHealth {
+        self.get_process(index).agent.get_health()
+    }
+
+    pub fn get_catalog(&mut self, index: usize) -> CatalogSnapshot {
+        self.get_process(index).node.get_catalog().clone()
+    }
+
+    pub fn get_leader(&self) -> usize {
+        let (_, name) = self.store.list_values(LEADER_KEY).next().expect("a leader is elected");
+        self.indexes[&NodeId::from_name(name)]
+    }
+
+    pub fn attach_volume(&mut self, index: usize, name: &str) {
+        let client = ClientId::Process { boot_id: String::new(), pid: 1, start_time: 1 };
+        self.get_process(index).node.open_connection(ConnectionId(1), name, client);
+        self.poll_host(index);
+        self.run_for(Duration::from_secs(2));
+    }
+
+    pub fn detach_volume(&mut self, index: usize) {
+        self.get_process(index).node.close_connection(ConnectionId(1));
+        self.poll_host(index);
+    }
+
+    /// Makes a call past the catalog, as the admin API does for in-band changes.
+    pub fn call(&mut self, index: usize, call: qvol_core::Call) -> qvol_core::CallResult {
+        self.get_process(index).node.start_call(TEST_CALL_TOKEN, call, OPERATION_TIMEOUT);
+        self.poll_host(index);
+        loop {
+            if let Some(result) = self.call_result.take() {
+                return result;
+            }
+            self.advance(Duration::MAX);
+        }
+    }
+
+    pub fn start_operation(&mut self, index: usize, operation: Operation) -> u64 {
+        self.last_token += 1;
+        let token = self.last_token;
+        self.get_process(index).agent.start_operation(token, operation, OPERATION_TIMEOUT);
+        self.poll_host(index);
+        token
+    }
+
+    pub fn wait_for_result(&mut self, token: u64) -> OperationResult {
+        self.wait_until("the operation completes", |cluster| cluster.results.contains_key(&token));
+        self.results.remove(&token).unwrap()
+    }
+
+    pub fn execute(&mut self, index: usize, operation: Operation) -> OperationResult {
+        let token = self.start_operation(index, operation);
+        self.wait_for_result(token)
+    }
+
+    pub fn start_create(&mut self, index: usize, name: &str, pinned: &[usize]) -> u64 {
+        self.start_operation(index, Operation::CreateVolumes(vec![build_spec(name, pinned)]))
+    }
+
+    pub fn create(
+        &mut self,
+        index: usize,
+        name: &str,
+        pinned: &[usize],
+    ) -> Result<VolumeLocation, IntentError> {
+        let token = self.start_create(index, name, pinned);
+        get_single_location(self.wait_for_result(token))
+    }
+
+    pub fn create_many(&mut self, count: usize) -> Vec<VolumeLocation> {
+        let specs = (0..count).map(|index| build_spec(&format!("volume{index}"), &[])).collect();
+        match self.execute(0, Operation::CreateVolumes(specs)) {
+            Ok(OperationReply::Created(results)) => {
+                results.into_iter().map(Result::unwrap).collect()
+            }
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+
+    pub fn delete(&mut self, index: usize, name: &str, force: bool) -> OperationResult {
+        self.execute(index, Operation::DeleteVolume { name: name.into(), force })
+    }
+
+    pub fn list_records<T: serde::de::DeserializeOwned>(
+        &self,
+        prefix: &str,
+    ) -> BTreeMap<String, T> {
+        let decode = |(key, value): (&str, _)| {
+            (key[prefix.len()..].to_owned(), serde_json::from_str(value).unwrap())
+        };
+        self.store.list_values(prefix).map(decode).collect()
+    }
+
+    pub fn list_volumes(&self) -> BTreeMap<String, VolumeRecord> {
+        self.list_records(VOLUME_PREFIX)
+    }
+
+    pub fn list_intents(&self) -> Vec<Intent> {
+        self.list_records(INTENT_PREFIX).into_values().collect()
+    }
+
+    pub fn get_host_status(&mut self, index: usize) -> qvol_core::HostStatus {
+        let call = qvol_core::Call::Host(get_node_id(index), qvol_core::HostCall::GetStatus);
+        match self.call(index, call) {
+            Ok(qvol_core::Reply::Host(status)) => *status,
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+
+    /// Returns the ids of the volumes that the running hosts hold, by name.
+    pub fn list_held_volumes(&mut self) -> BTreeMap<String, BTreeSet<VolumeId>> {
+        let mut held = BTreeMap::<_, BTreeSet<_>>::new();
+        for index in self.list_running_hosts() {
+            for replica in HostReport::from(&self.get_host_status(index)).replicas {
+                held.entry(replica.name).or_default().insert(replica.record.volume);
+            }
+        }
+        held
+    }
+
+    /// Asserts that the store and every running node list exactly what the hosts hold.
+    #[track_caller]
+    pub fn assert_converged(&mut self) {
+        assert_eq!(self.list_intents(), []);
+        let volumes = self.list_volumes();
+        let ids =
+            volumes.iter().map(|(name, record)| (name.clone(), BTreeSet::from([record.volume])));
+        assert_eq!(self.list_held_volumes(), ids.collect());
+        let locations = volumes.iter().map(|(name, record)| (name.clone(), record.get_location()));
+        let locations: BTreeMap<_, _> = locations.collect();
+        let reports = self.list_records::<HostReport>(STATUS_PREFIX);
+        for index in self.list_running_hosts() {
+            assert_eq!(*self.get_catalog(index).volumes, locations, "host {index}");
+            let held = HostReport::from(&self.get_host_status(index)).replicas;
+            let stored = &reports[&get_host_name(index)].replicas;
+            assert_eq!(held.len(), stored.len(), "host {index}");
+            for (held, stored) in held.iter().zip(stored) {
+                assert!(held.record.is_equivalent(&stored.record), "{held:?} {stored:?}");
+                assert!(held.record.is_equivalent(&volumes[&held.name]), "{held:?} {volumes:?}");
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.advance(end);
+        }
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, description: &str, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(120);
+        while !condition(self) {
+            assert!(self.now < deadline, "timeout: {description}; {:?}", self.list_intents());
+            self.advance(deadline);
+        }
+    }
+
+    fn advance(&mut self, limit: Duration) {
+        let get_deadline = |host: &Host| {
+            let process = host.process.as_ref()?;
+            Some(
+                (process.start_time + process.node.get_deadline())
+                    .min(process.agent.get_deadline()),
+            )
+        };
+        let deadlines: Vec<_> = self.hosts.iter().map(get_deadline).collect();
+        let next_input = self.inputs.keys().next().map(|(time, _)| *time);
+        let next_time =
+            deadlines.iter().flatten().copied().chain(next_input).fold(limit, Duration::min);
+        self.now = next_time.max(self.now + LATENCY);
+        let is_due = |index: &usize| deadlines[*index].is_some_and(|deadline| deadline <= self.now);
+        let mut due: BTreeSet<_> = (0..self.hosts.len()).filter(is_due).collect();
+        while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= self.now)
+        {
+            let (index, start_count, input) = entry.remove();
+            let host = &self.hosts[index];
+            match input {
+                Input::StoreRequest(token, request) => {
+                    self.serve_request(index, start_count, token, request)
+                }
+                _ if host.process.is_none() || host.start_count != start_count => {}
+                Input::Message(from, message) => {
+                    self.get_process(index).node.handle_message(from, message)
+                }
+                Input::StoreResult(token, result) => {
+                    self.get_process(index).agent.handle_store_result(token, result)
+                }
+            }
+            due.extend(self.hosts[index].process.as_ref().map(|_| index));
+        }
+        due.into_iter().for_each(|index| self.poll_host(index));
+    }
+
+    fn serve_request(&mut self, index: usize, start_count: u64, token: u64, request: StoreRequest) {
+        let is_write = matches!(request, StoreRequest::Commit(_));
+        let is_list =
+            matches!(&request, StoreRequest::List { prefix, .. } if prefix == CATALOG_PREFIX);
+        self.hosts[index].write_times.extend(is_write.then_some(self.now));
+        if self.store_fault == StoreFault::Down
+            || (self.store_fault == StoreFault::RejectingWrites && is_write)
+        {
+            return;
+        }
+        let result = self.store.execute(request);
+        assert!(!matches!(result, Err(StoreError::Unavailable(_))), "{result:?}");
+        if let (true, Ok(reply)) = (is_list, &result) {
+            self.listed_entry_count += reply.entries.len();
+        }
+        if self.store_fault == StoreFault::DownAfterWrite && is_write {
+            self.store_fault = StoreFault::Down;
+        } else {
+            self.send_input(index, start_count, Input::StoreResult(token, result));
+        }
+    }
+
+    fn send_input(&mut self, index: usize, start_count: u64, input: Input) {
+        let mut delay = LATENCY;
+        if self.store_fault == StoreFault::Unreliable && !matches!(input, Input::Message(..)) {
+            match self.rng.u32(..100) {
+                0..4 => return,
+                4..10 => delay = Duration::from_millis(self.rng.u64(1..8000)),
+                _ => {}
+            }
+        }
+        self.last_token += 1;
+        self.inputs.insert((self.now + delay, self.last_token), (index, start_count, input));
+    }
+
+    fn poll_host(&mut self, index: usize) {
+        let mut has_local_input = true;
+        while std::mem::take(&mut has_local_input) {
+            self.get_process(index).agent.poll();
+            while let Some(event) = self.get_process(index).agent.pop_event() {
+                match event {
+                    AgentEvent::Store { token, request } => {
+                        self.send_input(
+                            index,
+                            self.hosts[index].start_count,
+                            Input::StoreRequest(token, request),
+                        );
+                    }
+                    AgentEvent::Call { token, call, timeout } => {
+                        self.get_process(index).node.start_call(token, call, timeout)
+                    }
+                    AgentEvent::Completed { token, result } => {
+                        drop(self.results.insert(token, result))
+                    }
+                }
+            }
+            self.get_process(index).node.poll();
+            while let Some(event) = self.get_process(index).node.pop_event() {
+                match event {
+                    Event::Send { to, message } => {
+                        let target = self.indexes[&to];
+                        let input = Input::Message(get_node_id(index), message);
+                        self.send_input(target, self.hosts[target].start_count, input);
+                    }
+                    Event::CallCompleted { token: TEST_CALL_TOKEN, result } => {
+                        self.call_result = Some(result)
+                    }
+                    Event::CallCompleted { token, result } => {
+                        self.get_process(index).agent.handle_call_result(token, result);
+                        has_local_input = true;
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+pub fn get_single_location(result: OperationResult) -> Result<VolumeLocation, IntentError> {
+    match result? {
+        OperationReply::Created(mut results) => results.remove(0),
+        other => panic!("unexpected reply {other:?}"),
+    }
+}

@@ -1,0 +1,269 @@
+//! Create, resize, delete and drain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qvol_catalog::{records::*, *};
+
+use crate::{CONVERGENCE_TIME, cluster::*, seconds};
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(
+    result: Result<T, IntentError>,
+    variant: fn(String) -> IntentError,
+    text: &str,
+) {
+    let error = result.unwrap_err();
+    assert_eq!(error, variant(error.to_string()));
+    assert!(error.to_string().contains(text), "{error}");
+}
+
+fn is_placed(cluster: &mut Cluster) -> bool {
+    cluster
+        .list_intents()
+        .iter()
+        .any(|intent| matches!(intent.action, Action::Create { placement: Some(_), .. }))
+}
+
+#[test]
+fn create_in_a_new_cluster_waits_for_no_poll_or_report() {
+    let mut cluster = Cluster::new(5);
+    let start = cluster.now;
+    let location = cluster.create(3, "disk", &[]).unwrap();
+    assert!(cluster.now - start < seconds(1) / 4, "{:?}", cluster.now - start);
+    assert_eq!(location.nodes.len(), 3);
+    cluster.run_for(seconds(15));
+    cluster.assert_converged();
+}
+
+#[test]
+fn concurrent_creates_of_one_name_have_one_winner() {
+    let mut cluster = Cluster::new(5);
+    let tokens: Vec<_> =
+        (0..10).map(|index| cluster.start_create(index % 5, "disk", &[])).collect();
+    let results =
+        tokens.into_iter().map(|token| get_single_location(cluster.wait_for_result(token)));
+    let (winners, losers): (Vec<_>, Vec<_>) = results.partition(Result::is_ok);
+    assert_eq!(winners.len(), 1);
+    losers.into_iter().for_each(|loser| assert_error(loser, IntentError::AlreadyExists, "disk"));
+    cluster.run_for(seconds(15));
+    cluster.assert_converged();
+}
+
+#[test]
+fn invalid_requests_are_refused_without_an_intent() {
+    let mut cluster = Cluster::new(4);
+    cluster.kill_host(3);
+    assert_error(cluster.create(0, "a/b", &[]), IntentError::Invalid, "invalid name");
+    assert_error(cluster.create(0, "disk", &[1, 1]), IntentError::Invalid, "different hosts");
+    assert_error(cluster.create(0, "disk", &[9]), IntentError::Refused, "host9 is unknown");
+    assert_error(cluster.create(0, "disk", &[3]), IntentError::Refused, "host3 is unreachable");
+    assert_error(cluster.delete(0, "disk", true), IntentError::NotFound, "does not exist");
+    assert_error(
+        cluster.execute(0, Operation::DrainHost("host9".into())),
+        IntentError::NotFound,
+        "unknown",
+    );
+    cluster.kill_host(2);
+    cluster.run_for(seconds(5));
+    assert_error(cluster.create(0, "disk", &[]), IntentError::Refused, "2 of the 4 known hosts");
+    assert_eq!(cluster.list_intents(), []);
+}
+
+#[test]
+fn placement_spreads_over_racks_and_reachable_hosts() {
+    let mut cluster = Cluster::with_options(12, 4, 0);
+    cluster.kill_host(11);
+    let racks: BTreeMap<_, _> = (0..11).map(|index| (get_node_id(index), index % 4)).collect();
+    let locations = cluster.create_many(330);
+    for location in &locations {
+        assert_eq!(BTreeSet::from_iter(location.nodes.iter().map(|node| racks[node])).len(), 3);
+    }
+    for node in racks.keys() {
+        let count = locations.iter().filter(|location| location.nodes.contains(node)).count();
+        assert!((70..=115).contains(&count), "{count} replicas; the mean is 90");
+    }
+    assert!(cluster.hosts[0].write_times.len() < 330, "commits are merged");
+    assert!(cluster.create(1, "pinned", &[7]).unwrap().nodes.contains(&get_node_id(7)));
+}
+
+#[test]
+fn store_failures_say_whether_the_intent_may_be_recorded() {
+    let mut cluster = Cluster::new(3);
+    cluster.run_for(seconds(3));
+    cluster.store_fault = StoreFault::Down;
+    let start = cluster.now;
+    assert_error(
+        cluster.create(1, "absent", &[]),
+        IntentError::Unavailable,
+        "store is unavailable",
+    );
+    assert!(cluster.now - start < seconds(9));
+    assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
+
+    cluster.store_fault = StoreFault::None;
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.get_health(1).state, StoreState::Available);
+    let write_count = cluster.hosts[1].write_times.len();
+    let token = cluster.start_create(1, "recorded", &[]);
+    cluster.wait_until("the write is sent", |cluster| {
+        cluster.get_health(1).write_count as usize > write_count
+    });
+    cluster.store_fault = StoreFault::DownAfterWrite;
+    let result = get_single_location(cluster.wait_for_result(token));
+    assert_error(result, IntentError::UnknownOutcome, "may have been recorded");
+    cluster.run_for(seconds(300));
+    cluster.store_fault = StoreFault::None;
+    cluster.run_for(seconds(40));
+    assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), ["recorded"]);
+    cluster.assert_converged();
+}
+
+#[test]
+fn create_survives_the_death_of_its_node_and_the_reconciler_at_each_step() {
+    let steps: [fn(&mut Cluster) -> bool; 2] =
+        [|cluster| !cluster.list_intents().is_empty(), is_placed];
+    for has_reached_step in steps {
+        let mut cluster = Cluster::new(6);
+        cluster.run_for(seconds(3));
+        let leader = cluster.get_leader();
+        let others: Vec<_> = (0..6).filter(|index| *index != leader).collect();
+        cluster.start_create(others[0], "disk", &others[1..4]);
+        cluster.wait_until("the step is reached", has_reached_step);
+        cluster.kill_host(others[0]);
+        cluster.kill_host(leader);
+        cluster.run_for(seconds(45));
+        assert!(cluster.list_volumes().contains_key("disk"));
+        cluster.assert_converged();
+    }
+}
+
+#[test]
+fn create_starts_again_if_its_pending_replicas_are_wiped() {
+    let mut cluster = Cluster::new(4);
+    cluster.start_create(0, "disk", &[1, 2, 3]);
+    cluster.wait_until("the volume is placed", is_placed);
+    for index in 1..4 {
+        cluster.wipe_host(index);
+        cluster.start_host(index);
+    }
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().contains_key("disk"));
+    cluster.assert_converged();
+}
+
+#[test]
+fn resize_grows_and_waits_for_a_majority() {
+    let mut cluster = Cluster::new(4);
+    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
+    let resize = |size_bytes| Operation::ResizeVolume { name: "disk".into(), size_bytes };
+    cluster.execute(0, resize(2 * SIZE_BYTES)).unwrap();
+    assert_eq!(cluster.list_volumes()["disk"].size_bytes, 2 * SIZE_BYTES);
+    assert_error(cluster.execute(0, resize(SIZE_BYTES)), IntentError::Refused, "cannot shrink");
+    assert_eq!(cluster.list_intents(), []);
+
+    (1..3).for_each(|index| cluster.kill_host(index));
+    assert_error(cluster.execute(0, resize(3 * SIZE_BYTES)), IntentError::Pending, "majority");
+    let Ok(OperationReply::Intents(intents)) = cluster.execute(3, Operation::ListIntents) else {
+        panic!("expected a list of intents");
+    };
+    assert_eq!((intents.len(), intents[0].kind), (1, IntentKind::Resize));
+    cluster.run_for(seconds(200));
+    (1..3).for_each(|index| cluster.start_host(index));
+    cluster.run_for(seconds(40));
+    assert_eq!(cluster.list_volumes()["disk"].size_bytes, 3 * SIZE_BYTES);
+    cluster.assert_converged();
+}
+
+#[test]
+fn refused_delete_never_fires_later() {
+    let mut cluster = Cluster::new(4);
+    let first = cluster.create(0, "disk", &[]).unwrap();
+    cluster.attach_volume(1, "disk");
+    assert_error(cluster.delete(0, "disk", false), IntentError::Refused, "attached on host1");
+    cluster.detach_volume(1);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_held_volumes()["disk"], BTreeSet::from([first.volume]));
+
+    cluster.delete(2, "disk", false).unwrap();
+    assert_ne!(cluster.create(3, "disk", &[]).unwrap().volume, first.volume);
+    cluster.attach_volume(1, "disk");
+    cluster.delete(0, "disk", true).unwrap();
+    cluster.run_for(seconds(30));
+    assert!(cluster.list_volumes().is_empty());
+    cluster.assert_converged();
+}
+
+#[test]
+fn delete_without_a_majority_needs_force_and_then_waits() {
+    let mut cluster = Cluster::new(4);
+    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
+    (1..3).for_each(|index| cluster.kill_host(index));
+    assert_error(cluster.delete(0, "disk", false), IntentError::Unavailable, "--force");
+    assert_eq!(cluster.list_intents(), []);
+    assert_error(cluster.delete(0, "disk", true), IntentError::Pending, "recorded");
+    (1..3).for_each(|index| cluster.start_host(index));
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().is_empty());
+    cluster.assert_converged();
+}
+
+#[test]
+fn forced_delete_frees_the_name_of_a_volume_whose_disks_were_all_wiped() {
+    let mut cluster = Cluster::new(4);
+    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
+    cluster.run_for(seconds(15));
+    (1..4).for_each(|index| cluster.wipe_host(index));
+    (1..4).for_each(|index| cluster.start_host(index));
+    cluster.delete(0, "disk", true).unwrap();
+    cluster.create(0, "disk", &[]).unwrap();
+    cluster.run_for(seconds(30));
+    cluster.assert_converged();
+}
+
+#[test]
+fn drain_empties_a_host_a_few_volumes_at_a_time() {
+    let mut cluster = Cluster::new(5);
+    cluster.create_many(30);
+    cluster.execute(1, Operation::DrainHost("host2".into())).unwrap();
+    let mut max_move_count = 0;
+    cluster.wait_until("the drain ends", |cluster| {
+        let replicas = cluster.get_host_status(2).replicas;
+        let configs = replicas.iter().filter_map(|replica| replica.config.as_ref());
+        max_move_count =
+            max_move_count.max(configs.filter(|config| config.outgoing_voter.is_some()).count());
+        cluster.list_intents().is_empty()
+    });
+    assert!((1..=4).contains(&max_move_count), "{max_move_count}");
+    assert_eq!(cluster.get_host_status(2).replicas, []);
+    assert_error(cluster.create(0, "disk", &[2]), IntentError::Refused, "host2 is draining");
+    cluster.run_for(seconds(30));
+    cluster.assert_converged();
+
+    cluster.execute(0, Operation::CancelDrain("host2".into())).unwrap();
+    cluster.create(0, "disk", &[2]).unwrap();
+}
+
+#[test]
+fn drain_of_a_dead_host_moves_its_volumes_and_ends_when_it_returns() {
+    let mut cluster = Cluster::new(5);
+    cluster.create_many(10);
+    cluster.kill_host(2);
+    cluster.execute(1, Operation::DrainHost("host2".into())).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().values().all(|record| !record.nodes.contains(&get_node_id(2))));
+    cluster.start_host(2);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.get_host_status(2).host.is_draining);
+    cluster.assert_converged();
+}
+
+#[test]
+fn drain_needs_enough_other_hosts() {
+    let mut cluster = Cluster::new(3);
+    cluster.create_many(1);
+    assert_error(
+        cluster.execute(0, Operation::DrainHost("host2".into())),
+        IntentError::Refused,
+        "there are 2",
+    );
+}

@@ -1,0 +1,16 @@
+//! The agent against real nodes and the in-memory store. All times are virtual.
+
+mod cluster;
+mod intents;
+mod random;
+mod repair;
+mod reporting;
+
+use std::time::Duration;
+
+/// Covers an election, a report, a repair and the retention of cached names.
+const CONVERGENCE_TIME: Duration = Duration::from_secs(100);
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}

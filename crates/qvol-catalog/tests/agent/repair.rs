@@ -1,0 +1,184 @@
+//! The catalog follows the replicas, also after the store is wiped or restored.
+
+use qvol_catalog::{records::*, *};
+use qvol_core::{Call, HostCall, VolumeCall, VolumeId};
+
+use crate::{CONVERGENCE_TIME, cluster::*, seconds};
+
+fn assert_exists(result: Result<qvol_core::VolumeLocation, IntentError>) {
+    assert!(matches!(result, Err(IntentError::AlreadyExists(_))), "{result:?}");
+}
+
+#[test]
+fn wiped_store_is_repaired_and_never_empties_a_cache() {
+    let mut cluster = Cluster::new(5);
+    cluster.create_many(20);
+    cluster.run_for(seconds(15));
+    let expected = cluster.get_catalog(0).volumes;
+    cluster.store = MemoryStore::default();
+    assert_exists(cluster.create(4, "volume7", &[]));
+    let end = cluster.now + CONVERGENCE_TIME;
+    cluster.wait_until("the time has passed", |cluster| {
+        (0..5).for_each(|index| assert_eq!(cluster.get_catalog(index).volumes, expected));
+        cluster.now >= end
+    });
+    assert_eq!(cluster.store.list_values(HOST_PREFIX).count(), 5);
+    cluster.assert_converged();
+}
+
+#[test]
+fn restored_store_undoes_nothing_even_if_no_node_saw_the_restore() {
+    for restarts_hosts in [false, true] {
+        let mut cluster = Cluster::new(5);
+        let moved = cluster.create(0, "moved", &[0, 1, 2]).unwrap();
+        for name in ["deleted", "recreated", "resized"] {
+            cluster.create(0, name, &[]).unwrap();
+        }
+        cluster.run_for(seconds(15));
+        let backup = cluster.store.clone();
+        cluster.delete(1, "deleted", false).unwrap();
+        cluster.delete(1, "recreated", false).unwrap();
+        cluster.create(1, "recreated", &[]).unwrap();
+        cluster.create(1, "added", &[]).unwrap();
+        cluster
+            .execute(
+                1,
+                Operation::ResizeVolume { name: "resized".into(), size_bytes: 2 * SIZE_BYTES },
+            )
+            .unwrap();
+        let call = VolumeCall::Move { from: get_node_id(0), to: Some(get_node_id(4)) };
+        cluster.call(1, Call::Volume(moved, call)).unwrap();
+        cluster.run_for(seconds(30));
+        let expected = cluster.list_volumes();
+        assert!(expected["moved"].nodes.contains(&get_node_id(4)));
+
+        (0..5).filter(|_| restarts_hosts).for_each(|index| cluster.kill_host(index));
+        cluster.store = backup;
+        (0..5).for_each(|index| cluster.start_host(index));
+        assert_exists(cluster.create(2, "added", &[]));
+        cluster.run_for(seconds(30));
+        let volumes = cluster.list_volumes();
+        assert!(volumes.keys().eq(expected.keys()));
+        assert!(volumes.values().zip(expected.values()).all(|(new, old)| new.is_equivalent(old)));
+        cluster.assert_converged();
+    }
+}
+
+#[test]
+fn restored_create_intent_makes_no_second_volume() {
+    for (is_placed, is_deleted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::new(6);
+        let token = cluster.start_create(0, "disk", &[]);
+        cluster.wait_until("the intent is recorded", |cluster| {
+            cluster.list_intents().iter().any(|intent| {
+                matches!(&intent.action, Action::Create { placement, .. } if placement.is_some() == is_placed)
+            })
+        });
+        let backup = cluster.store.clone();
+        cluster.wait_for_result(token).unwrap();
+        if is_deleted {
+            cluster.delete(0, "disk", false).unwrap();
+        }
+        cluster.run_for(seconds(15));
+        let expected = cluster.list_held_volumes();
+        cluster.store = backup;
+        cluster.run_for(CONVERGENCE_TIME);
+        assert_eq!(cluster.list_held_volumes(), expected);
+        cluster.assert_converged();
+    }
+}
+
+#[test]
+fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
+    let mut cluster = Cluster::new(5);
+    cluster.create_many(60);
+    cluster.execute(0, Operation::DrainHost("host2".into())).unwrap();
+    cluster.wait_until("the host acknowledges", |cluster| {
+        matches!(cluster.list_intents()[0].action, Action::Drain { is_acknowledged: true, .. })
+    });
+    let backup = cluster.store.clone();
+    cluster.execute(0, Operation::CancelDrain("host2".into())).unwrap();
+    cluster.run_for(seconds(15));
+    let replica_count = cluster.get_host_status(2).replicas.len();
+    assert!(replica_count > 20);
+    cluster.store = backup;
+    cluster.run_for(CONVERGENCE_TIME);
+    let status = cluster.get_host_status(2);
+    assert_eq!((status.host.is_draining, status.replicas.len()), (false, replica_count));
+
+    cluster.execute(0, Operation::DrainHost("host2".into())).unwrap();
+    cluster.store = MemoryStore::default();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.get_host_status(2).replicas, []);
+    cluster.assert_converged();
+}
+
+#[test]
+fn create_waits_for_the_repair_but_not_for_ever() {
+    let mut cluster = Cluster::new(6);
+    cluster.create(0, "disk", &[3, 4, 5]).unwrap();
+    cluster.run_for(seconds(15));
+    (3..6).for_each(|index| cluster.kill_host(index));
+    cluster.store = MemoryStore::default();
+    let token = cluster.start_create(0, "disk", &[]);
+    cluster.run_for(seconds(20));
+    assert!(cluster.get_health(0).is_repairing);
+    cluster.start_host(3);
+    assert_exists(get_single_location(cluster.wait_for_result(token)));
+
+    cluster.kill_host(3);
+    cluster.store = MemoryStore::default();
+    cluster.run_for(seconds(40));
+    cluster.create(0, "other", &[]).unwrap();
+    (3..6).for_each(|index| cluster.start_host(index));
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes().len(), 2);
+    cluster.assert_converged();
+}
+
+#[test]
+fn report_of_a_dead_host_does_not_revive_a_deleted_volume() {
+    let mut cluster = Cluster::new(5);
+    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
+    cluster.run_for(seconds(15));
+    cluster.kill_host(3);
+    cluster.delete(0, "disk", false).unwrap();
+    let leader = cluster.get_leader();
+    cluster.kill_host(leader);
+    let end = cluster.now + CONVERGENCE_TIME;
+    cluster.wait_until("the time has passed", |cluster| {
+        assert!(cluster.list_volumes().is_empty());
+        cluster.now >= end
+    });
+    assert_ne!(cluster.get_leader(), leader);
+}
+
+#[test]
+fn catalog_follows_a_recovery() {
+    let mut cluster = Cluster::new(5);
+    let old = cluster.create(0, "disk", &[2, 3, 4]).unwrap();
+    cluster.run_for(seconds(15));
+    (3..5).for_each(|index| cluster.kill_host(index));
+    let replica = cluster.get_host_status(2).replicas[0].replica;
+    let call = HostCall::RecoverReplica { replica, new_volume: VolumeId(7) };
+    cluster.call(0, Call::Host(get_node_id(2), call)).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = &cluster.list_volumes()["disk"];
+    assert_eq!((record.volume, record.recovered_from), (VolumeId(7), Some(old.volume)));
+    cluster.assert_converged();
+}
+
+#[test]
+fn store_of_a_later_format_is_left_alone() {
+    let mut cluster = Cluster::new(3);
+    let identity = Identity { format_version: FORMAT_VERSION + 1, history: 1 };
+    let writes = vec![(IDENTITY_KEY.into(), serde_json::to_string(&identity).ok())];
+    cluster
+        .store
+        .execute(StoreRequest::Commit(Transaction { guards: Vec::new(), writes }))
+        .unwrap();
+    let error = cluster.create(0, "disk", &[]).unwrap_err();
+    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert_eq!(cluster.store.list_values("").count(), 1);
+    assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
+}

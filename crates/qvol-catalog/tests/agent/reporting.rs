@@ -1,0 +1,59 @@
+//! What the store is asked to do when the fleet is idle, and after all of it restarts.
+
+use qvol_catalog::{records::*, *};
+use qvol_core::{Call, VolumeCall};
+
+use crate::{cluster::*, seconds};
+
+#[test]
+fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
+    let mut cluster = Cluster::new(8);
+    cluster.create_many(20);
+    cluster.run_for(seconds(30));
+    let leader = cluster.get_leader();
+    cluster.hosts.iter_mut().for_each(|host| host.write_times.clear());
+    cluster.listed_entry_count = 0;
+    // Takeovers change stamps and nothing else.
+    let bystander = (leader + 1) % 8;
+    cluster.kill_host(bystander);
+    cluster.run_for(seconds(200));
+    assert_eq!(cluster.get_leader(), leader);
+    for (index, host) in cluster.hosts.iter().enumerate() {
+        assert!(host.write_times.len() <= if index == leader { 20 } else { 0 }, "host {index}");
+    }
+    let request = StoreRequest::ReadChanges { prefix: String::new(), after: 0, through: 1 };
+    assert_eq!(cluster.store.execute(request), Err(StoreError::Compacted));
+
+    cluster.create(leader, "disk", &[]).unwrap();
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.listed_entry_count, 0);
+    cluster.assert_converged();
+}
+
+#[test]
+fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
+    for fault in [StoreFault::Down, StoreFault::RejectingWrites] {
+        let mut cluster = Cluster::with_options(30, 5, 0);
+        let locations = cluster.create_many(100);
+        cluster.run_for(seconds(15));
+        cluster.store_fault = fault;
+        (0..30).for_each(|index| cluster.kill_host(index));
+        (0..30).for_each(|index| cluster.start_host(index));
+        for location in locations {
+            let call = VolumeCall::Move { from: location.nodes[0], to: None };
+            cluster.call(0, Call::Volume(location, call)).unwrap();
+        }
+        cluster.run_for(seconds(60));
+        cluster.store_fault = StoreFault::None;
+        cluster.hosts.iter_mut().for_each(|host| host.write_times.clear());
+        cluster.run_for(seconds(30));
+        let leader = cluster.get_leader();
+        for (index, host) in cluster.hosts.iter().enumerate() {
+            // The reconciler also rewrites the 100 volume records, in merged transactions.
+            let limit = if index == leader { 30 } else { 5 };
+            assert!(host.write_times.len() <= limit, "host {index}: {:?}", host.write_times);
+        }
+        assert_eq!(cluster.store.list_values(STATUS_PREFIX).count(), 30);
+        cluster.assert_converged();
+    }
+}

@@ -55,10 +55,11 @@ def parse_arguments() -> argparse.Namespace:
         help="holds vitastor-osd, vitastor-cli, vitastor-disk, libfio_vitastor.so, mon/",
     )
     add(
-        "--vitastor-mode",
+        "--vitastor-modes",
+        nargs="+",
         choices=["directsync", "fsync"],
-        default="directsync",
-        help="make writes durable with O_SYNC in the OSD, or a sync after each write",
+        default=["directsync"],
+        help="O_SYNC in the OSD (default), or a sync from the client after each write",
     )
     add("--systems", nargs="+", choices=SYSTEM_KINDS, help="default: all")
     add(
@@ -100,12 +101,13 @@ def build_systems(arguments: argparse.Namespace) -> list[System]:
     for binary in arguments.qvol if "qvol" in kinds else []:
         name, path = binary.split("=", 1) if "=" in binary else ("qvol", binary)
         systems.append(Qvol(name, Path(path), arguments.nodes, arguments.set))
-    peers: list[System] = [Ceph("ceph"), Nbdkit("nbdkit"), Files("disk")]
-    if arguments.vitastor:
-        peers.insert(
-            1, Vitastor("vitastor", arguments.vitastor, arguments.vitastor_mode)
-        )
-    systems += [peer for peer in peers if peer.name in kinds]
+    if "ceph" in kinds:
+        systems.append(Ceph("ceph"))
+    if "vitastor" in kinds and arguments.vitastor:
+        for mode in arguments.vitastor_modes:
+            name = "vitastor" if mode == "directsync" else "vitastor-fsync"
+            systems.append(Vitastor(name, arguments.vitastor, mode))
+    systems += [one for one in (Nbdkit("nbdkit"), Files("disk")) if one.name in kinds]
     if len({system.name for system in systems}) < len(systems):
         raise BenchmarkError("two systems have one name; pass --qvol NAME=PATH")
     return systems
@@ -151,6 +153,8 @@ def list_turns(
 ) -> list[list[Workload]]:
     if type(system) is Files:
         workloads = [workload for workload in workloads if workload.has_disk_limit]
+    if system.needs_client_sync:
+        workloads = [workload for workload in workloads if not workload.is_paced()]
     if has_holes:
         return [[workload] for workload in workloads]
     return [workloads] if workloads else []

@@ -37,7 +37,8 @@ def run_command(
         raise BenchmarkError(f"cannot run {words[0]}: {error}") from error
     if result.returncode != 0:
         output = (result.stdout + result.stderr)[-2000:]
-        raise BenchmarkError(f"`{' '.join(words)[:300]}` failed:\n{output}")
+        summary = f"{words[0]} exited with status {result.returncode}"
+        raise BenchmarkError(f"{summary}\n{' '.join(words)[:500]}\n{output}")
     return result.stdout
 
 

@@ -55,6 +55,8 @@ def create_device_file(path: Path, size_mib: int) -> None:
 class System(ABC):
     #: Whether it keeps three copies, and so competes in the ratios.
     is_replicated = True
+    #: Whether fio must follow each write with a sync, which its latencies omit.
+    needs_client_sync = False
 
     def __init__(self, name: str) -> None:
         self.name = name
@@ -223,6 +225,7 @@ class Vitastor(System):
         super().__init__(name)
         self.binaries = binary_directory.resolve()
         self.mode = mode
+        self.needs_client_sync = mode == "fsync"
         self.engine = self.binaries / "libfio_vitastor.so"
         self.fio_environment = {"LD_PRELOAD": str(self.engine)}
 
@@ -234,7 +237,7 @@ class Vitastor(System):
         return self.directory / "vitastor.conf"
 
     def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
-        immediate_commit = "all" if self.mode == "directsync" else "none"
+        immediate_commit = "none" if self.needs_client_sync else "all"
         config = {
             "etcd_address": self.start_etcd(cleanup),
             "bind_address": "127.0.0.1",
@@ -242,7 +245,7 @@ class Vitastor(System):
             "use_rdma": False,
         }
         durability = ["--immediate_commit", immediate_commit]
-        if self.mode == "directsync":
+        if not self.needs_client_sync:
             durability += ["--data_io", "directsync", "--disable_data_fsync", "true"]
         self.get_config_path().write_text(json.dumps(config))
         config_options = ["--config_path", self.get_config_path()]
@@ -294,7 +297,7 @@ class Vitastor(System):
             "ioengine": self.engine,
             "conf": self.get_config_path(),
             "image": volume.name,
-            "fsync": int(self.mode == "fsync"),
+            "fsync": int(self.needs_client_sync),
         }
 
     def check_health(self, volumes: list[Volume]) -> None:

@@ -61,6 +61,9 @@ class Workload:
     def is_write(self) -> bool:
         return "write" in str(self.options["rw"])
 
+    def is_paced(self) -> bool:
+        return "rate_iops" in self.options | self.neighbour_options
+
     def list_volumes(self, size_mib: int) -> list[Volume]:
         if self.is_host_shape:
             indexes = range(self.volume_count)

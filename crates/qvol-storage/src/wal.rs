@@ -15,7 +15,7 @@ const MAX_BATCHES_AHEAD: usize = 1;
 const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// Bounds the frame's share of each mutation's side and replica id.
 const MUTATION_OVERHEAD_BYTES: u64 = 10;
-pub const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BatchHeader {

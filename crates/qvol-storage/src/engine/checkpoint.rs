@@ -20,13 +20,15 @@ use crate::{
     frame::FrameBuilder,
     mutation::{Mutation, ReplicaMutation},
     replica::Generation,
-    wal::{RETRY_DELAY, WalPoint},
+    wal::WalPoint,
 };
 
 /// A generation is closed after this long without a write, so that an idle node holds no data.
 const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
 /// A generation is closed at this age if sweeping it matters for free space.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Each attempt at a failed checkpoint repeats its whole sweep.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckpointHeader {
@@ -63,7 +65,7 @@ pub struct Checkpointer {
     pub next_copy: u8,
     pub checkpointed_weight: u64,
     pub running: Option<RunningCheckpoint>,
-    /// Counts the sweeps. A read of a block file that overlaps the start of one is repeated.
+    /// Counts the sweeps. Only one that starts after a block was looked up can overwrite that block.
     pub sweep_count: u64,
     closed: VecDeque<ClosedGeneration>,
     closed_weight: u64,

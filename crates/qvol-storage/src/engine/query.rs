@@ -32,7 +32,9 @@ pub struct PendingQuery {
     runs: Vec<BlockRun>,
     next_block: u64,
     read_count: usize,
+    /// At the time of the lookup.
     sweep_count: u64,
+    must_repeat: bool,
     error: Option<StorageError>,
 }
 
@@ -77,6 +79,7 @@ impl<D: Disk> Engine<D> {
             next_block: 0,
             read_count: 0,
             sweep_count: 0,
+            must_repeat: false,
             error: None,
         });
         self.evaluate_query(query_key);
@@ -223,12 +226,27 @@ impl<D: Disk> Engine<D> {
         verified_pages
     }
 
+    /// Whether a sweep may have overwritten `pieces` since the query at `query_key` looked them up.
+    fn may_be_overwritten(&mut self, query_key: usize, pieces: &[Piece]) -> bool {
+        let pending = &self.queries[query_key];
+        if pending.sweep_count == self.checkpointer.sweep_count {
+            return false;
+        }
+        let blocks = pieces[0].blocks.start..pieces[pieces.len() - 1].blocks.end;
+        let replica = self.state.get_replica(pending.replica);
+        let values =
+            replica.and_then(|replica| replica.resolve_blocks(blocks, &mut self.table_cache).ok());
+        values.is_none_or(|values| !values.iter().eq(pieces.iter().map(|piece| &piece.block)))
+    }
+
     fn finish_block_read(&mut self, query_key: usize, mut pieces: Vec<Piece>, result: DiskResult) {
+        let may_be_overwritten = self.may_be_overwritten(query_key, &pieces);
         let pending = &mut self.queries[query_key];
         pending.read_count -= 1;
+        pending.must_repeat |= may_be_overwritten;
         if matches!(result, Err(DiskError::Exhausted(_))) {
             pending.error = Some(StorageError::Busy);
-        } else if pending.sweep_count == self.checkpointer.sweep_count {
+        } else if !pending.must_repeat {
             let data = take_data(result, pieces.len());
             for (Piece { blocks, block }, bytes) in pieces.iter_mut().zip(data.chunks(BLOCK_SIZE)) {
                 let checksum = compute_checksum(bytes);
@@ -259,8 +277,7 @@ impl<D: Disk> Engine<D> {
         if let Some(error) = pending.error {
             return self.finish_query(query_key, Err(error));
         }
-        // A sweep that started meanwhile may have overwritten the blocks while they were read.
-        if pending.sweep_count != self.checkpointer.sweep_count
+        if mem::take(&mut pending.must_repeat)
             || self.state.get_healthy_replica(pending.replica).is_none()
         {
             return self.evaluate_query(query_key);

@@ -1,7 +1,7 @@
 //! Conflicting reads and writes from a background thread, recorded in a history.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         atomic::{AtomicU32, Ordering},
@@ -95,6 +95,7 @@ pub struct PhaseStatistics {
     pub latency: Percentiles,
     /// The longest that a request waited, resends included, or has waited so far.
     pub longest_stall: Duration,
+    /// Those that the load has an endpoint of, by index.
     pub volumes: Vec<VolumeStatistics>,
 }
 
@@ -366,6 +367,9 @@ impl Generator {
             let oldest = volume.oldest_request_time.get_or_insert(first_start);
             *oldest = first_start.min(*oldest);
         }
+        let used: BTreeSet<usize> =
+            self.sessions.iter().map(|session| session.endpoint.volume).collect();
+        let volumes: Vec<_> = used.into_iter().map(|index| volumes[index]).collect();
         PhaseStatistics {
             duration: self.phase.start.elapsed(),
             read_count: volumes.iter().map(|volume| volume.read_count).sum(),

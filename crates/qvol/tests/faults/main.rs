@@ -1,0 +1,18 @@
+//! Faults on real processes with real etcd, under load, with the store down.
+//!
+//! Every test ends by checking the recorded history: no acknowledged write is lost, and each volume
+//! is linearizable. On the way, each asserts that volumes with a majority serve within 10 s and
+//! without errors, and that those without one acknowledge nothing. Stall targets are measured by
+//! `benches/stalls.rs`.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod disks;
+mod failover;
+mod injection;
+mod membership;
+mod partitions;
+mod scenario;
+mod store;
+mod writers;
+mod zombie;

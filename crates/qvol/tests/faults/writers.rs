@@ -1,0 +1,79 @@
+//! One writer at a time, and readers anywhere.
+
+use std::{thread, time::Duration};
+
+use qvol_check::{
+    check::{Endpoint, Load, LoadOptions},
+    client::RequestError,
+};
+
+use crate::{common::*, scenario::*};
+
+/// Only writes, so that any progress shows that the client is the writer.
+fn start_writer(scenario: &Scenario, node: &str) -> Load {
+    let endpoints = Endpoint::list_writers(&scenario.list_client_uris(node, node));
+    let options = LoadOptions { read_percent: 0, ..build_load_options() };
+    scenario.recorder.start_load(&endpoints, options).unwrap()
+}
+
+#[test]
+fn second_writer_waits_for_a_handover_or_a_disconnection() {
+    let scenario = Scenario::start(ScenarioOptions::default());
+    let readers =
+        ["node2", "node5"].map(|node| scenario.start_readers(&scenario.list_node_uris(node)));
+    let first = start_writer(&scenario, "node1");
+    assert_serving(&first);
+    let second = start_writer(&scenario, "node4");
+    assert_blocked(&second);
+    assert_serving(&first);
+
+    scenario.run(&["volume", "handover", VOLUME, "--to", "node4"]);
+    assert_serving(&second);
+    assert_blocked(&first);
+    scenario.run(&["volume", "handover", VOLUME]);
+    assert_serving(&first);
+    stop_load(first);
+    stop_load(second);
+    readers.into_iter().for_each(stop_load);
+    scenario.verify_history("node3");
+}
+
+#[test]
+fn second_writer_fails_with_eperm_even_if_the_controller_crashes() {
+    let scenario = Scenario::start(ScenarioOptions {
+        settings: &["writer_wait=2s"],
+        ..ScenarioOptions::default()
+    });
+    let (_attach, first) = scenario.start_attached_writers("node1");
+    let second = start_writer(&scenario, "node4");
+    wait_until("a write fails", || !second.get_statistics().unwrap().errors.is_empty());
+    scenario.apply("kill", &["node1"]);
+    assert_serving_for(&first, OUTAGE_DURATION * 2);
+    let refused = second.stop(Duration::ZERO).unwrap();
+    assert_eq!(refused.write_count, 0);
+    assert_eq!(refused.errors.into_keys().collect::<Vec<_>>(), [RequestError::Server(1)]);
+    stop_load(first);
+    scenario.verify_history("node2");
+}
+
+#[test]
+fn client_reconnects_and_resends_when_its_own_frontend_restarts() {
+    let scenario = Scenario::start(ScenarioOptions::default());
+    let writers = scenario.start_writers(&scenario.list_node_uris("node1"));
+    let readers = scenario.start_readers(&scenario.list_node_uris("node4"));
+    for (fault, delay_ms) in [("kill", 0), ("kill", 1500), ("stop", 0), ("kill", 4000)] {
+        scenario.apply(fault, &["node1"]);
+        thread::sleep(Duration::from_millis(delay_ms));
+        scenario.apply("start", &["node1"]);
+        assert!(assert_serving(&writers).disconnection_count > 0);
+    }
+    stop_load(writers);
+
+    let (attach, writers) = scenario.start_attached_writers("node1");
+    drop(attach);
+    let _attach = scenario.start_attach("attach", &["--node", "node1"]);
+    assert!(assert_serving(&writers).disconnection_count > 0);
+    stop_load(writers);
+    stop_load(readers);
+    scenario.verify_history("node2");
+}

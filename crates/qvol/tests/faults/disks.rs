@@ -270,7 +270,7 @@ fn bit_rot_is_repaired_on_read_and_by_scrub_and_never_served() {
 fn one_full_disk_is_skipped_and_a_full_majority_fails_only_allocating_writes() {
     let scenario = Scenario::start(ScenarioOptions {
         node_count: 3,
-        settings: &["node3.capacity=96MiB", "node2.capacity=256MiB"],
+        settings: &["wal_size=16MiB", "node3.capacity=96MiB", "node2.capacity=256MiB"],
         ..ScenarioOptions::default()
     });
     let uris = scenario.list_node_uris("node1");

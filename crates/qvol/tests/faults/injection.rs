@@ -57,9 +57,7 @@ impl Network {
         // SAFETY: only unsharing the descriptor table is unsound, and `FILES` is not set.
         unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
         run_command(Command::new("ip").args(["link", "set", "lo", "up"]));
-        let network = Self { processes: Vec::new() };
-        network.set_rules("");
-        network
+Self { processes: Vec::new() }
     }
 
     /// Restarts every node under its own group id.
@@ -79,6 +77,7 @@ impl Network {
 
     fn add_process<T>(&mut self, name: &str, port: Option<String>, start: impl FnOnce() -> T) -> T {
         self.processes.push((name.to_owned(), port));
+        self.heal();
         set_thread_gid(Gid::from_raw(self.find_process(name).0)).unwrap();
         let result = start();
         set_thread_gid(Gid::ROOT).unwrap();
@@ -131,13 +130,16 @@ impl Network {
 
     /// Drops on input, so that the sender sees a loss and not an error.
     fn set_rules(&self, rules: &str) {
+        let groups = (FIRST_GROUP_ID..).take(self.processes.len());
+        let marks = groups.map(|group| format!("ct state new meta skgid {group} ct mark set {group}\n"));
+        let marks: String = marks.collect();
         let ruleset = format!(
             "add table ip qvol_faults
              delete table ip qvol_faults
              table ip qvol_faults {{
                  chain output {{
                      type filter hook output priority 0
-                     ct state new ct mark set meta skgid
+                     {marks}
                  }}
                  chain input {{
                      type filter hook input priority 0

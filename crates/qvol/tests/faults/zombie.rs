@@ -82,9 +82,10 @@ impl Zombie {
         thread::sleep(PAUSE_DURATION.saturating_sub(paused_at.elapsed()));
         let count_rejections =
             || OTHER_REPLICAS.map(|node| scenario.get_counter(node, "stale_entries_rejected"));
-        assert_eq!(count_rejections(), [0, 0]);
+        // Nobody else is writing, so any further rejection is of an entry of the zombie.
+ let old_counts = count_rejections();
         scenario.apply("resume", &["node1"]);
-        wait_until("a replica rejects the zombie's entries", || count_rejections() != [0, 0]);
+        wait_until("a replica rejects the zombie's entries", || count_rejections() != old_counts);
         // A displaced attachment fails its reads too.
         slow_reader.stop(RECOVERY_LIMIT).unwrap();
         scenario

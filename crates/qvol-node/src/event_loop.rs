@@ -152,7 +152,11 @@ impl<S: Storage> EventLoop<S> {
             self.clients.probe_hangups(&mut self.node);
         }
 
-        self.node.poll();
+        // Peers go before the local disk, because their acknowledgements take longer.
+        self.node.start_poll();
+        self.handle_node_events(now);
+        self.links.flush(instant);
+        self.node.finish_poll();
         self.handle_node_events(now);
         self.links.flush(instant);
         let has_more_work = self.clients.flush(&mut self.node);

@@ -136,9 +136,32 @@ impl<S: Storage> Node<S> {
 
     /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.
     pub fn poll(&mut self) {
+        self.start_poll();
+        self.finish_poll();
+    }
+
+    /// The part of [`Node::poll`] before any disk I/O starts. A caller that sends the messages at
+    /// this point overlaps their round trip with the local disk's submission.
+    pub fn start_poll(&mut self) {
         self.replicas.get_storage_mut().complete(self.external_now);
         self.replicas.process_completions(&mut self.context);
         self.run_timers();
+        self.run_until_idle();
+    }
+
+    /// The rest of [`Node::poll`].
+    pub fn finish_poll(&mut self) {
+        self.replicas.get_storage_mut().submit();
+        while self.replicas.process_completions(&mut self.context) {
+            self.run_until_idle();
+            self.replicas.get_storage_mut().submit();
+        }
+        if self.context.directory.take_change() {
+            self.context.events.push_back(Event::CatalogChanged);
+        }
+    }
+
+    fn run_until_idle(&mut self) {
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.handle_message(self.context.id, message);
@@ -149,18 +172,11 @@ impl<S: Storage> Node<S> {
             }
             // Last, so that everything from this poll shares one WAL write.
             self.replicas.flush(&mut self.context);
-            if self.replicas.process_completions(&mut self.context)
-                || !self.context.loopback.is_empty()
+            if !self.replicas.process_completions(&mut self.context)
+                && self.context.loopback.is_empty()
             {
-                continue;
-            }
-            self.replicas.get_storage_mut().submit();
-            if !self.replicas.process_completions(&mut self.context) {
                 break;
             }
-        }
-        if self.context.directory.take_change() {
-            self.context.events.push_back(Event::CatalogChanged);
         }
     }
 

@@ -8,8 +8,6 @@ use std::{cell::Cell, rc::Rc};
 const HOST_LIMIT_BYTES: usize = 512 << 20;
 /// A volume's share is 16 MiB on an idle host: over 10 ms of a 10 Gb link.
 const SHARE_DIVISOR: usize = 32;
-/// The share for a connection that holds nothing, which lets through a request of the largest size.
-const FIRST_REQUEST_SHARE_DIVISOR: usize = 2;
 
 /// The bytes that a host or a volume holds. Clones share the count.
 pub type Usage = Rc<Cell<usize>>;
@@ -33,9 +31,13 @@ impl Account {
 
     pub fn can_admit(&self, bytes: usize) -> bool {
         let free_bytes = HOST_LIMIT_BYTES.saturating_sub(self.host.get());
-        let divisor =
-            if self.held_bytes == 0 { FIRST_REQUEST_SHARE_DIVISOR } else { SHARE_DIVISOR };
-        self.volume.get() + bytes <= free_bytes / divisor
+        if self.held_bytes == 0 {
+            // One request of any size, even beside stuck connections to the same volume. It takes
+            // at most half of what is free, and its volume at most half of the limit.
+            self.volume.get() + 2 * bytes <= free_bytes
+        } else {
+            self.volume.get() + bytes <= free_bytes / SHARE_DIVISOR
+        }
     }
 
     pub fn set_held_bytes(&mut self, bytes: usize) {
@@ -81,6 +83,7 @@ mod tests {
         let (host, volume) = (Usage::default(), Usage::default());
         let _stuck: Vec<_> =
             (0..1000).map(|_| fill_account(&host, volume.clone(), LARGEST_REQUEST_BYTES)).collect();
+        assert!(Account::new(host.clone(), volume).can_admit(8 << 20));
         assert!((LARGEST_REQUEST_BYTES..=HOST_LIMIT_BYTES / 2).contains(&host.get()));
         assert!(Account::new(host.clone(), <_>::default()).can_admit(LARGEST_REQUEST_BYTES));
     }

@@ -1,0 +1,188 @@
+//! NBD clients that misbehave, against a real cluster.
+
+mod client;
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::{fs, thread, time::Duration};
+
+use client::{RawClient, Transport, encode_header, encode_write};
+use common::{NodeInfo, TestCluster, wait_until};
+use qvol_nbd::{Errno, MAX_PAYLOAD_BYTES, wire::*};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+const SIZE: u64 = 64 << 20;
+const TRANSPORTS: [Transport; 2] = [Transport::Unix, Transport::Tcp];
+
+/// Starts three nodes with one volume, `disk`, and returns `node1`.
+fn start_cluster() -> (TestCluster, NodeInfo) {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "64MiB", &[]);
+    let node = cluster.get_node("node1");
+    (cluster, node)
+}
+
+fn read_process_file(node: &NodeInfo, name: &str) -> String {
+    fs::read_to_string(format!("/proc/{}/{name}", node.pid.unwrap())).unwrap()
+}
+
+/// Returns the field of `/proc/PID/stat` that proc(5) gives `number`.
+fn read_stat_field(node: &NodeInfo, number: usize) -> String {
+    let stat = read_process_file(node, "stat");
+    stat.rsplit_once(')').unwrap().1.split_whitespace().nth(number - 3).unwrap().into()
+}
+
+fn pause_nodes(cluster: &TestCluster, names: &[&str]) {
+    cluster.run_dev(&[&["node", "pause"], names].concat());
+    for node in names.iter().map(|name| cluster.get_node(name)) {
+        wait_until("the node is stopped", || read_stat_field(&node, 3) == "T");
+    }
+}
+
+#[test]
+fn invalid_requests_get_errors_and_change_nothing() {
+    let (_cluster, node) = start_cluster();
+    for transport in TRANSPORTS {
+        let mut client = RawClient::open(&node, transport, "disk");
+        client.write_block(0, 1);
+        client.write_block(SIZE - 4096, 1);
+        for (request, expected) in [
+            (encode_write(SIZE - 4096, 2, 4097), Errno::NoSpace),
+            (encode_write(u64::MAX - 10, 2, 4096), Errno::NoSpace),
+            (encode_write(0, 2, MAX_PAYLOAD_BYTES + 1), Errno::Invalid),
+            (encode_header(CMD_WRITE_ZEROES, 0, u32::MAX), Errno::NoSpace),
+            (encode_header(CMD_TRIM, 0, u32::MAX), Errno::Invalid),
+            (encode_header(CMD_READ, 0, u32::MAX), Errno::Invalid),
+            (encode_header(CMD_READ, SIZE, 1), Errno::Invalid),
+            (encode_header(CMD_READ, 0, 0), Errno::Invalid),
+            (encode_header(CMD_BLOCK_STATUS, 0, 4096), Errno::Invalid),
+            (encode_header(0xffff, 0, 4096), Errno::Invalid),
+        ] {
+            assert_eq!(client.run_request(&request), expected as u32, "{:?}", &request[..28]);
+        }
+        client.send_bytes(&[0xee; 28]);
+        client.wait_until_closed();
+
+        let mut client = RawClient::connect(&node, transport);
+        client.send_bytes(b"GET / HTTP/1.1\r\n\r\n");
+        client.wait_until_closed();
+
+        let mut client = RawClient::open(&node, transport, "disk");
+        client.send_bytes(&encode_write(0, 2, 8 << 20)[..4 << 20]);
+        drop(client);
+
+        let mut client = RawClient::open(&node, transport, "disk");
+        assert_eq!((client.read_block(0), client.read_block(SIZE - 4096)), (1, 1));
+    }
+}
+
+#[test]
+fn silent_client_is_closed_during_the_handshake_but_not_after_it() {
+    let (_cluster, node) = start_cluster();
+    let mut idle_client = RawClient::open(&node, Transport::Unix, "disk");
+    let silent_clients = TRANSPORTS.map(|transport| RawClient::connect(&node, transport));
+    silent_clients.into_iter().for_each(RawClient::wait_until_closed);
+    idle_client.write_block(0, 1);
+}
+
+/// Opens four writers, one for each transport with and without NBD_CMD_DISC. While `paused_names`
+/// are paused, each sends `prefix` and a write, and closes. Only the orderly ones may take effect,
+/// and those must do so before a later handshake ends.
+fn check_writes_before_close(paused_names: &[&str], prefix: &[u8]) {
+    let (cluster, node) = start_cluster();
+    let cases =
+        TRANSPORTS.into_iter().flat_map(|transport| [(transport, false), (transport, true)]);
+    let clients: Vec<_> = (cases.zip((0..).step_by(4096)))
+        .map(|((transport, is_orderly), offset)| {
+            let mut client = RawClient::open(&node, transport, "disk");
+            client.write_block(offset, 1);
+            (client, offset, is_orderly)
+        })
+        .collect();
+    let mut reader = RawClient::connect(&node, Transport::Unix);
+
+    pause_nodes(&cluster, paused_names);
+    let mut expected_values = Vec::new();
+    for (mut client, offset, is_orderly) in clients {
+        let disconnect = if is_orderly { encode_header(CMD_DISC, 0, 0) } else { Vec::new() };
+        client.send_bytes(&[prefix, &encode_write(offset, 2, 4096), &disconnect].concat());
+        // Lets a running node read what it can before the hangup.
+        thread::sleep(Duration::from_millis(100));
+        expected_values.push((offset, if is_orderly { 2 } else { 1 }));
+    }
+    cluster.run_dev(&[&["node", "resume"], paused_names].concat());
+
+    reader.start_handshake("disk");
+    reader.finish_handshake();
+    for (offset, expected_value) in expected_values {
+        assert_eq!(reader.read_block(offset), expected_value, "at offset {offset}");
+    }
+}
+
+#[test]
+fn write_unread_during_a_pause_takes_effect_only_after_an_orderly_close() {
+    check_writes_before_close(&["node1"], &[]);
+}
+
+#[test]
+fn write_held_back_by_backpressure_takes_effect_only_after_an_orderly_close() {
+    // Without a quorum these reads stay pending, and exceed what one connection may have.
+    let reads = encode_header(CMD_READ, 1 << 20, 4096).repeat(1000);
+    check_writes_before_close(&["node2", "node3"], &reads);
+}
+
+#[test]
+fn stuck_clients_hold_bounded_memory_and_starve_nobody() {
+    let cluster = TestCluster::start(&[]);
+    cluster.create_volume("healthy", "64MiB", &["node1", "node2", "node3"]);
+    cluster.create_volume("no-quorum", "64MiB", &["node1", "node4", "node5"]);
+    let node = cluster.get_node("node1");
+    let large_write = encode_write(0, 7, MAX_PAYLOAD_BYTES);
+    let mut client = RawClient::open(&node, Transport::Unix, "healthy");
+    assert_eq!(client.run_request(&large_write), 0);
+
+    let mut stuck_clients: Vec<_> = (["healthy", "no-quorum"].repeat(4).into_iter())
+        .map(|volume| RawClient::open(&node, Transport::Unix, volume))
+        .collect();
+    cluster.run_dev(&["node", "kill", "node4", "node5"]);
+    for stuck_client in &mut stuck_clients {
+        // 32 GiB of replies, none of which is read.
+        stuck_client.send_bytes(&encode_header(CMD_READ, 0, MAX_PAYLOAD_BYTES).repeat(1000));
+    }
+    for value in 1..=20 {
+        client.write_block(0, value);
+        assert_eq!(client.read_block(0), value);
+    }
+    assert_eq!(client.run_request(&large_write), 0);
+    let status = read_process_file(&node, "status");
+    let peak_field = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    assert!(peak_field.parse::<u64>().unwrap() < 1 << 20, "peak of {peak_field} KiB");
+}
+
+#[test]
+fn node_out_of_descriptors_sleeps_and_later_accepts() {
+    let (_cluster, node) = start_cluster();
+    let mut client = RawClient::open(&node, Transport::Unix, "disk");
+    client.write_block(0, 1);
+    let pid = Pid::from_raw(node.pid.unwrap());
+    let exhausted_limit = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    let original_limit = prlimit(pid, Resource::Nofile, exhausted_limit).unwrap();
+
+    let mut waiting_client = RawClient::connect(&node, Transport::Unix);
+    wait_until("the node logs the failure", || {
+        fs::read_to_string(&node.log_file).unwrap().contains("cannot accept an NBD connection")
+    });
+    let read_cpu_ticks = || -> u64 {
+        [14, 15].iter().map(|number| read_stat_field(&node, *number).parse::<u64>().unwrap()).sum()
+    };
+    let start_ticks = read_cpu_ticks();
+    thread::sleep(Duration::from_secs(2));
+    let used_ticks = read_cpu_ticks() - start_ticks;
+    assert!(used_ticks < 50, "the node used {used_ticks} of 200 clock ticks");
+    assert_eq!(client.read_block(0), 1);
+
+    prlimit(pid, Resource::Nofile, original_limit).unwrap();
+    waiting_client.start_handshake("disk");
+    waiting_client.finish_handshake();
+    assert_eq!(waiting_client.read_block(0), 1);
+}

@@ -84,7 +84,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "qvol", &mut script);
-            Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+            commands::print_text(String::from_utf8(script)?)
         }
         Command::Manpages { output_directory } => {
             std::fs::create_dir_all(&output_directory)?;

@@ -1,12 +1,11 @@
 //! What the operator's commands share: the admin client, and their output formats.
 
 use std::{
-    io::{self, Write},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use qvol_admin::{BroadcastReport, Client};
@@ -36,11 +35,7 @@ impl Output {
     ) -> anyhow::Result<()> {
         let text =
             if self.json { serde_json::to_string_pretty(report)? } else { format_text(report) };
-        match writeln!(io::stdout(), "{}", text.trim_end()) {
-            // The reader, such as `head`, has all that it needs.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            result => result.context("cannot write to standard output"),
-        }
+        super::print_text(text)
     }
 
     /// Prints where a call to several hosts took effect, and fails unless it did on all.

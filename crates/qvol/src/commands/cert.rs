@@ -10,6 +10,7 @@ use clap::{Subcommand, ValueEnum};
 use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Identity, Role};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+use super::print_text;
 use crate::{
     config::Config,
     files::{self, PUBLIC_MODE},
@@ -60,15 +61,18 @@ impl CertCommand {
                     ClientRole::NbdClient => Role::NbdClient,
                 };
                 open_authority(config)?.issue(role, &name, &[], &output_directory)?;
-                println!("Wrote the {role} certificate to {}.", output_directory.display());
+                print_text(format!(
+                    "Wrote the {role} certificate to {}.",
+                    output_directory.display()
+                ))?;
             }
             Self::RotateCa { step } => {
                 rotate_authority(config, step)?;
                 super::init::create_authority(config)?;
-                println!(
+                print_text(
                     "Done. Now repeat `qvol invite | qvol join` for every host, and `qvol cert \
-                     issue` for every client."
-                );
+                     issue` for every client.",
+                )?;
             }
         }
         Ok(())

@@ -28,11 +28,10 @@ impl ConfigArgs {
             store: &config.store,
             node: config.get_node(self.node.as_deref().unwrap_or_default()),
         };
-        if self.json {
-            println!("{}", serde_json::to_string_pretty(&effective)?);
+        super::print_text(if self.json {
+            serde_json::to_string_pretty(&effective)?
         } else {
-            print!("{}", toml::to_string(&effective)?);
-        }
-        Ok(())
+            toml::to_string(&effective)?
+        })
     }
 }

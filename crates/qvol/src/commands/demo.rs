@@ -22,6 +22,7 @@ use serde::Serialize;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 
+use super::print_text;
 use crate::dev::{self, ClusterOptions, LocalCluster, NodeAction, StoreFault, StoreKind};
 
 const VOLUME_NAMES: [&str; 4] = ["vm1", "vm2", "vm3", "vm4"];
@@ -100,7 +101,7 @@ impl Demo {
         let attach_uris = list_uris(&socket)?;
         let options = RecorderOptions { block_count: 4096, timeout: TIMEOUT, ..Default::default() };
         let recorder = Recorder::initialize(&attach_uris, options)?;
-        self.print_introduction();
+        self.print_introduction()?;
 
         let load = recorder
             .start_load(&check::Endpoint::list_writers(&attach_uris), LoadOptions::default())?;
@@ -122,15 +123,14 @@ impl Demo {
             let passed = verdict.has_passed();
             let report =
                 serde_json::json!({ "passed": passed, "phases": self.phases, "verdict": verdict });
-            println!("{report:#}");
+            print_text(format!("{report:#}"))?;
         }
         ensure!(verdict.has_passed(), "verification failed: {verdict}");
         self.print(&format!(
             "\nVerified {} reads and {} writes: linearizable, with no lost write and no error.\n\
              To keep a cluster running, try `qvol dev up`.",
             verdict.read_count, verdict.write_count
-        ));
-        Ok(())
+        ))
     }
 
     /// Ends with a phase in progress, in which the paused controller has resumed.
@@ -217,7 +217,7 @@ impl Demo {
             report.reads_per_second,
             report.longest_stall_ms,
             report.error_count
-        ));
+        ))?;
         ensure!(
             report.error_count == 0,
             "clients saw errors or were disconnected: {:?}",
@@ -232,7 +232,7 @@ impl Demo {
         Ok(())
     }
 
-    fn print_introduction(&self) {
+    fn print_introduction(&self) -> anyhow::Result<()> {
         self.print(&format!(
             "{} node processes and the {} store run in {}.\n\
              NBD clients read and write {} volumes of three replicas through `qvol attach`.\n\
@@ -247,13 +247,11 @@ impl Demo {
             "READS/S",
             "LONGEST STALL",
             "ERRORS",
-        ));
+        ))
     }
 
-    fn print(&self, text: &str) {
-        if !self.is_json {
-            println!("{text}");
-        }
+    fn print(&self, text: &str) -> anyhow::Result<()> {
+        if self.is_json { Ok(()) } else { print_text(text) }
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use clap::Subcommand;
 use serde_json::json;
 
+use super::print_text;
 use crate::{
     config,
     dev::{self, ClusterOptions, Daemon, LocalCluster, NodeAction, StoreFault},
@@ -78,17 +79,18 @@ fn print_next_steps(cluster: &LocalCluster) -> anyhow::Result<()> {
     let config = &cluster.config;
     let store_kind = config.store.to_catalog_config().get_kind();
     let (node_count, directory) = (config.hosts.len(), cluster.directory.display());
-    println!("{node_count} nodes and the {store_kind} store are running in {directory}.");
+    print_text(format!(
+        "{node_count} nodes and the {store_kind} store are running in {directory}."
+    ))?;
     if let Some(address) = config.hosts.values().find_map(|host| host.status_listen) {
-        println!("Status page: http://{address}/");
+        print_text(format!("Status page: http://{address}/"))?;
     }
-    println!("\nNext:");
+    print_text("\nNext:")?;
     if Some(&config.path) != config::find_default_path().ok().as_ref() {
         let path = config.path.to_string_lossy();
-        println!("  export QVOL_CONFIG={}", shlex::try_quote(&path)?);
+        print_text(format!("  export QVOL_CONFIG={}", shlex::try_quote(&path)?))?;
     }
-    println!("  qvol volume create disk1 --size 10GiB\n  qvol volume uri disk1\n  qvol dev down");
-    Ok(())
+    print_text("  qvol volume create disk1 --size 10GiB\n  qvol volume uri disk1\n  qvol dev down")
 }
 
 fn print_status(cluster: &LocalCluster) -> anyhow::Result<()> {
@@ -112,6 +114,5 @@ fn print_status(cluster: &LocalCluster) -> anyhow::Result<()> {
     let mut store = serde_json::to_value(&cluster.config.store)?;
     store["pids"] = cluster.list_store_members().iter().filter_map(get_pid).collect();
     let nodes: Vec<_> = cluster.list_nodes().iter().map(describe_node).collect();
-    println!("{:#}", json!({ "nodes": nodes, "store": store }));
-    Ok(())
+    print_text(format!("{:#}", json!({ "nodes": nodes, "store": store })))
 }

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use qvol_transport::credentials::{Authority, Role};
 use toml_edit::{Array, DocumentMut, value};
 
+use super::print_text;
 use crate::{
     config::{self, Config, DEFAULT_PEER_PORT},
     files::{PRIVATE_MODE, PUBLIC_MODE, read_text, write_atomically},
@@ -52,10 +53,12 @@ impl InitArgs {
         }
         create_authority(&config)?;
         write_atomically(&path, &text, PUBLIC_MODE)?;
-        println!("Created {}.", path.display());
-        println!("Back up the CA in {}, and keep it private.", config.get_ca_directory().display());
-        println!("Add each host with: qvol invite HOST --rack RACK | ssh HOST sudo qvol join");
-        Ok(())
+        print_text(format!("Created {}.", path.display()))?;
+        print_text(format!(
+            "Back up the CA in {}, and keep it private.",
+            config.get_ca_directory().display()
+        ))?;
+        print_text("Add each host with: qvol invite HOST --rack RACK | ssh HOST sudo qvol join")
     }
 
     fn build_config_text(&self) -> anyhow::Result<String> {

@@ -13,7 +13,10 @@ use qvol_transport::credentials::{
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, Table, value};
 
-use super::cert::open_authority;
+use super::{
+    cert::{open_authority, read_identity},
+    print_text,
+};
 use crate::{
     config::{self, Config},
     files::{self, PRIVATE_MODE, PUBLIC_MODE},
@@ -74,8 +77,7 @@ impl InviteArgs {
                 .collect::<Result<_, _>>()?,
             store_tls_files: store_tls_files.collect::<Result<_, _>>()?,
         };
-        println!("{}", serde_json::to_string(&invitation)?);
-        Ok(())
+        print_text(serde_json::to_string(&invitation)?)
     }
 
     /// Writes the host's options to its `[hosts.NAME]` table, and returns the config's text.
@@ -125,7 +127,7 @@ impl JoinArgs {
         let certificate_path = host_directory.join(CERTIFICATE_FILE);
         if certificate_path.exists() {
             // Only the first join formats: later, an empty directory may be a failed mount.
-            let installed = super::cert::read_identity(&certificate_path)?;
+            let installed = read_identity(&certificate_path)?;
             ensure!(
                 installed == identity,
                 "this machine is already {installed}, and the invitation is for {identity}; to \
@@ -148,9 +150,8 @@ impl JoinArgs {
         }
         invitation.write_credentials(&host_directory)?;
         files::chown_to_service_user(&host_directory)?;
-        println!("This machine is {identity}.");
-        println!("Start its node with: systemctl enable --now qvol");
-        Ok(())
+        print_text(format!("This machine is {identity}."))?;
+        print_text("Start its node with: systemctl enable --now qvol")
     }
 }
 

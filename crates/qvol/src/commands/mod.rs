@@ -13,3 +13,16 @@ pub mod join;
 pub mod node;
 pub mod status;
 pub mod volume;
+
+use std::io::{self, Write};
+
+use anyhow::Context;
+
+/// Prints `text` and one newline to standard output. Unlike `println!`, it never panics.
+pub fn print_text(text: impl AsRef<str>) -> anyhow::Result<()> {
+    match writeln!(io::stdout(), "{}", text.as_ref().trim_end()) {
+        // The reader, such as `head`, has all that it needs.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}

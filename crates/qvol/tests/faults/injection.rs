@@ -57,7 +57,7 @@ impl Network {
         // SAFETY: only unsharing the descriptor table is unsound, and `FILES` is not set.
         unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
         run_command(Command::new("ip").args(["link", "set", "lo", "up"]));
-Self { processes: Vec::new() }
+        Self { processes: Vec::new() }
     }
 
     /// Restarts every node under its own group id.
@@ -131,7 +131,8 @@ Self { processes: Vec::new() }
     /// Drops on input, so that the sender sees a loss and not an error.
     fn set_rules(&self, rules: &str) {
         let groups = (FIRST_GROUP_ID..).take(self.processes.len());
-        let marks = groups.map(|group| format!("ct state new meta skgid {group} ct mark set {group}\n"));
+        let marks =
+            groups.map(|group| format!("ct state new meta skgid {group} ct mark set {group}\n"));
         let marks: String = marks.collect();
         let ruleset = format!(
             "add table ip qvol_faults

@@ -83,7 +83,7 @@ impl Zombie {
         let count_rejections =
             || OTHER_REPLICAS.map(|node| scenario.get_counter(node, "stale_entries_rejected"));
         // Nobody else is writing, so any further rejection is of an entry of the zombie.
- let old_counts = count_rejections();
+        let old_counts = count_rejections();
         scenario.apply("resume", &["node1"]);
         wait_until("a replica rejects the zombie's entries", || count_rejections() != old_counts);
         // A displaced attachment fails its reads too.

@@ -178,6 +178,53 @@ fn a_promise_that_another_member_contradicts_is_void() {
 }
 
 #[test]
+fn a_rolled_back_disk_asks_its_peers_before_it_confirms_an_old_epoch() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let reader = cluster.connect(A);
+        let snapshot = cluster.take_snapshot(C).unwrap();
+        cluster.partition(&[A], &[B, D, E, F]);
+        let isolation = cluster.partition(&[A], &[C]);
+        let value = cluster.write(client, X);
+        cluster.run_for(from_millis(1100));
+        assert_eq!(cluster.get_host_status(A).volumes.len(), 1, "A still runs its controller");
+
+        cluster.restore_snapshot(snapshot);
+        let evidence = cluster.cut_one_way(Action::Hold, &[B, D, E], &[C]);
+        cluster.remove_rules(&isolation);
+        cluster.start_node(C);
+        let read = cluster.start_read(reader, X);
+        cluster.check_blocked(read, from_millis(400));
+        cluster.remove_rules(&[evidence]);
+        cluster.check_blocked(read, from_millis(1000));
+        cluster.restore_all();
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn the_acknowledgement_of_a_replica_that_is_then_lost_does_not_count() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let [to_a, to_b] = [A, B].map(|node| {
+            cluster.intercept(Action::Hold, ANY, &[node], match_request!(Append { .. }))
+        });
+        let acks = cluster.intercept(Action::Watch, &[C], ANY, match_reply!(Ack { .. }));
+        let losses = cluster.intercept(Action::Watch, &[C], ANY, match_reply!(Lost));
+        let write = cluster.start_write(client, X);
+        cluster.wait_for_match(acks);
+        cluster.wipe_disk(C);
+        cluster.start_node(C);
+        cluster.wait_for_match(losses);
+
+        cluster.remove_rules(&[to_a]);
+        cluster.check_blocked(write, from_millis(20));
+        cluster.remove_rules(&[to_b]);
+        cluster.finish_write(write);
+    });
+}
+
+#[test]
 fn a_replica_whose_sync_lost_an_entry_does_not_acknowledge_it() {
     run_scenario_with(build_options(), |cluster| {
         let client = cluster.attach_writer(A);

@@ -319,7 +319,7 @@ fn a_move_to_a_full_host_is_refused() {
 #[test]
 fn an_attachment_finds_a_volume_that_has_left_every_member_it_can_reach() {
     run_scenario(|cluster| {
-        let client = cluster.attach_writer(F);
+        let client = cluster.connect(F);
         cluster.set_paused(F, true);
         for (from, to, voters) in [(B, D, [A, C, D]), (C, E, [A, D, E])] {
             cluster.start_move(from, to);

@@ -190,3 +190,19 @@ fn t01_a_late_copy_above_the_watermark_is_not_appended_again() {
         cluster.finish_write(oldest);
     });
 }
+
+#[test]
+fn a_queued_write_of_a_closed_connection_never_starts() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let acks = cluster.intercept(Action::Hold, ANY, &[A], match_reply!(Ack { .. }));
+        let started = cluster.start_write(client, X);
+        cluster.wait_for_match(acks);
+        cluster.start_write(client, X);
+        cluster.run_for(from_millis(1));
+        cluster.remove_client(client);
+        cluster.remove_rules(&[acks]);
+        cluster.run_for(from_millis(1000));
+        assert_eq!(cluster.read_via(B, X), cluster.get_request(started).value);
+    });
+}

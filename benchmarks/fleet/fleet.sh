@@ -12,7 +12,8 @@ usage: fleet.sh prepare BUNDLE DIRECTORY RACK_COUNT STORE_HOST,... HOST...
        fleet.sh store   DIRECTORY STORE_HOST STORE_HOST,...
        fleet.sh start   BUNDLE DIRECTORY HOST
        fleet.sh create  BUNDLE HOST_COUNT
-       fleet.sh load    DIRECTORY HOST_INDEX RESULT START_UNIX_TIME MEAN_RATE [BENCH_OPTION...]
+       fleet.sh load    DIRECTORY HOST_INDEX RESULT MEAN_RATE [BENCH_OPTION...]
+       fleet.sh boot    DIRECTORY HOST_INDEX RESULT
        fleet.sh verify  RESULT
 DIRECTORY is on the disk under test. RESULT is a path prefix on a disk that keeps its data.
 USAGE
@@ -56,19 +57,24 @@ create_volumes() {
     time qvol --config "$1/qvol.toml" volume create vm --size 200GB --count $(($2 * VOLUMES_PER_HOST)) >/dev/null
 }
 
-# A host offers 0.5 to 1.5 times MEAN_RATE, divided over its volumes by zipf 1.
-run_load() {
-    local directory=$1 host_index=$2 result=$3 start_time=$4 mean_rate=$5 uris=()
-    shift 5
+run_bench() {
+    local directory=$1 host_index=$2 result=$3 uris=()
+    shift 3
     for ((index = 1; index <= VOLUMES_PER_HOST; index++)); do
         uris+=("nbd+unix:///vm-$((host_index * VOLUMES_PER_HOST + index))?socket=$directory/nbd.sock")
     done
-    if ((start_time > EPOCHSECONDS)); then
-        sleep "$(awk "BEGIN { print $start_time - $EPOCHREALTIME }")"
-    fi
-    exec qvol bench "${uris[@]}" --rate $((mean_rate * (50 + host_index * 7 % 11 * 10) / 100)) \
-        --volume-skew 1 --span 32MiB --threads 1 --reconnect fast --save "$result.writes" --json \
-        "$@" >"$result.json"
+    exec qvol bench "${uris[@]}" --span 32MiB --threads 1 --reconnect fast --json "$@" >"$result.json"
+}
+
+# A host offers 0.5 to 1.5 times MEAN_RATE, divided over its volumes by zipf 1.
+run_load() {
+    local rate=$(($4 * (50 + $2 * 7 % 11 * 10) / 100))
+    run_bench "${@:1:3}" --rate "$rate" --volume-skew 1 --save "$3.writes" "${@:5}"
+}
+
+# Every volume reads and writes as fast as it can, away from the blocks that `verify` reads meanwhile.
+run_boot_load() {
+    run_bench "$@" --offset 1GiB --depth 1 --read-percent 80 --duration 15s
 }
 
 verify_load() {
@@ -83,6 +89,7 @@ case $step in
     start) run_node "$@" ;;
     create) create_volumes "$@" ;;
     load) run_load "$@" ;;
+    boot) run_boot_load "$@" ;;
     verify) verify_load "$@" ;;
     *) print_usage ;;
 esac

@@ -11,12 +11,16 @@ use crate::{
 
 /// The pause before each pass. It keeps the scrubber out of a boot storm, and small hosts idle.
 const PASS_DELAY: Duration = Duration::from_secs(300);
+/// The time that repairs get before their chunk is scanned again.
+const REPAIR_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Hash)]
 struct ScrubJob {
     replica: ReplicaId,
     next_block: u64,
     is_requested: bool,
+    /// The corrupt blocks that the last scan from `next_block` found, if it found any.
+    corrupt_count: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -32,7 +36,12 @@ impl Scrubber {
     /// Scrubs `replica` next, at the resync rate.
     pub fn request_scrub(&mut self, replica: ReplicaId) {
         self.jobs.retain(|job| job.replica != replica);
-        self.jobs.push_front(ScrubJob { replica, next_block: 0, is_requested: true });
+        self.jobs.push_front(ScrubJob {
+            replica,
+            next_block: 0,
+            is_requested: true,
+            corrupt_count: None,
+        });
         self.budget = ByteBudget::default();
     }
 }
@@ -51,7 +60,12 @@ impl<S: Storage> ReplicaSet<S> {
                 // In random order, so that frequent restarts do not leave the same replicas out.
                 let mut replicas: Vec<ReplicaId> = self.replicas.keys().copied().collect();
                 context.rng.shuffle(&mut replicas);
-                let to_job = |replica| ScrubJob { replica, next_block: 0, is_requested: false };
+                let to_job = |replica| ScrubJob {
+                    replica,
+                    next_block: 0,
+                    is_requested: false,
+                    corrupt_count: None,
+                };
                 scrubber.jobs.extend(replicas.into_iter().map(to_job));
             }
             return;
@@ -91,7 +105,16 @@ impl<S: Storage> ReplicaSet<S> {
         self.scrubber.budget.charge(context.now, bytes.max(BLOCK_BYTES), rate.as_u64());
         self.needs_admission |= job.is_requested;
         context.needs_fast_tick |= job.is_requested;
-        job.next_block = next_block;
+        // A busy controller or a full WAL drops repairs, so a chunk is scanned until it stops improving.
+        let corrupt_count =
+            runs.iter().filter(|run| run.is_corrupt()).map(|run| run.block_count).sum();
+        if corrupt_count > 0 && job.corrupt_count.is_none_or(|old_count| corrupt_count < old_count)
+        {
+            job.corrupt_count = Some(corrupt_count);
+            self.scrubber.budget.postpone(context.now + REPAIR_DELAY);
+        } else {
+            (job.next_block, job.corrupt_count) = (next_block, None);
+        }
         let requested_count = self.scrubber.jobs.iter().take_while(|job| job.is_requested).count();
         self.scrubber.jobs.insert(if job.is_requested { 0 } else { requested_count }, job);
     }

@@ -24,6 +24,10 @@ impl ByteBudget {
         now >= self.available_at
     }
 
+    pub fn postpone(&mut self, time: Duration) {
+        self.available_at = self.available_at.max(time);
+    }
+
     pub fn charge(&mut self, now: Duration, bytes: u64, bytes_per_second: u64) {
         let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);
         self.available_at = self.available_at.max(now.saturating_sub(MAX_BURST)) + cost;

@@ -218,8 +218,17 @@ impl Links {
     /// The queue of a broken connection waits for one redial, but that of a failed dial is dropped.
     pub(super) fn report_link_down(&mut self, key: LinkKey, has_dial_failed: bool) {
         self.events.push(LinkEvent::Down { peer: key.peer, channel: key.channel });
-        if has_dial_failed {
-            self.peers.clear_queue(key);
+        if !has_dial_failed {
+            return;
+        }
+        // The peer may still be able to dial us, and does so to answer. Without this, heartbeats on a
+        // working control link would hide that no request arrives.
+        let control = LinkKey { channel: Channel::Control, ..key };
+        let is_reachable = self.peers.get_link(control).is_some_and(|link| link.sender.is_some());
+        let first_message = self.peers.drain_queue(key).take(is_reachable.into()).next();
+        self.peers.clear_queue(key);
+        if let Some(message) = first_message {
+            self.send_on_channel(key.peer, Channel::Control, message);
         }
     }
 

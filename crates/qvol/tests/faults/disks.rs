@@ -233,11 +233,12 @@ fn bit_rot_is_repaired_on_read_and_by_scrub_and_never_served() {
         scenario.apply("start", nodes);
         scenario.wait_until_all_healthy();
     };
-    // Returns when the node has no corrupt block left that it knows of.
-    let wait_for_repairs = |node: &str| {
+    // Waits until `trigger` repairs nothing more. About 2,048 blocks are corrupt.
+    let wait_for_repairs = |node: &str, trigger: &dyn Fn()| {
         let mut last_count = 0;
         wait_until(&format!("{node} is repaired"), || {
-            std::thread::sleep(Duration::from_secs(2));
+            trigger();
+            std::thread::sleep(Duration::from_secs(3));
             let count = scenario.get_counter(node, "repaired_blocks");
             count > 1500 && std::mem::replace(&mut last_count, count) == count
         });
@@ -247,15 +248,15 @@ fn bit_rot_is_repaired_on_read_and_by_scrub_and_never_served() {
     damage_replicas(&["node1"]);
     let readers = scenario.start_readers(&uris);
     scenario.wait_for_controllers("node1");
-    scenario.verify_history("node1");
+    // A read that is hedged to another replica may never look at node1's copy.
+    wait_for_repairs("node1", &|| scenario.recorder.read_back(&uris).unwrap());
     stop_load(readers);
-    wait_for_repairs("node1");
 
     // Only the repaired copy is intact now.
     damage_replicas(&["node2", "node3"]);
     scenario.run(&["volume", "scrub", VOLUME]);
-    wait_for_repairs("node2");
-    wait_for_repairs("node3");
+    wait_for_repairs("node2", &|| {});
+    wait_for_repairs("node3", &|| {});
     damage_replicas(&["node1"]);
     scenario.verify_history("node1");
 

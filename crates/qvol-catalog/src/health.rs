@@ -7,7 +7,17 @@ use serde::{Deserialize, Serialize};
 use crate::{StoreError, StoreResult};
 
 /// One failure may be of one member only; the next request goes to another.
-const UNAVAILABLE_FAILURE_COUNT: u32 = 2;
+const UNAVAILABLE_FAILURE_COUNT: u64 = 2;
+/// Successful reads do not disprove failed writes, but a node may have nothing more to write.
+const WRITE_FAILURE_RETENTION: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Access {
+    Get,
+    /// Succeeds in a locked SQLite file too, so it says nothing in the store's favour.
+    Scan,
+    Write,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -37,7 +47,9 @@ pub struct StoreHealth {
     pub write_count: u64,
     /// Those of `write_count` that failed or timed out.
     pub failed_write_count: u64,
-    pub consecutive_failure_count: u32,
+    pub consecutive_failure_count: u64,
+    pub consecutive_write_failure_count: u64,
+    pub last_write_failure_unix_time: u64,
 }
 
 impl StoreHealth {
@@ -45,19 +57,27 @@ impl StoreHealth {
         self.state == StoreState::Unavailable
     }
 
-    pub(crate) fn record_result(&mut self, now: Duration, is_write: bool, result: &StoreResult) {
-        let mut state = StoreState::Available;
+    pub(crate) fn record_result(&mut self, now: Duration, access: Access, result: &StoreResult) {
         if let Err(StoreError::Unavailable(cause)) = result {
             self.last_error = Some(cause.clone());
-            self.failed_write_count += u64::from(is_write);
-            self.consecutive_failure_count = self.consecutive_failure_count.saturating_add(1);
-            if self.consecutive_failure_count < UNAVAILABLE_FAILURE_COUNT {
-                return;
+            self.consecutive_failure_count += 1;
+            if access == Access::Write {
+                self.failed_write_count += 1;
+                self.consecutive_write_failure_count += 1;
+                self.last_write_failure_unix_time = now.as_secs();
             }
-            state = StoreState::Unavailable;
-        } else {
+        } else if access != Access::Scan {
             self.consecutive_failure_count = 0;
+            let write_failure_age = now.as_secs() - self.last_write_failure_unix_time;
+            if access == Access::Write || write_failure_age > WRITE_FAILURE_RETENTION.as_secs() {
+                self.consecutive_write_failure_count = 0;
+            }
         }
+        let state = match self.consecutive_failure_count.max(self.consecutive_write_failure_count) {
+            UNAVAILABLE_FAILURE_COUNT.. => StoreState::Unavailable,
+            _ if self.consecutive_failure_count == 0 => StoreState::Available,
+            _ => self.state,
+        };
         if state != self.state {
             match (state, &self.last_error) {
                 (StoreState::Unavailable, Some(error)) => {

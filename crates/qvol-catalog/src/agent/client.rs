@@ -138,7 +138,8 @@ impl Request<'_> {
         }
         let health = io.health.borrow();
         if let Some(error) = &health.last_error
-            && (health.consecutive_failure_count > 0 || self.has_store_failed.get())
+            && (health.consecutive_failure_count + health.consecutive_write_failure_count > 0
+                || self.has_store_failed.get())
         {
             self.has_store_failed.set(true);
             cause = format!("the store is unavailable ({error})");
@@ -385,9 +386,8 @@ impl Request<'_> {
         let mut intent =
             context.build_intent(Action::Drain { host: host.clone(), is_acknowledged: false });
         if is_draining {
-            let others =
-                catalog.hosts.iter().filter(|(id, other)| **id != node && !other.is_draining);
-            let other_count = others.count();
+            let other_count =
+                self.retry(async || count_drain_targets(context, &host).await).await?;
             let is_empty = catalog.volumes.values().all(|location| !location.nodes.contains(&node));
             if other_count < REPLICA_COUNT && !is_empty {
                 return Err(IntentError::Refused(format!(
@@ -406,6 +406,20 @@ impl Request<'_> {
         self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await?;
         Ok(OperationReply::Done)
     }
+}
+
+/// Counts the hosts other than `host` that are not draining or about to.
+async fn count_drain_targets(context: &Rc<Context>, host: &str) -> Result<usize, Failure> {
+    let intents = list_intents(context).await?;
+    survey_hosts(context, Duration::ZERO).await?;
+    let mut targets = context.survey.borrow().list_undrained_hosts();
+    targets.remove(host);
+    for intent in intents {
+        if let Action::Drain { host, .. } = intent.action {
+            targets.remove(&host);
+        }
+    }
+    Ok(targets.len())
 }
 
 /// Answers a delete of `name`, which no volume has: removes a create that has no replicas yet.

@@ -14,7 +14,7 @@ use futures::{
 use qvol_core::{Call, CallError, CallResult};
 
 use super::AgentEvent;
-use crate::{STORE_TIMEOUT, StoreError, StoreHealth, StoreRequest, StoreResult};
+use crate::{STORE_TIMEOUT, StoreError, StoreHealth, StoreRequest, StoreResult, health::Access};
 
 /// Added to a call's timeout, which the node itself enforces unless its event loop is stalled.
 const CALL_GRACE: Duration = Duration::from_secs(1);
@@ -121,15 +121,19 @@ impl Io {
     /// Makes one attempt.
     pub async fn execute(&self, request: StoreRequest) -> StoreResult {
         let token = self.allocate_token();
-        let is_write = matches!(request, StoreRequest::Commit(_));
-        self.health.borrow_mut().write_count += u64::from(is_write);
+        let access = match request {
+            StoreRequest::Get(_) => Access::Get,
+            StoreRequest::Commit(_) => Access::Write,
+            _ => Access::Scan,
+        };
+        self.health.borrow_mut().write_count += u64::from(access == Access::Write);
         self.events.borrow_mut().push_back(AgentEvent::Store { token, request });
         let reply =
             self.run_until(self.get_time() + STORE_TIMEOUT, self.store_requests.wait(token));
         let result = reply.await.unwrap_or_else(|| {
             Err(StoreError::Unavailable(format!("no answer within {STORE_TIMEOUT:?}")))
         });
-        self.health.borrow_mut().record_result(self.get_time(), is_write, &result);
+        self.health.borrow_mut().record_result(self.get_time(), access, &result);
         result
     }
 

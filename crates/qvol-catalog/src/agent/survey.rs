@@ -144,6 +144,11 @@ impl Survey {
         self.hosts.len()
     }
 
+    pub fn list_undrained_hosts(&self) -> BTreeSet<String> {
+        let hosts = self.hosts.values().map(|observation| &observation.host);
+        hosts.filter(|host| !host.is_draining).map(|host| host.name.clone()).collect()
+    }
+
     /// Excludes `node` from placement until it answers a survey again.
     pub fn exclude_host(&mut self, node: NodeId) {
         if let Some(observation) = self.hosts.get_mut(&node) {

@@ -170,7 +170,8 @@ impl EtcdStore {
         let create_request = WatchCreateRequest {
             key: self.encode_key(prefix),
             range_end: self.encode_prefix_end(prefix),
-            start_revision: after + 1,
+            // Compaction drops a deletion at its own revision, yet lets a watch start there.
+            start_revision: after.max(1),
         };
         // The request stream stays open until this function returns and drops the sender.
         let (_sender, closed) = futures::channel::mpsc::channel(0);
@@ -186,7 +187,7 @@ impl EtcdStore {
             } else if response.canceled {
                 return Err(Status::unavailable(response.cancel_reason));
             }
-            for event in response.events {
+            for event in response.events.into_iter().filter(|event| event.kv.mod_revision > after) {
                 reply.revision = event.kv.mod_revision;
                 reply.entries.push(self.decode_entry(event.kv, event.is_deletion));
             }

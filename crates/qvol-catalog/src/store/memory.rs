@@ -34,7 +34,7 @@ impl MemoryStore {
                 let entries = entries.take_while(|entry| entry.key.starts_with(&prefix));
                 entries.filter(|entry| entry.value.is_some()).take(limit).cloned().collect()
             }
-            StoreRequest::ReadChanges { after, .. } if after + 1 < self.compacted_revision => {
+            StoreRequest::ReadChanges { after, .. } if after < self.compacted_revision => {
                 return Err(StoreError::Compacted);
             }
             StoreRequest::ReadChanges { prefix, after, .. } => {

@@ -143,7 +143,7 @@ fn execute_request(
                 params![cluster, prefix, after_key, limit as i64],
             )?;
         }
-        StoreRequest::ReadChanges { after, .. } if after as i64 + 1 < compacted => {
+        StoreRequest::ReadChanges { after, .. } if (after as i64) < compacted => {
             return Ok(Err(StoreError::Compacted));
         }
         StoreRequest::ReadChanges { prefix, after, .. } => {

@@ -259,8 +259,9 @@ fn drain_of_a_dead_host_moves_its_volumes_and_ends_when_it_returns() {
 
 #[test]
 fn drain_needs_enough_other_hosts() {
-    let mut cluster = Cluster::new(3);
-    cluster.create_many(1);
+    let mut cluster = Cluster::new(4);
+    cluster.create(0, "disk", &[0, 1, 2]).unwrap();
+    cluster.execute(1, Operation::DrainHost("host3".into())).unwrap();
     assert_error(
         cluster.execute(0, Operation::DrainHost("host2".into())),
         IntentError::Refused,

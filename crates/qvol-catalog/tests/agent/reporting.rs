@@ -44,6 +44,7 @@ fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
             cluster.call(0, Call::Volume(location, call)).unwrap();
         }
         cluster.run_for(seconds(60));
+        assert!((0..30).all(|index| cluster.get_health(index).is_unavailable()));
         cluster.store_fault = StoreFault::None;
         cluster.hosts.iter_mut().for_each(|host| host.write_times.clear());
         cluster.run_for(seconds(30));

@@ -1,0 +1,222 @@
+//! One contract for all three stores, and the failures of the two real ones.
+
+mod etcd_cluster;
+
+use std::{collections::BTreeMap, net::Ipv4Addr, sync::Mutex};
+
+use etcd_cluster::{EtcdCluster, wait_until_writable, write_certificates};
+use futures::future::{BoxFuture, join_all};
+use qvol_catalog::*;
+use qvol_core::ClusterId;
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+const CLUSTER: ClusterId = ClusterId(1);
+
+struct SharedMemoryStore(Mutex<MemoryStore>);
+
+impl Store for SharedMemoryStore {
+    fn execute(&self, request: StoreRequest) -> BoxFuture<'_, StoreResult> {
+        Box::pin(std::future::ready(self.0.lock().unwrap().execute(request)))
+    }
+}
+
+fn build_commit(guards: &[Guard], writes: &[(&str, Option<&str>)]) -> StoreRequest {
+    let writes = writes.iter().map(|(key, value)| ((*key).into(), value.map(String::from)));
+    StoreRequest::Commit(Transaction { guards: guards.to_vec(), writes: writes.collect() })
+}
+
+fn build_guard(key: &str, value: Option<&str>) -> Guard {
+    Guard::Equals(key.into(), value.map(String::from))
+}
+
+fn build_list(prefix: &str, after_key: &str, limit: usize) -> StoreRequest {
+    StoreRequest::List { prefix: prefix.into(), after_key: after_key.into(), limit }
+}
+
+async fn commit(store: &dyn Store, writes: &[(&str, Option<&str>)]) -> Revision {
+    store.execute(build_commit(&[], writes)).await.unwrap().revision
+}
+
+async fn list_keys(store: &dyn Store, request: StoreRequest) -> Vec<String> {
+    store.execute(request).await.unwrap().entries.into_iter().map(|entry| entry.key).collect()
+}
+
+async fn check_contract(store: &dyn Store) {
+    check_guards(store).await;
+    check_paging(store).await;
+    check_changes(store).await;
+    check_limits(store).await;
+}
+
+async fn check_guards(store: &dyn Store) {
+    let revision = commit(store, &[("key", Some("one")), ("empty", Some(""))]).await;
+    let reply = store.execute(StoreRequest::Get(vec!["absent".into(), "key".into()])).await;
+    let entries = vec![Entry { key: "key".into(), value: Some("one".into()), revision }];
+    assert_eq!(reply, Ok(StoreReply { revision, entries }));
+    for (guard, is_satisfied) in [
+        (build_guard("key", Some("one")), true),
+        (build_guard("key", Some("two")), false),
+        (build_guard("key", None), false),
+        (build_guard("empty", Some("")), true),
+        (build_guard("empty", None), false),
+        (build_guard("absent", None), true),
+        (build_guard("absent", Some("")), false),
+        (Guard::WrittenSince("key".into(), revision), true),
+        (Guard::WrittenSince("key".into(), revision + 1), false),
+        (Guard::WrittenSince("absent".into(), 0), false),
+    ] {
+        commit(store, &[("target", None)]).await;
+        let guards = [build_guard("target", None), guard];
+        let result = store.execute(build_commit(&guards, &[("target", Some("written"))])).await;
+        assert_eq!(result.err(), (!is_satisfied).then_some(StoreError::Conflict), "{guards:?}");
+        let keys = list_keys(store, StoreRequest::Get(vec!["target".into()])).await;
+        assert_eq!(keys.len(), usize::from(is_satisfied), "{guards:?}");
+    }
+    let claim = build_commit(&[build_guard("lock", None)], &[("lock", Some("held"))]);
+    let results = join_all((0..10).map(|_| store.execute(claim.clone()))).await;
+    assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1);
+}
+
+async fn check_paging(store: &dyn Store) {
+    let keys = ["page", "page/a", "page/a.", "page/aa", "page/b", "page/é%_'", "page0"];
+    commit(store, &keys.map(|key| (key, Some("value")))).await;
+    commit(store, &[("page/b", None)]).await;
+    assert_eq!(list_keys(store, build_list("page/", "", 2)).await, ["page/a", "page/a."]);
+    assert_eq!(list_keys(store, build_list("page/", "page/a.", 9)).await, ["page/aa", "page/é%_'"]);
+    assert!(list_keys(store, build_list("page/", "page/é%_'", 9)).await.is_empty());
+}
+
+async fn check_changes(store: &dyn Store) {
+    let after = commit(store, &[("log/old", Some("0")), ("log/deleted", Some("0"))]).await;
+    commit(store, &[("log/changed", Some("1")), ("other", Some("1"))]).await;
+    commit(store, &[("log/deleted", None)]).await;
+    let through = commit(store, &[("log/changed", Some("2")), ("log/new", Some("2"))]).await;
+    let read_changes =
+        |after| store.execute(StoreRequest::ReadChanges { prefix: "log/".into(), after, through });
+    let reply = read_changes(after).await.unwrap();
+    assert_eq!(reply.revision, through);
+    let changes = reply.entries.iter().map(|entry| (entry.key.as_str(), entry.value.as_deref()));
+    let expected = [("log/changed", Some("2")), ("log/deleted", None), ("log/new", Some("2"))];
+    assert_eq!(changes.collect::<BTreeMap<_, _>>(), expected.into());
+
+    // Compacting again, or less, succeeds too.
+    for revision in [through, through, after] {
+        store.execute(StoreRequest::Compact(revision)).await.unwrap();
+    }
+    assert_eq!(read_changes(after).await, Err(StoreError::Compacted));
+    // etcd forgets a deletion at the compaction revision itself, so no store replays that revision.
+    assert_eq!(read_changes(through - 1).await, Err(StoreError::Compacted));
+    assert_eq!(
+        list_keys(store, build_list("log/", "", 9)).await,
+        ["log/changed", "log/new", "log/old"]
+    );
+}
+
+/// The largest transaction that the agent may send, and replies above gRPC's default of 4 MiB.
+async fn check_limits(store: &dyn Store) {
+    let value = "x".repeat(MAX_TRANSACTION_BYTES / MAX_OPERATION_COUNT - 32);
+    for batch in 0..5 {
+        let keys =
+            Vec::from_iter((0..MAX_OPERATION_COUNT).map(|index| format!("large/{batch}/{index}")));
+        let guards = Vec::from_iter(keys.iter().map(|key| build_guard(key, None)));
+        let writes = Vec::from_iter(keys.iter().map(|key| (key.as_str(), Some(value.as_str()))));
+        store.execute(build_commit(&guards, &writes)).await.unwrap();
+        assert_eq!(list_keys(store, StoreRequest::Get(keys.clone())).await, keys);
+    }
+    assert_eq!(list_keys(store, build_list("large/", "", 1000)).await.len(), 640);
+}
+
+async fn check_cluster_isolation(config: &StoreConfig) {
+    let other = config.open(ClusterId(2)).unwrap();
+    assert!(list_keys(&*other, build_list("", "", 9)).await.is_empty());
+}
+
+#[track_caller]
+fn assert_unavailable(result: StoreResult, text: &str) {
+    assert!(
+        matches!(&result, Err(StoreError::Unavailable(cause)) if cause.contains(text)),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn memory_store_keeps_the_contract() {
+    check_contract(&SharedMemoryStore(Mutex::default())).await;
+}
+
+#[tokio::test]
+async fn sqlite_keeps_the_contract() {
+    let directory = TempDir::new().unwrap();
+    let config = StoreConfig::Sqlite { path: directory.path().join("store.db") };
+    check_contract(&*config.open(CLUSTER).unwrap()).await;
+    check_cluster_isolation(&config).await;
+}
+
+#[tokio::test]
+async fn sqlite_reports_a_held_lock_and_notices_a_deleted_file() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("store.db");
+    let store = StoreConfig::Sqlite { path: path.clone() }.open(CLUSTER).unwrap();
+    commit(&*store, &[("key", Some("1"))]).await;
+    let lock = SqliteLock::acquire(&path).unwrap();
+    assert_unavailable(store.execute(StoreRequest::Get(vec!["key".into()])).await, "locked");
+    assert_unavailable(store.execute(build_commit(&[], &[("key", None)])).await, "locked");
+    drop(lock);
+    assert_eq!(list_keys(&*store, build_list("", "", 9)).await, ["key"]);
+
+    for file in directory.path().read_dir().unwrap() {
+        std::fs::remove_file(file.unwrap().path()).unwrap();
+    }
+    assert_eq!(store.execute(build_list("", "", 9)).await, Ok(StoreReply::default()));
+}
+
+#[tokio::test]
+async fn etcd_keeps_the_contract_over_tls_and_needs_the_right_certificates() {
+    let etcd = EtcdCluster::start(1, true).await;
+    check_contract(&*etcd.get_config().open(CLUSTER).unwrap()).await;
+    check_cluster_isolation(&etcd.get_config()).await;
+
+    let directory = TempDir::new().unwrap();
+    let foreign = write_certificates(directory.path(), Ipv4Addr::LOCALHOST);
+    let own = etcd.tls.clone().unwrap();
+    for (tls, text) in [
+        (EtcdTls { identity_files: None, ..own.clone() }, "etcd https://"),
+        (EtcdTls { identity_files: foreign.identity_files, ..own.clone() }, "etcd https://"),
+        (EtcdTls { ca_file: foreign.ca_file, ..own.clone() }, "invalid peer certificate"),
+        (EtcdTls { ca_file: directory.path().join("absent.pem"), ..own }, "absent.pem"),
+    ] {
+        let config = StoreConfig::Etcd { endpoints: etcd.endpoints.clone(), tls: Some(tls) };
+        assert_unavailable(
+            config.open(CLUSTER).unwrap().execute(build_list("", "", 1)).await,
+            text,
+        );
+    }
+}
+
+#[tokio::test]
+async fn etcd_client_fails_over_from_each_paused_member() {
+    let etcd = EtcdCluster::start(3, false).await;
+    let store = etcd.get_config().open(CLUSTER).unwrap();
+    for member_index in 0..3 {
+        etcd.send_signal(member_index, Signal::STOP);
+        wait_until_writable(&*store).await;
+        etcd.send_signal(member_index, Signal::CONT);
+    }
+    (0..3).for_each(|member_index| etcd.send_signal(member_index, Signal::STOP));
+    assert_unavailable(store.execute(build_list("", "", 1)).await, "etcd http://");
+}
+
+#[test]
+fn etcd_endpoints_must_match_the_tls_setting() {
+    let tls = EtcdTls { ca_file: "ca.pem".into(), identity_files: None };
+    for (endpoints, tls) in [
+        (vec![], None),
+        (vec!["etcd.invalid:2379".into()], None),
+        (vec!["https://etcd.invalid:2379".into()], None),
+        (vec!["http://etcd.invalid:2379".into()], Some(tls)),
+    ] {
+        let error = StoreConfig::Etcd { endpoints, tls }.open(CLUSTER).err().unwrap();
+        assert!(error.to_string().contains("etcd endpoint"), "{error}");
+    }
+}

@@ -120,9 +120,13 @@ impl<'a> Driver<'a> {
     fn draw_request(&mut self) -> (u64, u64) {
         let Arguments { volumes, volume_mib, blocks, zipf, sequential, .. } = *self.arguments;
         let slot_count = volume_mib * 256 / blocks;
+        // Sequential entries come in groups that form a request of 1 MiB.
+        let group_length = if sequential { 256 / blocks } else { 1 };
+        let (request_count, group_index) =
+            (self.request_count / group_length, self.request_count % group_length);
         self.request_count += 1;
         let slot = if sequential {
-            self.request_count / volumes
+            request_count / volumes * group_length + group_index
         } else if zipf == 0.0 {
             self.rng.u64(..slot_count)
         } else {
@@ -132,7 +136,7 @@ impl<'a> Driver<'a> {
             let rank = (low + self.rng.f64() * (high - low)).powf(1.0 / (1.0 - zipf)).round();
             rank as u64 * 2_654_435_761
         };
-        (self.request_count % volumes, slot % slot_count * blocks)
+        (request_count % volumes, slot % slot_count * blocks)
     }
 
     fn start_write(&mut self, volume: u64, first_block: u64, block_count: u64) {

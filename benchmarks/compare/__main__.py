@@ -1,7 +1,7 @@
 """Compare qvol with Ceph RBD, Vitastor, nbdkit and the bare disk, using stock fio.
 
 The systems take turns, each on a new cluster on loopback, so only one has data on the
-disk at a time. A turn counts only if its data verifies and its replicas are complete.
+disk at a time. A turn counts only if its data verifies and its replicas end complete.
 Needs the Debian packages fio, nbdkit, ceph-mon, ceph-osd and ceph-common, and for
 Vitastor etcd-server, etcd-client, nodejs and lp-solve.
 """
@@ -19,8 +19,8 @@ from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 
-from processes import BenchmarkError, run_command
-from report import Run, draw_chart, format_table, list_rows
+from processes import BenchmarkError, run_command, wait_until
+from report import Run, draw_chart, format_resync_notes, format_table, list_rows
 from systems import (
     MIB,
     REPLICA_COUNT,
@@ -132,12 +132,16 @@ def run_turn(
         system.start(cleanup, volumes)
         if not arguments.holes:
             fill_volumes(system, volumes)
+        wait_until("all copies are complete", lambda: system.is_healthy(volumes))
         for workload in workloads:
+            start_bytes = system.count_resynced_bytes()
             figures = run_workload(
                 system, workload, arguments.volume_mib, arguments.seconds
             )
-            # A replica that was skipped would make a write cheaper than three copies.
-            system.check_health(volumes)
+            wait_until("all copies are complete", lambda: system.is_healthy(volumes))
+            figures["resynced_mib"] = (
+                system.count_resynced_bytes() - start_bytes
+            ) / MIB
             results[workload.name] = figures
             values = ", ".join(
                 f"{figures[m.key]:,.0f} {m.unit}" for m in workload.metrics
@@ -212,6 +216,7 @@ def main() -> int:
             # Written after each turn, so that an interrupted comparison leaves its results.
             rows = list(list_rows(workloads, runs))
             table = f"{format_table(systems, rows)}\n{caption}\n"
+            table += format_resync_notes(runs)
             table += "".join(f"\nFAILED: {f.splitlines()[0]}\n" for f in failures)
             document = {
                 "command": sys.argv,

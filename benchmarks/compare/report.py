@@ -16,6 +16,10 @@ class Run:
     round: int
     figures: dict[str, float]
 
+    def has_all_copies(self) -> bool:
+        """Return false if a replica was skipped, which makes writes cheaper."""
+        return self.figures["resynced_mib"] == 0
+
 
 @dataclass(frozen=True)
 class Row:
@@ -39,7 +43,7 @@ def list_rows(workloads: list[Workload], runs: list[Run]) -> Iterator[Row]:
         for metric in workload.metrics:
             values: dict[str, list[float]] = {}
             for run in runs:
-                if run.workload == workload.name:
+                if run.workload == workload.name and run.has_all_copies():
                     values.setdefault(run.system, []).append(run.figures[metric.key])
             yield Row(metric, values)
 
@@ -65,6 +69,16 @@ def format_table(systems: list[System], rows: list[Row]) -> str:
         cells += [row.format_ratio(subject, rivals) for rivals in comparisons.values()]
         lines.append(cells)
     return "".join(f"| {' | '.join(cells)} |\n" for cells in lines)
+
+
+def format_resync_notes(runs: list[Run]) -> str:
+    return "".join(
+        f"\nLEFT OUT: {run.system}, {run.workload}, round {run.round}: "
+        f"{run.figures['iops']:,.0f} requests/s, but a replica was skipped and resynced "
+        f"{run.figures['resynced_mib']:.1f} of {run.figures['total_mib']:.0f} MiB.\n"
+        for run in runs
+        if not run.has_all_copies()
+    )
 
 
 def draw_chart(systems: list[System], rows: list[Row], caption: str) -> str:

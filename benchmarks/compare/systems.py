@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import uuid
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import quote
+from urllib.request import ProxyHandler, build_opener
 
 from processes import (
     BenchmarkError,
@@ -74,9 +76,13 @@ class System(ABC):
     @abstractmethod
     def get_fio_options(self, volume: Volume) -> FioOptions: ...
 
-    @abstractmethod
-    def check_health(self, volumes: list[Volume]) -> None:
-        """Raise BenchmarkError unless every copy took every write."""
+    def is_healthy(self, volumes: list[Volume]) -> bool:
+        """Return whether all copies are complete."""
+        return True
+
+    def count_resynced_bytes(self) -> int:
+        """Return the bytes that a copy missed and was sent later, since the start."""
+        return 0
 
     def start_server(self, cleanup: ExitStack, name: str, *command: object) -> None:
         log_path = self.directory / f"{name}.log"
@@ -91,6 +97,7 @@ class Qvol(System):
         self.binary = binary.resolve()
         self.up_options = [f"--nodes={node_count}", *(f"--set={s}" for s in settings)]
         self.sockets: list[str] = []
+        self.status_addresses: list[str] = []
 
     def get_version(self) -> str:
         return " ".join(
@@ -103,6 +110,7 @@ class Qvol(System):
         nodes = json.loads(self.run_dev("status"))["nodes"]
         self.server_pids = [node["pid"] for node in nodes]
         self.sockets = [node["nbd_socket"] for node in nodes]
+        self.status_addresses = [node["status_address"] for node in nodes]
         run_in_parallel(
             lambda v: self.run_volume("create", v.name, f"--size={v.size_mib}MiB"),
             volumes,
@@ -112,12 +120,27 @@ class Qvol(System):
         socket = quote(self.sockets[volume.host_index % len(self.sockets)])
         return {"ioengine": "nbd", "uri": f"nbd+unix:///{volume.name}?socket={socket}"}
 
-    def check_health(self, volumes: list[Volume]) -> None:
+    def is_healthy(self, volumes: list[Volume]) -> bool:
         for volume in volumes:
             status = json.loads(self.run_volume("show", volume.name, "--json"))
             states = [replica["state"] for replica in status["replicas"]]
             if status["state"] != "healthy" or states != ["complete"] * REPLICA_COUNT:
-                raise BenchmarkError(f"{volume.name} is {status['state']}: {states}")
+                return False
+        return True
+
+    def count_resynced_bytes(self) -> int:
+        total_bytes = 0
+        for address in self.status_addresses:
+            opener = build_opener(ProxyHandler({}))
+            try:
+                with opener.open(f"http://{address}/metrics", timeout=30) as response:
+                    metrics = response.read().decode()
+            except OSError as error:
+                raise BenchmarkError(f"no metrics at {address}: {error}") from error
+            pattern = r"^qvol_resync_received_bytes_total\S* (\d+)"
+            [value] = re.findall(pattern, metrics, re.MULTILINE)
+            total_bytes += int(value)
+        return total_bytes
 
     def run_dev(self, *arguments: str) -> str:
         return run_command(self.binary, "dev", *arguments, "--dir", self.directory)
@@ -207,9 +230,6 @@ class Ceph(System):
     def get_fio_options(self, volume: Volume) -> FioOptions:
         return {"ioengine": "rbd", "pool": "rbd", "rbdname": volume.name}
 
-    def check_health(self, volumes: list[Volume]) -> None:
-        """Nothing to check: with `min_size` 3, a missing OSD blocks writes."""
-
     def are_osds_up(self) -> bool:
         status = json.loads(self.run_tool("ceph", "osd", "stat", "--format=json"))
         return bool(status["num_up_osds"] == REPLICA_COUNT)
@@ -272,7 +292,7 @@ class Vitastor(System):
         wait_until("the OSDs can hold a pool", lambda: bool(self.run_cli(*create_pool)))
         for volume in volumes:
             self.run_cli("create", "-s", f"{volume.size_mib}M", volume.name)
-        wait_until("Vitastor's placement groups are active", self.are_groups_active)
+        wait_until("the pool is active", lambda: self.is_healthy(volumes))
 
     def start_etcd(self, cleanup: ExitStack) -> str:
         client_url, peer_url = (f"http://127.0.0.1:{find_free_port()}" for _ in "ab")
@@ -300,11 +320,7 @@ class Vitastor(System):
             "fsync": int(self.needs_client_sync),
         }
 
-    def check_health(self, volumes: list[Volume]) -> None:
-        if not self.are_groups_active():
-            raise BenchmarkError("some of Vitastor's placement groups are not active")
-
-    def are_groups_active(self) -> bool:
+    def is_healthy(self, volumes: list[Volume]) -> bool:
         return self.get_status()["pg_states"] == {"active": PLACEMENT_GROUP_COUNT}
 
     def get_status(self) -> dict[str, object]:
@@ -335,9 +351,6 @@ class Files(System):
     def get_fio_options(self, volume: Volume) -> FioOptions:
         filename = str(self.get_path(volume)).replace(":", "\\:")
         return {"ioengine": "libaio", "filename": filename, "sync": "dsync"}
-
-    def check_health(self, volumes: list[Volume]) -> None:
-        """Nothing to check: there is one copy."""
 
 
 class Nbdkit(Files):

@@ -28,7 +28,12 @@ COMMON_OPTIONS: FioOptions = {
     "group_reporting": 1,
     "bs": "4k",
 }
-CHECKSUM_OPTIONS: FioOptions = {"verify": "crc32c", "verify_interval": "4k"}
+CHECKSUM_OPTIONS: FioOptions = {
+    "verify": "crc32c",
+    "verify_interval": "4k",
+    # Otherwise fio 3.33 exits with 0 unless a bad checksum is the last in its request.
+    "verify_fatal": 1,
+}
 ZIPF: FioOptions = {"random_distribution": "zipf:1.1"}
 
 Job = tuple[Volume, FioOptions]

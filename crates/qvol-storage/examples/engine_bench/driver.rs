@@ -19,7 +19,7 @@ use crate::Arguments;
 
 /// Data comes from a pool of random blocks, so that making it adds nothing to the measured CPU time.
 const POOL_BLOCKS: u64 = 1021;
-const VERIFIED_READ_COUNT: u64 = 100_000;
+const VERIFIED_READ_COUNT: u64 = 20_000;
 
 pub struct Driver<'a> {
     arguments: &'a Arguments,

@@ -30,30 +30,3 @@ pub use simulated_disk::{SimulatedDisk, SimulatedDiskOptions};
 
 /// The version of every on-disk format in a data directory.
 pub const FORMAT_VERSION: u32 = 1;
-
-/// Experimental switches.
-pub mod tuning {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    const NAMES: [&str; 11] = [
-        "QD", "AHEAD", "BATCH", "STARTED", "PACE", "PUNCH", "DSYNC", "BYPASS", "BUFFERED", "LOG",
-        "DEFER",
-    ];
-    static VALUES: [AtomicUsize; 11] = [const { AtomicUsize::new(usize::MAX) }; 11];
-    #[inline(always)]
-    pub fn get_value(name: &str, default: usize) -> usize {
-        let value = VALUES[NAMES.iter().position(|other| *other == name).unwrap()].load(Relaxed);
-        if value == usize::MAX { default } else { value }
-    }
-    pub fn set_values(settings: &[&str]) {
-        for (name, value) in NAMES.iter().zip(&VALUES) {
-            let text = settings.iter().find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
-            value.store(text.map_or(usize::MAX, |text| text.parse().unwrap()), Relaxed);
-        }
-    }
-}
-#[macro_export]
-macro_rules! tune {
-    ($name:literal, $default:expr) => {
-        $crate::tuning::get_value($name, $default)
-    };
-}

@@ -175,7 +175,7 @@ impl Wal {
         batch.position = self.position;
         batch.weight += weight;
         self.appended_weight += weight;
-        if batch.weight >= (crate::tune!("BATCH", 1 << 20) as u64).min(self.capacity / 32) {
+        if batch.weight >= MAX_BATCH_BYTES.min(self.capacity / 32) {
             self.close_batch();
         }
         self.position
@@ -216,8 +216,8 @@ impl Wal {
         let is_requested = self.open_batch.weight > 0
             && self.requested_position
                 > self.queue.back().map_or(self.durable_position, |batch| batch.position);
-        (is_requested && self.queue.len() < crate::tune!("AHEAD", 1))
-            || (self.queue.iter().take(crate::tune!("STARTED", 4)))
+        (is_requested && self.queue.len() < MAX_BATCHES_AHEAD)
+            || (self.queue.iter().take(MAX_STARTED_BATCH_COUNT))
                 .any(|batch| batch.stage == Stage::Waiting)
     }
 
@@ -237,8 +237,7 @@ impl Wal {
             let (file, offset) = (run[0].0, run[0].1 * BLOCK_BYTES);
             let replica = file.get_replica().expect("a block file belongs to a replica");
             let buffers = run.iter().map(|(_, _, bytes)| bytes.clone()).collect();
-            let request =
-                Request::Write { file, offset, buffers, is_durable: crate::tune!("DSYNC", 1) == 1 };
+            let request = Request::Write { file, offset, buffers, is_durable: true };
             start_write(WalWrite::Bypass { sequence, replica }, request);
             write_count += 1;
         }
@@ -255,21 +254,6 @@ impl Wal {
         mut start_write: impl FnMut(WalWrite, Request),
     ) {
         for index in 0..self.queue.len() {
-            let batch = &mut self.queue[index];
-            if batch.stage == Stage::Bypassing(0) && crate::tune!("DSYNC", 1) == 0 {
-                let mut files: Vec<_> = batch.bypasses.drain(..).map(|(file, ..)| file).collect();
-                files.dedup();
-                batch.stage = Stage::Bypassing(files.len());
-                for file in files {
-                    start_write(
-                        WalWrite::Bypass {
-                            sequence: self.durable_sequence + index as u64,
-                            replica: file.get_replica().unwrap(),
-                        },
-                        Request::Sync { file },
-                    );
-                }
-            }
             let stage = self.queue[index].stage;
             match stage {
                 Stage::Bypassing(0) if self.locate_frame(index, arena) => {}

@@ -22,8 +22,8 @@ const POOL_BLOCKS: u64 = 1021;
 const VERIFIED_READ_COUNT: u64 = 20_000;
 
 pub struct Driver<'a> {
-    pub arguments: &'a Arguments,
-    engine: Engine<crate::log_disk::LogDisk>,
+    arguments: &'a Arguments,
+    engine: Engine<FileDisk>,
     start_time: Instant,
     rng: fastrand::Rng,
     pool: BlockData,
@@ -36,28 +36,15 @@ pub struct Driver<'a> {
     latencies: Histogram<u64>,
 }
 
-fn open_engine(path: &Path, arguments: &Arguments) -> Engine<crate::log_disk::LogDisk> {
+fn open_engine(path: &Path, arguments: &Arguments) -> Engine<FileDisk> {
     let backend = if arguments.threads { Backend::Threads } else { Backend::IoUring };
     let disk =
         FileDisk::open(path, FileDiskOptions { may_format: true, backend, ..<_>::default() });
     let mut options = EngineOptions { wal_bytes: arguments.wal_mib << 20, ..<_>::default() };
-    if qvol_storage::tune!("BUFFERED", 0) == 1 {
-        options.block_cache_bytes = 0;
-    }
     if arguments.no_bypass {
         options.min_bypass_blocks = u64::MAX;
     }
-    disk.and_then(|disk| {
-        Engine::open(
-            crate::log_disk::LogDisk::new(
-                disk,
-                (arguments.volumes * arguments.volume_mib) as usize * qvol_storage::tune!("LOG", 0)
-                    / 100,
-            ),
-            options,
-        )
-    })
-    .unwrap_or_else(|error| panic!("{error}"))
+    disk.and_then(|disk| Engine::open(disk, options)).unwrap_or_else(|error| panic!("{error}"))
 }
 
 impl<'a> Driver<'a> {
@@ -111,21 +98,12 @@ impl<'a> Driver<'a> {
         self.latencies.clone()
     }
 
-    pub fn drain(&mut self) {
-        self.wait_for_depth(0);
-        while self.arguments.read && self.engine.get_backlog_bytes() > 0 {
-            self.run_iteration();
-        }
-    }
-
     /// Returns how long opening took.
     pub fn restart_and_verify(mut self, path: &Path) -> Duration {
         self.wait_for_depth(0);
-        if qvol_storage::tune!("LOG", 0) == 0 {
-            drop(self.engine);
-            self.start_time = Instant::now();
-            self.engine = open_engine(path, self.arguments);
-        }
+        drop(self.engine);
+        self.start_time = Instant::now();
+        self.engine = open_engine(path, self.arguments);
         let restart_time = self.start_time.elapsed();
         for (volume, &index) in (0..).zip(&self.last_indexes) {
             self.engine.commit_entries(ReplicaId(volume), index);
@@ -194,7 +172,7 @@ impl<'a> Driver<'a> {
     fn run_iteration(&mut self) {
         self.engine.submit();
         let timeout = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
-        _ = poll(&mut [PollFd::new(&self.engine.get_disk().inner, PollFlags::IN)], Some(&timeout));
+        _ = poll(&mut [PollFd::new(self.engine.get_disk(), PollFlags::IN)], Some(&timeout));
         self.engine.complete(self.start_time.elapsed());
         self.handle_results();
     }

@@ -5,7 +5,6 @@
 //! `cargo run --release -p qvol-storage --example engine_bench -- DIRECTORY`
 
 mod driver;
-mod log_disk;
 
 use std::{path::PathBuf, sync::Barrier, thread, time::Duration};
 
@@ -15,7 +14,6 @@ use hdrhistogram::Histogram;
 use self::driver::Driver;
 
 #[derive(Parser)]
-#[command(args_override_self = true)]
 struct Arguments {
     /// An existing directory on the disk to test. The data is removed afterwards.
     directory: PathBuf,
@@ -65,66 +63,38 @@ fn get_machine_cpu_time() -> Duration {
     Duration::from_millis(10 * [0, 1, 2, 5, 6].map(|index| ticks[index]).iter().sum::<u64>())
 }
 
-/// Each argument is a phase: options and `SWITCH=value` words, added to those of the first argument.
 fn main() {
-    let texts: Vec<String> = std::env::args().skip(1).collect();
-    let split = |text: &str| -> (Vec<String>, Vec<String>) {
-        text.split_whitespace()
-            .chain(texts[0].split_whitespace().filter(|word| word.contains('=')))
-            .map(String::from)
-            .partition(|word| word.contains('='))
-    };
-    let phases: Vec<_> = texts
-        .iter()
-        .enumerate()
-        .map(|(index, text)| {
-            let (settings, options) = split(text);
-            let base = split(&texts[0]).1;
-            let words = [String::new()]
-                .into_iter()
-                .chain(base)
-                .chain(options.into_iter().filter(|_| index > 0));
-            (text, settings, Arguments::parse_from(words))
-        })
-        .collect();
-    let apply = |settings: &[String]| {
-        qvol_storage::tuning::set_values(&settings.iter().map(String::as_str).collect::<Vec<_>>())
-    };
-    apply(&phases[0].1);
-    let base = &phases[0].2;
-    let barrier = &Barrier::new(base.engines);
-    let shared = std::sync::Mutex::new(Histogram::<u64>::new(3).unwrap());
+    let arguments = &Arguments::parse();
+    let barrier = &Barrier::new(arguments.engines);
     let run_engine = || {
-        let directory = tempfile::tempdir_in(&base.directory).expect("cannot create a directory");
-        let mut driver = Driver::create(directory.path(), base);
-        for (text, settings, arguments) in &phases[1..] {
-            driver.arguments = arguments;
-            driver.drain();
-            barrier.wait();
-            apply(settings);
-            barrier.wait();
-            driver.run_load(Duration::from_secs_f64(arguments.warmup_seconds));
-            let start_cpu_time = get_machine_cpu_time();
-            let latencies = driver.run_load(Duration::from_secs_f64(arguments.seconds));
-            let cpu_time = get_machine_cpu_time() - start_cpu_time;
-            *shared.lock().unwrap() += latencies;
-            if barrier.wait().is_leader() {
-                let mut all = shared.lock().unwrap();
-                let rate = all.len() as f64 / base.engines as f64 / arguments.seconds;
-                let [p50, p999] =
-                    [0.5, 0.999].map(|quantile| all.value_at_quantile(quantile) as f64 / 1e3);
-                println!(
-                    "{text}: {rate:.0}/s {:.1}us {p50:.2} {p999:.1} {}ms",
-                    cpu_time.as_secs_f64() * 1e6 / all.len() as f64,
-                    all.max() / 1000
-                );
-                all.reset();
-            }
-        }
+        let directory =
+            tempfile::tempdir_in(&arguments.directory).expect("cannot create a directory");
+        let mut driver = Driver::create(directory.path(), arguments);
+        barrier.wait();
+        driver.run_load(Duration::from_secs_f64(arguments.warmup_seconds));
+        let start_cpu_time = get_machine_cpu_time();
+        let latencies = driver.run_load(Duration::from_secs_f64(arguments.seconds));
+        let cpu_time = get_machine_cpu_time() - start_cpu_time;
+        barrier.wait();
         let restart_time = driver.restart_and_verify(directory.path());
-        if barrier.wait().is_leader() {
-            println!("verified; restart {restart_time:.0?}");
-        }
+        (latencies, cpu_time, restart_time)
     };
-    thread::scope(|scope| (0..base.engines).for_each(|_| _ = scope.spawn(run_engine)));
+    let results: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..arguments.engines).map(|_| scope.spawn(run_engine)).collect();
+        threads.into_iter().map(|thread| thread.join().expect("an engine failed")).collect()
+    });
+
+    let latencies: Histogram<u64> = results.iter().map(|result| result.0.clone()).sum();
+    let rate = latencies.len() as f64 / arguments.engines as f64 / arguments.seconds;
+    println!(
+        "per engine: {rate:.0} requests/s, {:.0} MiB/s, {:.1} us CPU/request; latency p50 {} p99 {} \
+         p99.9 {} max {} us; restart {:.0?}; verified",
+        rate * arguments.blocks as f64 / 256.0,
+        results[0].1.as_secs_f64() * 1e6 / latencies.len() as f64,
+        latencies.value_at_quantile(0.5),
+        latencies.value_at_quantile(0.99),
+        latencies.value_at_quantile(0.999),
+        latencies.max(),
+        results.iter().map(|result| result.2).max().unwrap_or_default(),
+    );
 }

@@ -46,7 +46,6 @@ impl<D: Disk> Engine<D> {
         let Some(payload) = change.get_payload_mut() else { return change };
         payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
         if block_count >= self.options.min_bypass_blocks
-            && crate::tune!("BYPASS", 1) == 1
             && block_count == payload.checksums.len() as u64
             && !self.estimate_space().is_full
             && let Some(state) = self.state.get_replica(replica)
@@ -97,8 +96,7 @@ impl<D: Disk> Engine<D> {
         let used = self.wal.started_weight - self.checkpointer.checkpointed_weight;
         let withheld = self.get_generation_weight() as f64 * unswept_fraction;
         let headroom = self.wal.get_capacity() as f64 - used as f64 - withheld;
-        Duration::from_millis(crate::tune!("PACE", 30) as u64)
-            .mul_f64(weight as f64 / headroom.max(weight as f64))
+        PACING_TIME.mul_f64(weight as f64 / headroom.max(weight as f64))
     }
 
     pub(super) fn finish_wal_write(&mut self, write: WalWrite, result: DiskResult) {

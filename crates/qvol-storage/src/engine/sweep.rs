@@ -137,7 +137,7 @@ impl<D: Disk> Engine<D> {
         }
         for _ in 0..MAX_JOBS_PER_STEP {
             let sweep = self.get_sweep();
-            if sweep.queue.len() + sweep.in_flight_count >= crate::tune!("QD", 64) {
+            if sweep.queue.len() + sweep.in_flight_count >= QUEUE_DEPTH {
                 break;
             }
             let Some((replica, block)) = sweep.cursors.pop_front() else { break };
@@ -153,7 +153,7 @@ impl<D: Disk> Engine<D> {
                 )
             }));
         }
-        while self.get_sweep().in_flight_count < crate::tune!("QD", 64)
+        while self.get_sweep().in_flight_count < QUEUE_DEPTH
             && let Some((io, request)) = self.get_sweep().queue.pop_front()
         {
             self.get_sweep().in_flight_count += 1;

@@ -181,13 +181,11 @@ impl ExtentPlan {
                     .filter(|(_, reserved_side)| *reserved_side == side)
                     .for_each(|(reserved, _)| holes.remove(reserved));
             }
-            requests.extend(holes.into_iter().filter(|_| crate::tune!("PUNCH", 1) == 1).map(
-                |blocks| Request::Punch {
-                    file: FileId::Blocks(replica.id, side),
-                    offset: blocks.start * BLOCK_BYTES,
-                    length: (blocks.end - blocks.start) * BLOCK_BYTES,
-                },
-            ));
+            requests.extend(holes.into_iter().map(|blocks| Request::Punch {
+                file: FileId::Blocks(replica.id, side),
+                offset: blocks.start * BLOCK_BYTES,
+                length: (blocks.end - blocks.start) * BLOCK_BYTES,
+            }));
         }
         requests
     }

@@ -60,11 +60,7 @@ impl Directory {
             .write(true)
             .create(may_create)
             .mode(0o600)
-            .custom_flags(if crate::tune!("BUFFERED", 0) == 1 && name.contains('.') {
-                0
-            } else {
-                OFlags::DIRECT.bits().cast_signed()
-            })
+            .custom_flags(OFlags::DIRECT.bits().cast_signed())
             .open(self.path.join(name))
     }
 

@@ -45,12 +45,10 @@ pub struct Ring {
 
 impl Ring {
     pub fn new(event_fd: &OwnedFd, directory_lock: &File) -> io::Result<Self> {
-        let mut builder = IoUring::builder();
-        builder.setup_cqsize(COMPLETION_QUEUE_LENGTH).setup_coop_taskrun();
-        if crate::tune!("DEFER", 0) == 1 {
-            builder.setup_single_issuer().setup_defer_taskrun().setup_taskrun_flag();
-        }
-        let ring = builder.build(SUBMISSION_QUEUE_LENGTH)?;
+        let ring = IoUring::builder()
+            .setup_cqsize(COMPLETION_QUEUE_LENGTH)
+            .setup_coop_taskrun()
+            .build(SUBMISSION_QUEUE_LENGTH)?;
         ring.submitter().register_eventfd(event_fd.as_raw_fd())?;
         // A ring outlives a killed process until its writes finish. Holding the lock that long
         // keeps those writes from landing after the next process has read the files.
@@ -100,10 +98,6 @@ impl Ring {
         completions: &mut VecDeque<(usize, DiskResult)>,
         workers: &Workers,
     ) {
-        while self.ring.submission().taskrun() {
-            // SAFETY: No argument is passed.
-            _ = unsafe { self.ring.submitter().enter::<libc::sigset_t>(0, 0, 1, None) };
-        }
         for entry in self.ring.completion() {
             let Operation { tag, request, expected_length, .. } =
                 self.operations.remove(entry.user_data() as usize);

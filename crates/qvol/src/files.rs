@@ -43,7 +43,9 @@ pub fn chown_to_service_user(path: &Path) -> anyhow::Result<()> {
     {
         return Ok(());
     }
-    let status = Command::new("chown").args(["-RH", SERVICE_USER, "--"]).arg(path).status()?;
+    // -h: the service's user can put symbolic links there.
+    let mut command = Command::new("chown");
+    let status = command.args(["-Rh", SERVICE_USER]).arg(path.canonicalize()?).status()?;
     ensure!(status.success(), "cannot give {} to the user {SERVICE_USER}", path.display());
     Ok(())
 }

@@ -9,6 +9,7 @@ use std::{
         unix::net::{UnixDatagram, UnixListener},
     },
     process::Command,
+    time::Duration,
 };
 
 use common::*;
@@ -98,31 +99,54 @@ fn activated_socket_queues_clients_while_the_node_is_down() {
     let listener = UnixListener::bind(&socket_path).unwrap();
     let uri = cluster.get_uri("node1", "disk");
 
-    for (index, command) in ["write -P 9 0 4k", "read -P 9 0 4k"].into_iter().enumerate() {
+    for command in ["write -P 9 0 4k", "read -P 9 0 4k"] {
         let mut qemu_io = Command::new("qemu-io");
         let mut client = cluster.spawn("client", qemu_io.args(["-f", "raw", &uri, "-c", command]));
         let mut descriptors = [rustix::event::PollFd::new(&listener, rustix::event::PollFlags::IN)];
         rustix::event::poll(&mut descriptors, Some(&WAIT_TIMEOUT.try_into().unwrap())).unwrap();
 
-        let notify_path = cluster.get_directory().join(format!("notify{index}"));
-        let notify_socket = UnixDatagram::bind(&notify_path).unwrap();
-        notify_socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
-        let setup = "export LISTEN_PID=$$ LISTEN_FDS=1 WATCHDOG_USEC=1000000; exec 3<&0 </dev/null";
+        let setup = "export LISTEN_PID=$$ LISTEN_FDS=1; exec 3<&0 </dev/null";
         let mut command = build_node_command(&cluster, "node1", setup);
-        command
-            .stdin(OwnedFd::from(listener.try_clone().unwrap()))
-            .env("NOTIFY_SOCKET", notify_path);
+        command.stdin(OwnedFd::from(listener.try_clone().unwrap()));
         let mut node = cluster.spawn("activated", &mut command);
-        for expected in ["READY=1", "WATCHDOG=1", "WATCHDOG=1"] {
-            let mut buffer = [0; 256];
-            let length = notify_socket.recv(&mut buffer).unwrap();
-            assert_contains(str::from_utf8(&buffer[..length]).unwrap(), expected);
-        }
-        drop(notify_socket);
         client.wait_for_success();
         node.send_signal(Signal::TERM);
         node.wait_for_success();
     }
+}
+
+#[test]
+fn node_is_ready_without_the_store_and_feeds_the_watchdog_only_while_its_loop_runs() {
+    let cluster = TestCluster::start(&["--nodes", "1"]);
+    cluster.run_dev(&["store", "stall"]);
+    cluster.run_dev(&["node", "kill", "node1"]);
+    let notify_path = cluster.get_directory().join("notify");
+    let notify_socket = UnixDatagram::bind(&notify_path).unwrap();
+    let receive_message = |timeout| {
+        notify_socket.set_read_timeout(Some(timeout)).unwrap();
+        let mut buffer = [0; 256];
+        let length = notify_socket.recv(&mut buffer).ok()?;
+        Some(String::from_utf8_lossy(&buffer[..length]).into_owned())
+    };
+    let mut command = build_node_command(&cluster, "node1", "");
+    command.env("NOTIFY_SOCKET", &notify_path).env("WATCHDOG_USEC", "800000");
+    let node = cluster.spawn("watched", &mut command);
+    wait_until("the node is ready", || receive_message(WAIT_TIMEOUT).unwrap().contains("READY=1"));
+    assert_contains(&receive_message(WAIT_TIMEOUT).unwrap(), "WATCHDOG=1");
+
+    // Unlike SIGSTOP, ptrace stops the event loop's thread alone.
+    let trace_main_thread = |request| {
+        // SAFETY: these requests take no address and no data.
+        let result = unsafe { libc::ptrace(request, node.get_pid(), 0_usize, 0_usize) };
+        assert_eq!(result, 0, "ptrace: {}", std::io::Error::last_os_error());
+    };
+    trace_main_thread(libc::PTRACE_SEIZE);
+    trace_main_thread(libc::PTRACE_INTERRUPT);
+    wait_until("the watchdog is no longer fed", || {
+        receive_message(Duration::from_secs(2)).is_none()
+    });
+    trace_main_thread(libc::PTRACE_DETACH);
+    assert_contains(&receive_message(WAIT_TIMEOUT).unwrap(), "WATCHDOG=1");
 }
 
 #[test]
@@ -142,6 +166,9 @@ fn attach_limits_volumes_and_writes_and_replaces_only_a_dead_socket() {
     assert_contains(&error, "not a socket");
 
     drop(attach);
-    let attach = cluster.start_attach("limited", &[]);
+    let attach = cluster.start_attach("limited", &["--node", "node9"]);
+    wait_until("the unknown node is logged", || {
+        attach.process.read_log().contains("no known host")
+    });
     run_qemu_io(&attach.get_uri("other"), &["write -P 1 0 4k"]);
 }

@@ -1,10 +1,10 @@
 //! `qvol attach`: runs a frontend alone, whose clients outlive the failure of any node.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use qvol_core::{MemoryStorage, NodeId};
-use qvol_node::{EventLoop, NbdOptions, Options};
+use qvol_core::{Call, MemoryStorage, NodeClient, NodeId, Reply};
+use qvol_node::{EventLoop, Handle, NbdOptions, Options};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Role},
@@ -77,10 +77,32 @@ impl AttachArgs {
             catalog_cache: None,
         };
         let event_loop = EventLoop::new(options, MemoryStorage::default(), None)?;
-        Supervisor { node: event_loop.get_handle(), credentials, log_monitor }.spawn(async {})?;
+        let node = event_loop.get_handle();
+        let check = warn_if_host_is_unknown(node.clone(), self.node);
+        Supervisor { node, credentials, log_monitor }.spawn(check)?;
         tracing::info!(socket = %socket.display(), %id, "the frontend is ready");
         runtime::notify_ready();
         event_loop.run()?;
         Ok(())
     }
+}
+
+/// An unknown `--node` is not an error, because the frontend has to start while hosts are down.
+async fn warn_if_host_is_unknown(node: Handle, name: Option<String>) {
+    const DISCOVERY_TIME: Duration = Duration::from_secs(3);
+    let Some(name) = name else { return };
+    tokio::time::sleep(DISCOVERY_TIME).await;
+    let check_catalog = move |result| {
+        if let Ok(Reply::Catalog(catalog)) = result
+            && !catalog.hosts.contains_key(&NodeId::from_name(&name))
+        {
+            let known_host_count = catalog.hosts.len();
+            tracing::warn!(
+                name,
+                known_host_count,
+                "--node names no known host; see `qvol host list`"
+            );
+        }
+    };
+    node.start_call(Call::GetCatalog, DISCOVERY_TIME, Box::new(check_catalog));
 }

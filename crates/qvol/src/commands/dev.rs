@@ -54,7 +54,7 @@ impl DevArgs {
     pub fn run(self, config_path: Option<&Path>) -> anyhow::Result<()> {
         let directory = match (self.directory, config_path) {
             (Some(directory), _) => directory,
-            (None, Some(path)) => std::path::absolute(path)?.with_file_name(""),
+            (None, Some(path)) => std::path::absolute(path)?.parent().unwrap_or(path).to_owned(),
             (None, None) => config::get_default_dev_directory()?,
         };
         let open_cluster = || LocalCluster::open(&directory);

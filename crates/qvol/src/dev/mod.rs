@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use qvol_admin::{Client, HostState};
 use qvol_transport::credentials::Role;
 use rustix::process::Signal;
@@ -231,10 +231,10 @@ impl LocalCluster {
             let node = Daemon::new(&self.directory, name);
             match (action, node.get_pid()) {
                 (NodeAction::Pause | NodeAction::Resume, None) => {
-                    anyhow::bail!("{name} is stopped; start it with `qvol dev node start {name}`")
+                    bail!("{name} is stopped; start it with `qvol dev node start {name}`")
                 }
                 (NodeAction::Wipe, Some(_)) => {
-                    anyhow::bail!("{name} is running; stop it with `qvol dev node kill {name}`")
+                    bail!("{name} is running; stop it with `qvol dev node kill {name}`")
                 }
                 _ => nodes.push(node),
             }
@@ -274,11 +274,15 @@ pub fn stop_cluster(directory: &Path) -> anyhow::Result<()> {
 
 fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     let lock_path = directory.join(LOCK_FILE);
-    ensure!(
-        lock_path.exists() || !directory.join(config::FILE_NAME).exists(),
-        "{} holds the config of a cluster that `qvol dev` did not create; pass another --dir",
-        directory.display()
-    );
+    let names = [config::FILE_NAME, "credentials", "nodes", "store", "run"];
+    if !lock_path.exists()
+        && let Some(name) = names.into_iter().find(|name| directory.join(name).exists())
+    {
+        bail!(
+            "{} holds `{name}`, which `qvol dev` did not create; pass another --dir",
+            directory.display()
+        );
+    }
     let lock = fs::create_dir_all(directory)
         .and_then(|()| File::create(lock_path))
         .with_context(|| format!("cannot create a cluster in {}", directory.display()))?;

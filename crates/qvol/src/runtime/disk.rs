@@ -60,6 +60,7 @@ pub fn open_storage(
 
 /// Formats an empty data directory for the service's user, and only checks one that holds data.
 pub fn format_if_empty(config: &NodeConfig, cluster: ClusterId) -> anyhow::Result<()> {
-    open_storage(config, cluster, true)?;
+    // Its lock keeps a restarting service out until the files are the service's.
+    let _engine = open_storage(config, cluster, true)?;
     files::chown_to_service_user(&config.data_directory)
 }

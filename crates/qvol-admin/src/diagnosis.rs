@@ -50,7 +50,7 @@ impl Problem {
             }
             HostUnreachable | HostFull | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | VolumeDegraded => Severity::Warning,
-            VolumeRebuilding => Severity::Info,
+            VolumeRebuilding | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
     }
@@ -176,7 +176,12 @@ fn diagnose_host(host: &HostReport) -> Option<Problem> {
     let name = &host.name;
     let (kind, cause, action) = match host.state {
         // A drained host is expected to be switched off.
-        HostState::Unreachable if host.is_draining && host.replica_count == 0 => return None,
+        HostState::Unreachable if host.replica_count == 0 && host.is_draining => return None,
+        HostState::Unreachable if host.replica_count == 0 => (
+            ProblemKind::EmptyHostUnreachable,
+            format!("no answer from {}; it holds no replica", host.peer_address),
+            "start its node, unless it is retired".into(),
+        ),
         HostState::Unreachable => (
             ProblemKind::HostUnreachable,
             format!("no answer from {}; replicas there: {}", host.peer_address, host.replica_count),

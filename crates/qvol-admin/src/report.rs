@@ -211,7 +211,7 @@ pub enum Severity {
     Critical,
     /// Redundancy or administration is reduced.
     Warning,
-    /// Heals without an operator.
+    /// Needs no operator.
     Info,
 }
 
@@ -230,6 +230,7 @@ pub enum ProblemKind {
     WriterDisplaced,
     VolumeDegraded,
     VolumeRebuilding,
+    EmptyHostUnreachable,
 }
 
 /// Something that needs attention.

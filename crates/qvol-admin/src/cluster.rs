@@ -29,7 +29,7 @@ const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
     pub node: Arc<dyn NodeClient>,
-    /// Bounds the surveys of all hosts that run at once.
+    /// Bounds the surveys of many hosts that run at once.
     pub survey_permits: Semaphore,
 }
 
@@ -73,13 +73,13 @@ impl Cluster {
 
     /// Asks every known host for its status.
     pub async fn survey_all(&self) -> ApiResult<Survey> {
-        let _permit = self.survey_permits.acquire().await;
         let catalog = self.get_catalog().await?;
         let nodes: Vec<NodeId> = catalog.hosts.keys().copied().collect();
         Ok(self.survey_hosts(catalog, &nodes).await)
     }
 
     pub async fn survey_hosts(&self, catalog: CatalogSnapshot, nodes: &[NodeId]) -> Survey {
+        let _permit = self.survey_permits.acquire().await;
         let statuses = join_all(nodes.iter().map(|node| self.get_host_status(*node))).await;
         let answers =
             nodes.iter().zip(statuses).filter_map(|(node, status)| Some((*node, status?)));
@@ -87,12 +87,13 @@ impl Cluster {
     }
 
     /// Asks `first_nodes`, and every node that appears in their configs of the volume `name`.
+    /// Also returns the nodes that were asked.
     async fn survey_volume(
         &self,
         catalog: CatalogSnapshot,
         name: &str,
         first_nodes: &[NodeId],
-    ) -> Survey {
+    ) -> (Survey, BTreeSet<NodeId>) {
         let mut answers = BTreeMap::new();
         let mut asked_nodes = BTreeSet::new();
         let mut pending = FuturesUnordered::new();
@@ -108,7 +109,7 @@ impl Cluster {
                     answers.insert(node, status);
                 }
                 Some((_, None)) => {}
-                None => return Survey { catalog, answers },
+                None => return (Survey { catalog, answers }, asked_nodes),
             }
         }
     }
@@ -117,15 +118,14 @@ impl Cluster {
     pub async fn find_volume(&self, name: &str) -> ApiResult<(Survey, SurveyedVolume)> {
         qvol_core::validate_name(name).map_err(ApiError::invalid)?;
         let catalog = self.get_catalog().await?;
-        if let Some(location) = catalog.volumes.get(name) {
-            let survey = self.survey_volume(catalog.clone(), name, &location.nodes).await;
-            if let Ok(volume) = survey.find_volume(name)
-                && volume.config.is_some()
-            {
-                return Ok((survey, volume));
-            }
+        let first_nodes = catalog.volumes.get(name).map_or(&[][..], |location| &location.nodes);
+        let (mut survey, asked_nodes) =
+            self.survey_volume(catalog.clone(), name, first_nodes).await;
+        if !survey.find_volume(name).is_ok_and(|volume| volume.config.is_some()) {
+            let other_nodes = catalog.hosts.keys().filter(|node| !asked_nodes.contains(node));
+            let other_nodes: Vec<NodeId> = other_nodes.copied().collect();
+            survey.answers.extend(self.survey_hosts(catalog, &other_nodes).await.answers);
         }
-        let survey = self.survey_all().await?;
         let volume = survey.find_volume(name)?;
         Ok((survey, volume))
     }

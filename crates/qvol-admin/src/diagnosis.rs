@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use qvol_core::{HostStatus, ReplicaCondition, VolumeState};
+use qvol_core::{HostStatus, REPLICA_COUNT, ReplicaCondition, VolumeState};
 
 use crate::{survey::Survey, *};
 
@@ -34,6 +34,7 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
         problems.extend(diagnose_volume(volume));
     }
     problems.extend(survey.answers.values().flat_map(diagnose_node));
+    problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
     problems.extend(diagnose_suspension(survey));
     problems.extend(diagnose_store(&store));
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
@@ -49,8 +50,8 @@ impl Problem {
                 Severity::Critical
             }
             HostUnreachable | HostFull | ReplacementSuspended | StoreUnavailable
-            | WriterDisplaced | VolumeDegraded => Severity::Warning,
-            VolumeRebuilding | EmptyHostUnreachable => Severity::Info,
+            | WriterDisplaced | DrainBlocked | VolumeDegraded => Severity::Warning,
+            VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
     }
@@ -193,6 +194,26 @@ fn diagnose_host(host: &HostReport) -> Option<Problem> {
             format!("free space, or run `qvol volume move VOLUME --from {name}`"),
         ),
         HostState::Up | HostState::Draining => return None,
+    };
+    Some(Problem::new(kind, format!("host {name}"), cause, action))
+}
+
+/// Reports a drain that is not finished. `hosts` are all hosts.
+pub fn diagnose_drain(host: &HostReport, hosts: &[HostReport]) -> Option<Problem> {
+    if !host.is_draining || host.replica_count == 0 {
+        return None;
+    }
+    let name = &host.name;
+    let usable_count = hosts.iter().filter(|other| other.state == HostState::Up).count();
+    let cause = format!("draining; replicas left: {}", host.replica_count);
+    let (kind, cause, action) = if usable_count < REPLICA_COUNT {
+        (
+            ProblemKind::DrainBlocked,
+            format!("{cause}, and only {usable_count} hosts admit replicas"),
+            format!("add or start a host, or run `qvol host drain {name} --cancel`"),
+        )
+    } else {
+        (ProblemKind::HostDraining, cause, "wait; `qvol status --intents` shows errors".into())
     };
     Some(Problem::new(kind, format!("host {name}"), cause, action))
 }

@@ -21,7 +21,7 @@ mod survey;
 mod uri;
 
 pub use client::Client;
-pub use diagnosis::diagnose_volume;
+pub use diagnosis::{diagnose_drain, diagnose_volume};
 pub use error::*;
 pub use report::*;
 pub use server::{ServerOptions, serve};

@@ -228,8 +228,10 @@ pub enum ProblemKind {
     ReplacementSuspended,
     StoreUnavailable,
     WriterDisplaced,
+    DrainBlocked,
     VolumeDegraded,
     VolumeRebuilding,
+    HostDraining,
     EmptyHostUnreachable,
 }
 

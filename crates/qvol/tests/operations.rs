@@ -75,7 +75,7 @@ fn bad_input_gets_a_clear_error_and_changes_nothing() {
         ("volume create x --size 9T", "8 TiB"),
         ("volume create x --size 99999999999999999999999T", "invalid size"),
         ("volume create x --size 1G --nodes node1,node9,node2", "node9"),
-        ("volume create x --size 1G --nodes node1,node1,node2", "node1"),
+        ("volume create x --size 1G --nodes node1,node1,node2", "different hosts"),
         ("volume create x --size 1G --nodes node1,node2,node3,node4", "at most 3"),
         ("volume create vm --size 1G", "exists"),
         ("volume show absent", "no volume"),

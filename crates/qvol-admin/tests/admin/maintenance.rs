@@ -1,6 +1,6 @@
 //! `ok-to-stop` and the live resync limits.
 
-use qvol_admin::{ErrorKind, HostSelection, ResyncLimitsRequest};
+use qvol_admin::{ErrorKind, HostSelection, ProblemKind, ResyncLimitsRequest};
 use qvol_core::{HostCall, MemberState, ResyncLimits};
 
 use crate::{fleet::*, server::TestServer};
@@ -31,6 +31,19 @@ fn stop_needs_a_remaining_majority_of_complete_replicas() {
 
     let unknown_rack = HostSelection { nodes: Vec::new(), rack: Some("rack9".into()) };
     assert_eq!(server.client.check_stop(&unknown_rack).unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[test]
+fn drain_without_enough_other_hosts_is_reported_as_blocked() {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("vm", [0, 1, 2]);
+    fleet.get_host(2).host.is_draining = true;
+    let server = TestServer::start(fleet);
+    let get_last_problem = || server.client.get_status().unwrap().problems.pop().unwrap().kind;
+
+    assert_eq!(get_last_problem(), ProblemKind::HostDraining);
+    server.lock_fleet().get_host(3).host.is_draining = true;
+    assert_eq!(get_last_problem(), ProblemKind::DrainBlocked);
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! `qvol host`: maintenance.
 
-use anyhow::{Context, ensure};
-use qvol_admin::{Client, HostReport, HostSelection, ResyncLimitsRequest, StopVerdict};
+use anyhow::{Context, bail, ensure};
+use qvol_admin::{
+    Client, HostReport, HostSelection, ProblemKind, ResyncLimitsRequest, StopVerdict,
+    diagnose_drain,
+};
 
 use super::admin::*;
 use crate::config::Config;
@@ -78,8 +81,13 @@ impl HostArgs {
             HostCommand::Drain { name, cancel, no_wait } => {
                 client.set_draining(&name, !cancel)?;
                 let (host, effect) = match (cancel, no_wait) {
-                    (true, _) => (get_host(&client, &name)?, "admits replicas again"),
-                    (_, true) => (get_host(&client, &name)?, "is draining; see `qvol host list`"),
+                    (true, _) => {
+                        (find_host(&client.list_hosts()?, &name)?, "admits replicas again")
+                    }
+                    (_, true) => (
+                        find_host(&client.list_hosts()?, &name)?,
+                        "is draining; see `qvol host list`",
+                    ),
                     _ => (wait_for_drain(&client, &name)?, "is drained and holds no replica"),
                 };
                 output.print_report(&host, |_| format!("{name} {effect}"))
@@ -134,8 +142,8 @@ impl ResyncLimitsArgs {
     }
 }
 
-fn get_host(client: &Client, name: &str) -> anyhow::Result<HostReport> {
-    let host = client.list_hosts()?.into_iter().find(|host| host.name == name);
+fn find_host(hosts: &[HostReport], name: &str) -> anyhow::Result<HostReport> {
+    let host = hosts.iter().find(|host| host.name == name).cloned();
     host.with_context(|| format!("no host {name:?}; see `qvol host list`"))
 }
 
@@ -144,7 +152,13 @@ fn wait_for_drain(client: &Client, name: &str) -> anyhow::Result<HostReport> {
     let bar = create_progress_bar(0, "{pos}/{len} replicas")?;
     let mut was_draining = false;
     let host = poll_until(|| {
-        let host = get_host(client, name)?;
+        let hosts = client.list_hosts()?;
+        let host = find_host(&hosts, name)?;
+        if let Some(problem) = diagnose_drain(&host, &hosts)
+            && problem.kind == ProblemKind::DrainBlocked
+        {
+            bail!("{name} cannot finish {}; {}", problem.cause, problem.action);
+        }
         ensure!(host.is_draining || !was_draining, "the drain of {name} was cancelled");
         was_draining = host.is_draining;
         let total_count = bar.length().unwrap_or(0).max(host.replica_count as u64);

@@ -6,7 +6,8 @@ mod recover;
 mod show;
 mod uri;
 
-use qvol_admin::Client;
+use anyhow::anyhow;
+use qvol_admin::{Client, ErrorKind};
 
 use super::admin::*;
 use crate::config::Config;
@@ -80,7 +81,12 @@ impl VolumeArgs {
                 )
             }
             VolumeCommand::Delete { name, force } => {
-                client.delete_volume(&name, force)?;
+                client.delete_volume(&name, force).map_err(|error| match error.kind {
+                    ErrorKind::Refused if !force => {
+                        anyhow!("cannot delete {name}: {error}; stop its clients, or pass --force")
+                    }
+                    _ => error.into(),
+                })?;
                 let report = serde_json::json!({ "name": name, "deleted": true });
                 output.print_report(&report, |_| format!("deleted {name}"))
             }

@@ -215,7 +215,11 @@ function createLatencyChart(samples, values) {
   const start = Math.min(samples[0].unix_time, end - 60);
   const getX = (time) => left + ((width - left - 2) * (time - start)) / (end - start);
   const getY = (exponent) => top + ((height - top - bottom) * (maxExponent - exponent)) / (maxExponent - minExponent);
-  const chart = createSvgElement("svg", { height, role: "img", "aria-label": "Latency over time" });
+  const chart = createSvgElement("svg", {
+    viewBox: `0 0 ${width} ${height}`,
+    role: "img",
+    "aria-label": "Latency over time",
+  });
   const addLabel = (x, y, anchor, text) =>
     chart.append(createSvgElement("text", { x, y, "text-anchor": anchor }, text));
   for (let exponent = minExponent; exponent <= maxExponent; exponent++) {

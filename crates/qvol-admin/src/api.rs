@@ -125,7 +125,7 @@ impl Service {
 }
 
 /// This node's metrics, in the OpenMetrics text format. Also on the read-only listener.
-#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+#[utoipa::path(get, path = "/metrics", responses((status = OK, description = "Success", body = String)))]
 async fn get_metrics(State(service): Shared) -> impl IntoResponse {
     let snapshot = metrics::Snapshot {
         host: service.cluster.get_host_status(service.cluster.node.get_node_id()).await,
@@ -139,19 +139,19 @@ async fn get_metrics(State(service): Shared) -> impl IntoResponse {
 }
 
 /// Like `/v1/status`, but up to a few seconds old. Also on the read-only listener.
-#[utoipa::path(get, path = "/v1/status/recent", responses((status = OK, body = StatusReport)))]
+#[utoipa::path(get, path = "/v1/status/recent", responses((status = OK, description = "Success", body = StatusReport)))]
 async fn get_recent_status(State(service): Shared) -> JsonResult<Arc<StatusReport>> {
     service.status_cache.get_or_build(service.build_status()).await.map(Json)
 }
 
 /// The recent latency of this node's NBD clients, oldest first. Also on the read-only listener.
-#[utoipa::path(get, path = "/v1/latency", responses((status = OK, body = Vec<LatencySample>)))]
+#[utoipa::path(get, path = "/v1/latency", responses((status = OK, description = "Success", body = Vec<LatencySample>)))]
 async fn get_latency(State(service): Shared) -> Json<Vec<LatencySample>> {
     Json(service.latency.list_samples())
 }
 
 /// This node's name. It answers only if the node's event loop does.
-#[utoipa::path(get, path = "/v1/node", responses((status = OK, body = String, content_type = "application/json")))]
+#[utoipa::path(get, path = "/v1/node", responses((status = OK, description = "Success", body = String, content_type = "application/json")))]
 async fn get_node(State(service): Shared) -> JsonResult<String> {
     let catalog = service.cluster.get_catalog().await?;
     let node = service.cluster.node.get_node_id();
@@ -159,20 +159,20 @@ async fn get_node(State(service): Shared) -> JsonResult<String> {
 }
 
 /// The store, hosts, volumes by state, resyncs, and what needs attention.
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = StatusReport)))]
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "Success", body = StatusReport)))]
 async fn get_status(State(service): Shared) -> JsonResult<StatusReport> {
     service.build_status().await.map(Json)
 }
 
 /// All volumes, by name.
-#[utoipa::path(get, path = "/v1/volumes", responses((status = OK, body = Vec<VolumeReport>)))]
+#[utoipa::path(get, path = "/v1/volumes", responses((status = OK, description = "Success", body = Vec<VolumeReport>)))]
 async fn list_volumes(State(service): Shared) -> JsonResult<Vec<VolumeReport>> {
     let volumes = service.cluster.survey_all().await?.list_volumes();
     Ok(Json(volumes.into_iter().map(|volume| volume.report).collect()))
 }
 
 /// Creates volumes, and returns when each is writable or has failed. Needs the store.
-#[utoipa::path(post, path = "/v1/volumes", request_body = CreateRequest, responses((status = OK, body = Vec<CreateOutcome>)))]
+#[utoipa::path(post, path = "/v1/volumes", request_body = CreateRequest, responses((status = OK, description = "Success", body = Vec<CreateOutcome>)))]
 async fn create_volumes(
     State(service): Shared,
     Body(request): Body<CreateRequest>,
@@ -181,13 +181,13 @@ async fn create_volumes(
 }
 
 /// One volume, with its recent events.
-#[utoipa::path(get, path = "/v1/volumes/{name}", params(Name), responses((status = OK, body = VolumeReport)))]
+#[utoipa::path(get, path = "/v1/volumes/{name}", params(Name), responses((status = OK, description = "Success", body = VolumeReport)))]
 async fn get_volume(State(service): Shared, Path(path): Path<Name>) -> JsonResult<VolumeReport> {
     Ok(Json(service.cluster.find_volume(&path.name).await?.1.into_detailed_report()))
 }
 
 /// Deletes a volume and its data. Needs the store.
-#[utoipa::path(delete, path = "/v1/volumes/{name}", params(Name, DeleteQuery), responses((status = OK)))]
+#[utoipa::path(delete, path = "/v1/volumes/{name}", params(Name, DeleteQuery), responses((status = OK, description = "Success")))]
 async fn delete_volume(
     State(service): Shared,
     Path(path): Path<Name>,
@@ -199,7 +199,7 @@ async fn delete_volume(
 }
 
 /// Grows a volume. Needs the store.
-#[utoipa::path(put, path = "/v1/volumes/{name}/size", params(Name), request_body = ResizeRequest, responses((status = OK)))]
+#[utoipa::path(put, path = "/v1/volumes/{name}/size", params(Name), request_body = ResizeRequest, responses((status = OK, description = "Success")))]
 async fn resize_volume(
     State(service): Shared,
     Path(path): Path<Name>,
@@ -211,7 +211,7 @@ async fn resize_volume(
 }
 
 /// Starts to replace the replica on one host. The volume's `is_moving` is true until that ends.
-#[utoipa::path(put, path = "/v1/volumes/{name}/move", params(Name), request_body = MoveRequest, responses((status = OK)))]
+#[utoipa::path(put, path = "/v1/volumes/{name}/move", params(Name), request_body = MoveRequest, responses((status = OK, description = "Success")))]
 async fn start_move(
     State(service): Shared,
     Path(Name { name }): Path<Name>,
@@ -231,13 +231,13 @@ async fn start_move(
 }
 
 /// Abandons the membership change in progress.
-#[utoipa::path(delete, path = "/v1/volumes/{name}/move", params(Name), responses((status = OK)))]
+#[utoipa::path(delete, path = "/v1/volumes/{name}/move", params(Name), responses((status = OK, description = "Success")))]
 async fn abort_move(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
     service.call_controller(&path.name, "abort the move of", VolumeCall::AbortMove).await
 }
 
 /// Drains and releases the writer, and clears the fenced clients.
-#[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name), request_body = HandoverRequest, responses((status = OK)))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name), request_body = HandoverRequest, responses((status = OK, description = "Success")))]
 async fn hand_over_volume(
     State(service): Shared,
     Path(Name { name }): Path<Name>,
@@ -254,7 +254,7 @@ async fn hand_over_volume(
 }
 
 /// Starts to verify every replica of a volume against its checksums.
-#[utoipa::path(put, path = "/v1/volumes/{name}/scrub", params(Name), responses((status = OK, body = BroadcastReport)))]
+#[utoipa::path(put, path = "/v1/volumes/{name}/scrub", params(Name), responses((status = OK, description = "Success", body = BroadcastReport)))]
 async fn start_scrub(
     State(service): Shared,
     Path(path): Path<Name>,
@@ -266,13 +266,13 @@ async fn start_scrub(
 }
 
 /// Says what a recovery would do. Refused while a majority of the replicas answers.
-#[utoipa::path(get, path = "/v1/volumes/{name}/recovery", params(Name), responses((status = OK, body = RecoveryPlan)))]
+#[utoipa::path(get, path = "/v1/volumes/{name}/recovery", params(Name), responses((status = OK, description = "Success", body = RecoveryPlan)))]
 async fn plan_recovery(State(service): Shared, Path(path): Path<Name>) -> JsonResult<RecoveryPlan> {
     Ok(Json(recovery::plan_recovery(&service.cluster.survey_all().await?, &path.name)?.plan))
 }
 
 /// Carries out a recovery plan. Acknowledged writes may be lost.
-#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", params(Name), request_body = RecoveryPlan, responses((status = OK, body = RecoveryReport)))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", params(Name), request_body = RecoveryPlan, responses((status = OK, description = "Success", body = RecoveryReport)))]
 async fn recover_volume(
     State(service): Shared,
     Path(path): Path<Name>,
@@ -284,20 +284,20 @@ async fn recover_volume(
 }
 
 /// The creates, resizes, deletes and drains that are not finished. Needs the store.
-#[utoipa::path(get, path = "/v1/intents", responses((status = OK, body = Vec<IntentReport>)))]
+#[utoipa::path(get, path = "/v1/intents", responses((status = OK, description = "Success", body = Vec<IntentReport>)))]
 async fn list_intents(State(service): Shared) -> JsonResult<Vec<IntentReport>> {
     service.list_intents().await.map(Json)
 }
 
 /// All hosts, by rack and name.
-#[utoipa::path(get, path = "/v1/hosts", responses((status = OK, body = Vec<HostReport>)))]
+#[utoipa::path(get, path = "/v1/hosts", responses((status = OK, description = "Success", body = Vec<HostReport>)))]
 async fn list_hosts(State(service): Shared) -> JsonResult<Vec<HostReport>> {
     let survey = service.cluster.survey_all().await?;
     Ok(Json(survey.list_hosts(&survey.list_volumes())))
 }
 
 /// Where one host serves NBD, from this node's cached host list.
-#[utoipa::path(get, path = "/v1/hosts/{name}/nbd", params(Name), responses((status = OK, body = NbdListeners)))]
+#[utoipa::path(get, path = "/v1/hosts/{name}/nbd", params(Name), responses((status = OK, description = "Success", body = NbdListeners)))]
 async fn get_nbd_listeners(
     State(service): Shared,
     Path(path): Path<Name>,
@@ -308,19 +308,19 @@ async fn get_nbd_listeners(
 }
 
 /// Starts to move every replica off a host, until its `replica_count` is 0. Needs the store.
-#[utoipa::path(put, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK)))]
+#[utoipa::path(put, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK, description = "Success")))]
 async fn start_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
     service.execute_intent(Operation::DrainHost(path.name)).await
 }
 
 /// Ends a drain, so that the host admits replicas again. Needs the store.
-#[utoipa::path(delete, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK)))]
+#[utoipa::path(delete, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK, description = "Success")))]
 async fn cancel_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
     service.execute_intent(Operation::CancelDrain(path.name)).await
 }
 
 /// Says whether every volume keeps a majority of complete replicas without these hosts.
-#[utoipa::path(post, path = "/v1/ok-to-stop", request_body = HostSelection, responses((status = OK, body = StopVerdict)))]
+#[utoipa::path(post, path = "/v1/ok-to-stop", request_body = HostSelection, responses((status = OK, description = "Success", body = StopVerdict)))]
 async fn check_stop(
     State(service): Shared,
     Body(selection): Body<HostSelection>,
@@ -329,7 +329,7 @@ async fn check_stop(
 }
 
 /// Overrides the hosts' configured resync limits, across restarts.
-#[utoipa::path(put, path = "/v1/resync-limits", request_body = ResyncLimitsRequest, responses((status = OK, body = BroadcastReport)))]
+#[utoipa::path(put, path = "/v1/resync-limits", request_body = ResyncLimitsRequest, responses((status = OK, description = "Success", body = BroadcastReport)))]
 async fn set_resync_limits(
     State(service): Shared,
     Body(request): Body<ResyncLimitsRequest>,

@@ -31,6 +31,8 @@ fn read_only_listener_serves_only_its_documented_operations() {
     let mut served = Vec::new();
     for (path, operations) in document["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            let success = &operations[method.to_lowercase()]["responses"]["200"];
+            assert!(success["description"].is_string(), "OpenAPI requires one: {method} {path}");
             let operation = format!("{method} {path}");
             assert_contains(manual, &format!("`{operation}`"));
             let mut request = server.build_read_only_request(&path.replace("{name}", "vm"));

@@ -1,6 +1,6 @@
 //! The two steps of a create: choose pending replicas, then activate exactly those.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use qvol_core::{
@@ -9,7 +9,9 @@ use qvol_core::{
 
 use super::{
     context::{Context, Failure, build_reply_error},
-    intent::{Outcome, reload_intent, remove_intent, replace_intent, report_outcome},
+    intent::{
+        Outcome, is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome,
+    },
     io::Backoff,
     survey::survey_hosts,
     volume::finish_intent,
@@ -48,10 +50,12 @@ pub(super) async fn find_existing_volume(
         context.survey.borrow_mut().volumes.mark_deleted(record.volume);
     }
     // A volume starts with two active replicas, so one missing host hides none.
-    match context.survey.borrow().count_missing_hosts() {
-        Some(count) if count <= 1 || context.sync.borrow().is_repaired => Ok(None),
+    let survey = context.survey.borrow();
+    let is_repaired = context.sync.borrow().is_repaired;
+    match survey.count_missing_hosts() {
+        Some(count) if is_repaired || (count <= 1 && !survey.may_be_activating(..)) => Ok(None),
         _ => Err(Failure::Cluster(
-            "the store is new or restored, and its repair is waiting for unreachable hosts".into(),
+            "the store is new or restored, and its repair is waiting for some hosts".into(),
         )),
     }
 }
@@ -62,7 +66,13 @@ pub(super) async fn place_volume(
     spec: &VolumeSpec,
 ) -> Result<Option<Intent>, Failure> {
     let history = context.sync.borrow().history;
-    // A restored store can hold an intent that was finished, and whose volume was even deleted.
+    // A restored store can hold an intent that was placed, finished, or even finished and deleted.
+    if !is_first_attempt(context, intent) {
+        survey_hosts(context, Duration::ZERO).await?;
+        if context.survey.borrow().may_be_activating(intent.get_volume_range()) {
+            return Err(Failure::Cluster("an earlier attempt still has pending replicas".into()));
+        }
+    }
     if let Some(record) = find_existing_volume(context, &spec.name).await? {
         if intent.get_volume_range().contains(&record.volume)
             && reload_intent(context, intent).await?.as_ref() != Some(intent)

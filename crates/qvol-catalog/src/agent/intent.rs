@@ -40,6 +40,14 @@ pub(super) fn report_outcome(context: &Context, intent: &Intent, outcome: Outcom
     }
 }
 
+/// Whether this node has just recorded `intent`, so that no other has tried it.
+pub(super) fn is_first_attempt(context: &Context, intent: &Intent) -> bool {
+    let intents = context.intents.borrow();
+    intents
+        .get(&intent.id)
+        .is_some_and(|entry| entry.requester.is_some() && entry.last_error.is_none())
+}
+
 pub(super) fn record_error(context: &Context, intent: &Intent, error: &Failure) {
     tracing::debug!(intent = intent.get_key(), %error, "an attempt failed and will be retried");
     if let Some(progress) = context.intents.borrow_mut().get_mut(&intent.id) {

@@ -149,7 +149,7 @@ impl Reconciler {
         let max_missing_count = if elapsed > CALL_TIMEOUT { REPLICA_COUNT - 1 } else { 0 };
         let has_seen_all = survey.count_hosts() >= REPLICA_COUNT
             && survey.count_missing_hosts().is_some_and(|count| count <= max_missing_count);
-        has_seen_all || elapsed > REPAIR_TIMEOUT
+        (has_seen_all && !survey.may_be_activating(..)) || elapsed > REPAIR_TIMEOUT
     }
 
     async fn merge_status_records(&mut self, context: &Context) -> Result<(), Failure> {

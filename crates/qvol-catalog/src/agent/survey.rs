@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::{RangeBounds, RangeInclusive},
     rc::Rc,
     time::Duration,
 };
@@ -11,13 +12,17 @@ use qvol_core::{
     HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, choose_host,
 };
 
-use super::context::{Context, Failure};
+use super::context::{CALL_TIMEOUT, Context, Failure};
+use crate::STORE_TIMEOUT;
 use crate::records::{HostReport, VolumeRecord};
 
 /// Bounds the memory that replies take.
 const MAX_CONCURRENT_CALL_COUNT: usize = 128;
 /// After this long, a survey stops waiting for its last few hosts.
 const STRAGGLER_DELAY: Duration = Duration::from_millis(300);
+/// A node that has swapped its placement into an intent activates it within a store timeout and a
+/// call timeout, or reads the intent again.
+const ACTIVATION_WINDOW: Duration = STORE_TIMEOUT.saturating_add(CALL_TIMEOUT);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The highest stamp seen of each volume, and the volumes known to be deleted.
@@ -53,7 +58,7 @@ impl VolumeIndex {
         self.deleted.contains(&volume)
     }
 
-    pub fn has_deleted_in(&self, range: std::ops::RangeInclusive<VolumeId>) -> bool {
+    pub fn has_deleted_in(&self, range: RangeInclusive<VolumeId>) -> bool {
         self.deleted.range(range).next().is_some()
     }
 
@@ -95,6 +100,10 @@ struct Observation {
     /// 0 if the host admits no replica.
     free_bytes: u64,
     replica_count: u64,
+    /// This node has placed a replica here since the last answer, which the next may not count yet.
+    has_new_replica: bool,
+    /// The volumes of the host's pending replicas, and when each was first seen.
+    pending_volumes: BTreeMap<VolumeId, Duration>,
 }
 
 impl Observation {
@@ -118,7 +127,9 @@ impl Observation {
 pub(super) struct Survey {
     pub volumes: VolumeIndex,
     hosts: BTreeMap<NodeId, Observation>,
-    completion_time: Option<Duration>,
+    /// When the last complete survey started and ended.
+    period: Option<(Duration, Duration)>,
+    is_expired: bool,
     /// Counts the resets, to discard replies that were requested before one.
     generation: u64,
 }
@@ -128,15 +139,29 @@ impl Survey {
         *self = Self { generation: self.generation + 1, ..Self::default() };
     }
 
+    /// Makes the next use ask the hosts again.
+    pub fn expire(&mut self) {
+        self.is_expired = true;
+    }
+
+    /// Whether a pending replica of one of `volumes` may have been activated since its host
+    /// answered, under a placement that a wiped or restored store has forgotten.
+    pub fn may_be_activating(&self, volumes: impl RangeBounds<VolumeId> + Clone) -> bool {
+        let survey_start = self.period.map_or(Duration::ZERO, |(start, _)| start);
+        let pending =
+            self.hosts.values().flat_map(|host| host.pending_volumes.range(volumes.clone()));
+        pending.into_iter().any(|(_, first_seen)| survey_start < *first_seen + ACTIVATION_WINDOW)
+    }
+
     pub fn release_if_idle(&mut self, now: Duration) {
-        if self.completion_time.is_some_and(|time| now > time + IDLE_TIMEOUT) {
+        if self.period.is_some_and(|(_, end)| now > end + IDLE_TIMEOUT) {
             self.reset();
         }
     }
 
     /// Returns how many hosts have not answered since the last reset, or `None` if none was asked.
     pub fn count_missing_hosts(&self) -> Option<usize> {
-        self.completion_time?;
+        self.period?;
         Some(self.hosts.values().filter(|observation| !observation.has_answered).count())
     }
 
@@ -205,12 +230,15 @@ impl Survey {
             nodes.push(choice.ok_or("too few hosts qualify")?);
         }
         for node in &nodes {
-            self.hosts.entry(*node).and_modify(|observation| observation.replica_count += 1);
+            self.hosts.entry(*node).and_modify(|observation| {
+                observation.replica_count += 1;
+                observation.has_new_replica = true;
+            });
         }
         Ok(nodes)
     }
 
-    fn record_answer(&mut self, node: NodeId, status: Option<Box<HostStatus>>) {
+    fn record_answer(&mut self, node: NodeId, status: Option<Box<HostStatus>>, now: Duration) {
         let Some(observation) = self.hosts.get_mut(&node) else { return };
         let Some(status) = status else {
             observation.reachability = Reachability::Unreachable;
@@ -218,12 +246,23 @@ impl Survey {
             return;
         };
         self.volumes.merge_report(HostReport::from(&*status));
+        let pending = status.replicas.iter().filter(|replica| replica.config.is_none());
+        let pending_volumes = pending.map(|replica| {
+            (
+                replica.volume,
+                observation.pending_volumes.get(&replica.volume).copied().unwrap_or(now),
+            )
+        });
+        let min_replica_count =
+            if observation.has_new_replica { observation.replica_count } else { 0 };
         *observation = Observation {
+            pending_volumes: pending_volumes.collect(),
             reachability: Reachability::Reachable,
             has_answered: true,
             is_being_asked: false,
             free_bytes: if status.space.is_full { 0 } else { status.space.free_bytes },
-            replica_count: status.replicas.len() as u64,
+            replica_count: min_replica_count.max(status.replicas.len() as u64),
+            has_new_replica: false,
             host: status.host,
         };
     }
@@ -234,8 +273,11 @@ impl Survey {
 pub(super) async fn survey_hosts(context: &Rc<Context>, max_age: Duration) -> Result<(), Failure> {
     let io = &context.io;
     let oldest_time = io.get_time().saturating_sub(max_age);
-    let is_fresh =
-        || context.survey.borrow().completion_time.is_some_and(|time| time > oldest_time);
+    let is_fresh = || {
+        let survey = context.survey.borrow();
+        let time = survey.period.map(|(start, end)| if max_age.is_zero() { start } else { end });
+        !survey.is_expired && time.is_some_and(|time| time >= oldest_time)
+    };
     if is_fresh() {
         return Ok(());
     }
@@ -243,7 +285,7 @@ pub(super) async fn survey_hosts(context: &Rc<Context>, max_age: Duration) -> Re
     while !is_fresh() {
         let hosts = context.get_local_catalog().await?.hosts;
         let generation = start_calls(context, hosts.values());
-        let straggler_time = io.get_time() + STRAGGLER_DELAY;
+        let start = io.get_time();
         let max_straggler_count = (hosts.len() / 50).max(REPLICA_COUNT - 1);
         loop {
             io.sleep(Duration::from_millis(2)).await;
@@ -254,12 +296,12 @@ pub(super) async fn survey_hosts(context: &Rc<Context>, max_age: Duration) -> Re
             let awaited = survey.hosts.values_mut().filter(|observation| observation.is_awaited());
             let awaited: Vec<_> = awaited.collect();
             let is_overdue =
-                io.get_time() >= straggler_time && awaited.len() <= max_straggler_count;
+                io.get_time() >= start + STRAGGLER_DELAY && awaited.len() <= max_straggler_count;
             if awaited.is_empty() || is_overdue {
                 for straggler in awaited {
                     straggler.reachability = Reachability::Unreachable;
                 }
-                survey.completion_time = Some(io.get_time());
+                (survey.period, survey.is_expired) = (Some((start, io.get_time())), false);
                 break;
             }
         }
@@ -280,6 +322,8 @@ fn start_calls<'a>(context: &Rc<Context>, hosts: impl Iterator<Item = &'a HostIn
             is_being_asked: false,
             free_bytes: 0,
             replica_count: 0,
+            has_new_replica: false,
+            pending_volumes: BTreeMap::new(),
         });
         if !std::mem::replace(&mut observation.is_being_asked, true) {
             nodes.push((observation.reachability == Reachability::Unreachable, host.get_id()));
@@ -292,7 +336,7 @@ fn start_calls<'a>(context: &Rc<Context>, hosts: impl Iterator<Item = &'a HostIn
             let status = context.get_host_status(node).await.ok();
             let mut survey = context.survey.borrow_mut();
             if survey.generation == generation {
-                survey.record_answer(node, status);
+                survey.record_answer(node, status, context.io.get_time());
             }
         };
         stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_CALL_COUNT, ask_host).await;

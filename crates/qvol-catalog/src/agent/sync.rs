@@ -27,6 +27,18 @@ pub(super) const PAGE_SIZE: usize = 1000;
 /// How long a cached name outlives a full sync that has neither it nor its tombstone. The store may
 /// have been restored while no node ran, and the reconciler needs an election and a survey.
 const RETENTION: Duration = Duration::from_secs(60);
+/// Bounds how long a restore that no node noticed can leave a cached location wrong.
+const FULL_SYNC_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// How far the node's catalog has followed the store.
+#[derive(Clone, Copy)]
+struct Cursor {
+    /// The last catalog change that was applied.
+    head_revision: Revision,
+    /// A later revision at which that was still the last.
+    revision: Revision,
+    next_full_sync_time: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct SyncState {
@@ -41,8 +53,8 @@ pub(super) struct SyncState {
     pub host_name: String,
     identity_value: Option<String>,
     host_count: usize,
-    /// The node's catalog has every change through this revision of `history`.
-    applied_revision: Option<Revision>,
+    /// `None` until the first full sync of `history`.
+    cursor: Option<Cursor>,
     /// Shared with the node, unless that has taken a peer's copy instead.
     applied_volumes: Arc<BTreeMap<String, VolumeLocation>>,
     retained_names: BTreeSet<String>,
@@ -147,14 +159,18 @@ async fn poll_identity(context: &Context) -> Result<Revision, StoreError> {
             let is_continuous = history == state.history && !has_gone_back;
             if history > 0 && head_revision > 0 && (is_continuous || history > state.history) {
                 if !is_continuous {
-                    (state.applied_revision, state.head_revision) = (None, 0);
+                    (state.cursor, state.head_revision) = (None, 0);
                     context.survey.borrow_mut().reset();
                 }
                 state.history = history;
                 state.identity_value = identity_value;
                 state.revision = revision;
                 state.head_revision = state.head_revision.max(head_revision);
-                state.is_repaired = repaired.as_ref().and_then(decode) == Some(history);
+                let is_repaired = repaired.as_ref().and_then(decode) == Some(history);
+                if is_repaired && !state.is_repaired {
+                    context.survey.borrow_mut().expire();
+                }
+                state.is_repaired = is_repaired;
                 let mut health = io.health.borrow_mut();
                 health.is_repairing = !state.is_repaired;
                 health.reconciler = leader.as_ref().and_then(|entry| entry.value.clone());
@@ -201,52 +217,71 @@ async fn update_local_catalog(
     cached: CatalogSnapshot,
     head_revision: Revision,
 ) -> Result<(), Failure> {
-    let now = context.io.get_time();
-    let (applied_revision, mut revision, volumes) = {
+    let io = &context.io;
+    let now = io.get_time();
+    let (cursor, revision, volumes) = {
         let state = context.sync.borrow();
-        (state.applied_revision, state.revision, state.applied_volumes.clone())
+        (state.cursor, state.revision, state.applied_volumes.clone())
     };
-    // The node merges hosts, so only the changed ones are sent. The volumes are copied on write.
-    let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes };
-    let changes = match applied_revision {
-        Some(after) if head_revision <= after => Ok(Vec::new()),
-        Some(after) => {
-            let prefix = CATALOG_PREFIX.into();
-            let request = StoreRequest::ReadChanges { prefix, after, through: head_revision };
-            context.io.execute(request).await.map(|reply| {
-                revision = revision.max(reply.revision);
-                reply.entries
-            })
-        }
-        None => Err(StoreError::Compacted),
+    let changes = match cursor.filter(|cursor| now < cursor.next_full_sync_time) {
+        Some(cursor) => read_changes(context, cursor, head_revision).await?.zip(Some(cursor)),
+        None => None,
     };
-    match changes {
-        Ok(entries) => {
+    let (catalog, cursor) = match changes {
+        Some((entries, cursor)) => {
+            let head_revision = entries.last().map_or(head_revision, |entry| entry.revision);
+            // The node merges hosts, so only changed ones are sent. The volumes are copied on write.
+            let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes };
             let mut state = context.sync.borrow_mut();
-            for entry in entries {
-                if let Some(name) = apply_entry(&mut catalog, &entry) {
-                    state.retained_names.remove(name);
-                }
+            for name in entries.iter().filter_map(|entry| apply_entry(&mut catalog, entry)) {
+                state.retained_names.remove(name);
             }
-            if now >= state.retention_deadline {
-                for name in &state.retained_names {
-                    Arc::make_mut(&mut catalog.volumes).remove(name);
-                }
+            for name in state.retained_names.iter().filter(|_| now >= state.retention_deadline) {
+                Arc::make_mut(&mut catalog.volumes).remove(name);
             }
+            (catalog, Cursor { head_revision, revision: revision.max(head_revision), ..cursor })
         }
-        Err(StoreError::Compacted) => catalog = read_full_catalog(context, &cached).await?,
-        Err(error) => return Err(error.into()),
-    }
+        None => {
+            let next_full_sync_time =
+                now + FULL_SYNC_INTERVAL + io.generate_jitter(FULL_SYNC_INTERVAL);
+            let cursor = Cursor { head_revision, revision, next_full_sync_time };
+            (read_full_catalog(context, &cached).await?, cursor)
+        }
+    };
     let volumes = catalog.volumes.clone();
     if !catalog.hosts.is_empty() || !Arc::ptr_eq(&volumes, &cached.volumes) {
-        context.io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
+        io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
     }
     let mut state = context.sync.borrow_mut();
-    (state.applied_revision, state.applied_volumes) = (Some(revision), volumes);
+    (state.cursor, state.applied_volumes) = (Some(cursor), volumes);
     if now >= state.retention_deadline {
         state.retained_names.clear();
     }
     Ok(())
+}
+
+/// Returns the changes from `cursor` through `head_revision` at least, or `None` if they are gone.
+async fn read_changes(
+    context: &Context,
+    cursor: Cursor,
+    head_revision: Revision,
+) -> Result<Option<Vec<Entry>>, StoreError> {
+    if head_revision == cursor.head_revision {
+        return Ok(Some(Vec::new()));
+    }
+    // A restore that lost no catalog change can go unnoticed and reuse the revisions between the
+    // two, so the later one serves only once the earlier is compacted.
+    for after in [cursor.head_revision, cursor.revision] {
+        if after < head_revision {
+            let prefix = CATALOG_PREFIX.into();
+            let request = StoreRequest::ReadChanges { prefix, after, through: head_revision };
+            match context.io.execute(request).await {
+                Err(StoreError::Compacted) => {}
+                result => return result.map(|reply| Some(reply.entries)),
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// The pages are of different revisions. The next incremental sync replays what changed meanwhile.

@@ -73,6 +73,8 @@ pub struct Cluster {
     pub rng: fastrand::Rng,
     pub results: BTreeMap<u64, OperationResult>,
     pub listed_entry_count: usize,
+    /// How long the store's replies take to reach these hosts.
+    pub reply_delays: BTreeMap<usize, Duration>,
     rack_count: usize,
     call_result: Option<qvol_core::CallResult>,
     indexes: BTreeMap<NodeId, usize>,
@@ -95,6 +97,7 @@ impl Cluster {
             rng: fastrand::Rng::with_seed(seed),
             results: BTreeMap::new(),
             listed_entry_count: 0,
+            reply_delays: BTreeMap::new(),
             rack_count,
             call_result: None,
             indexes: (0..host_count).map(|index| (get_node_id(index), index)).collect(),
@@ -384,7 +387,9 @@ impl Cluster {
     }
 
     fn send_input(&mut self, index: usize, start_count: u64, input: Input) {
-        let mut delay = LATENCY;
+        let reply_delay =
+            self.reply_delays.get(&index).filter(|_| matches!(input, Input::StoreResult(..)));
+        let mut delay = reply_delay.copied().unwrap_or(LATENCY);
         if self.store_fault == StoreFault::Unreliable && !matches!(input, Input::Message(..)) {
             match self.rng.u32(..100) {
                 0..4 => return,

@@ -78,6 +78,15 @@ fn catalog_converges_and_results_are_true() {
     }
 }
 
+/// 1305: a restore revived an intent while its first placement was being activated.
+/// 2067: an unnoticed restore reused revisions that a node had already passed.
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [1305, 2067] {
+        run_schedule(seed);
+    }
+}
+
 #[test]
 fn schedule_replays_from_its_seed() {
     assert_eq!(run_schedule(1), run_schedule(1));

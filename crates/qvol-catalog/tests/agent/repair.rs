@@ -89,6 +89,25 @@ fn restored_create_intent_makes_no_second_volume() {
 }
 
 #[test]
+fn placement_that_the_store_forgets_during_activation_keeps_its_name() {
+    let mut cluster = Cluster::new(6);
+    cluster.run_for(seconds(3));
+    let token = cluster.start_create(0, "disk", &[0, 1, 2]);
+    cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
+    cluster.run_for(seconds(1) / 1000);
+    cluster.reply_delays.insert(0, seconds(2));
+    cluster.wait_until("the volume is placed", |cluster| {
+        matches!(cluster.list_intents()[0].action, Action::Create { placement: Some(_), .. })
+    });
+    cluster.store = MemoryStore::default();
+    assert_exists(cluster.create(5, "disk", &[3, 4, 5]));
+    cluster.reply_delays.clear();
+    cluster.wait_for_result(token).unwrap();
+    cluster.run_for(seconds(30));
+    cluster.assert_converged();
+}
+
+#[test]
 fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
     let mut cluster = Cluster::new(5);
     cluster.create_many(60);

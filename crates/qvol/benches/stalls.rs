@@ -53,6 +53,8 @@ struct Args {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 enum Row {
+    /// The control: stalls that the machine causes by itself
+    NoFault,
     ReplicaFrozen,
     ReplicaCutOff,
     ReplicaSlowDisk,
@@ -70,6 +72,7 @@ impl Row {
     fn describe(self, args: &Args) -> (String, u64) {
         let stale = format!("A majority returns, one member {} MiB stale", args.stale_mib);
         let (event, target_ms) = match self {
+            Self::NoFault => ("No fault, as a control", 100),
             Self::ReplicaFrozen => ("A replica's host freezes", 100),
             Self::ReplicaCutOff => ("A replica's host is cut off", 100),
             Self::ReplicaSlowDisk => ("A replica's disk takes 200 ms for each I/O", 100),
@@ -169,6 +172,7 @@ impl<'a> Measurement<'a> {
         };
         let replica = ["node2", "node3"][index % 2];
         match self.row {
+            Row::NoFault => thread::sleep(FAULT_DURATION * 2),
             Row::ReplicaFrozen => interrupt(replica, "pause"),
             Row::ReplicaKilled | Row::ReplicaKilledStoreUp => interrupt(replica, "kill"),
             Row::ReplicaCutOff => {

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use qvol_sim::{Failure, Plan, StorageKind, Summary, run_plan, run_seeds};
 
+const BATCH_SIZE: usize = 2000;
+
 /// Simulates qvol clusters under random faults. A seed always gives the same run.
 #[derive(Parser)]
 enum Command {
@@ -65,7 +67,9 @@ fn main() -> ExitCode {
             std::panic::set_hook(Box::new(|_| {}));
             let seeds: Vec<u64> = (first_seed..first_seed.saturating_add(seed_count)).collect();
             let mut summaries = Vec::new();
-            for result in run_seeds(&seeds, |seed| build_plan(seed, storage, false)) {
+            // In batches, so that failures appear before a long run ends.
+let run_batch = |batch| run_seeds(batch, |seed| build_plan(seed, storage, false));
+for result in seeds.chunks(BATCH_SIZE).flat_map(run_batch) {
                 match result {
                     Ok(summary) => summaries.push(summary),
                     Err(Failure { seed, message }) => {

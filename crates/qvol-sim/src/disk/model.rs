@@ -92,7 +92,9 @@ impl Image for ModelImage {
         self.unsynced.truncate(kept_count);
     }
 
-    fn open(mut self: Box<Self>) -> Box<dyn Backend> {
+    fn corrupt_metadata(&mut self) { self.damaged.extend(self.rng.choice(self.durable.list_replicas())); }
+
+fn open(mut self: Box<Self>) -> Box<dyn Backend> {
         // Even a process crash loses the mutations that were still in memory.
         self.unsynced.truncate(self.rng.usize(..=self.unsynced.len()));
         self.sync(self.get_position());
@@ -112,7 +114,7 @@ impl Image for ModelImage {
 }
 
 fn build_damage_event(replica: ReplicaId) -> StorageEvent {
-    StorageEvent::ReplicaDamaged { replica, reason: "a sync failed".to_owned() }
+    StorageEvent::ReplicaDamaged { replica, reason: "injected damage".to_owned() }
 }
 
 struct ModelStorage {

@@ -6,7 +6,7 @@ use qvol_core::{BLOCK_SIZE, Channel, Message, ReplicaRequest, VolumeCall};
 
 use super::{Fault, Repair, Run};
 use crate::{
-    ANY, Action, DiskConditions, LinkConditions, NodeIndex, RuleId, SECTOR_SIZE, VolumeIndex,
+    ANY, Access, Action, DiskConditions, LinkConditions, NodeIndex, RuleId, SECTOR_SIZE, VolumeIndex,
     from_millis, random::Draw,
 };
 
@@ -73,9 +73,10 @@ impl Run {
             Fault::Flapping => self.flap_links(node),
             Fault::LinkReset => self.world.reset_links(node),
             Fault::BadLinks => self.degrade_links(),
-            Fault::Wipe | Fault::Rollback | Fault::SyncError => self.make_disk_forget(fault, host),
+            Fault::Wipe | Fault::Rollback | Fault::SyncError | Fault::MetadataRot => self.make_disk_forget(fault, host),
             Fault::BitRot => self.corrupt_block(volume),
-            Fault::Reconnect | Fault::ReplaceWriter | Fault::SecondWriter | Fault::Handover => {
+            Fault::Burst => self.submit_burst(volume),
+Fault::Reconnect | Fault::ReplaceWriter | Fault::SecondWriter | Fault::Handover => {
                 self.change_writer(fault, node, volume);
             }
             Fault::MoveReplica | Fault::AbortMove | Fault::Resize | Fault::Delete => {
@@ -209,9 +210,9 @@ impl Run {
         if !self.is_redundant() {
             return;
         }
-        if let Some(snapshot) = self.snapshot.as_ref().filter(|_| fault == Fault::Rollback) {
-            // A rollback is detected only if the peers have witnessed a later state.
-            host = snapshot.get_node();
+if let Some(snapshot) = self.snapshot.as_ref().filter(|_| fault == Fault::Rollback) { host = snapshot.get_node(); }
+// These are detected only if the peers have witnessed a later state.
+if matches!(fault, Fault::Rollback | Fault::MetadataRot) {
             self.world.crash(host);
             self.restore_nodes(&self.world.list_nodes().collect::<Vec<_>>());
             self.run_for(WITNESS_TIME);
@@ -225,8 +226,8 @@ impl Run {
         self.forgetful_replicas.extend(replicas.map(|member| member.replica));
         match fault {
             Fault::Wipe => self.disturb_node(host, |world| world.wipe_disk(host)),
-            Fault::Rollback => {
-                let snapshot = self.snapshot.take().expect("the snapshot was taken above");
+            Fault::MetadataRot => self.disturb_node(host, |world| world.corrupt_metadata(host)),
+Fault::Rollback => { let snapshot = self.snapshot.take().expect("the snapshot was taken above");
                 self.disturb_node(host, |world| world.restore_snapshot(snapshot));
             }
             _ => {
@@ -248,7 +249,17 @@ impl Run {
         }
     }
 
-    fn change_writer(&mut self, fault: Fault, node: NodeIndex, volume: VolumeIndex) {
+    fn submit_burst(&mut self, volume: VolumeIndex) {
+const REQUEST_SECTORS: u64 = 1024;
+let client = self.rng.draw_item(&self.writers[volume]);
+let sector_count = self.plan.volume_bytes / SECTOR_SIZE;
+if self.world.get_pending_count(client) <= self.plan.workload.queue_depth {
+for start in (0..sector_count).step_by(REQUEST_SECTORS as usize) {
+self.world.submit(client, Access::Write, start..sector_count.min(start + REQUEST_SECTORS));
+}}
+}
+
+fn change_writer(&mut self, fault: Fault, node: NodeIndex, volume: VolumeIndex) {
         let writers = &mut self.writers[volume];
         if fault == Fault::Reconnect {
             let client = self.rng.draw_item(writers);

@@ -320,14 +320,14 @@ fn a_move_to_a_full_host_is_refused() {
 fn an_attachment_finds_a_volume_that_has_left_every_member_it_can_reach() {
     run_scenario(|cluster| {
         let client = cluster.connect(F);
-        cluster.set_paused(F, true);
+        let isolation = cluster.partition(&[F], ANY);
         for (from, to, voters) in [(B, D, [A, C, D]), (C, E, [A, D, E])] {
             cluster.start_move(from, to);
             cluster.wait_for_voters(&voters);
             cluster.run_for(from_millis(100));
         }
         [A, B, C].into_iter().for_each(|node| cluster.cut_power(node));
-        cluster.set_paused(F, false);
+        cluster.remove_rules(&isolation);
         assert!(cluster.time_write(client, X) < from_millis(5000));
     });
 }

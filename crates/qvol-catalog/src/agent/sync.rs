@@ -31,13 +31,25 @@ const RETENTION: Duration = Duration::from_secs(60);
 const FULL_SYNC_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// How far the node's catalog has followed the store.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Cursor {
     /// The last catalog change that was applied.
     head_revision: Revision,
     /// A later revision at which that was still the last.
     revision: Revision,
+    /// The newest entry that was applied. A store that lacks it was restored.
+    last_entry: Option<Entry>,
     next_full_sync_time: Duration,
+}
+
+impl Cursor {
+    fn record_entry(&mut self, entry: &Entry) {
+        if entry.key != HEAD_KEY
+            && self.last_entry.as_ref().is_none_or(|last| last.revision < entry.revision)
+        {
+            self.last_entry = Some(entry.clone());
+        }
+    }
 }
 
 #[derive(Default)]
@@ -221,14 +233,15 @@ async fn update_local_catalog(
     let now = io.get_time();
     let (cursor, revision, volumes) = {
         let state = context.sync.borrow();
-        (state.cursor, state.revision, state.applied_volumes.clone())
+        (state.cursor.clone(), state.revision, state.applied_volumes.clone())
     };
     let changes = match cursor.filter(|cursor| now < cursor.next_full_sync_time) {
-        Some(cursor) => read_changes(context, cursor, head_revision).await?.zip(Some(cursor)),
+        Some(cursor) => read_changes(context, &cursor, head_revision).await?.zip(Some(cursor)),
         None => None,
     };
     let (catalog, cursor) = match changes {
-        Some((entries, cursor)) => {
+        Some((entries, mut cursor)) => {
+            entries.iter().for_each(|entry| cursor.record_entry(entry));
             let head_revision = entries.last().map_or(head_revision, |entry| entry.revision);
             // The node merges hosts, so only changed ones are sent. The volumes are copied on write.
             let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes };
@@ -244,8 +257,9 @@ async fn update_local_catalog(
         None => {
             let next_full_sync_time =
                 now + FULL_SYNC_INTERVAL + io.generate_jitter(FULL_SYNC_INTERVAL);
-            let cursor = Cursor { head_revision, revision, next_full_sync_time };
-            (read_full_catalog(context, &cached).await?, cursor)
+            let mut cursor =
+                Cursor { head_revision, revision, last_entry: None, next_full_sync_time };
+            (read_full_catalog(context, &cached, &mut cursor).await?, cursor)
         }
     };
     let volumes = catalog.volumes.clone();
@@ -263,12 +277,21 @@ async fn update_local_catalog(
 /// Returns the changes from `cursor` through `head_revision` at least, or `None` if they are gone.
 async fn read_changes(
     context: &Context,
-    cursor: Cursor,
+    cursor: &Cursor,
     head_revision: Revision,
 ) -> Result<Option<Vec<Entry>>, StoreError> {
     if head_revision == cursor.head_revision {
         return Ok(Some(Vec::new()));
     }
+    let mut changed_key = None;
+    if let Some(last) = &cursor.last_entry
+        && context.get_entry(&last.key).await?.as_ref() != last.value.is_some().then_some(last)
+    {
+        changed_key = Some(&last.key);
+    }
+    let explains_change = |entries: &Vec<Entry>| {
+        changed_key.is_none_or(|key| entries.iter().any(|entry| entry.key == *key))
+    };
     // A restore that lost no catalog change can go unnoticed and reuse the revisions between the
     // two, so the later one serves only once the earlier is compacted.
     for after in [cursor.head_revision, cursor.revision] {
@@ -277,7 +300,7 @@ async fn read_changes(
             let request = StoreRequest::ReadChanges { prefix, after, through: head_revision };
             match context.io.execute(request).await {
                 Err(StoreError::Compacted) => {}
-                result => return result.map(|reply| Some(reply.entries)),
+                result => return result.map(|reply| Some(reply.entries).filter(explains_change)),
             }
         }
     }
@@ -288,9 +311,11 @@ async fn read_changes(
 async fn read_full_catalog(
     context: &Context,
     cached: &CatalogSnapshot,
+    cursor: &mut Cursor,
 ) -> Result<CatalogSnapshot, StoreError> {
     let mut catalog = CatalogSnapshot::default();
     let visit = |entry| {
+        cursor.record_entry(&entry);
         apply_entry(&mut catalog, &entry);
     };
     context.list_entries(CATALOG_PREFIX, PAGE_SIZE, visit).await?;

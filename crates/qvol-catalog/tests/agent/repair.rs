@@ -201,3 +201,23 @@ fn store_of_a_later_format_is_left_alone() {
     assert_eq!(cluster.store.list_values("").count(), 1);
     assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
 }
+
+#[test]
+fn node_that_alone_saw_a_lost_change_still_learns_what_reused_its_revision() {
+    let mut cluster = Cluster::new(5);
+    cluster.run_for(seconds(3));
+    let witness = (cluster.get_leader() + 1) % 5;
+    let other = (witness + 1) % 5;
+    let backup = cluster.store.clone();
+    cluster.create(witness, "lost", &[]).unwrap();
+    cluster.reply_delays.insert(witness, seconds(5));
+    cluster.store = backup;
+    for name in ["first", "second"] {
+        cluster.create(other, name, &[]).unwrap();
+    }
+    cluster.run_for(seconds(15));
+    cluster.reply_delays.clear();
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.list_volumes().len(), 3);
+    cluster.assert_converged();
+}

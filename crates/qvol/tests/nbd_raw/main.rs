@@ -4,7 +4,7 @@ mod client;
 #[path = "../common/mod.rs"]
 mod common;
 
-use std::{fs, thread, time::Duration};
+use std::{fs, process::Command, thread, time::Duration};
 
 use client::{RawClient, Transport, encode_header, encode_write};
 use common::{NodeInfo, TestCluster, wait_until};
@@ -185,4 +185,24 @@ fn node_out_of_descriptors_sleeps_and_later_accepts() {
     waiting_client.start_handshake("disk");
     waiting_client.finish_handshake();
     assert_eq!(waiting_client.read_block(0), 1);
+}
+
+#[test]
+fn fenced_process_is_forgotten_only_once_it_has_exited() {
+    let (cluster, _) = start_cluster();
+    let mut command = Command::new("qemu-io");
+    command.args(["-f", "raw", &cluster.get_uri("node1", "disk")]);
+    let old_client = cluster.spawn("old", command.args(["-c", "write 0 4k", "-c", "sleep 600000"]));
+    wait_until("node1 is the writer", || cluster.show_volume("disk")["writer"] == "node1");
+    pause_nodes(&cluster, &["node1"]);
+    let mut new_client = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
+    new_client.write_block(0, 2);
+
+    // Nothing but the removal of the fenced client changes the config from here on.
+    let get_generation = || cluster.show_volume("disk")["generation"].as_u64().unwrap();
+    let fenced_generation = get_generation();
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(get_generation(), fenced_generation);
+    drop(old_client);
+    wait_until("the config changes", || get_generation() > fenced_generation);
 }

@@ -60,6 +60,9 @@ the peer that it watched had its queue dropped before it was ever dialed. That s
 when many peers stall with short queues, a healthy peer's burst is the longest. Now the queue that has
 not moved for the longest goes. Both shapes are tests.
 
+One link's limit began at 16 MiB. With 1 MiB writes at depth 8 on 8 volumes of one node, a healthy link
+dropped messages in one of two runs, because each volume's send window is 8 MiB. It is now 64 MiB.
+
 ## Identity
 
 - A frontend's id hashes its certificate's name with an instance string of its choice. A CRC would

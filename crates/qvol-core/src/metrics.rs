@@ -54,5 +54,7 @@ pub struct LoopMetrics {
     pub link_count: u64,
     /// Peer connections that broke or were refused.
     pub link_failure_count: u64,
+    /// Messages to peers that were dropped because a queue was full or a dial failed.
+    pub dropped_message_count: u64,
     pub iteration_count: u64,
 }

@@ -253,6 +253,7 @@ impl<S: Storage> EventLoop<S> {
         self.handle.0.publish_metrics(LoopMetrics {
             link_count: link_metrics.connection_count,
             link_failure_count: link_metrics.failed_connections,
+            dropped_message_count: link_metrics.dropped_messages,
             iteration_count: self.handle.0.get_iteration_count(),
             ..self.clients.get_metrics()
         });

@@ -6,8 +6,8 @@ use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES, Message, NodeId};
 
 use super::dial::Backoff;
 
-/// 13 ms of a 10 Gb link. An empty queue takes any one message.
-pub const MAX_LINK_QUEUE_BYTES: usize = 16 << 20;
+/// Holds the full send windows of several volumes, whose data the controller keeps anyway.
+pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
 /// For all links together. Past it, the queue that has not moved for the longest is dropped.
 pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
 
@@ -120,8 +120,7 @@ impl Peers {
         };
         let link = &mut peer.links[channel as usize];
         let size = message.estimate_bytes().max(size_of::<Message>());
-        let limit = if link.has_messages() { MAX_LINK_QUEUE_BYTES } else { MAX_MESSAGE_BYTES };
-        if link.queued_bytes + size > limit {
+        if size > MAX_MESSAGE_BYTES || link.queued_bytes + size > MAX_LINK_QUEUE_BYTES {
             return None;
         }
         self.push_count += 1;

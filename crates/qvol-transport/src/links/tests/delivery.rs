@@ -99,7 +99,7 @@ fn last_message_and_the_hangup_behind_it_are_both_reported() {
 
 #[test]
 fn paused_peers_with_long_queues_leave_room_for_a_healthy_one() {
-    check_paused_peers(40, 20);
+    check_paused_peers(40, (MAX_LINK_QUEUE_BYTES >> 20) as u64 + 4);
 }
 
 #[test]

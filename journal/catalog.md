@@ -58,6 +58,7 @@ The 100 seeds of the test suite passed at once. Sweeps of more seeds did not.
 | Seed 1305 | A restore forgot a placement that was being activated, and the name got two volumes | Pending replicas hold back a repair or a second attempt for one activation window |
 | Seed 2067 | An unnoticed restore reused revisions that a node had passed while idle | Replay from the last applied change, not from the last poll |
 | Seed 3095 | Wrong guess: that this was enough. A restore lost a change that only one node had seen, and reused its revision | Before a replay, check that the store still has the last entry applied |
+| Seed 4257, and a scripted test | That check failed too: the repair rewrites exactly that entry, which then looks like an ordinary change | Each change also writes a random token to a slot, and the check is for the token |
 | Placement test | A survey in mid-batch forgot placements in flight: one host got 69 replicas, the others 89 to 94 | Keep the higher count |
 | `dev store stall` | Scans succeed in a locked SQLite file, and reset the health | Only point reads and writes count as success |
 

@@ -10,7 +10,7 @@ use futures::{channel::oneshot, future::join_all};
 use super::context::Context;
 use crate::{
     Guard, MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, StoreError, StoreRequest, Transaction,
-    records::{CATALOG_PREFIX, HEAD_KEY},
+    records::{CATALOG_PREFIX, build_head_writes},
 };
 
 const MAX_WORKER_COUNT: usize = 4;
@@ -101,7 +101,7 @@ async fn commit_merged(context: &Context, batch: &[QueuedCommit]) -> Result<(), 
     }
     let is_catalog_change = merged.writes.iter().any(|(key, _)| key.starts_with(CATALOG_PREFIX));
     if is_catalog_change {
-        merged.writes.push((HEAD_KEY.into(), Some("{}".into())));
+        merged.writes.extend(build_head_writes(context.io.generate_id()));
     }
     let reply = context.io.execute(StoreRequest::Commit(merged)).await?;
     if is_catalog_change {

@@ -30,26 +30,20 @@ const RETENTION: Duration = Duration::from_secs(60);
 /// Bounds how long a restore that no node noticed can leave a cached location wrong.
 const FULL_SYNC_INTERVAL: Duration = Duration::from_secs(3600);
 
-/// How far the node's catalog has followed the store.
-#[derive(Clone)]
-struct Cursor {
-    /// The last catalog change that was applied.
-    head_revision: Revision,
-    /// A later revision at which that was still the last.
+/// One write of [`HEAD_KEY`].
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Head {
     revision: Revision,
-    /// The newest entry that was applied. A store that lacks it was restored.
-    last_entry: Option<Entry>,
-    next_full_sync_time: Duration,
+    token: u64,
 }
 
-impl Cursor {
-    fn record_entry(&mut self, entry: &Entry) {
-        if entry.key != HEAD_KEY
-            && self.last_entry.as_ref().is_none_or(|last| last.revision < entry.revision)
-        {
-            self.last_entry = Some(entry.clone());
-        }
-    }
+/// How far the node's catalog has followed the store.
+#[derive(Clone, Copy)]
+struct Cursor {
+    head: Head,
+    /// A later revision at which `head` was still the last change.
+    revision: Revision,
+    next_full_sync_time: Duration,
 }
 
 #[derive(Default)]
@@ -134,10 +128,10 @@ pub(super) async fn refresh(context: &Context) -> Result<(), Failure> {
     }
     context.sync.borrow_mut().started_poll_count += 1;
     let catalog = read_local_catalog(context).await?;
-    let head_revision = poll_identity(context).await?;
+    let head = poll_identity(context).await?;
     // Until the repair ends, the node's cache is newer than the store.
     if context.sync.borrow().is_repaired {
-        update_local_catalog(context, catalog, head_revision).await?;
+        update_local_catalog(context, catalog, head).await?;
     }
     let mut state = context.sync.borrow_mut();
     state.last_successful_poll = state.started_poll_count;
@@ -154,8 +148,8 @@ async fn read_local_catalog(context: &Context) -> Result<CatalogSnapshot, Failur
     Ok(catalog)
 }
 
-/// Starts a new history if the store is empty or has gone back. Returns the revision of the head.
-async fn poll_identity(context: &Context) -> Result<Revision, StoreError> {
+/// Starts a new history if the store is empty or has gone back.
+async fn poll_identity(context: &Context) -> Result<Head, StoreError> {
     let io = &context.io;
     loop {
         // Taken before the request, because a concurrent commit advances it.
@@ -164,12 +158,15 @@ async fn poll_identity(context: &Context) -> Result<Revision, StoreError> {
         let (revision, [identity, head, repaired, leader]) = context.get_entries(keys).await?;
         let history = read_history(context, identity.as_ref())?;
         let identity_value = identity.and_then(|entry| entry.value);
-        let head_revision = head.map_or(0, |entry| entry.revision);
+        let head = head.map_or_else(Head::default, |entry| Head {
+            revision: entry.revision,
+            token: decode(&entry).unwrap_or_default(),
+        });
         let transaction = {
             let mut state = context.sync.borrow_mut();
-            let has_gone_back = revision < state.revision || head_revision < known_head_revision;
+            let has_gone_back = revision < state.revision || head.revision < known_head_revision;
             let is_continuous = history == state.history && !has_gone_back;
-            if history > 0 && head_revision > 0 && (is_continuous || history > state.history) {
+            if history > 0 && head.revision > 0 && (is_continuous || history > state.history) {
                 if !is_continuous {
                     (state.cursor, state.head_revision) = (None, 0);
                     context.survey.borrow_mut().reset();
@@ -177,7 +174,7 @@ async fn poll_identity(context: &Context) -> Result<Revision, StoreError> {
                 state.history = history;
                 state.identity_value = identity_value;
                 state.revision = revision;
-                state.head_revision = state.head_revision.max(head_revision);
+                state.head_revision = state.head_revision.max(head.revision);
                 let is_repaired = repaired.as_ref().and_then(decode) == Some(history);
                 if is_repaired && !state.is_repaired {
                     context.survey.borrow_mut().expire();
@@ -187,19 +184,15 @@ async fn poll_identity(context: &Context) -> Result<Revision, StoreError> {
                 health.is_repairing = !state.is_repaired;
                 health.reconciler = leader.as_ref().and_then(|entry| entry.value.clone());
                 state.leader = leader;
-                return Ok(head_revision);
+                return Ok(head);
             }
             // The clock only makes it likely that a node that knows no history raises it at once.
             let history = (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
             let identity = Identity { format_version: FORMAT_VERSION, history };
-            Transaction {
-                guards: vec![Guard::Equals(IDENTITY_KEY.into(), identity_value)],
-                writes: vec![
-                    (IDENTITY_KEY.into(), Some(encode(&identity))),
-                    (HEAD_KEY.into(), Some("{}".into())),
-                    (LEADER_KEY.into(), Some(state.host_name.clone())),
-                ],
-            }
+            let mut writes = Vec::from(build_head_writes(io.generate_id()));
+            writes.push((IDENTITY_KEY.into(), Some(encode(&identity))));
+            writes.push((LEADER_KEY.into(), Some(state.host_name.clone())));
+            Transaction { guards: vec![Guard::Equals(IDENTITY_KEY.into(), identity_value)], writes }
         };
         match io.execute(StoreRequest::Commit(transaction)).await {
             Ok(_) => tracing::info!("the store is new or restored; repairing it from the replicas"),
@@ -227,22 +220,20 @@ fn read_history(context: &Context, entry: Option<&Entry>) -> Result<u64, StoreEr
 async fn update_local_catalog(
     context: &Context,
     cached: CatalogSnapshot,
-    head_revision: Revision,
+    head: Head,
 ) -> Result<(), Failure> {
     let io = &context.io;
     let now = io.get_time();
     let (cursor, revision, volumes) = {
         let state = context.sync.borrow();
-        (state.cursor.clone(), state.revision, state.applied_volumes.clone())
+        (state.cursor, state.revision, state.applied_volumes.clone())
     };
     let changes = match cursor.filter(|cursor| now < cursor.next_full_sync_time) {
-        Some(cursor) => read_changes(context, &cursor, head_revision).await?.zip(Some(cursor)),
+        Some(cursor) => read_changes(context, cursor, head).await?.zip(Some(cursor)),
         None => None,
     };
     let (catalog, cursor) = match changes {
-        Some((entries, mut cursor)) => {
-            entries.iter().for_each(|entry| cursor.record_entry(entry));
-            let head_revision = entries.last().map_or(head_revision, |entry| entry.revision);
+        Some((entries, cursor)) => {
             // The node merges hosts, so only changed ones are sent. The volumes are copied on write.
             let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes };
             let mut state = context.sync.borrow_mut();
@@ -252,14 +243,13 @@ async fn update_local_catalog(
             for name in state.retained_names.iter().filter(|_| now >= state.retention_deadline) {
                 Arc::make_mut(&mut catalog.volumes).remove(name);
             }
-            (catalog, Cursor { head_revision, revision: revision.max(head_revision), ..cursor })
+            (catalog, Cursor { head, revision, ..cursor })
         }
         None => {
             let next_full_sync_time =
                 now + FULL_SYNC_INTERVAL + io.generate_jitter(FULL_SYNC_INTERVAL);
-            let mut cursor =
-                Cursor { head_revision, revision, last_entry: None, next_full_sync_time };
-            (read_full_catalog(context, &cached, &mut cursor).await?, cursor)
+            let cursor = Cursor { head, revision, next_full_sync_time };
+            (read_full_catalog(context, &cached).await?, cursor)
         }
     };
     let volumes = catalog.volumes.clone();
@@ -274,33 +264,28 @@ async fn update_local_catalog(
     Ok(())
 }
 
-/// Returns the changes from `cursor` through `head_revision` at least, or `None` if they are gone.
+/// Returns the changes from `cursor` through `head` at least, or `None` if they are not known.
 async fn read_changes(
     context: &Context,
-    cursor: &Cursor,
-    head_revision: Revision,
+    cursor: Cursor,
+    head: Head,
 ) -> Result<Option<Vec<Entry>>, StoreError> {
-    if head_revision == cursor.head_revision {
+    if head == cursor.head {
         return Ok(Some(Vec::new()));
     }
-    let mut changed_key = None;
-    if let Some(last) = &cursor.last_entry
-        && context.get_entry(&last.key).await?.as_ref() != last.value.is_some().then_some(last)
-    {
-        changed_key = Some(&last.key);
+    // A restore that no node noticed reuses revisions, so they alone prove nothing.
+    let slot = context.get_entry(&get_token_key(cursor.head.token)).await?;
+    if slot.as_ref().and_then(decode) != Some(cursor.head.token) {
+        return Ok(None);
     }
-    let explains_change = |entries: &Vec<Entry>| {
-        changed_key.is_none_or(|key| entries.iter().any(|entry| entry.key == *key))
-    };
-    // A restore that lost no catalog change can go unnoticed and reuse the revisions between the
-    // two, so the later one serves only once the earlier is compacted.
-    for after in [cursor.head_revision, cursor.revision] {
-        if after < head_revision {
+    // For the same reason, the later revision serves only once the earlier is compacted.
+    for after in [cursor.head.revision, cursor.revision] {
+        if after < head.revision {
             let prefix = CATALOG_PREFIX.into();
-            let request = StoreRequest::ReadChanges { prefix, after, through: head_revision };
+            let request = StoreRequest::ReadChanges { prefix, after, through: head.revision };
             match context.io.execute(request).await {
                 Err(StoreError::Compacted) => {}
-                result => return result.map(|reply| Some(reply.entries).filter(explains_change)),
+                result => return result.map(|reply| Some(reply.entries)),
             }
         }
     }
@@ -311,11 +296,9 @@ async fn read_changes(
 async fn read_full_catalog(
     context: &Context,
     cached: &CatalogSnapshot,
-    cursor: &mut Cursor,
 ) -> Result<CatalogSnapshot, StoreError> {
     let mut catalog = CatalogSnapshot::default();
     let visit = |entry| {
-        cursor.record_entry(&entry);
         apply_entry(&mut catalog, &entry);
     };
     context.list_entries(CATALOG_PREFIX, PAGE_SIZE, visit).await?;

@@ -79,10 +79,10 @@ fn catalog_converges_and_results_are_true() {
 }
 
 /// 1305: a restore revived an intent while its first placement was being activated.
-/// 1511, 2067, 3095: an unnoticed restore reused revisions that a node had already passed.
+/// 1511, 2067, 3095, 4257: an unnoticed restore reused revisions that a node had already passed.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [1305, 1511, 2067, 3095] {
+    for seed in [1305, 1511, 2067, 3095, 4257] {
         run_schedule(seed);
     }
 }

@@ -28,6 +28,8 @@ pub(super) struct Replica {
     /// How long after `lease_expiry` this replica's node becomes a candidate.
     pub election_delay: Duration,
     pub is_promise_pending: bool,
+    /// This process created the replica, so no rollback of the disk has affected it.
+    pub is_new: bool,
     pub durable_complete_index: LogIndex,
     pub resync: Option<Resync>,
     /// Entries accepted in this poll. They share one sync and one acknowledgement.
@@ -43,6 +45,7 @@ impl Replica {
             has_served: false,
             election_delay: Duration::ZERO,
             is_promise_pending: false,
+            is_new: false,
             durable_complete_index: 0,
             resync: None,
             unacknowledged: Vec::new(),

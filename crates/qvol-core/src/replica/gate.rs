@@ -130,14 +130,25 @@ impl<S: Storage> ReplicaSet<S> {
         }
     }
 
-    /// Takes a new disk id. That one record disqualifies every replica, and makes the evidence
+    /// Takes a new disk id. That one record disqualifies every older replica, and makes the evidence
     /// irrelevant to the replicas that replace them.
     fn renounce_disk(&mut self, context: &mut Context, reason: String) {
         self.disk.cancel_sync_waiters();
         self.disk.record.history = DiskHistory::new(DiskId(context.rng.u64(..)));
         self.disk.record_boot(context);
         for replica in self.replicas.values_mut() {
-            replica.set_condition(context, &mut self.disk, ReplicaCondition::Lost(reason.clone()));
+            if replica.is_new {
+                replica.record.disk = self.disk.record.history.get_disk();
+                replica.is_promise_pending = false;
+                replica.save(&mut self.disk);
+                self.disk.storage.request_sync();
+            } else {
+                replica.set_condition(
+                    context,
+                    &mut self.disk,
+                    ReplicaCondition::Lost(reason.clone()),
+                );
+            }
         }
     }
 

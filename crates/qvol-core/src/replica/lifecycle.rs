@@ -95,7 +95,8 @@ impl<S: Storage> ReplicaSet<S> {
             condition: ReplicaCondition::Intact,
             resync_cursor: None,
         };
-        let replica = Replica::new(id, record, context.now);
+        let mut replica = Replica::new(id, record, context.now);
+        replica.is_new = true;
         replica.save(&mut self.disk);
         self.replicas.insert(id, replica);
         Ok(id)
@@ -164,6 +165,7 @@ impl<S: Storage> ReplicaSet<S> {
             resync_cursor: None,
         };
         *replica = Replica::new(id, record, context.now);
+        replica.is_new = true;
         replica.save(&mut self.disk);
         self.tombstone_volume(old.volume);
         self.needs_election = true;

@@ -328,9 +328,12 @@ impl Attachment {
                 && !self.queue.has_orphaned_writes()
             {
                 connection.opening_since = None;
+                // A member's config may hold a resize that a takeover will undo.
+                let doubtful_bytes =
+                    if self.status_at.is_some() { 0 } else { self.config.uncommitted_bytes };
                 context.events.push_back(Event::Opened {
                     connection: *id,
-                    result: Ok(self.config.size_bytes),
+                    result: Ok(self.config.size_bytes.saturating_sub(doubtful_bytes)),
                 });
             }
         }

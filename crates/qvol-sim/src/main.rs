@@ -68,8 +68,8 @@ fn main() -> ExitCode {
             let seeds: Vec<u64> = (first_seed..first_seed.saturating_add(seed_count)).collect();
             let mut summaries = Vec::new();
             // In batches, so that failures appear before a long run ends.
-let run_batch = |batch| run_seeds(batch, |seed| build_plan(seed, storage, false));
-for result in seeds.chunks(BATCH_SIZE).flat_map(run_batch) {
+            let run_batch = |batch| run_seeds(batch, |seed| build_plan(seed, storage, false));
+            for result in seeds.chunks(BATCH_SIZE).flat_map(run_batch) {
                 match result {
                     Ok(summary) => summaries.push(summary),
                     Err(Failure { seed, message }) => {

@@ -13,12 +13,17 @@ impl Image for SimulatedDisk {
     }
 
     fn corrupt_metadata(&mut self) {
-// The WAL has most of the pages, so the other files would otherwise rarely be hit.
-let kind = self.get_written_bytes() / BLOCK_SIZE as u64 % 3;
-self.corrupt_random_bit(|file| matches!((kind, file), (0, FileId::Wal) | (1, FileId::Checkpoint(_)) | (2, FileId::Table(_))));
-}
+        // The WAL has most of the pages, so the other files would otherwise rarely be hit.
+        let kind = self.get_written_bytes() / BLOCK_SIZE as u64 % 3;
+        self.corrupt_random_bit(|file| {
+            matches!(
+                (kind, file),
+                (0, FileId::Wal) | (1, FileId::Checkpoint(_)) | (2, FileId::Table(_))
+            )
+        });
+    }
 
-fn open(mut self: Box<Self>) -> Box<dyn Backend> {
+    fn open(mut self: Box<Self>) -> Box<dyn Backend> {
         self.fail_next_syncs(0);
         Box::new(Engine::open(*self, EngineOptions::for_simulation()).expect("the engine recovers"))
     }

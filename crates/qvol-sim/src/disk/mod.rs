@@ -47,7 +47,8 @@ impl Default for DiskConditions {
 /// A disk that no process has open.
 pub(crate) trait Image {
     /// Loses some of what was not synced.
-    fn lose_power(&mut self); fn corrupt_metadata(&mut self);
+    fn lose_power(&mut self);
+    fn corrupt_metadata(&mut self);
     fn open(self: Box<Self>) -> Box<dyn Backend>;
 }
 

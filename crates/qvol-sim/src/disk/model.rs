@@ -92,9 +92,11 @@ impl Image for ModelImage {
         self.unsynced.truncate(kept_count);
     }
 
-    fn corrupt_metadata(&mut self) { self.damaged.extend(self.rng.choice(self.durable.list_replicas())); }
+    fn corrupt_metadata(&mut self) {
+        self.damaged.extend(self.rng.choice(self.durable.list_replicas()));
+    }
 
-fn open(mut self: Box<Self>) -> Box<dyn Backend> {
+    fn open(mut self: Box<Self>) -> Box<dyn Backend> {
         // Even a process crash loses the mutations that were still in memory.
         self.unsynced.truncate(self.rng.usize(..=self.unsynced.len()));
         self.sync(self.get_position());

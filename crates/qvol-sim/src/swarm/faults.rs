@@ -6,8 +6,8 @@ use qvol_core::{BLOCK_SIZE, Channel, Message, ReplicaRequest, VolumeCall};
 
 use super::{Fault, Repair, Run};
 use crate::{
-    ANY, Access, Action, DiskConditions, LinkConditions, NodeIndex, RuleId, SECTOR_SIZE, VolumeIndex,
-    from_millis, random::Draw,
+    ANY, Access, Action, DiskConditions, LinkConditions, NodeIndex, RuleId, SECTOR_SIZE,
+    VolumeIndex, from_millis, random::Draw,
 };
 
 /// Long enough for every peer to hear a heartbeat and to save the disk position in it.
@@ -73,10 +73,12 @@ impl Run {
             Fault::Flapping => self.flap_links(node),
             Fault::LinkReset => self.world.reset_links(node),
             Fault::BadLinks => self.degrade_links(),
-            Fault::Wipe | Fault::Rollback | Fault::SyncError | Fault::MetadataRot => self.make_disk_forget(fault, host),
+            Fault::Wipe | Fault::Rollback | Fault::SyncError | Fault::MetadataRot => {
+                self.make_disk_forget(fault, host)
+            }
             Fault::BitRot => self.corrupt_block(volume),
             Fault::Burst => self.submit_burst(volume),
-Fault::Reconnect | Fault::ReplaceWriter | Fault::SecondWriter | Fault::Handover => {
+            Fault::Reconnect | Fault::ReplaceWriter | Fault::SecondWriter | Fault::Handover => {
                 self.change_writer(fault, node, volume);
             }
             Fault::MoveReplica | Fault::AbortMove | Fault::Resize | Fault::Delete => {
@@ -203,6 +205,12 @@ Fault::Reconnect | Fault::ReplaceWriter | Fault::SecondWriter | Fault::Handover 
         })
     }
 
+    fn mark_forgetful(&mut self, host: NodeIndex) {
+        let replicas =
+            self.world.list_volumes().flat_map(|volume| self.world.list_replicas(volume, host));
+        self.forgetful_replicas.extend(replicas.map(|member| member.replica));
+    }
+
     fn make_disk_forget(&mut self, fault: Fault, mut host: NodeIndex) {
         if fault == Fault::Rollback && self.snapshot.is_none() {
             return self.snapshot = self.world.take_snapshot(host);
@@ -210,9 +218,11 @@ Fault::Reconnect | Fault::ReplaceWriter | Fault::SecondWriter | Fault::Handover 
         if !self.is_redundant() {
             return;
         }
-if let Some(snapshot) = self.snapshot.as_ref().filter(|_| fault == Fault::Rollback) { host = snapshot.get_node(); }
-// These are detected only if the peers have witnessed a later state.
-if matches!(fault, Fault::Rollback | Fault::MetadataRot) {
+        if let Some(snapshot) = self.snapshot.as_ref().filter(|_| fault == Fault::Rollback) {
+            host = snapshot.get_node();
+        }
+        // These are detected only if the peers have witnessed a later state.
+        if matches!(fault, Fault::Rollback | Fault::MetadataRot) {
             self.world.crash(host);
             self.restore_nodes(&self.world.list_nodes().collect::<Vec<_>>());
             self.run_for(WITNESS_TIME);
@@ -220,14 +230,13 @@ if matches!(fault, Fault::Rollback | Fault::MetadataRot) {
         if !self.world.is_running(host) {
             return;
         }
-        let replicas =
-            self.world.list_volumes().flat_map(|volume| self.world.list_replicas(volume, host));
         self.forgetful_disk_count += 1;
-        self.forgetful_replicas.extend(replicas.map(|member| member.replica));
+        self.mark_forgetful(host);
         match fault {
             Fault::Wipe => self.disturb_node(host, |world| world.wipe_disk(host)),
             Fault::MetadataRot => self.disturb_node(host, |world| world.corrupt_metadata(host)),
-Fault::Rollback => { let snapshot = self.snapshot.take().expect("the snapshot was taken above");
+            Fault::Rollback => {
+                let snapshot = self.snapshot.take().expect("the snapshot was taken above");
                 self.disturb_node(host, |world| world.restore_snapshot(snapshot));
             }
             _ => {
@@ -235,6 +244,7 @@ Fault::Rollback => { let snapshot = self.snapshot.take().expect("the snapshot wa
                 let delay = self.rng.draw_scale(from_millis(10), from_millis(1000));
                 self.run_for(delay);
                 self.world.set_sync_failing(host, false);
+                self.mark_forgetful(host);
             }
         }
     }
@@ -250,16 +260,21 @@ Fault::Rollback => { let snapshot = self.snapshot.take().expect("the snapshot wa
     }
 
     fn submit_burst(&mut self, volume: VolumeIndex) {
-const REQUEST_SECTORS: u64 = 1024;
-let client = self.rng.draw_item(&self.writers[volume]);
-let sector_count = self.plan.volume_bytes / SECTOR_SIZE;
-if self.world.get_pending_count(client) <= self.plan.workload.queue_depth {
-for start in (0..sector_count).step_by(REQUEST_SECTORS as usize) {
-self.world.submit(client, Access::Write, start..sector_count.min(start + REQUEST_SECTORS));
-}}
-}
+        const REQUEST_SECTORS: u64 = 1024;
+        let client = self.rng.draw_item(&self.writers[volume]);
+        let sector_count = self.plan.volume_bytes / SECTOR_SIZE;
+        if self.world.get_pending_count(client) <= self.plan.workload.queue_depth {
+            for start in (0..sector_count).step_by(REQUEST_SECTORS as usize) {
+                self.world.submit(
+                    client,
+                    Access::Write,
+                    start..sector_count.min(start + REQUEST_SECTORS),
+                );
+            }
+        }
+    }
 
-fn change_writer(&mut self, fault: Fault, node: NodeIndex, volume: VolumeIndex) {
+    fn change_writer(&mut self, fault: Fault, node: NodeIndex, volume: VolumeIndex) {
         let writers = &mut self.writers[volume];
         if fault == Fault::Reconnect {
             let client = self.rng.draw_item(writers);

@@ -37,12 +37,12 @@ pub enum Fault {
     Wipe,
     Rollback,
     SyncError,
-/// One bit of the WAL, a checkpoint or a block table, while the host is off.
-MetadataRot,
-BitRot,
-/// Writes the whole volume at once, which fills the windows if the volume is large.
-Burst,
-/// The writer hangs up and resends its requests, maybe through another node.
+    /// One bit of the WAL, a checkpoint or a block table, while the host is off.
+    MetadataRot,
+    BitRot,
+    /// Writes the whole volume at once, which fills the windows if the volume is large.
+    Burst,
+    /// The writer hangs up and resends its requests, maybe through another node.
     Reconnect,
     /// The writer exits, and a new one starts.
     ReplaceWriter,
@@ -79,7 +79,11 @@ impl Fault {
             BadLinks,
             Wipe,
             Rollback,
-            SyncError, MetadataRot, BitRot, Burst, Reconnect,
+            SyncError,
+            MetadataRot,
+            BitRot,
+            Burst,
+            Reconnect,
             ReplaceWriter,
             SecondWriter,
             Handover,
@@ -137,7 +141,11 @@ impl Plan {
         };
         let has_large_requests = rng.draw_percent(10);
         let hot_block_count = rng.draw_item(&[1, 3, 8, 24]);
-        let block_count = if has_large_requests { rng.draw_item(&[160, 160, 160, 3200]) } else { hot_block_count + 2 };
+        let block_count = if has_large_requests {
+            rng.draw_item(&[160, 160, 160, 3200])
+        } else {
+            hot_block_count + 2
+        };
         let workload = Workload {
             queue_depth: rng.draw_item(&[1, 2, 4, 8]),
             max_think_time: Duration::ZERO,

@@ -113,6 +113,11 @@ impl World {
         self.clients[client].sector_count.is_some()
     }
 
+    /// Returns the size in bytes that the handshake announced.
+    pub fn get_size(&self, client: ClientIndex) -> Option<u64> {
+        Some(self.clients[client].sector_count? * SECTOR_SIZE)
+    }
+
     pub fn get_pending_count(&self, client: ClientIndex) -> usize {
         self.clients[client].pending.len()
     }

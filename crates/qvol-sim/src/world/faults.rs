@@ -108,13 +108,13 @@ impl World {
     }
 
     /// Cuts the power, and flips a bit of the WAL, a checkpoint or a block table.
-pub fn corrupt_metadata(&mut self, node: NodeIndex) {
-self.cut_power(node);
-self.trace(format_args!("n{node} has its metadata corrupted"));
-self.machines[node].image.as_mut().expect("a stopped node has an image").corrupt_metadata();
-}
+    pub fn corrupt_metadata(&mut self, node: NodeIndex) {
+        self.cut_power(node);
+        self.trace(format_args!("n{node} has its metadata corrupted"));
+        self.machines[node].image.as_mut().expect("a stopped node has an image").corrupt_metadata();
+    }
 
-/// Copies the disk of a running host, as a block-level snapshot does.
+    /// Copies the disk of a running host, as a block-level snapshot does.
     pub fn take_snapshot(&self, node: NodeIndex) -> Option<DiskSnapshot> {
         self.trace(format_args!("n{node} has its disk copied"));
         let image = self.get_storage(node)?.backend.copy_image();

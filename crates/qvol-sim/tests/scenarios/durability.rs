@@ -1,7 +1,7 @@
 //! Acknowledged writes survive stale majorities, power loss and disks that forget.
 
 use bytesize::ByteSize;
-use qvol_core::{ResyncLimits, Settings};
+use qvol_core::{Call, HostCall, ResyncLimits, Settings};
 use qvol_sim::{MAX_FILL_BYTES, SECTOR_SIZE};
 
 use crate::cluster::*;
@@ -221,6 +221,38 @@ fn the_acknowledgement_of_a_replica_that_is_then_lost_does_not_count() {
         cluster.check_blocked(write, from_millis(20));
         cluster.remove_rules(&[to_b]);
         cluster.finish_write(write);
+    });
+}
+
+#[test]
+fn late_evidence_of_a_rollback_spares_a_replica_that_was_created_after_it() {
+    run_scenario(|cluster| {
+        cluster.attach_writer(A);
+        let call_to_d = Call::Host(cluster.get_node_id(D), HostCall::GetStatus);
+        let snapshot = cluster.take_snapshot(D).unwrap();
+        let isolation = cluster.partition(&[D], &[A, B, C]);
+        let witnessed = cluster.intercept(Action::Watch, &[D], &[E], |message| matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disk_position.is_some()));
+        cluster.restart(D);
+        cluster.run_for(from_millis(10));
+        cluster.start_call(E, call_to_d.clone());
+        cluster.wait_for_match(witnessed);
+        cluster.run_for(from_millis(10));
+        cluster.remove_rules(&isolation);
+
+        let evidence = cluster.intercept(Action::Hold, &[E], &[D], |message| {
+            matches!(message, Message::WitnessReport { .. })
+        });
+        cluster.restore_snapshot(snapshot);
+        cluster.start_node(D);
+        cluster.start_move(C, D);
+        cluster.wait_for_voters(&[A, B, D]);
+        cluster.start_call(E, call_to_d.clone());
+        cluster.wait_for_match(evidence);
+        cluster.remove_rules(&[evidence]);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.get_counters(D).replicas_lost, 0);
+        cluster.restart(D);
+        assert_eq!(cluster.get_counters(D).replicas_lost, 0);
     });
 }
 

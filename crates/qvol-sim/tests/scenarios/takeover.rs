@@ -310,3 +310,26 @@ fn a_replica_votes_promptly_after_a_long_disk_stall() {
         assert!(cluster.time_write(client, X) < from_millis(5000));
     });
 }
+
+#[test]
+fn a_handshake_without_a_controller_does_not_announce_an_uncommitted_size() {
+    run_scenario(|cluster| {
+        let size_bytes = cluster.get_config(VOLUME).size_bytes * 2;
+        let configs = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Configure(_)));
+        cluster.start_volume_call(A, VOLUME, VolumeCall::Resize { size_bytes });
+        cluster.wait_for_match(configs);
+        cluster.run_for(from_millis(10));
+        let isolation = cluster.partition(&[A], ANY);
+        cluster.restart(A);
+        let early_client = cluster.connect(A);
+        assert_eq!(cluster.get_size(early_client), Some(size_bytes / 2));
+
+        cluster.remove_rules(&[configs, isolation[0], isolation[1]]);
+        cluster.call_volume(B, VOLUME, VolumeCall::Resize { size_bytes }).unwrap();
+        cluster.run_for(from_millis(1000));
+        cluster.partition(&[A], ANY);
+        cluster.restart(A);
+        let late_client = cluster.connect(A);
+        assert_eq!(cluster.get_size(late_client), Some(size_bytes));
+    });
+}

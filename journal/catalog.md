@@ -62,6 +62,13 @@ The 100 seeds of the test suite passed at once. Sweeps of more seeds did not.
 | Placement test | A survey in mid-batch forgot placements in flight: one host got 69 replicas, the others 89 to 94 | Keep the higher count |
 | `dev store stall` | Scans succeed in a locked SQLite file, and reset the health | Only point reads and writes count as success |
 
+Open, from a sweep of about 1,900 seeds. Both schedules swap in a backup instantly under running
+nodes, and neither is diagnosed. Replay with `QVOL_CATALOG_SEEDS=2285..2286`.
+
+- Seed 2285: two intents for one name both made a volume. Suspected: no node noticed the restore, and
+  the second create trusted a survey from before the first was activated.
+- Seed 6229: a resize intent never ended.
+
 ## The lock storm
 
 Flooding etcd with puts fills its quota, and an open loop leaves a backlog that outlasts the fault.

@@ -10,8 +10,9 @@ use crate::{FileId, Request, buffer::Arena, frame::FrameBuilder, mutation::Mutat
 
 /// The most batches that are written at once.
 const MAX_STARTED_BATCH_COUNT: usize = 4;
-/// A batch that is not full waits while this many are ahead of it. That is all the batching there is.
-const MAX_BATCHES_AHEAD: usize = 1;
+/// A batch grows while others are being written; there is no timer. At this weight it may start
+/// beside one other batch, and at [`MAX_BATCH_BYTES`] beside several.
+const MIN_OVERLAPPING_BATCH_BYTES: u64 = 32 << 10;
 const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// Bounds the frame's share of each mutation's side and replica id.
 const MUTATION_OVERHEAD_BYTES: u64 = 10;
@@ -216,7 +217,8 @@ impl Wal {
         let is_requested = self.open_batch.weight > 0
             && self.requested_position
                 > self.queue.back().map_or(self.durable_position, |batch| batch.position);
-        (is_requested && self.queue.len() < MAX_BATCHES_AHEAD)
+        let may_overlap = self.open_batch.weight >= MIN_OVERLAPPING_BATCH_BYTES;
+        (is_requested && self.queue.len() <= usize::from(may_overlap))
             || (self.queue.iter().take(MAX_STARTED_BATCH_COUNT))
                 .any(|batch| batch.stage == Stage::Waiting)
     }

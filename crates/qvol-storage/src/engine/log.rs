@@ -13,7 +13,8 @@ use crate::{
 };
 
 /// While a sweep runs, the WAL's headroom is used up no faster than in this time.
-const PACING_TIME: Duration = Duration::from_millis(30);
+const PACING_TIME: Duration = Duration::from_millis(15);
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(30);
 /// After this many failed writes in a row, the disk as a whole counts as failed.
 const MAX_LOG_FAILURE_COUNT: u32 = 4;
 
@@ -76,7 +77,7 @@ impl<D: Disk> Engine<D> {
             let weight =
                 self.wal.start_batch(|write, request| self.io.start(Purpose::Wal(write), request));
             // Unused time is credited only briefly, so that a burst stays small.
-            let start = self.now.saturating_sub(PACING_TIME / 16).max(self.next_batch_time);
+            let start = self.now.saturating_sub(PACING_TIME / 8).max(self.next_batch_time);
             self.next_batch_time = start + self.get_batch_delay(weight);
         }
         self.wal.write_frames(self.now, &mut self.write_arena, |write, request| {
@@ -84,19 +85,22 @@ impl<D: Disk> Engine<D> {
         });
     }
 
-    /// Returns how long a batch of `weight` holds up the next one.
+    /// Returns the free bytes of the WAL, less the unswept part of the running checkpoint.
     ///
-    /// A checkpoint frees its part of the WAL all at once, so writers that outrun the sweep would
-    /// run at full speed and then stall. Instead, the part that is not swept yet is withheld from
-    /// the headroom, and the rate falls with the headroom until it matches the sweep's.
-    fn get_batch_delay(&self, weight: u64) -> Duration {
-        let Some(unswept_fraction) = self.checkpointer.get_unswept_fraction() else {
-            return Duration::ZERO;
-        };
+    /// A checkpoint frees its part of the WAL all at once. This measure changes smoothly instead.
+    pub(super) fn get_headroom(&self) -> Option<f64> {
+        let withheld =
+            self.get_generation_weight() as f64 * self.checkpointer.get_unswept_fraction()?;
         let used = self.wal.started_weight - self.checkpointer.checkpointed_weight;
-        let withheld = self.get_generation_weight() as f64 * unswept_fraction;
-        let headroom = self.wal.get_capacity() as f64 - used as f64 - withheld;
-        PACING_TIME.mul_f64(weight as f64 / headroom.max(weight as f64))
+        Some(self.wal.get_capacity() as f64 - used as f64 - withheld)
+    }
+
+    /// Returns how long a batch of `weight` holds up the next one. The rate of writers that outrun
+    /// the sweep falls with the headroom until it matches the sweep's, so they never stall.
+    fn get_batch_delay(&self, weight: u64) -> Duration {
+        self.get_headroom().map_or(Duration::ZERO, |headroom| {
+            PACING_TIME.mul_f64(weight as f64 / headroom.max(1.0)).min(MAX_BATCH_DELAY)
+        })
     }
 
     pub(super) fn finish_wal_write(&mut self, write: WalWrite, result: DiskResult) {

@@ -23,8 +23,10 @@ use crate::{
     table::{EXTENT_BLOCKS, ExtentSummary},
 };
 
-/// The most requests in flight. WAL writes and guest reads queue behind them in the device.
-const QUEUE_DEPTH: usize = 64;
+/// WAL writes and guest reads queue behind the sweep's requests in the device, so the sweep keeps
+/// few in flight unless it falls behind the writers.
+const MIN_QUEUE_DEPTH: f64 = 8.0;
+const MAX_QUEUE_DEPTH: f64 = 64.0;
 /// Bounds the time that one call of `submit` spends planning.
 const MAX_JOBS_PER_STEP: usize = 64;
 
@@ -131,13 +133,21 @@ impl<D: Disk> Engine<D> {
         &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep
     }
 
+    fn get_sweep_queue_depth(&self) -> usize {
+        // A sweep starts with half a generation of headroom. The maximum applies below 0.35.
+        let headroom = self.get_headroom().unwrap_or(0.0) / self.get_generation_weight() as f64;
+        let pressure = ((0.5 - headroom) / 0.15).clamp(0.0, 1.0);
+        (MIN_QUEUE_DEPTH + (MAX_QUEUE_DEPTH - MIN_QUEUE_DEPTH) * pressure) as usize
+    }
+
     pub(super) fn advance_sweep(&mut self) {
         if self.checkpointer.running.as_ref().is_none_or(|running| running.sweep.is_finished) {
             return;
         }
+        let queue_depth = self.get_sweep_queue_depth();
         for _ in 0..MAX_JOBS_PER_STEP {
             let sweep = self.get_sweep();
-            if sweep.queue.len() + sweep.in_flight_count >= QUEUE_DEPTH {
+            if sweep.queue.len() + sweep.in_flight_count >= queue_depth {
                 break;
             }
             let Some((replica, block)) = sweep.cursors.pop_front() else { break };
@@ -153,7 +163,7 @@ impl<D: Disk> Engine<D> {
                 )
             }));
         }
-        while self.get_sweep().in_flight_count < QUEUE_DEPTH
+        while self.get_sweep().in_flight_count < queue_depth
             && let Some((io, request)) = self.get_sweep().queue.pop_front()
         {
             self.get_sweep().in_flight_count += 1;

@@ -17,6 +17,7 @@ use crate::{
 
 /// Bounds `Summary::zeroed_pages`. Beyond it, discards smaller than an extent go into table pages.
 const MAX_ZEROED_RANGE_COUNT: usize = 8192;
+const DENSE_PAGE_COUNT: u32 = 16;
 const MAX_WRITE_BLOCKS: usize = 256;
 
 /// The state of an extent after the sweep of the replica's first overlay.
@@ -65,6 +66,10 @@ impl ExtentPlan {
                     plan.push_zeroed_page(page, version);
                 }
             }
+        }
+        // One write of the extent's whole table is cheaper than many writes of parts of it.
+        if plan.zeroed_pages.is_empty() && plan.changed_pages.count_ones() >= DENSE_PAGE_COUNT {
+            plan.changed_pages |= plan.summary.stored_pages;
         }
         plan
     }

@@ -126,6 +126,7 @@ pub fn create_config(voters: &[Host]) -> VolumeConfig {
 enum Machine {
     Candidate(Candidate),
     Controller(Box<Controller>),
+    Crashed,
 }
 
 /// One epoch: its candidate and then its controller, with everything that it has ever sent.
@@ -148,6 +149,7 @@ impl Hash for Proposer {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         match &self.machine {
             Machine::Candidate(candidate) => candidate.hash(hasher),
+            Machine::Crashed => self.committed_config.hash(hasher),
             Machine::Controller(controller) => {
                 controller.hash_protocol_state(&self.context, hasher)
             }
@@ -189,6 +191,7 @@ impl Proposer {
     pub fn handle_reply(&mut self, member: Member, reply: ReplicaReply) {
         let context = &mut self.context;
         match &mut self.machine {
+            Machine::Crashed => {}
             Machine::Candidate(candidate) => {
                 let address = ReplicaAddress {
                     volume: VOLUME,
@@ -237,6 +240,17 @@ impl Proposer {
         self.run_controller(|controller, context| {
             controller.handle_call(context, NodeId(0), 2, VolumeCall::AbortMove)
         });
+    }
+
+    /// Stops the proposer, and loses what it has sent.
+    pub fn crash(&mut self) {
+        self.machine = Machine::Crashed;
+        self.requests.clear();
+        self.leases.clear();
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        matches!(self.machine, Machine::Crashed)
     }
 
     fn run_controller(&mut self, action: impl FnOnce(&mut Controller, &mut Context)) {

@@ -25,22 +25,32 @@ fn competing_takeovers_keep_acknowledged_writes() {
 
 #[test]
 fn membership_change_keeps_acknowledged_writes() {
-    let coverage = explore_states(Bounds { write_counts: &[1], has_move: true, has_abort: false });
+    let coverage =
+        explore_states(Bounds { write_counts: &[1], has_move: true, ..Bounds::default() });
     assert!(coverage.moved_count > 0);
 }
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
 fn membership_change_and_abort_keep_acknowledged_writes() {
-    let coverage = explore_states(Bounds { write_counts: &[1], has_move: true, has_abort: true });
+    let coverage = explore_states(Bounds {
+        write_counts: &[1],
+        has_move: true,
+        has_abort: true,
+        ..Bounds::default()
+    });
     assert!(coverage.moved_count > 0);
 }
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
 fn takeover_during_membership_change_keeps_acknowledged_writes() {
-    let coverage =
-        explore_states(Bounds { write_counts: &[1, 0], has_move: true, has_abort: false });
+    let coverage = explore_states(Bounds {
+        write_counts: &[1, 0],
+        has_move: true,
+        is_sequential: true,
+        ..Bounds::default()
+    });
     assert!(coverage.takeover_count > 0 && coverage.moved_count > 0);
 }
 

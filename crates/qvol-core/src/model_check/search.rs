@@ -30,6 +30,8 @@ pub struct Bounds {
     pub has_move: bool,
     /// Any epoch may abort the move.
     pub has_abort: bool,
+    /// An epoch starts only after the one before has crashed, which makes far fewer states.
+    pub is_sequential: bool,
 }
 
 /// How many states there are, and how many show what the test is about.
@@ -81,6 +83,7 @@ enum Action {
     Move { to: Member },
     Abort,
     ForgetRequests,
+    Crash,
 }
 
 /// Each transition is computed once for the states of the actors that take part in it.
@@ -141,6 +144,7 @@ impl Search {
                 Action::Move { to } => proposer.start_move(NodeId(2), to),
                 Action::Abort => proposer.abort_move(),
                 Action::ForgetRequests => proposer.requests.clear(),
+                Action::Crash => proposer.crash(),
             }
             self.proposers.intern(proposer)
         });
@@ -152,6 +156,9 @@ impl Search {
         for (index, max_write_count) in self.bounds.write_counts.iter().enumerate() {
             let id = state.proposers[index];
             let proposer = self.proposers.get(id);
+            if proposer.has_crashed() {
+                continue;
+            }
             let mut outcomes = Vec::new();
             for (request_index, (host_index, (address, request))) in
                 proposer.requests.iter().enumerate()
@@ -200,6 +207,10 @@ impl Search {
             }
             if self.bounds.has_abort && config.is_joint() {
                 successors.push(self.run_action(state, index, Action::Abort));
+            }
+            if self.bounds.is_sequential && index + 1 < self.bounds.write_counts.len() {
+                successors.push(self.run_action(state, index, Action::Crash));
+                break;
             }
         }
         successors

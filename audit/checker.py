@@ -1,0 +1,217 @@
+#!/usr/bin/python3
+"""Checks a record against the promises in docs/guarantees.md."""
+
+import argparse
+import errno
+import heapq
+import sys
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from history import Event, read_events
+from registers import Registers
+from stalls import StallTracker
+
+STALL_LIMIT_SECONDS = 10.0
+
+
+@dataclass
+class Request:
+    client: str
+    kind: str
+    sectors: range
+    is_fenced: bool
+    is_read_back: bool
+    lacks_majority: bool
+    floors: list[int] = field(default_factory=list)
+
+
+class Checker:
+    """Has one `handle_` method for each event of the record."""
+
+    def __init__(self, stall_limit_seconds: float) -> None:
+        self.stall_limit_seconds = stall_limit_seconds
+        self.now = 0.0
+        self.violations: list[tuple[str, str]] = []
+        self.counts: Counter[str] = Counter()
+        self.stalls = StallTracker()
+        self.volumes: dict[str, Registers] = {}
+        self.client_volumes: dict[str, str] = {}
+        self.requests: dict[int, Request] = {}
+        self.displaced_clients: set[str] = set()
+        self.fenced_clients: set[str] = set()
+        self.volumes_without_majority: set[str] = set()
+        self.is_reading_back = False
+        self.unread_sectors: dict[str, set[int]] = {}
+        self.unwritten_volumes: set[str] = set()
+
+    def check_events(self, events: Iterable[Event]) -> None:
+        for self.now, name, *arguments in events:
+            getattr(self, f"handle_{name}")(*arguments)
+        self.stalls.finish(self.now)
+        for seconds, client, end_time in self.stalls.list_longest():
+            if seconds > self.stall_limit_seconds:
+                self.report(
+                    "stall", f"{client} waited {seconds:.1f} s, until {end_time:.1f}"
+                )
+        for volume, sectors in self.unread_sectors.items():
+            if sectors:
+                self.report(
+                    "incomplete",
+                    f"{len(sectors)} sectors of {volume} were not read back",
+                )
+        if self.unwritten_volumes or not self.volumes:
+            self.report(
+                "incomplete",
+                f"no acknowledged write to {sorted(self.unwritten_volumes)}",
+            )
+
+    def report(self, rule: str, text: str) -> None:
+        self.violations.append((rule, f"at {self.now:.3f}: {text}"))
+
+    def handle_volume(self, name: str, sector_count: int) -> None:
+        self.volumes[name] = Registers(sector_count)
+        self.unread_sectors[name] = set(range(sector_count))
+        self.unwritten_volumes.add(name)
+
+    def handle_open(self, client: str, volume: str) -> None:
+        self.client_volumes[client] = volume
+        self.stalls.open_client(client, self.now)
+
+    def handle_close(self, client: str) -> None:
+        self.stalls.close_client(client, self.now)
+
+    def handle_outage(self, clients: list[str]) -> None:
+        self.stalls.set_blocked_clients(set(clients), self.now)
+
+    def handle_no_majority(self, volumes: list[str]) -> None:
+        self.volumes_without_majority = set(volumes)
+        self.counts["majority losses"] += len(volumes)
+        for request in self.requests.values():
+            request.lacks_majority &= self.client_volumes[request.client] in volumes
+
+    def handle_displace(self, client: str) -> None:
+        self.displaced_clients.add(client)
+
+    def handle_fence(self, client: str) -> None:
+        self.fenced_clients.add(client)
+
+    def handle_read_back(self) -> None:
+        self.is_reading_back = True
+
+    def handle_note(self, text: str) -> None:
+        pass
+
+    def handle_begin(
+        self, request_id: int, client: str, kind: str, first: int, count: int
+    ) -> None:
+        volume = self.client_volumes[client]
+        request = Request(
+            client,
+            kind,
+            range(first, first + count),
+            is_fenced=kind != "read" and client in self.fenced_clients,
+            is_read_back=self.is_reading_back,
+            lacks_majority=volume in self.volumes_without_majority,
+        )
+        self.requests[request_id] = request
+        self.stalls.begin_request(client, request_id, self.now)
+        if kind == "read":
+            request.floors = self.volumes[volume].begin_read(request.sectors)
+        elif not request.is_fenced:
+            self.volumes[volume].begin_write(
+                request_id, request.sectors, kind != "write"
+            )
+
+    def handle_end(
+        self, request_id: int, error: int, runs: list[list[int]] | None
+    ) -> None:
+        request = self.requests.pop(request_id)
+        volume = self.client_volumes[request.client]
+        label = f"{request.kind} {request_id} of {request.client}"
+        is_refused = error == errno.EPERM and request.client in self.displaced_clients
+        self.stalls.end_request(
+            request.client, request_id, error == 0 or is_refused, self.now
+        )
+        if error:
+            self.counts[errno.errorcode[error]] += 1
+            if error != errno.ENOTCONN and not is_refused:
+                self.report("error", f"{label} failed with {errno.errorcode[error]}")
+            return
+        self.counts[request.kind] += 1
+        if request.lacks_majority:
+            self.report("majority", f"{label} succeeded without a majority")
+        if request.is_fenced:
+            self.report(
+                "fencing", f"{label} succeeded after its successor's first write"
+            )
+        elif request.kind != "read":
+            self.volumes[volume].acknowledge_write(request_id, request.sectors)
+            self.unwritten_volumes.discard(volume)
+        else:
+            if problem := self.volumes[volume].end_read(
+                request.sectors, request.floors, runs or []
+            ):
+                self.report("data", f"{label}: {problem}")
+            if request.is_read_back:
+                self.unread_sectors[volume].difference_update(request.sectors)
+
+
+def check_record(
+    path: Path,
+    stall_limit_seconds: float = STALL_LIMIT_SECONDS,
+    outages: Iterable[list[float]] = (),
+) -> bool:
+    """Prints the verdict. Every client may block in each (start, end) of `outages`."""
+    clients = (
+        [event[2] for event in read_events(path) if event[1] == "open"]
+        if outages
+        else []
+    )
+    outage_events: list[Event] = []
+    for start_time, end_time in sorted(outages):
+        outage_events += [[start_time, "outage", clients], [end_time, "outage", []]]
+    checker = Checker(stall_limit_seconds)
+    checker.check_events(
+        heapq.merge(read_events(path), outage_events, key=lambda event: event[0])
+    )
+    print(
+        ", ".join(f"{name}: {count}" for name, count in sorted(checker.counts.items()))
+    )
+    for seconds, client, end_time in checker.stalls.list_longest()[:3]:
+        print(f"longest stall of {client}: {seconds:.2f} s, until {end_time:.1f}")
+    for rule, text in checker.violations[:20]:
+        print(f"VIOLATION ({rule}) {text}")
+    print(
+        f"FAILED: {len(checker.violations)} violations"
+        if checker.violations
+        else "PASSED"
+    )
+    return not checker.violations
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path)
+    parser.add_argument(
+        "--stall-limit", type=float, default=STALL_LIMIT_SECONDS, metavar="SECONDS"
+    )
+    parser.add_argument(
+        "--outage",
+        type=float,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("START", "END"),
+        help="Unix times between which a majority or a frontend was down; may be repeated",
+    )
+    arguments = parser.parse_args()
+    sys.exit(
+        not check_record(arguments.record, arguments.stall_limit, arguments.outage)
+    )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,178 @@
+"""One NBD client that reconnects, and records each request and reply."""
+
+import errno
+import time
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import nbd
+from history import HistoryWriter
+from sectors import SECTOR_BYTES, decode_sectors, encode_sectors
+from workload import Volume
+
+QUEUE_DEPTH = 16
+RECONNECT_SECONDS = 0.1
+
+
+@dataclass
+class Request:
+    kind: str
+    sectors: range
+    buffer: Any
+    start_time: float
+    is_sweep: bool
+
+
+@dataclass
+class ClientOptions:
+    history: HistoryWriter
+    request_ids: Iterator[int]
+    requests_per_second: float
+    # A connection whose handshake or oldest request takes longer is replaced.
+    timeout_seconds: float
+
+
+class Client:
+    """Never has two writes to one sector in flight, so their ids give their order."""
+
+    def __init__(
+        self,
+        name: str,
+        uri: str,
+        volume: Volume,
+        is_writer: bool,
+        options: ClientOptions,
+    ) -> None:
+        self.name = name
+        self.uri = uri
+        self.volume = volume
+        self.is_writer = is_writer
+        self.options = options
+        self.is_generating = True
+        self.handle: Any = None
+        self.connect_time = 0.0
+        self.next_request_time = 0.0
+        self.requests: dict[int, Request] = {}
+        self.completions: list[tuple[int, int]] = []
+        # Requests that precede the generated ones. Sweeps are retried until they succeed.
+        self.queued: deque[tuple[str, range, bool]] = deque()
+        # The start of the latest request that succeeded: a write, if `is_writer`.
+        self.progress_time = 0.0
+
+    def is_idle(self) -> bool:
+        return not self.requests and not self.queued
+
+    def is_sweeping(self) -> bool:
+        return bool(self.queued) or any(r.is_sweep for r in self.requests.values())
+
+    def queue_sweep(self) -> None:
+        self.queued.extend(("read", s, True) for s in self.volume.list_sweep_ranges())
+
+    def poll(self, is_readable: bool, is_writable: bool) -> None:
+        now = time.monotonic()
+        try:
+            if self.handle is None:
+                if now - self.connect_time > RECONNECT_SECONDS:
+                    self.connect_time = now
+                    self.handle = nbd.NBD()
+                    self.handle.aio_connect_uri(self.uri)
+                return
+            if is_readable:
+                self.handle.aio_notify_read()
+            if (
+                is_writable
+                and self.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE
+            ):
+                self.handle.aio_notify_write()
+            self.record_completions()
+            if (
+                self.handle.aio_is_dead()
+                or self.handle.aio_is_closed()
+                or self.has_timed_out(now)
+            ):
+                self.disconnect()
+            elif not self.handle.aio_is_connecting():
+                self.submit_requests(now)
+        except nbd.Error:
+            self.disconnect()
+
+    def has_timed_out(self, now: float) -> bool:
+        start_time = self.connect_time if self.handle.aio_is_connecting() else now
+        start_time = next((r.start_time for r in self.requests.values()), start_time)
+        return now - start_time > self.options.timeout_seconds
+
+    def disconnect(self) -> None:
+        self.record_completions()
+        self.handle = None
+        self.completions = [
+            (request_id, errno.ENOTCONN) for request_id in self.requests
+        ]
+        self.record_completions()
+
+    def submit_requests(self, now: float) -> None:
+        while self.queued and len(self.requests) < QUEUE_DEPTH:
+            self.submit_request(*self.queued.popleft())
+        self.next_request_time = max(self.next_request_time, now - 0.05)
+        while (
+            self.is_generating
+            and self.next_request_time <= now
+            and len(self.requests) < QUEUE_DEPTH
+        ):
+            self.next_request_time += 1 / self.options.requests_per_second
+            if self.is_writer and self.volume.generator.random() < 0.85:
+                kind, sectors = self.volume.choose_write()
+                if not self.overlaps_write(sectors):
+                    self.submit_request(kind, sectors, False)
+            else:
+                self.submit_request("read", self.volume.choose_read(), False)
+
+    def overlaps_write(self, sectors: range) -> bool:
+        return any(
+            r.kind != "read"
+            and r.sectors.start < sectors.stop
+            and sectors.start < r.sectors.stop
+            for r in self.requests.values()
+        )
+
+    def submit_request(self, kind: str, sectors: range, is_sweep: bool) -> None:
+        request_id = next(self.options.request_ids)
+        offset, length = sectors.start * SECTOR_BYTES, len(sectors) * SECTOR_BYTES
+        request = Request(kind, sectors, None, time.monotonic(), is_sweep)
+        self.requests[request_id] = request
+        self.options.history.append_event(
+            "begin", request_id, self.name, kind, sectors.start, len(sectors)
+        )
+        # The callback must not refer to `self`: the cycle would keep a dropped handle open.
+        completions = self.completions
+
+        def complete_request(error: Any) -> int:
+            completions.append((request_id, error.value))
+            return 1
+
+        if kind == "read":
+            request.buffer = nbd.Buffer(length)
+            self.handle.aio_pread(request.buffer, offset, complete_request)
+        elif kind == "write":
+            data = bytearray(encode_sectors(request_id, self.volume.salt, sectors))
+            request.buffer = nbd.Buffer.from_bytearray(data)
+            self.handle.aio_pwrite(request.buffer, offset, complete_request)
+        elif kind == "zero":
+            self.handle.aio_zero(length, offset, complete_request)
+        else:
+            self.handle.aio_trim(length, offset, complete_request)
+
+    def record_completions(self) -> None:
+        for request_id, error in self.completions:
+            request = self.requests.pop(request_id)
+            runs = None
+            if error == 0 and request.kind == "read":
+                data = bytes(request.buffer.to_bytearray())
+                runs = decode_sectors(data, self.volume.salt, request.sectors)
+            self.options.history.append_event("end", request_id, error, runs)
+            if error == 0 and self.is_writer == (request.kind != "read"):
+                self.progress_time = max(self.progress_time, request.start_time)
+            if error == errno.ENOTCONN and request.is_sweep:
+                self.queued.append((request.kind, request.sectors, True))
+        self.completions.clear()

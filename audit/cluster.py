@@ -1,0 +1,128 @@
+"""A local cluster and its `qvol attach` processes, driven through the documented commands."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from network import Network
+
+NODES = [f"node{number}" for number in range(1, 6)]
+ATTACH_FRONTENDS = ["attach1", "attach2"]
+FRONTENDS = NODES + ATTACH_FRONTENDS
+GROUP_IDS = {name: 61000 + index for index, name in enumerate(FRONTENDS)}
+# A small WAL wraps often, and a short delay lets faults start replacements.
+SETTINGS = ["--set", "wal_size=16MiB", "--set", "replace_delay=6s"]
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path, network: Network | None) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.network = network
+        self.environment = os.environ | {"QVOL_CONFIG": str(directory / "qvol.toml")}
+        self.attach_processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.nodes: dict[str, Any] = {}
+
+    def run_command(self, *arguments: str, group_id: int | None = None) -> str:
+        command = [str(self.binary), *arguments]
+        result = subprocess.run(
+            command,
+            env=self.environment,
+            group=group_id,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        if result.returncode != 0:
+            raise CommandError(f"qvol {' '.join(arguments)}: {result.stderr.strip()}")
+        return result.stdout
+
+    def start(self) -> None:
+        self.run_command(
+            "dev", "up", "--dir", str(self.directory), "--store", "etcd", *SETTINGS
+        )
+        self.nodes = self.get_node_statuses()
+        if self.network:
+            self.run_command("dev", "node", "kill", *NODES)
+            for node in NODES:
+                self.start_node(node)
+        for name, node in zip(ATTACH_FRONTENDS, NODES[1:]):
+            with (self.directory / "logs" / f"{name}.log").open("w") as log:
+                self.attach_processes[name] = subprocess.Popen(
+                    [
+                        self.binary,
+                        "attach",
+                        "--socket",
+                        self.get_socket(name),
+                        "--node",
+                        node,
+                    ],
+                    env=self.environment,
+                    group=self.get_group_id(name),
+                    stdout=log,
+                    stderr=log,
+                )
+            while not Path(self.get_socket(name)).exists():
+                if self.attach_processes[name].poll() is not None:
+                    raise CommandError(f"{name} exited; see its log")
+                time.sleep(0.05)
+
+    def stop(self) -> None:
+        for process in self.attach_processes.values():
+            process.kill()
+            process.wait()
+        self.run_command("dev", "down")
+
+    def get_node_statuses(self) -> dict[str, Any]:
+        return {
+            n["name"]: n for n in json.loads(self.run_command("dev", "status"))["nodes"]
+        }
+
+    def get_pids(self) -> dict[str, int]:
+        """Returns the running processes only."""
+        pids = {name: node["pid"] for name, node in self.get_node_statuses().items()}
+        pids |= {
+            name: p.pid for name, p in self.attach_processes.items() if p.poll() is None
+        }
+        return {name: pid for name, pid in pids.items() if pid}
+
+    def get_group_id(self, frontend: str) -> int | None:
+        return GROUP_IDS[frontend] if self.network else None
+
+    def get_socket(self, frontend: str) -> str:
+        if frontend in NODES:
+            return str(self.nodes[frontend]["nbd_socket"])
+        return str(self.directory / f"{frontend}.sock")
+
+    def get_uri(self, frontend: str, export: str) -> str:
+        return f"nbd+unix:///{export}?socket={self.get_socket(frontend)}"
+
+    def get_volume(self, name: str) -> Any:
+        return json.loads(self.run_command("volume", "show", name, "--json"))
+
+    def start_node(self, node: str) -> None:
+        self.run_command("dev", "node", "start", node, group_id=self.get_group_id(node))
+
+    def send_signal(self, frontend: str, number: signal.Signals) -> None:
+        os.kill(self.get_pids()[frontend], number)
+
+    def cut_links(
+        self, side: list[str], other_side: list[str], replace: bool = False
+    ) -> None:
+        assert self.network
+        pairs = (
+            (GROUP_IDS[source], int(self.nodes[target]["peer_address"].split(":")[1]))
+            for sources, targets in ((side, other_side), (other_side, side))
+            for source in sources
+            for target in targets
+            if target in NODES and target != source
+        )
+        self.network.drop_connections(pairs, replace)
+
+
+class CommandError(Exception):
+    pass

@@ -1,0 +1,40 @@
+"""The record: one JSON array a line, [Unix time, event, arguments...], in real-time order.
+
+volume       name, sector count
+open         client, volume      The client wants I/O from now on
+close        client
+begin        request id, client, "read" | "write" | "zero" | "trim", first sector, sector count
+end          request id, errno (0 for success), a read's runs of [value, sector count]
+outage       clients             Only these may block from now on: no majority, or no frontend
+no_majority  volumes             Exactly these are known to lack a majority from now on
+displace     client              Another writer has started, so this one may get EPERM
+fence        client              The other writer was acknowledged, so later writes must fail
+read_back                        Writes have ended, and every sector must now be read
+note         text
+"""
+
+import json
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+Event = list[Any]
+
+
+class HistoryWriter:
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("w")
+        self.clock_offset = time.time() - time.monotonic()
+
+    def append_event(self, *fields: object) -> None:
+        now = round(self.clock_offset + time.monotonic(), 4)
+        self.file.write(json.dumps((now, *fields), separators=(",", ":")) + "\n")
+
+    def close(self) -> None:
+        self.file.close()
+
+
+def read_events(path: Path) -> Iterator[Event]:
+    with path.open() as file:
+        yield from map(json.loads, file)

@@ -1,0 +1,170 @@
+"""Injects faults, and records which clients each fault allows to block."""
+
+import itertools
+import random
+import signal
+import time
+from typing import Any
+
+from client import Client
+from cluster import FRONTENDS, NODES, Cluster, CommandError
+from recorder import Recorder
+
+# Longer than the checker's stall limit, so that a fault outlasts any stall that it causes.
+PROGRESS_TIMEOUT_SECONDS = 15
+HEALTH_TIMEOUT_SECONDS = 90
+
+
+class Nemesis:
+    def __init__(
+        self, cluster: Cluster, recorder: Recorder, seed: int, killable_nodes: list[str]
+    ) -> None:
+        self.cluster = cluster
+        self.recorder = recorder
+        self.generator = random.Random(seed)
+        self.killable_nodes = killable_nodes
+        self.client_numbers = itertools.count(1)
+        self.frontends: dict[Client, str] = {}
+        self.writers: dict[str, Client] = {}
+        # `volume show` when all volumes were last healthy, and the members since then.
+        self.statuses: dict[str, Any] = {}
+        self.members: dict[str, set[str]] = {}
+        self.health_time = 0.0
+        # The fault in force on each frontend: "kill", "stop", "pause" or "isolate".
+        self.faults: dict[str, str] = {}
+        # Nodes whose replicas do not count toward a majority, besides those in `faults`.
+        self.impaired_nodes: set[str] = set()
+
+    def log_note(self, text: str) -> None:
+        print(time.strftime("%H:%M:%S"), text, flush=True)
+        self.recorder.append_event("note", text)
+
+    def open_client(self, volume: str, frontend: str, is_writer: bool) -> Client:
+        role = "writer" if is_writer else "reader"
+        name = f"{volume}-{role}{next(self.client_numbers)}-{frontend}"
+        uri = self.cluster.get_uri(frontend, f"{volume}@{name}")
+        if volume in self.recorder.volumes:
+            client = self.recorder.open_client(name, uri, is_writer)
+        else:
+            client = self.recorder.add_volume(name, uri)
+        self.frontends[client] = frontend
+        if is_writer:
+            self.writers[volume] = client
+        return client
+
+    def list_blocked_clients(self) -> list[Client]:
+        absent = self.impaired_nodes.union(self.faults)
+        return [
+            client
+            for client in self.recorder.clients
+            if self.frontends[client] in self.faults
+            or len(self.members[client.volume.name] & absent) > 1
+        ]
+
+    def record_outage(self) -> None:
+        self.recorder.append_event(
+            "outage", [c.name for c in self.list_blocked_clients()]
+        )
+
+    def choose_fault(self, frontend: str) -> str:
+        faults = ["pause"] + (["isolate"] if self.cluster.network else [])
+        if frontend in self.killable_nodes:
+            faults += ["kill", "kill", "stop"]
+        return self.generator.choice(faults)
+
+    def inject_fault(self, frontends: list[str], fault: str | None = None) -> None:
+        """Applies `fault`, or a random one, to all of `frontends` at nearly the same time."""
+        faults = {f: fault or self.choose_fault(f) for f in frontends}
+        self.log_note(f"  inject {faults}")
+        self.faults |= faults
+        self.record_outage()
+        if fault == "kill":
+            self.cluster.run_command("dev", "node", "kill", *frontends)
+            return
+        for frontend, kind in faults.items():
+            if kind == "pause":
+                self.cluster.send_signal(frontend, signal.SIGSTOP)
+            elif kind == "isolate":
+                self.cluster.cut_links([frontend], FRONTENDS)
+            else:
+                self.cluster.run_command("dev", "node", kind, frontend)
+
+    def end_fault(self, frontends: list[str]) -> None:
+        self.log_note(f"  restore {frontends}")
+        for frontend in frontends:
+            kind = self.faults.pop(frontend)
+            if kind == "pause":
+                self.cluster.send_signal(frontend, signal.SIGCONT)
+            elif kind == "isolate":
+                assert self.cluster.network
+                isolated = [f for f, kind in self.faults.items() if kind == "isolate"]
+                self.cluster.cut_links(isolated, FRONTENDS, replace=True)
+            else:
+                self.cluster.start_node(frontend)
+        self.record_outage()
+
+    def wait_for_progress(self) -> None:
+        """Keeps the faults in force until each client that must not block has a new reply."""
+        start_time = time.monotonic()
+        blocked = self.list_blocked_clients()
+        clients = [
+            c for c in self.recorder.clients if c not in blocked and c.is_generating
+        ]
+        self.recorder.wait_until(
+            lambda: all(c.progress_time > start_time for c in clients),
+            PROGRESS_TIMEOUT_SECONDS,
+        )
+
+    def hold_faults(self, max_seconds: float) -> None:
+        time.sleep(self.generator.uniform(0, max_seconds))
+        self.wait_for_progress()
+
+    def restore_cluster(self) -> None:
+        """Ends all faults, waits for three complete replicas, and reads every volume."""
+        if self.faults:
+            self.end_fault(list(self.faults))
+        if self.cluster.network:
+            self.cluster.cut_links([], [], replace=True)
+        self.impaired_nodes.clear()
+        self.record_outage()
+        self.wait_for_progress()
+        if exited := set(FRONTENDS) - set(self.cluster.get_pids()):
+            raise CommandError(f"{sorted(exited)} exited without a fault")
+        self.wait_for_health()
+        self.recorder.read_volumes(list(self.writers.values()))
+
+    def wait_for_health(self) -> None:
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        while True:
+            try:
+                self.statuses = {
+                    name: self.cluster.get_volume(name) for name in self.writers
+                }
+                problems = [
+                    s
+                    for s in self.statuses.values()
+                    if s["state"] != "healthy" or s["is_moving"]
+                ]
+            except CommandError as error:
+                problems = [str(error)]
+            if not problems:
+                break
+            if time.monotonic() > deadline:
+                raise CommandError(
+                    f"not healthy after {HEALTH_TIMEOUT_SECONDS} s: {problems}"
+                )
+            time.sleep(0.2)
+        self.members = {
+            name: {r["node"] for r in s["replicas"]}
+            for name, s in self.statuses.items()
+        }
+        self.health_time = time.monotonic()
+
+    def list_members(self, volume: str) -> list[str]:
+        members = sorted(self.members[volume])
+        return self.generator.sample(members, len(members))
+
+    def choose_non_member(self, volume: str) -> str:
+        return self.generator.choice(
+            [n for n in NODES if n not in self.members[volume]]
+        )

@@ -7,6 +7,7 @@
 mod checks;
 mod disk;
 mod fencing;
+mod fleet;
 mod history;
 mod ledger;
 mod linearizability;
@@ -21,6 +22,7 @@ mod world;
 use std::time::Duration;
 
 pub use disk::{DiskConditions, StorageKind};
+pub use fleet::{FleetOptions, Report, Scenario};
 pub use history::{Access, Outcome, Request, RequestIndex};
 pub use network::{ANY, Action, Envelope, LinkConditions, RuleId};
 pub use pattern::{MAX_FILL_BYTES, SECTOR_SIZE, Value};

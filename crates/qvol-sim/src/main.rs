@@ -2,14 +2,22 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
-use qvol_sim::{Failure, Plan, StorageKind, Summary, run_plan, run_seeds};
+use clap::{Parser, ValueEnum};
+use qvol_sim::{Failure, FleetOptions, Plan, Scenario, StorageKind, Summary, run_plan, run_seeds};
+use rayon::prelude::*;
 
 const BATCH_SIZE: usize = 2000;
 
 /// Simulates qvol clusters under random faults. A seed always gives the same run.
 #[derive(Parser)]
 enum Command {
+    /// Runs a large fleet under load, and prints its figures. Fails if one misses its target.
+    Fleet {
+        /// By default all, each on one core.
+        scenarios: Vec<Scenario>,
+        #[command(flatten)]
+        options: FleetOptions,
+    },
     /// Runs a range of seeds on all cores, or on RAYON_NUM_THREADS.
     Run {
         #[arg(long, default_value_t = 0)]
@@ -60,6 +68,18 @@ fn print_totals(summaries: &[Summary]) {
 
 fn main() -> ExitCode {
     match Command::parse() {
+        Command::Fleet { scenarios, options } => {
+            let scenarios =
+                if scenarios.is_empty() { Scenario::value_variants() } else { &scenarios };
+            let has_missed_target = |scenario: &&Scenario| {
+                let report = scenario.run(&options);
+                println!("{scenario:?}\n{report}");
+                report.has_missed_target()
+            };
+            if scenarios.par_iter().filter(has_missed_target).count() > 0 {
+                return ExitCode::FAILURE;
+            }
+        }
         Command::Replay { seed, storage } => {
             print_totals(&[run_plan(build_plan(seed, storage, true))])
         }

@@ -33,7 +33,9 @@ pub(super) enum Waiter {
 struct HostQuery {
     started_at: Duration,
     sent_at: Duration,
-    unanswered: BTreeSet<NodeId>,
+    /// How many hosts were known at `sent_at`. Hosts that become known later are asked at once.
+    host_count: usize,
+    answered: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -124,27 +126,34 @@ impl<S: Storage> Node<S> {
     fn advance_host_query(&mut self, name: &str, lookup: &mut Lookup) -> bool {
         let context = &mut self.context;
         let now = context.now;
-        let is_due = lookup.query.as_ref().is_none_or(|query| {
-            now >= query.sent_at + RETRANSMIT_INTERVAL && now < query.started_at + QUERY_TIMEOUT
-        });
         let hosts = &context.directory.get_catalog().hosts;
+        let is_due = lookup.query.as_ref().is_none_or(|query| {
+            (now >= query.sent_at + RETRANSMIT_INTERVAL || hosts.len() > query.host_count)
+                && now < query.started_at + QUERY_TIMEOUT
+        });
         // A new frontend knows no host until a seed has answered.
         if is_due && self.lookups.next_query_at <= now + MAX_QUERY_BURST && !hosts.is_empty() {
             let query = lookup.query.get_or_insert_with(|| HostQuery {
                 started_at: now,
                 sent_at: now,
-                unanswered: hosts.keys().copied().collect(),
+                host_count: 0,
+                answered: BTreeSet::new(),
             });
-            query.sent_at = now;
+            (query.sent_at, query.host_count) = (now, hosts.len());
+            let unanswered: Vec<NodeId> =
+                hosts.keys().filter(|node| !query.answered.contains(node)).copied().collect();
             self.lookups.next_query_at =
-                self.lookups.next_query_at.max(now) + QUERY_COST * query.unanswered.len() as u32;
-            query
-                .unanswered
+                self.lookups.next_query_at.max(now) + QUERY_COST * unanswered.len() as u32;
+            unanswered
                 .iter()
                 .for_each(|node| context.send(*node, Message::FindName(name.to_owned())));
         }
+        // A new or wiped host knows only a few hosts, or just itself, until a catalog has arrived.
+        let catalog = context.directory.get_catalog();
+        let knows_all_hosts = !catalog.volumes.is_empty() || now >= QUERY_TIMEOUT;
         lookup.query.as_ref().is_some_and(|query| {
-            query.unanswered.is_empty() || now >= query.started_at + QUERY_TIMEOUT
+            (knows_all_hosts && query.answered.len() >= catalog.hosts.len())
+                || now >= query.started_at + QUERY_TIMEOUT
         })
     }
 
@@ -184,7 +193,7 @@ impl<S: Storage> Node<S> {
         if let Some(query) =
             self.lookups.by_name.get_mut(name).and_then(|lookup| lookup.query.as_mut())
         {
-            query.unanswered.remove(&from);
+            query.answered.insert(from);
             self.lookups.is_dirty = true;
         }
         if let Some(location) = location {

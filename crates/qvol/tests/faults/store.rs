@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use crate::scenario::*;
+use qvol_check::{
+    check::{Endpoint, LoadOptions},
+    client::Reconnect,
+};
+
+use crate::{common::wait_until, scenario::*};
 
 #[test]
 fn eight_volumes_serve_through_every_store_fault_and_then_a_host_loss() {
@@ -43,7 +48,7 @@ fn check_and_bench_commands_pass_while_a_replica_restarts() {
         let stored_count = scenario.get_counter("node2", "entries_stored");
         let mut process =
             scenario.spawn(arguments[0], scenario.build_command(arguments).arg("--duration=5s"));
-        crate::common::wait_until("the load has started", || {
+        wait_until("the load has started", || {
             scenario.get_counter("node2", "entries_stored") > stored_count + 100
         });
         scenario.apply("kill", &["node2"]);
@@ -60,7 +65,7 @@ fn acknowledged_writes_outlive_a_killed_bench_and_a_killed_cluster() {
     let (log_path, uri) = (log.to_str().unwrap(), scenario.get_uri("node1", VOLUME));
     let arguments = ["bench", &uri, "--duration=60s", "--reconnect=fast", "--save", log_path];
     let bench = scenario.spawn("bench", &mut scenario.build_command(&arguments));
-    crate::common::wait_until("10,000 writes are logged", || {
+    wait_until("10,000 writes are logged", || {
         log.metadata().is_ok_and(|metadata| metadata.len() > 320_000)
     });
     scenario.apply("kill", &REPLICA_NODES);
@@ -69,4 +74,23 @@ fn acknowledged_writes_outlive_a_killed_bench_and_a_killed_cluster() {
     let report =
         scenario.run_json(&["bench", "--verify", log_path, &scenario.get_uri("node3", VOLUME)]);
     assert!(report["verified_count"].as_u64().unwrap() > 1000, "{report}");
+}
+
+#[test]
+fn host_without_a_catalog_serves_a_client_that_connects_as_it_starts() {
+    let scenario = Scenario::start(ScenarioOptions { node_count: 4, ..ScenarioOptions::default() });
+    let endpoints = Endpoint::list_writers(&scenario.list_node_uris("node4"));
+    let options = LoadOptions { reconnect: Reconnect::Never, ..build_load_options() };
+    for _ in 0..3 {
+        scenario.apply("kill", &["node4"]);
+        scenario.apply("wipe", &["node4"]);
+        // The client's handshake arrives before any seed has answered.
+        scenario.apply("pause", &REPLICA_NODES);
+        scenario.apply("start", &["node4"]);
+        let writers = scenario.recorder.start_load(&endpoints, options).unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+        scenario.apply("resume", &REPLICA_NODES);
+        stop_load(writers);
+    }
+    scenario.verify_history("node1");
 }

@@ -140,6 +140,15 @@ pub trait Storage {
 
     /// Puts `entry` in the tail, replacing any entry at its index, which may be below the commit index.
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError>;
+    /// As [`Self::append_entry`], even if the disk counts as full: a takeover serves no read and no
+    /// discard until its recovered entries, a few MiB at most, are on a quorum.
+    fn append_recovered_entry(
+        &mut self,
+        replica: ReplicaId,
+        entry: Entry,
+    ) -> Result<(), StorageError> {
+        self.append_entry(replica, entry)
+    }
     /// Removes the tail entry at `index` without applying it.
     fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex);
     /// Raises the commit index to at least `commit_index`, then moves every tail entry at or below

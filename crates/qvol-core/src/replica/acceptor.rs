@@ -131,7 +131,13 @@ impl Replica {
             // A pending replica has no vote.
             ReplicaRequest::PreVote { .. } => {}
             ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
-            ReplicaRequest::Configure(config) => self.handle_config(context, disk, address, config),
+            ReplicaRequest::Configure(config) => {
+                self.handle_config(context, disk, address, config);
+                // Ahead of the acknowledgement, or the new controller would append entries that
+                // this disk refuses, and force another takeover.
+                let is_full = self.is_intact() && disk.storage.get_space().is_full;
+                return is_full.then(|| ReplicaReply::Report(self.build_report(context, disk)));
+            }
             _ if !is_adopted => return Some(ReplicaReply::NeedsConfig),
             ReplicaRequest::Append { entry, commit_index } => {
                 return self.handle_append(context, disk, entry, commit_index);
@@ -300,7 +306,12 @@ impl Replica {
         let is_held = (index <= progress.commit_index && progress.applied.contains(&index))
             || disk.storage.get_tail_epoch(self.id, index) == Some(entry.epoch);
         if !is_held {
-            if disk.storage.append_entry(self.id, entry).is_err() {
+            let result = if entry.epoch == self.record.promised {
+                disk.storage.append_entry(self.id, entry)
+            } else {
+                disk.storage.append_recovered_entry(self.id, entry)
+            };
+            if result.is_err() {
                 let report = ReplicaReport { is_stalled: true, ..self.build_report(context, disk) };
                 return Some(ReplicaReply::Report(report));
             }

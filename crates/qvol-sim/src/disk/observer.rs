@@ -147,6 +147,16 @@ impl Storage for ObservedStorage {
         Ok(())
     }
 
+    fn append_recovered_entry(
+        &mut self,
+        replica: ReplicaId,
+        entry: Entry,
+    ) -> Result<(), StorageError> {
+        self.backend.append_recovered_entry(replica, entry.clone())?;
+        self.observe_entry(replica, entry);
+        Ok(())
+    }
+
     fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex) {
         self.tails.remove(&(replica, index));
         self.backend.drop_entry(replica, index);

@@ -292,6 +292,15 @@ impl<D: Disk> Storage for Engine<D> {
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         self.admit_changes(replica, entry.operation.get_payload_bytes())?;
+        self.append_recovered_entry(replica, entry)
+    }
+
+    fn append_recovered_entry(
+        &mut self,
+        replica: ReplicaId,
+        entry: Entry,
+    ) -> Result<(), StorageError> {
+        self.admit_changes(replica, 0)?;
         let epoch = entry.epoch;
         let change = self.prepare_change(replica, entry.into());
         self.mutate_replica(replica, ReplicaMutation::Append(epoch, change));

@@ -304,3 +304,22 @@ fn one_full_disk_is_skipped_and_a_full_majority_fails_only_allocating_writes() {
     stop_load(scenario.start_writers(&uris));
     scenario.verify_history("node3");
 }
+
+#[test]
+fn takeover_stores_its_recovered_entries_on_a_member_without_space() {
+    let scenario = Scenario::start(ScenarioOptions { node_count: 3, ..ScenarioOptions::default() });
+    scenario.apply("kill", &["node3"]);
+    let options = LoadOptions { rate: None, ..build_load_options() };
+    let writers =
+        scenario.start_load(&Endpoint::list_writers(&scenario.list_node_uris("node1")), options);
+    // node2 has not heard that its last entries are committed, and node3 lacks them.
+    scenario.apply("kill", &["node1", "node2"]);
+    writers.stop(Duration::ZERO).unwrap();
+    let config = fs::read_to_string(scenario.get_config_path()).unwrap();
+    let config = config.replace("[hosts.node3]", "[hosts.node3]\ncapacity = \"1MiB\"");
+    fs::write(scenario.get_config_path(), config).unwrap();
+    scenario.apply("start", &["node2", "node3"]);
+    stop_load(scenario.start_readers(&scenario.list_node_uris("node2")));
+    assert_contains(&scenario.show_volume(VOLUME).to_string(), r#""fault":"full""#);
+    scenario.verify_history("node3");
+}

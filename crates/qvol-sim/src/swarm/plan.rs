@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
 use qvol_core::{BLOCK_SIZE, Settings};
 
 use crate::{
@@ -9,7 +10,7 @@ use crate::{
     random::Draw,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {
     Crash,
     PowerLoss,
@@ -57,44 +58,6 @@ pub enum Fault {
 }
 
 impl Fault {
-    const ALL: [Self; 32] = {
-        use Fault::*;
-        [
-            Crash,
-            PowerLoss,
-            MassPowerLoss,
-            Shutdown,
-            Pause,
-            CpuStarvation,
-            SlowDisk,
-            StalledDisk,
-            FullDisk,
-            Isolation,
-            Partition,
-            SelectiveLoss,
-            LostEntries,
-            BlockedResync,
-            Flapping,
-            LinkReset,
-            BadLinks,
-            Wipe,
-            Rollback,
-            SyncError,
-            MetadataRot,
-            BitRot,
-            Burst,
-            Reconnect,
-            ReplaceWriter,
-            SecondWriter,
-            Handover,
-            MoveReplica,
-            AbortMove,
-            Resize,
-            Delete,
-            PublishCatalog,
-        ]
-    };
-
     fn is_forgetful(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback | Self::SyncError | Self::MetadataRot)
     }
@@ -179,7 +142,7 @@ impl Plan {
 fn draw_faults(rng: &mut fastrand::Rng) -> Vec<Fault> {
     let percent = rng.draw_item(&[15, 30, 60]);
     let mut faults = vec![rng.draw_item(&[Fault::PowerLoss, Fault::Pause, Fault::Partition])];
-    for fault in Fault::ALL {
+    for &fault in Fault::value_variants() {
         if rng.draw_percent(percent) {
             faults.extend(std::iter::repeat_n(fault, rng.usize(1..=3)));
         }

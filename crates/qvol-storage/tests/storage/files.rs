@@ -8,15 +8,15 @@ use tempfile::TempDir;
 
 use crate::harness::{FIRST, Harness, SECOND, build_write, build_zero};
 
-const MAY_FORMAT: FileDiskOptions =
+pub const MAY_FORMAT: FileDiskOptions =
     FileDiskOptions { may_format: true, backend: Backend::Auto, capacity_limit: None };
 
 /// Not in `/tmp`, which may be a tmpfs without direct I/O.
-fn create_directory() -> TempDir {
+pub fn create_directory() -> TempDir {
     TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
-fn open_harness(path: &Path, options: FileDiskOptions) -> Harness<FileDisk> {
+pub fn open_harness(path: &Path, options: FileDiskOptions) -> Harness<FileDisk> {
     let mut harness =
         Harness::open(FileDisk::open(path, options).unwrap(), EngineOptions::for_simulation());
     harness.create_replica(FIRST).unwrap();

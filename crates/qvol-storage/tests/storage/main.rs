@@ -3,5 +3,6 @@
 mod crash;
 mod damage;
 mod files;
+mod format;
 mod harness;
 mod resources;

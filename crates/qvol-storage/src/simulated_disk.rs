@@ -86,15 +86,17 @@ impl SimulatedFile {
     }
 }
 
-struct PendingRequest {
-    tag: usize,
-    request: Request,
-    /// The number of requests that had completed when this one started.
-    start_number: u64,
+enum PendingRequest {
+    /// `start_number` requests had completed when this one started.
+    Started {
+        request: Request,
+        start_number: u64,
+    },
+    Executed(DiskResult),
 }
 
-/// A request takes effect when it completes. A clone has the files but no pending request, so it
-/// serves as a snapshot.
+/// A request takes effect when it completes, except that every other read sees the data at its
+/// start. A clone has the files but no pending request, so it serves as a snapshot.
 pub struct SimulatedDisk {
     options: SimulatedDiskOptions,
     rng: Rng,
@@ -102,7 +104,7 @@ pub struct SimulatedDisk {
     now: Duration,
     stall_end: Duration,
     /// By deadline, then in order of submission.
-    pending: BTreeMap<(Duration, u64), PendingRequest>,
+    pending: BTreeMap<(Duration, u64), (usize, PendingRequest)>,
     completions: VecDeque<(usize, DiskResult)>,
     started_count: u64,
     completed_count: u64,
@@ -195,7 +197,8 @@ impl SimulatedDisk {
     /// Ends the process: pending writes may still reach the files, and unsynced data stays unsynced.
     pub fn kill_process(&mut self) {
         self.completions.clear();
-        for (_, PendingRequest { mut request, .. }) in mem::take(&mut self.pending) {
+        for (_, pending) in mem::take(&mut self.pending).into_values() {
+            let PendingRequest::Started { mut request, .. } = pending else { continue };
             if let Request::Write { is_durable, .. } = &mut request {
                 *is_durable = false;
             }
@@ -335,8 +338,13 @@ impl Disk for SimulatedDisk {
             _ => min_latency + max_latency.saturating_sub(min_latency).mul_f64(self.rng.f64()),
         };
         self.started_count += 1;
-        let request = PendingRequest { tag, request, start_number: self.completed_count };
-        self.pending.insert((self.now + latency, self.started_count), request);
+        let pending =
+            if matches!(request, Request::Read { .. }) && self.started_count.is_multiple_of(2) {
+                PendingRequest::Executed(self.run_blocking(request))
+            } else {
+                PendingRequest::Started { request, start_number: self.completed_count }
+            };
+        self.pending.insert((self.now + latency, self.started_count), (tag, pending));
     }
 
     fn submit(&mut self) {}
@@ -344,10 +352,15 @@ impl Disk for SimulatedDisk {
     fn poll(&mut self, now: Duration) {
         self.now = now;
         while self.get_next_deadline().is_some_and(|deadline| deadline <= now)
-            && let Some((_, pending)) = self.pending.pop_first()
+            && let Some((_, (tag, pending))) = self.pending.pop_first()
         {
-            let result = self.execute(pending.request, pending.start_number);
-            self.completions.push_back((pending.tag, result));
+            let result = match pending {
+                PendingRequest::Started { request, start_number } => {
+                    self.execute(request, start_number)
+                }
+                PendingRequest::Executed(result) => result,
+            };
+            self.completions.push_back((tag, result));
         }
     }
 

@@ -10,7 +10,7 @@ use qvol_core::{
 use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::{RangeMap, RangeSet};
 
-use crate::harness::{Harness, build_data, build_entry, build_write, build_zero};
+use crate::harness::{FIRST, Harness, build_data, build_entry, build_write, build_zero};
 
 /// A little more than two extents of the table.
 const VOLUME_BLOCKS: u64 = 34_000;
@@ -349,4 +349,24 @@ fn state_after_a_crash_is_a_prefix_of_the_mutations() {
 #[test]
 fn running_out_of_space_loses_and_damages_nothing() {
     run_seeds(true);
+}
+
+#[test]
+fn slow_read_of_the_table_does_not_cache_a_page_that_a_sweep_replaced() {
+    // Every other read sees the data at its start, so in one round the last read returns old data.
+    for earlier_read_count in 0..2 {
+        let mut harness = Harness::create(EngineOptions::for_simulation());
+        harness.write(FIRST, 0..2, 1);
+        harness.checkpoint();
+        let mut harness = harness.restart(|_| {});
+        harness.write(FIRST, 0..1, 2);
+        let delay = Duration::from_secs(5);
+        harness.get_disk_mut().set_latency(delay, delay);
+        (0..=earlier_read_count)
+            .for_each(|token| harness.start_query(token, FIRST, Query::Blocks(1..2)));
+        harness.get_disk_mut().set_latency(Duration::ZERO, Duration::ZERO);
+        harness.run_until(|harness| harness.results.len() as u64 > earlier_read_count);
+        assert_eq!(harness.get_backlog_bytes(), 0);
+        harness.assert_data(FIRST, 0..1, 2);
+    }
 }

@@ -109,7 +109,7 @@ impl<D: Disk> Engine<D> {
     /// Returns the weight at which a generation is closed. While one is swept, the WAL has room
     /// for the next and for half of a third.
     pub(super) fn get_generation_weight(&self) -> u64 {
-        self.wal.get_capacity() * 2 / 5
+        self.wal.get_capacity() * 3 / 8
     }
 
     pub(super) fn get_open_weight(&self) -> u64 {

@@ -85,21 +85,24 @@ impl<D: Disk> Engine<D> {
         });
     }
 
-    /// Returns the free bytes of the WAL, less the unswept part of the running checkpoint.
+    /// Returns the free bytes of the WAL, less the unswept part of the running checkpoint and a
+    /// sixteenth that is kept for slow syncs and for the first writes after a restart.
     ///
     /// A checkpoint frees its part of the WAL all at once. This measure changes smoothly instead.
     pub(super) fn get_headroom(&self) -> Option<f64> {
         let withheld =
             self.get_generation_weight() as f64 * self.checkpointer.get_unswept_fraction()?;
         let used = self.wal.started_weight - self.checkpointer.checkpointed_weight;
-        Some(self.wal.get_capacity() as f64 - used as f64 - withheld)
+        Some(self.wal.get_capacity() as f64 * 15.0 / 16.0 - used as f64 - withheld)
     }
 
     /// Returns how long a batch of `weight` holds up the next one. The rate of writers that outrun
     /// the sweep falls with the headroom until it matches the sweep's, so they never stall.
     fn get_batch_delay(&self, weight: u64) -> Duration {
+        // At this floor the last sixteenth of the WAL lasts for 32 times `PACING_TIME`.
+        let min_headroom = self.wal.get_capacity() as f64 / 512.0;
         self.get_headroom().map_or(Duration::ZERO, |headroom| {
-            PACING_TIME.mul_f64(weight as f64 / headroom.max(1.0)).min(MAX_BATCH_DELAY)
+            PACING_TIME.mul_f64(weight as f64 / headroom.max(min_headroom)).min(MAX_BATCH_DELAY)
         })
     }
 

@@ -1,0 +1,79 @@
+# CPU and latency of the data path, outside the storage engine
+
+The goals: under 49 µs of CPU for a durable 4 KiB write on all three nodes together, about 500 µs at
+depth 1, 200k zipf reads a second, and the least CPU at a rate where nothing batches.
+
+"Quiet" figures are from an otherwise idle 32-core EPYC VM with all replicas on its one disk:
+`benchmarks/compare --seconds 3 --volume-mib 128`, variants alternating, three rounds, data
+verified. Runs this short compare variants; they are not sustained figures. "Shared" figures are from
+the same kind of VM at a load average of 5 to 80, where only shares of a profile repeat.
+
+## Roofline (shared, load average 8)
+
+| Primitive | Cost |
+|---|---|
+| An empty system call | 0.2 µs |
+| Sleep in `epoll_wait`, wake, read 4 KiB, reply: Unix / TCP | 26 to 31 / 31 to 36 µs of CPU; round trip 65 to 100 µs |
+| Write and read without a wake-up, 4 KiB: Unix / TCP | 3.4 / 8.0 µs |
+| The same, 64 KiB | 11 / 15 µs |
+| Direct 8 KiB write / with `fdatasync` | 31 / 48 µs of CPU; 84 / 169 µs elapsed |
+| AES-128-GCM, from its share of the 1 MiB profile | 5.8 GB/s, so 0.7 µs a block |
+
+In this VM a wake-up costs about 25 µs, as much as 125 system calls or 35 encryptions of a block.
+
+- **Batched**, a write needs four AES passes (2.8 µs) and three socket transfers (2.5 µs), plus the
+  disk's share. Measured: 36 µs, with 0.06 sleeps a write. About half is the kernel, and most of that
+  is block I/O. In user space no function of ours reaches 2%.
+- **Unbatched**, a write needs eight wake-ups: the request, two appends, three disk completions and
+  two acknowledgements. With three disk submissions (25 µs each) and five sends (12 µs each) that is
+  335 µs. Measured at 2,000 writes a second on six nodes: 448 µs (431 to 449), of which about 20 is
+  the six nodes' idle cost. At depth 1, 6.7 sleeps were counted for each write.
+- **Depth 1** needs fio's own round trip (152 µs against a null server), one between peers (80 µs),
+  and a durable write (169 µs, plus two wake-ups), so about 450 µs. Measured: 539 µs (507 to 541).
+
+## Changes, each by itself (quiet; median and range)
+
+| Change | Before | After | Decision |
+|---|---|---|---|
+| Send to peers before the local disk submission: depth 1 | 573 µs (515 to 620) | 539 µs (507 to 541) | Kept. The ranges overlap; the medians differ by about one submission |
+| mimalloc: zipf writes a second | 60.2k (59.5 to 60.7) | 61.6k (60.3 to 61.9) | Rejected |
+| mimalloc: CPU for each | 36 µs (35 to 36) | 34 µs (33 to 35) | |
+| mimalloc: zipf reads a second | 248k (196 to 253) | 264k (210 to 267) | |
+| Fat LTO, one codegen unit: zipf writes | 60.2k, 36 µs | 60.3k (54.6 to 65.7), 34 µs (33 to 38) | Rejected |
+| Fat LTO, one codegen unit: zipf reads | 248k | 276k (233 to 285) | |
+| At least 150 µs between iterations: CPU at 2,000 a second | 448 µs | 526 µs (508 to 594) | Rejected |
+| The same: depth 1 | 539 µs | 848 µs (833 to 924) | |
+
+**mimalloc** halves the allocator's share of the write profile (8.7% to 4.2%, shared). But a node that
+has gone idle after load keeps 35 MiB of anonymous memory instead of 12, against a budget of 64 MiB
+for everything, and the unbatched shape that hosts really see is not allocator-bound.
+
+**Fat LTO** gives 11% on cached reads, which are past their target, and nothing certain on writes. It
+serializes the last step of the build that every new user waits for. A packager can set
+`CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
+
+**Coalescing wake-ups** was the wrong guess. The idea was that of interrupt moderation: sleep until
+150 µs after the previous iteration began, and handle several events at once. But the events of one
+write are a disk write apart, so the sleep usually ends before the next event and is itself one more
+wake-up. With all six hosts at 2,000 a second (shared), gaps of 100 and 250 µs gained nothing either:
+250 µs of CPU against 222, within the noise. Group commit already coalesces as the disk gets busy.
+
+## Built in from the start, so not measured separately
+
+- A short read counts as a drained socket, which saves the read that returns `EAGAIN`.
+- A client socket is watched for room only while it is full. A Unix socket that is always watched
+  wakes the loop whenever the client reads a reply.
+- Each iteration makes one write for each connection. Replies under 32 KiB are copied into one
+  buffer; larger data is passed to `sendmsg` by reference.
+- A large write is received straight into its final buffer. A small one is copied out of the input
+  buffer, so that a block which waits for a quorum does not pin 128 KiB.
+
+## Not built
+
+- Sockets on io_uring. A write at depth 1 makes about 25 system calls on all nodes, whose entry costs
+  5 µs of 450. The wake-ups would remain.
+- Delaying the third replica to save two wake-ups. At 133 writes a second for each volume, it would
+  have to lag by 50 ms before it had anything to batch, and could no longer hide a slow disk.
+- Encrypting and sending on other threads. For 1 MiB writes the controller's thread spends 37% in
+  `send` and 20% in AES, about 1.9 ms for each MiB in all, which caps one node near 500 MiB/s. Two
+  copies at that rate nearly fill a 10 Gb link.

@@ -20,6 +20,7 @@ def run_command(
     *command: object,
     environment: Mapping[str, str] | None = None,
     timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
+    input_text: str = "",
 ) -> str:
     """Return the standard output of a command that must succeed."""
     words = [str(word) for word in command]
@@ -27,7 +28,7 @@ def run_command(
         result = subprocess.run(
             words,
             env={**os.environ, **(environment or {})},
-            stdin=subprocess.DEVNULL,
+            input=input_text,
             capture_output=True,
             text=True,
             timeout=timeout_seconds,

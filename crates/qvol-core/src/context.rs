@@ -81,6 +81,10 @@ impl Context {
         self.now.saturating_sub(since)
     }
 
+    pub fn is_replacement_suspended(&self) -> bool {
+        self.peers.is_replacement_suspended(self.now, self.settings.replace_delay)
+    }
+
     pub fn draw_jitter(&mut self, max_jitter: Duration) -> Duration {
         Duration::from_micros(self.rng.u64(..=max_jitter.as_micros() as u64))
     }

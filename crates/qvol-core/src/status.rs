@@ -20,7 +20,7 @@ pub struct HostStatus {
     /// Volumes that this node knows to be deleted or superseded by a recovery.
     pub deleted_volumes: Vec<VolumeId>,
     pub resync_limits: ResyncLimits,
-    /// So many peers are down that absence starts no replacement.
+    /// So many peers are down, or were within `replace_delay`, that absence starts no replacement.
     pub is_replacement_suspended: bool,
     pub counters: Counters,
 }

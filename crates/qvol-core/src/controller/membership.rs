@@ -168,10 +168,7 @@ impl Controller {
             let is_due = |follower: &&Follower| {
                 Self::is_absent(follower, context, context.settings.replace_delay)
             };
-            self.followers
-                .iter()
-                .find(is_due)
-                .filter(|_| !context.peers.is_mass_outage(context.now))
+            self.followers.iter().find(is_due).filter(|_| !context.is_replacement_suspended())
         };
         let outgoing = lost.or_else(absent).map(|follower| follower.member);
         if outgoing.is_none() && self.config.voters.len() >= REPLICA_COUNT {

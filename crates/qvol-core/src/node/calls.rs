@@ -151,7 +151,7 @@ impl<S: Storage> Node<S> {
             attachments: self.frontend.list_statuses(context),
             deleted_volumes: self.replicas.list_deleted_volumes(),
             resync_limits: self.replicas.get_resync_limits(context),
-            is_replacement_suspended: context.peers.is_mass_outage(context.now),
+            is_replacement_suspended: context.is_replacement_suspended(),
             counters: context.counters.clone(),
         })
     }

@@ -36,6 +36,9 @@ struct Head {
     revision: Revision,
     token: u64,
 }
+/// Holds a fleet's first full syncs to 100,000 keys a second, within [`MAX_FULL_SYNC_SPREAD`].
+const FULL_SYNC_SPREAD_PER_KEY: Duration = Duration::from_micros(10);
+const MAX_FULL_SYNC_SPREAD: Duration = Duration::from_secs(600);
 
 /// How far the node's catalog has followed the store.
 #[derive(Clone, Copy)]
@@ -61,6 +64,8 @@ pub(super) struct SyncState {
     host_count: usize,
     /// `None` until the first full sync of `history`.
     cursor: Option<Cursor>,
+    /// When polling starts the first full sync of `history`. Chosen once that is possible.
+    first_full_sync_time: Option<Duration>,
     /// Shared with the node, unless that has taken a peer's copy instead.
     applied_volumes: Arc<BTreeMap<String, VolumeLocation>>,
     retained_names: BTreeSet<String>,
@@ -98,12 +103,12 @@ impl SyncState {
 pub(super) async fn run_polling(context: &Rc<Context>) {
     let io = &context.io;
     let (mut reporter, mut election) = (Reporter::default(), Election::default());
-    // A fleet that starts at once spreads its full syncs over one interval.
+    // A fleet that starts at once spreads its polls over one interval.
     let _ = read_local_catalog(context).await;
     let spread = context.sync.borrow().get_poll_interval() - MIN_POLL_INTERVAL;
     io.sleep(io.generate_jitter(spread)).await;
     loop {
-        let is_available = refresh(context).await.is_ok();
+        let is_available = poll_store(context, true).await.is_ok();
         election.advance(context, is_available).await;
         if is_available && let Err(error) = reporter.report_if_due(context).await {
             tracing::debug!(%error, "the host's report failed and will be retried");
@@ -121,6 +126,10 @@ pub(super) async fn run_polling(context: &Rc<Context>) {
 
 /// Returns once a poll that started after this call has succeeded, or this call's own has failed.
 pub(super) async fn refresh(context: &Context) -> Result<(), Failure> {
+    poll_store(context, false).await
+}
+
+async fn poll_store(context: &Context, is_background: bool) -> Result<(), Failure> {
     let earlier_poll_count = context.sync.borrow().started_poll_count;
     let _lock = context.sync_lock.lock().await;
     if context.sync.borrow().last_successful_poll > earlier_poll_count {
@@ -131,11 +140,32 @@ pub(super) async fn refresh(context: &Context) -> Result<(), Failure> {
     let head = poll_identity(context).await?;
     // Until the repair ends, the node's cache is newer than the store.
     if context.sync.borrow().is_repaired {
+        if is_background && is_full_sync_deferred(context, &catalog) {
+            return Ok(());
+        }
         update_local_catalog(context, catalog, head).await?;
     }
     let mut state = context.sync.borrow_mut();
     state.last_successful_poll = state.started_poll_count;
     Ok(())
+}
+
+/// Every host reads the whole catalog after a restart. All at once, they would time out on a
+/// contended store, start again and never report, so each waits a random time with its cached copy.
+fn is_full_sync_deferred(context: &Context, cached: &CatalogSnapshot) -> bool {
+    let now = context.io.get_time();
+    let mut state = context.sync.borrow_mut();
+    if state.cursor.is_some() || state.is_leader() {
+        return false;
+    }
+    let key_count = u32::try_from(cached.hosts.len() * cached.volumes.len()).unwrap_or(u32::MAX);
+    let spread = (FULL_SYNC_SPREAD_PER_KEY * key_count).min(MAX_FULL_SYNC_SPREAD);
+    if spread < state.get_poll_interval() {
+        return false;
+    }
+    now < *state
+        .first_full_sync_time
+        .get_or_insert_with(|| now + context.io.generate_jitter(spread))
 }
 
 async fn read_local_catalog(context: &Context) -> Result<CatalogSnapshot, Failure> {
@@ -169,6 +199,7 @@ async fn poll_identity(context: &Context) -> Result<Head, StoreError> {
             if history > 0 && head.revision > 0 && (is_continuous || history > state.history) {
                 if !is_continuous {
                     (state.cursor, state.head_revision) = (None, 0);
+                    state.first_full_sync_time = None;
                     context.survey.borrow_mut().reset();
                 }
                 state.history = history;

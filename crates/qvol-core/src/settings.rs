@@ -46,7 +46,7 @@ pub struct ResyncLimits {
 
 impl Default for ResyncLimits {
     fn default() -> Self {
-        Self { concurrency: 4, max_rate: ByteSize::mib(300), min_rate: ByteSize::mib(16) }
+        Self { concurrency: 4, max_rate: ByteSize::mib(500), min_rate: ByteSize::mib(16) }
     }
 }
 

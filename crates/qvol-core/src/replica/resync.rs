@@ -12,8 +12,9 @@ use crate::{
     ResyncOrder, ResyncStatus, Storage, context::Context, timing::from_millis,
 };
 
-/// About 1 ms of a 10 Gb link: large enough to be efficient, small enough not to delay a guest.
-pub(super) const CHUNK_BYTES: u32 = 1 << 20;
+/// A guest's write can wait for one chunk on the event loop and one on the disk. At 1 MiB that
+/// doubles its p99, and the throttle backs off (`journal/fleet-simulation.md`).
+pub(super) const CHUNK_BYTES: u32 = 256 << 10;
 /// A chunk can wait behind others at a source that is throttled to its minimum rate.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = from_millis(100);

@@ -4,11 +4,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use rangemap::RangeSet;
 
-use super::{ReplicaSet, disk::QueryOwner, resync::CHUNK_BYTES, throttle::ByteBudget};
+use super::{ReplicaSet, disk::QueryOwner, throttle::ByteBudget};
 use crate::{
     BLOCK_BYTES, BlockRun, Query, QueryResult, ReplicaId, Storage, StorageError, context::Context,
 };
 
+/// The background scrub reads at most one chunk in each slow tick.
+const CHUNK_BYTES: u32 = 1 << 20;
 /// The pause before each pass. It keeps the scrubber out of a boot storm, and small hosts idle.
 const PASS_DELAY: Duration = Duration::from_secs(300);
 /// The time that repairs get before their chunk is scanned again.

@@ -60,7 +60,7 @@ struct ResyncLimitsArgs {
     /// Resyncs that run at once on each host
     #[arg(long, value_name = "COUNT")]
     concurrency: Option<u32>,
-    /// Bytes a second while guest latency is normal, such as 300MiB
+    /// Bytes a second while guest latency is normal, such as 500MiB
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     max_rate: Option<u64>,
     /// Bytes a second below which the rate never backs off

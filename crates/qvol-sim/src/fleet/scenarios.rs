@@ -23,6 +23,8 @@ const REPLACE_DELAY: Duration = Duration::from_secs(8);
 const HERD_STALE_BYTES: u64 = 64 << 20;
 const MAX_WRITABLE_MILLIS: f64 = 5000.0;
 const MAX_STALL_MILLIS: f64 = 100.0;
+/// The target for bystanders, which the control must miss.
+const MAX_P99_RATIO: f64 = 2.0;
 
 /// Returns a fleet under load whose store is down.
 fn start_fleet(options: &FleetOptions, settings: Settings) -> Fleet {
@@ -203,10 +205,10 @@ pub(super) fn run_herd(options: &FleetOptions, report: &mut Report, has_limits: 
     let ratio = herd.get_milliseconds(0.99) / quiet.get_milliseconds(0.99);
     if has_limits {
         report.add_distribution("bystander latency", &herd, MAX_STALL_MILLIS);
-        report.add_at_most("bystander p99 over quiet p99", ratio, 2.0);
+        report.add_at_most("bystander p99 over quiet p99", ratio, MAX_P99_RATIO);
     } else {
         report.add_distribution("bystander latency", &herd, f64::INFINITY);
-        report.add_at_least("control: bystander p99 over quiet p99", ratio, 4.0);
+        report.add_at_least("control: bystander p99 over quiet p99", ratio, MAX_P99_RATIO);
     }
     fleet
 }

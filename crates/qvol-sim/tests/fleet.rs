@@ -1,0 +1,45 @@
+//! The fleet's targets, on 24 hosts. Every scenario also checks its data.
+
+use qvol_sim::{FleetOptions, Report, Scenario};
+
+fn run_scenario(scenario: Scenario) -> Report {
+    let options =
+        FleetOptions { host_count: 24, rack_count: 12, write_rate: 100, rebuild_gb: 1, seed: 0 };
+    let report = scenario.run(&options);
+    assert!(!report.has_missed_target(), "{scenario:?}\n{report}");
+    report
+}
+
+#[test]
+fn volumes_and_status_recover_from_power_loss() {
+    run_scenario(Scenario::PowerLoss);
+}
+
+#[test]
+fn resync_admission_protects_bystanders() {
+    let get_p99 =
+        |scenario| run_scenario(scenario).get_value("bystander latency, p99 (ms)").unwrap();
+    let (limited, unlimited) = (get_p99(Scenario::Herd), get_p99(Scenario::UnlimitedHerd));
+    assert!(
+        unlimited >= 2.0 * limited,
+        "p99 is {limited} ms with admission, {unlimited} ms without"
+    );
+}
+
+#[test]
+fn mass_outage_and_its_end_start_no_replacement() {
+    run_scenario(Scenario::Outage);
+}
+
+#[test]
+fn lost_host_is_rebuilt_across_many_hosts() {
+    let report = run_scenario(Scenario::LostHost);
+    for name in ["source hosts", "target hosts"] {
+        assert!(report.get_value(name) >= Some(12.0), "{report}");
+    }
+}
+
+#[test]
+fn stale_majority_is_writable_before_its_resync() {
+    run_scenario(Scenario::StaleMajority);
+}

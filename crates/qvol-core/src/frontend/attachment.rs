@@ -148,19 +148,26 @@ impl Attachment {
     /// Fails the open connections, and returns those whose handshake must look the name up again.
     pub fn handle_deletion(&mut self, context: &mut Context) -> Vec<(ConnectionId, ClientId)> {
         Arc::make_mut(&mut self.config).is_deleted = true;
-        self.fail_connections(context, IoError::Deleted);
+        self.fail_connections(context, IoError::Deleted, |_, _| true);
         let opening =
             self.connections.extract_if(.., |_, connection| connection.opening_since.is_some());
         opening.map(|(id, connection)| (id, connection.client)).collect()
     }
 
-    fn fail_connections(&mut self, context: &mut Context, error: IoError) {
-        self.queue.fail_all(context, error);
-        for connection in
-            self.connections.values_mut().filter(|connection| connection.opening_since.is_none())
-        {
-            connection.error = Some(error);
+    /// `must_fail` has to hold for every connection with an unanswered write.
+    fn fail_connections(
+        &mut self,
+        context: &mut Context,
+        error: IoError,
+        must_fail: impl Fn(&ConnectionId, &Connection) -> bool,
+    ) {
+        for (id, connection) in &mut self.connections {
+            if connection.opening_since.is_none() && must_fail(id, connection) {
+                connection.error = Some(error);
+                self.queue.fail_connection(context, *id, error);
+            }
         }
+        self.queue.abandon_writes();
     }
 
     /// Takes a message from the controller. `preferred` is the node that should run the controller.
@@ -211,9 +218,13 @@ impl Attachment {
                 if self.writer_state == WriterState::Writer {
                     tracing::warn!(
                         volume = config.name,
-                        "another writer displaced this attachment; its requests fail"
+                        "another writer displaced this attachment; its writing clients' requests fail"
                     );
-                    self.fail_connections(context, IoError::NotWriter);
+                    // Other clients that only read are not superseded.
+                    let writers = self.queue.list_writing_connections();
+                    self.fail_connections(context, IoError::NotWriter, |id, connection| {
+                        connection.may_write || writers.contains(id)
+                    });
                 }
                 // Under a new id, no delayed request of the old attachment is ever admitted again.
                 self.id = allocate_id(context);

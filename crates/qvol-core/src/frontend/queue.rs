@@ -1,7 +1,7 @@
 //! Holds an attachment's requests until they are answered, and retries them across controllers.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -269,13 +269,29 @@ impl RequestQueue {
         }
     }
 
-    /// Fails every request. What is in flight is never sent again.
-    pub fn fail_all(&mut self, context: &mut Context, error: IoError) {
-        let old = std::mem::take(self);
-        (self.read_count, self.write_count) = (old.read_count, old.write_count);
-        for Request { connection, cookie, .. } in old.requests.into_values() {
+    pub fn fail_connection(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        error: IoError,
+    ) {
+        for request in self.requests.values().filter(|request| request.connection == connection) {
+            let cookie = request.cookie;
             context.events.push_back(Event::Completed { connection, cookie, result: Err(error) });
         }
+        self.remove_connection(connection);
+    }
+
+    /// The writes in flight are never sent again.
+    pub fn abandon_writes(&mut self) {
+        self.writes.clear();
+        self.write_bytes = 0;
+    }
+
+    /// Returns the connections that have a write queued or in flight.
+    pub fn list_writing_connections(&self) -> BTreeSet<ConnectionId> {
+        let in_flight = self.writes.values().map(|sent| sent.piece.connection);
+        self.list_waiting_writers().chain(in_flight).collect()
     }
 
     /// Forgets the connection's requests. Its writes in flight go on until their outcome is known.

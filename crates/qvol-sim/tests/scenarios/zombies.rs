@@ -100,6 +100,23 @@ fn a_client_that_was_replaced_elsewhere_gets_errors_on_the_zombie() {
 }
 
 #[test]
+fn a_reader_on_the_frontend_of_a_displaced_writer_continues() {
+    run_scenario(|cluster| {
+        cluster.attach_writer(A);
+        let reader = cluster.connect(A);
+        let isolation = cluster.partition(&[A], ANY);
+        let pending_read = cluster.start_read(reader, Y);
+        let client = cluster.attach_writer(B);
+        let value = cluster.write(client, X);
+
+        cluster.remove_rules(&isolation);
+        cluster.finish_read(pending_read);
+        cluster.run_for(from_millis(2000));
+        assert_eq!(cluster.read(reader, X), value);
+    });
+}
+
+#[test]
 fn a_superseded_client_that_reconnects_and_resends_stays_fenced() {
     run_scenario(|cluster| {
         let (old_client, client, values) = supersede_client_on_a(cluster);

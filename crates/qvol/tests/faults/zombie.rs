@@ -86,7 +86,7 @@ impl Zombie {
         let old_counts = count_rejections();
         scenario.apply("resume", &["node1"]);
         wait_until("a replica rejects the zombie's entries", || count_rejections() != old_counts);
-        // A displaced attachment fails its reads too.
+        // The reader is the same client as the displaced writer, so its reads fail too.
         slow_reader.stop(RECOVERY_LIMIT).unwrap();
         scenario
     }

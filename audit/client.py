@@ -1,11 +1,15 @@
 """One NBD client that reconnects, and records each request and reply."""
 
 import errno
+import socket
+import subprocess
+import sys
 import time
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import parse_qs, unquote, urlparse
 
 import nbd
 from history import HistoryWriter
@@ -14,6 +18,13 @@ from workload import Volume
 
 QUEUE_DEPTH = 16
 RECONNECT_SECONDS = 0.1
+# Connects the inherited socket, reports that, and lives until its standard input closes.
+CONNECT_SCRIPT = """import socket, sys
+with socket.socket(fileno=int(sys.argv[1])) as connection:
+    connection.connect_ex(sys.argv[2])
+print(flush=True)
+sys.stdin.read()
+"""
 
 
 @dataclass
@@ -52,6 +63,7 @@ class Client:
         self.options = options
         self.is_generating = True
         self.handle: Any = None
+        self.peer_process: subprocess.Popen[bytes] | None = None
         self.connect_time = 0.0
         self.next_request_time = 0.0
         self.requests: dict[int, Request] = {}
@@ -76,8 +88,7 @@ class Client:
             if self.handle is None:
                 if now - self.connect_time > RECONNECT_SECONDS:
                     self.connect_time = now
-                    self.handle = nbd.NBD()
-                    self.handle.aio_connect_uri(self.uri)
+                    self.connect()
                 return
             if is_readable:
                 self.handle.aio_notify_read()
@@ -98,6 +109,32 @@ class Client:
         except nbd.Error:
             self.disconnect()
 
+    def connect(self) -> None:
+        self.handle = nbd.NBD()
+        uri = urlparse(self.uri)
+        if uri.scheme != "nbd+unix":
+            self.handle.aio_connect_uri(self.uri)
+            return
+        # On a Unix socket a client is the process that connected, so each needs its own.
+        with socket.socket(socket.AF_UNIX) as connection:
+            descriptor = connection.fileno()
+            self.peer_process = subprocess.Popen(
+                [
+                    sys.executable,
+                    "-c",
+                    CONNECT_SCRIPT,
+                    str(descriptor),
+                    *parse_qs(uri.query)["socket"],
+                ],
+                pass_fds=[descriptor],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+            assert self.peer_process.stdout
+            self.peer_process.stdout.readline()
+            self.handle.set_export_name(unquote(uri.path[1:]))
+            self.handle.aio_connect_socket(connection.detach())
+
     def has_timed_out(self, now: float) -> bool:
         start_time = self.connect_time if self.handle.aio_is_connecting() else now
         start_time = next((r.start_time for r in self.requests.values()), start_time)
@@ -106,6 +143,9 @@ class Client:
     def disconnect(self) -> None:
         self.record_completions()
         self.handle = None
+        if self.peer_process:
+            self.peer_process.communicate()
+            self.peer_process = None
         self.completions = [
             (request_id, errno.ENOTCONN) for request_id in self.requests
         ]

@@ -94,11 +94,11 @@ class Cluster:
         return GROUP_IDS[frontend] if self.network else None
 
     def get_socket(self, frontend: str) -> str:
-        if frontend in NODES:
-            return str(self.nodes[frontend]["nbd_socket"])
         return str(self.directory / f"{frontend}.sock")
 
     def get_uri(self, frontend: str, export: str) -> str:
+        if frontend in NODES:
+            return f"nbd://{self.nodes[frontend]['nbd_address']}/{export}"
         return f"nbd+unix:///{export}?socket={self.get_socket(frontend)}"
 
     def get_volume(self, name: str) -> Any:

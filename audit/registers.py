@@ -8,7 +8,7 @@ a newer one that has begun.
 
 from bisect import bisect_left
 
-from sectors import ZERO
+from sectors import SECTORS_PER_BLOCK, ZERO
 
 
 class Registers:
@@ -36,6 +36,7 @@ class Registers:
         self, sectors: range, floors: list[int], runs: list[list[int]]
     ) -> str | None:
         """Returns the first violation, given the `floors` from the read's start."""
+        self.raise_block_floors(sectors, floors, runs)
         values = (value for value, count in runs for _ in range(count))
         for sector, floor, value in zip(sectors, floors, values, strict=True):
             write_id = value
@@ -50,3 +51,20 @@ class Registers:
                 return f"sector {sector} holds write {write_id}, but {floor} had replaced it"
             self.floors[sector] = max(self.floors[sector], write_id)
         return None
+
+    def raise_block_floors(
+        self, sectors: range, floors: list[int], runs: list[list[int]]
+    ) -> None:
+        """Blocks are atomic: a write that is read has reached all its sectors in that block."""
+        start = sectors.start
+        for value, count in runs:
+            stop = start + count
+            before = range(start - start % SECTORS_PER_BLOCK, start)
+            after = range(stop, stop + -stop % SECTORS_PER_BLOCK)
+            for sector in (*before, *after):
+                if sector in self.written_sectors.get(value, ()):
+                    self.floors[sector] = max(self.floors[sector], value)
+                    if sector in sectors:
+                        index = sector - sectors.start
+                        floors[index] = max(floors[index], value)
+            start = stop

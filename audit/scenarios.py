@@ -5,7 +5,7 @@ import subprocess
 import time
 from collections.abc import Callable
 
-from cluster import FRONTENDS, NODES, CommandError
+from cluster import FRONTENDS, NODES
 from nemesis import PROGRESS_TIMEOUT_SECONDS, Nemesis
 
 
@@ -38,26 +38,39 @@ def kill_all_nodes(nemesis: Nemesis, volume: str) -> None:
     nemesis.hold_faults(1)
 
 
-def wipe_replica(nemesis: Nemesis, volume: str) -> None:
-    """Loses a disk along with the controller, while the third member may be stale."""
-    members = nemesis.list_members(volume)
-    victim = next(n for n in members if n in nemesis.killable_nodes)
-    stale = next(n for n in members if n != victim)
+def replace_disk(
+    nemesis: Nemesis, volume: str, victim: str, replace: Callable[[], object]
+) -> None:
+    """Leaves acknowledged writes on one member only, which returns last."""
+    stale, survivor = (n for n in nemesis.list_members(volume) if n != victim)
     nemesis.inject_fault([stale], "pause")
     nemesis.hold_faults(1)
-    controller = nemesis.statuses[volume]["controller"]
-    targets = {victim, controller} & set(nemesis.killable_nodes) - {stale}
-    nemesis.inject_fault(sorted(targets), "kill")
-    nemesis.log_note(f"  wipe {victim}")
-    nemesis.cluster.run_command("dev", "node", "wipe", victim)
+    nemesis.inject_fault([victim], "kill")
+    nemesis.inject_fault([survivor])
+    replace()
     nemesis.impaired_nodes.add(victim)
-    # The empty node returns first, and must not form a majority with the stale one.
+    nemesis.recorder.append_event("no_majority", [volume])
     nemesis.end_fault([victim, stale])
-    nemesis.hold_faults(2)
+    time.sleep(nemesis.generator.uniform(1.5, 3))
+    nemesis.recorder.append_event("no_majority", [])
+    nemesis.end_fault([survivor])
+    nemesis.hold_faults(0)
+
+
+def wipe_replica(nemesis: Nemesis, volume: str) -> None:
+    victim = next(
+        n for n in nemesis.list_members(volume) if n in nemesis.killable_nodes
+    )
+    replace_disk(
+        nemesis,
+        volume,
+        victim,
+        lambda: nemesis.cluster.run_command("dev", "node", "wipe", victim),
+    )
 
 
 def roll_back_replica(nemesis: Nemesis, volume: str) -> None:
-    """Restores an old copy of a disk. Its peers keep running, as witnesses."""
+    """Restores a copy of a disk from before a restart that its peers have witnessed."""
     victim = next(
         n for n in nemesis.list_members(volume) if n in nemesis.killable_nodes
     )
@@ -65,32 +78,63 @@ def roll_back_replica(nemesis: Nemesis, volume: str) -> None:
     copy_directory = f"{data_directory}.copy"
     nemesis.inject_fault([victim], "kill")
     subprocess.run(["cp", "-a", data_directory, copy_directory], check=True)
-    nemesis.end_fault([victim])
-    nemesis.wait_for_health()
-    nemesis.hold_faults(2)
-    nemesis.inject_fault([victim], "kill")
-    nemesis.log_note(f"  roll back {victim}")
-    shutil.rmtree(data_directory)
-    shutil.move(copy_directory, data_directory)
-    nemesis.end_fault([victim])
-    nemesis.hold_faults(1)
+    nemesis.restore_cluster()
+    time.sleep(1)
+
+    def restore_copy() -> None:
+        shutil.rmtree(data_directory)
+        shutil.move(copy_directory, data_directory)
+
+    if victim in nemesis.members[volume]:
+        replace_disk(nemesis, volume, victim, restore_copy)
+    else:
+        shutil.rmtree(copy_directory)
 
 
-def interrupt_move(nemesis: Nemesis, volume: str) -> None:
+def overlap_faults(nemesis: Nemesis, volume: str) -> None:
+    """Starts and ends faults during a move, too fast for any recovery to finish."""
+    start_move(nemesis, volume)
+    nemesis.impaired_nodes.update(NODES)
+    for _ in range(12):
+        frontend = nemesis.generator.choice(FRONTENDS)
+        if frontend in nemesis.faults:
+            nemesis.end_fault([frontend])
+        else:
+            if len(nemesis.faults) > 1:
+                nemesis.end_fault([next(iter(nemesis.faults))])
+            nemesis.inject_fault([frontend])
+        time.sleep(nemesis.generator.expovariate(3))
+
+
+def move_clients(nemesis: Nemesis, volume: str) -> None:
+    """Clients close with requests in flight, and open the volume elsewhere during a fault."""
+    controller = nemesis.statuses[volume]["controller"]
+    clients = [c for c in nemesis.recorder.clients if c.volume.name == volume]
+    for client in clients:
+        nemesis.recorder.close_client(client)
+    nemesis.inject_fault([controller])
+    frontends = nemesis.generator.sample(
+        [f for f in FRONTENDS if f != controller], len(clients)
+    )
+    for client, frontend in zip(clients, frontends):
+        nemesis.open_client(volume, frontend, client.is_writer)
+    nemesis.hold_faults(0)
+
+
+def start_move(nemesis: Nemesis, volume: str) -> list[str]:
     source, target = nemesis.list_members(volume)[0], nemesis.choose_non_member(volume)
     nemesis.log_note(f"  move from {source} to {target}")
     nemesis.members[volume].add(target)
-    try:
-        nemesis.cluster.run_command(
-            "volume", "move", volume, "--from", source, "--to", target, "--no-wait"
-        )
-    except CommandError as error:
-        nemesis.log_note(f"  {error}")
-    for _ in range(2):
-        time.sleep(nemesis.generator.uniform(0, 0.3))
-        victim = nemesis.generator.choice(
-            [nemesis.statuses[volume]["controller"], source, target]
-        )
+    nemesis.cluster.run_command(
+        "volume", "move", volume, "--from", source, "--to", target, "--no-wait"
+    )
+    return [source, target]
+
+
+def interrupt_move(nemesis: Nemesis, volume: str) -> None:
+    nodes = [nemesis.statuses[volume]["controller"], *start_move(nemesis, volume)]
+    for victim in nemesis.generator.choices(nodes, k=2):
+        time.sleep(nemesis.generator.uniform(0, 0.2))
         nemesis.inject_fault([victim])
         nemesis.hold_faults(1)
         nemesis.end_fault([victim])
@@ -100,8 +144,7 @@ def displace_writer(nemesis: Nemesis, volume: str) -> None:
     """A guest starts elsewhere while the old one's frontend is silent, with writes in flight."""
     recorder, zombie = nemesis.recorder, nemesis.writers[volume]
     frontend = nemesis.frontends[zombie]
-    can_isolate = nemesis.cluster.network and nemesis.generator.random() < 0.5
-    nemesis.inject_fault([frontend], "isolate" if can_isolate else "pause")
+    nemesis.inject_fault([frontend])
     time.sleep(0.1)
     with recorder.lock:
         zombie.is_generating = False
@@ -153,6 +196,8 @@ PROCESS_SCENARIOS: list[Scenario] = [
     wipe_replica,
     roll_back_replica,
     interrupt_move,
+    overlap_faults,
+    move_clients,
     displace_writer,
 ]
 NETWORK_SCENARIOS: list[Scenario] = [partition_nodes, cut_one_link]

@@ -28,8 +28,7 @@ class Volume:
 
     def choose_write(self) -> tuple[str, range]:
         (kind,) = self.generator.choices(("write", "zero", "trim"), (90, 5, 5))
-        # NBD lets a server ignore the partial blocks of a trim.
-        is_aligned = kind == "trim" or self.generator.random() < 0.6
+        is_aligned = self.generator.random() < 0.6
         sectors = self.choose_sectors(SECTORS_PER_BLOCK if is_aligned else 1)
         self.recent_writes.append(sectors)
         return kind, sectors

@@ -4,6 +4,7 @@ import errno
 import unittest
 
 from checker import Checker
+from registers import Registers
 from sectors import CORRUPT, ZERO, decode_sectors, encode_sectors
 
 
@@ -177,3 +178,11 @@ class CheckerTest(unittest.TestCase):
         )
         self.assertEqual(decode_sectors(data, 5, range(1, 3)), [(CORRUPT, 2)])
         self.assertEqual(decode_sectors(data, 6, range(2)), [(CORRUPT, 2)])
+
+    def test_a_write_may_be_torn_only_between_blocks(self):
+        for written_count, is_legal in [(3, False), (8, True), (9, False), (16, True)]:
+            registers, sectors = Registers(16), range(16)
+            registers.begin_write(1, sectors, is_discard=False)
+            runs = [[1, written_count], [ZERO, 16 - written_count]]
+            problem = registers.end_read(sectors, registers.begin_read(sectors), runs)
+            self.assertEqual(problem is None, is_legal, written_count)

@@ -22,8 +22,8 @@ the same kind of VM at a load average of 5 to 80, where only shares of a profile
 In this VM a wake-up costs about 25 µs, as much as 125 system calls or 35 encryptions of a block.
 
 - **Batched**, a write needs four AES passes (2.8 µs) and three socket transfers (2.5 µs), plus the
-  disk's share. Measured: 36 µs, with 0.06 sleeps a write. About half is the kernel, and most of that
-  is block I/O. In user space no function of ours reaches 2%.
+  disk's share. Measured: 36 µs, with 0.06 sleeps a write. About half is the kernel.
+  In user space no function of ours reaches 2%.
 - **Unbatched**, a write needs eight wake-ups: the request, two appends, three disk completions and
   two acknowledgements. With three disk submissions (25 µs each) and five sends (12 µs each) that is
   335 µs. Measured at 2,000 writes a second on six nodes: 448 µs (431 to 449), of which about 20 is

@@ -96,7 +96,7 @@ impl Authority {
                 CertificateParams::new(list_server_names(name, alternative_names)?)?
                     .subject_alt_names;
         }
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
 
         let (certificate_file, key_file) = match role {
@@ -122,12 +122,18 @@ impl Authority {
         let mut parameters = build_parameters(cluster, &name, CA_LIFETIME);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let bundle = parameters.self_signed(&key)?.pem() + previous_bundle;
         files::write_file(directory, CA_KEY_FILE, &key.serialize_pem(), PRIVATE_MODE)?;
         files::write_file(directory, CA_CERTIFICATE_FILE, &bundle, PUBLIC_MODE)?;
         Self::open(directory)
     }
+}
+
+/// Not rcgen's default, P-384, whose portable code in ring took 80% of the CPU when all hosts
+/// restarted (journal/one-machine-fleet.md).
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn build_parameters(cluster: ClusterId, name: &str, lifetime: Duration) -> CertificateParams {

@@ -23,6 +23,10 @@ use crate::{
 /// A host that has not answered by then is unreachable. Leaves room for `qvol status` to finish
 /// within 2 s.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A survey outlasts [`STATUS_TIMEOUT`] while answers arrive at most this far apart: the delay is
+/// then this node's own, such as a TLS handshake with each of hundreds of hosts.
+const SURVEY_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_SURVEY_DURATION: Duration = Duration::from_secs(4);
 /// For calls that write to a host's disk.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -65,7 +69,11 @@ impl Cluster {
     }
 
     pub async fn get_host_status(&self, node: NodeId) -> Option<HostStatus> {
-        match self.call(Call::Host(node, HostCall::GetStatus), STATUS_TIMEOUT).await {
+        self.get_host_status_within(node, STATUS_TIMEOUT).await
+    }
+
+    async fn get_host_status_within(&self, node: NodeId, timeout: Duration) -> Option<HostStatus> {
+        match self.call(Call::Host(node, HostCall::GetStatus), timeout).await {
             Ok(Reply::Host(status)) => Some(*status),
             _ => None,
         }
@@ -80,10 +88,18 @@ impl Cluster {
 
     pub async fn survey_hosts(&self, catalog: CatalogSnapshot, nodes: &[NodeId]) -> Survey {
         let _permit = self.survey_permits.acquire().await;
-        let statuses = join_all(nodes.iter().map(|node| self.get_host_status(*node))).await;
-        let answers =
-            nodes.iter().zip(statuses).filter_map(|(node, status)| Some((*node, status?)));
-        Survey { catalog, answers: answers.collect() }
+        let mut pending = FuturesUnordered::from_iter(nodes.iter().map(|&node| async move {
+            (node, self.get_host_status_within(node, MAX_SURVEY_DURATION).await)
+        }));
+        let mut answers = BTreeMap::new();
+        let mut deadline = Instant::now() + STATUS_TIMEOUT;
+        while let Ok(Some((node, status))) = timeout_at(deadline, pending.next()).await {
+            if let Some(status) = status {
+                answers.insert(node, status);
+                deadline = deadline.max(Instant::now() + SURVEY_IDLE_TIMEOUT);
+            }
+        }
+        Survey { catalog, answers }
     }
 
     /// Asks `first_nodes`, and every node that appears in their configs of the volume `name`.

@@ -17,6 +17,8 @@ pub struct Fleet {
     pub volumes: BTreeMap<String, VolumeLocation>,
     /// Calls to these hosts are never answered.
     pub silent_hosts: BTreeSet<NodeId>,
+    /// How long each of these hosts takes to answer.
+    pub answer_delays: BTreeMap<NodeId, Duration>,
     /// The catalog's own calls are among them.
     pub calls: Vec<Call>,
 }
@@ -176,10 +178,18 @@ impl NodeClient for FleetNode {
         on_result: Box<dyn FnOnce(CallResult) + Send>,
     ) {
         let mut fleet = self.0.lock().unwrap();
-        match fleet.answer_call(&call) {
-            Some(reply) => on_result(Ok(reply)),
+        let delay = match &call {
+            Call::Host(node, _) => fleet.answer_delays.get(node).copied(),
+            _ => None,
+        };
+        match (fleet.answer_call(&call), delay) {
+            (Some(reply), None) => on_result(Ok(reply)),
+            (Some(reply), Some(delay)) => drop(tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                on_result(Ok(reply));
+            })),
             // Later than the real node would, as from an overloaded event loop.
-            None => drop(tokio::spawn(async move {
+            (None, _) => drop(tokio::spawn(async move {
                 tokio::time::sleep(timeout + Duration::from_secs(3600)).await;
                 on_result(Err(CallError::Timeout));
             })),

@@ -1,8 +1,12 @@
 //! How the hosts' answers are merged into reports.
 
-use std::{collections::BTreeSet, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use qvol_admin::{ErrorKind, ProblemKind, ReplicaFault, ReplicaState, VolumeReport};
+use qvol_admin::{ErrorKind, HostState, ProblemKind, ReplicaFault, ReplicaState, VolumeReport};
 use qvol_core::*;
 
 use crate::{assert_contains, fleet::*, server::TestServer};
@@ -149,4 +153,17 @@ fn large_fleet_with_a_silent_rack_is_counted_exactly() {
     let start = Instant::now();
     assert_eq!(server.client.list_volumes().unwrap().len(), 9000);
     println!("list took {:?}", start.elapsed());
+}
+
+#[test]
+fn survey_continues_while_answers_keep_arriving() {
+    let mut fleet = Fleet::new(40);
+    let delays =
+        (0..40).map(|index| (get_node_id(index), Duration::from_millis(40) * index as u32));
+    fleet.answer_delays = delays.collect();
+    fleet.silence_host(7);
+
+    let hosts = TestServer::start(fleet).client.list_hosts().unwrap();
+    let unreachable = hosts.iter().filter(|host| host.state == HostState::Unreachable);
+    assert_eq!(Vec::from_iter(unreachable.map(|host| host.name.as_str())), ["host7"]);
 }

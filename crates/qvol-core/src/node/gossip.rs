@@ -10,6 +10,8 @@ pub(super) const HEARTBEAT_ROUNDS: u64 = 4;
 /// A node with fewer peers than this may not hear of changes through them, so it also asks strangers.
 const MIN_PEER_COUNT: usize = 4;
 const STRANGER_INTERVAL: Duration = Duration::from_secs(2);
+/// Each stranger costs a TLS handshake, so a large fleet of empty hosts asks less often.
+const STRANGER_INTERVAL_PER_HOST: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Gossip {
@@ -21,6 +23,9 @@ pub(super) struct Gossip {
 
 impl<S: Storage> Node<S> {
     pub(super) fn send_heartbeats(&mut self, round: u64) {
+        let host_count = self.context.directory.get_catalog().hosts.len() as u32;
+        let stranger_interval = STRANGER_INTERVAL
+            .max(STRANGER_INTERVAL_PER_HOST * if self.is_host() { host_count } else { 0 });
         let context = &mut self.context;
         let members =
             self.controllers.values().flat_map(|controller| controller.get_config().get_members());
@@ -34,7 +39,7 @@ impl<S: Storage> Node<S> {
             self.replicas.send_heartbeat(context, *node);
         }
         if peers.len() < MIN_PEER_COUNT
-            && context.get_elapsed(self.gossip.stranger_asked_at) >= STRANGER_INTERVAL
+            && context.get_elapsed(self.gossip.stranger_asked_at) >= stranger_interval
         {
             self.gossip.stranger_asked_at = context.now;
             for node in context.directory.sample_hosts(1, &mut context.rng) {

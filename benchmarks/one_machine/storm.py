@@ -23,9 +23,9 @@ from common import Cluster, build_parser, parse_metrics, read_start_time, run_sc
 from processes import BenchmarkError, read_cpu_seconds, run_server, wait_until
 from summarize import Report, format_distribution
 
-VOLUMES_PER_HOST = 15
 HOSTS_PER_RACK = 30
 MIN_RACK_COUNT = 5
+VOLUMES_PER_BENCH_THREAD = 3000
 PROMISED_WRITABLE_SECONDS = 10
 LOAD_SECONDS = 3
 IDLE_SECONDS = 5
@@ -71,7 +71,7 @@ def print_scheduling(pids: list[int]) -> None:
 
 
 class Storm:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, volumes_per_node: int) -> None:
         self.cluster = cluster
         layout = json.loads(cluster.run("dev", "status"))
         self.nodes: dict[str, Report] = {node["name"]: node for node in layout["nodes"]}
@@ -79,8 +79,8 @@ class Storm:
         # Each guest runs on a host that is chosen without regard to its replicas.
         names = list(self.nodes)
         self.frontends = {
-            f"vm-{index + 1}": names[index // VOLUMES_PER_HOST]
-            for index in range(VOLUMES_PER_HOST * len(names))
+            f"vm-{index + 1}": names[index // volumes_per_node]
+            for index in range(volumes_per_node * len(names))
         }
         sockets = {name: node["nbd_socket"] for name, node in self.nodes.items()}
         self.uri_path = cluster.write_uri_file(
@@ -106,6 +106,7 @@ class Storm:
             *("--uri-file", self.uri_path, "--save", self.log_paths[index]),
             *("--offset", f"{16 * index}KiB", "--span", "16KiB", "--depth", 1),
             *("--rate", len(self.frontends) // 2, "--duration", f"{seconds}s"),
+            *("--threads", 1 + len(self.frontends) // VOLUMES_PER_BENCH_THREAD),
         ]
 
     def create_volumes(self) -> None:
@@ -232,7 +233,7 @@ class Storm:
         print(f"idle resident MiB by node: {format_distribution(sizes)}")
 
 
-def run_storm(cluster: Cluster, node_count: int) -> None:
+def run_storm(cluster: Cluster, node_count: int, volumes_per_node: int) -> None:
     rack_count = max(node_count // HOSTS_PER_RACK, MIN_RACK_COUNT)
     try:
         with print_duration(f"start {node_count} new nodes in {rack_count} racks"):
@@ -240,7 +241,7 @@ def run_storm(cluster: Cluster, node_count: int) -> None:
                 *("dev", "up", "--nodes", node_count, "--racks", rack_count),
                 *("--store", "etcd", "--set", "wal_size=2MiB"),
             )
-        storm = Storm(cluster)
+        storm = Storm(cluster, volumes_per_node)
         storm.create_volumes()
         wait_until("the new volumes are healthy", cluster.is_healthy)
         placement = storm.get_placement()
@@ -263,12 +264,15 @@ def run_storm(cluster: Cluster, node_count: int) -> None:
 
 def main() -> int:
     parser = build_parser(__doc__)
-    parser.add_argument("--nodes", type=int, default=600, help="with 15 volumes each")
+    parser.add_argument("--nodes", type=int, default=600, help="node processes")
+    parser.add_argument("--volumes-per-node", type=int, default=15, help="guest disks")
     arguments = parser.parse_args()
     program = (arguments.qvol.resolve(),)
     return run_scenario(
         arguments.directory,
-        lambda directory: run_storm(Cluster(directory, program), arguments.nodes),
+        lambda directory: run_storm(
+            Cluster(directory, program), arguments.nodes, arguments.volumes_per_node
+        ),
     )
 
 

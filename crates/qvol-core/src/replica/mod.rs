@@ -190,7 +190,21 @@ impl<S: Storage> ReplicaSet<S> {
             let is_own = promised.node == context.id && promised.incarnation != context.incarnation;
             Some((replica.record.config.clone()?, is_own.then_some(promised)))
         };
-        self.replicas.values().filter(is_due).filter_map(to_election).collect()
+        let mut elections: Vec<_> =
+            self.replicas.values().filter(is_due).filter_map(to_election).collect();
+        if !elections.is_empty() {
+            // A removed replica's config would keep the candidate from asking its successor here.
+            let intact = self.replicas.values().filter(|replica| replica.is_intact());
+            let stamps: BTreeSet<_> = intact
+                .filter_map(|replica| replica.record.config.as_ref())
+                .map(|config| (config.volume, config.stamp))
+                .collect();
+            elections.retain(|(config, _)| {
+                let newer = stamps.range((config.volume, config.stamp)..).nth(1);
+                newer.is_none_or(|(volume, _)| *volume != config.volume)
+            });
+        }
+        elections
     }
 
     fn run_request(

@@ -101,9 +101,6 @@ pub struct VolumeConfig {
     pub stamp: Stamp,
     pub name: String,
     pub size_bytes: u64,
-    /// The part of `size_bytes` that is lost if this config turns out not to be committed.
-    #[serde(default)]
-    pub uncommitted_bytes: u64,
     pub voters: Vec<Member>,
     /// Not empty only during the joint step of a membership change.
     pub next_voters: Vec<Member>,

@@ -92,14 +92,10 @@ impl Controller {
         if size_bytes > old_bytes {
             let description = format!("resized from {old_bytes} to {size_bytes} bytes");
             self.propose_config(context, Some(description), |config| {
-                config.size_bytes = size_bytes;
-                config.uncommitted_bytes = size_bytes - old_bytes;
+                config.size_bytes = size_bytes
             });
-        } else if self.config.uncommitted_bytes > 0 {
-            // A further config tells the members that the new size is committed.
-            self.propose_config(context, None, |_| {});
         }
-        Ok(self.is_config_settled())
+        Ok(size_bytes == old_bytes)
     }
 
     fn advance_delete(&mut self, context: &mut Context, force: bool) -> Result<(), CallError> {

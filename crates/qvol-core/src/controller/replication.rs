@@ -108,7 +108,6 @@ impl Controller {
         debug_assert!(self.is_config_settled());
         let mut config = VolumeConfig::clone(&self.config);
         config.stamp.generation += 1;
-        config.uncommitted_bytes = 0;
         change(&mut config);
         if let Some(description) = description {
             config.record_event(context.unix_time, description);

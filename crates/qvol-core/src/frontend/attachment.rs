@@ -19,8 +19,6 @@ use crate::{
 
 /// A controller that misses one status by this margin is looked for among the members.
 const STATUS_TIMEOUT: Duration = from_millis(400);
-/// A handshake waits this long for the committed size, and then does without a controller.
-const HANDSHAKE_WAIT: Duration = Duration::from_secs(1);
 /// A closed attachment stays this long, in case a request to become the writer is still on its way.
 const LINGER_TIME: Duration = Duration::from_secs(2);
 
@@ -333,18 +331,16 @@ impl Attachment {
 
     fn finish_handshakes(&mut self, context: &mut Context) {
         for (id, connection) in &mut self.connections {
+            // Only a controller knows the size: a member's may be outdated or uncommitted.
             // A reconnecting client resends its writes, and an old copy must not land after them.
             if let Some(since) = connection.opening_since
-                && (self.status_at >= Some(since) || context.get_elapsed(since) > HANDSHAKE_WAIT)
+                && self.status_at >= Some(since)
                 && !self.queue.has_orphaned_writes()
             {
                 connection.opening_since = None;
-                // A member's config may hold a resize that a takeover will undo.
-                let doubtful_bytes =
-                    if self.status_at.is_some() { 0 } else { self.config.uncommitted_bytes };
                 context.events.push_back(Event::Opened {
                     connection: *id,
-                    result: Ok(self.config.size_bytes.saturating_sub(doubtful_bytes)),
+                    result: Ok(self.config.size_bytes),
                 });
             }
         }

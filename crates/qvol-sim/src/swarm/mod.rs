@@ -292,7 +292,8 @@ impl Run {
             let client = self.writers[volume][0];
             self.world.set_workload(client, None);
             self.world.run_until(WRITABLE_TIMEOUT, |world| world.get_pending_count(client) == 0);
-            if !self.rotten_blocks.is_empty() {
+            // Rot in a block or in its table shows only when the block is read.
+            if !self.rotten_blocks.is_empty() || self.plan.faults.contains(&Fault::MetadataRot) {
                 self.scrub_volume(volume);
             }
             self.world.check_replicas_are_identical(volume);

@@ -312,24 +312,40 @@ fn a_replica_votes_promptly_after_a_long_disk_stall() {
 }
 
 #[test]
-fn a_handshake_without_a_controller_does_not_announce_an_uncommitted_size() {
+fn a_handshake_waits_for_the_committed_size() {
     run_scenario(|cluster| {
         let size_bytes = cluster.get_config(VOLUME).size_bytes * 2;
-        let configs = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Configure(_)));
-        cluster.start_volume_call(A, VOLUME, VolumeCall::Resize { size_bytes });
-        cluster.wait_for_match(configs);
-        cluster.run_for(from_millis(10));
-        let isolation = cluster.partition(&[A], ANY);
-        cluster.restart(A);
-        let early_client = cluster.connect(A);
-        assert_eq!(cluster.get_size(early_client), Some(size_bytes / 2));
+        cluster.partition(&[C], ANY);
+        cluster.call_volume(A, VOLUME, VolumeCall::Resize { size_bytes }).unwrap();
+        let client = cluster.add_client(C, VOLUME);
+        cluster.run_for(TIMEOUT);
+        cluster.restore_all();
+        cluster.run_until(TIMEOUT, |world| world.is_connected(client));
+        assert_eq!(cluster.get_size(client), Some(size_bytes));
+    });
+}
 
-        cluster.remove_rules(&[configs, isolation[0], isolation[1]]);
-        cluster.call_volume(B, VOLUME, VolumeCall::Resize { size_bytes }).unwrap();
-        cluster.run_for(from_millis(1000));
-        cluster.partition(&[A], ANY);
-        cluster.restart(A);
-        let late_client = cluster.connect(A);
-        assert_eq!(cluster.get_size(late_client), Some(size_bytes));
+#[test]
+fn a_removed_replica_does_not_hide_its_successor_on_the_same_host() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let value = cluster.write(client, X);
+        // A never hears that it was removed. D hears nothing after it has replaced A.
+        cluster
+            .intercept(Action::Drop, ANY, &[A], |message| matches!(message, Message::Location(_)));
+        let pre_votes = cluster.intercept(Action::Drop, &[A], ANY, match_request!(PreVote { .. }));
+        cluster.start_move(A, D);
+        cluster.wait_for_voters(&[B, C, D]);
+        cluster.run_for(from_millis(3000));
+        cluster.cut_power(D);
+        cluster.start_move(C, A);
+        cluster.wait_for_voters(&[B, D, A]);
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.list_replicas(VOLUME, A).len(), 2);
+
+        [B, C, E].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.remove_rules(&[pre_votes]);
+        cluster.start_node(D);
+        assert_eq!(cluster.read_via(F, X), value);
     });
 }

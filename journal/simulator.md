@@ -28,14 +28,15 @@ Each has a scenario. The seeds are in `tests/failed_seeds.txt`, but a seed's run
 | 28000 | Not writable in 10 s | Every acknowledgement that had waited for a stalled disk added its wait to the lease | Cap the extension |
 | 188 | Not writable in 10 s | An attachment asked only members that the volume had left | Use the catalog too, and ask other hosts after 2 s |
 | 759 | Scrub repaired nothing | The repair's read came from the engine's block cache | A checksum failure evicts the block |
-| 15756 | I/O failed inside the announced size | A handshake without a controller used an uncommitted resize | `uncommitted_bytes` |
+| 41182 | Not writable with a majority | A removed replica started the host's candidacy, with a config that lacked its successor on that host | Only the newest replica starts one |
+| 15756, 43228 | I/O failed inside the volume | After 1 s without a controller, a handshake announced a member's size, which was uncommitted or outdated | The handshake waits. Marking the uncommitted part in the config, tried first, fixed only the first seed |
 | `t19` | An extra takeover | The new epoch ignored the promise that had been refused | Remember its number |
 
 No seed has violated linearizability. The first version of the core passed 98% of the seeds.
 
 Wrong guesses: three seeds with a write that hung looked like a lost patch in the controller, and were
 a link that the simulator had marked up at one end only. Seed 37115 was the simulator damaging a second
-replica.
+replica, and 55280 a damaged table that nothing had read yet, so the run now scrubs first.
 
 ## Where a check was narrowed
 
@@ -111,7 +112,6 @@ of the membership and takeover rules.
 | A displaced client stays fenced | `a_superseded_client_that_reconnects_and_resends_stays_fenced` | 1 |  |
 | A closed connection starts no write | `a_queued_write_of_a_closed_connection_never_starts` | 1 |  |
 | A handshake waits for closed connections' writes | `a_handshake_waits_for_the_writes_of_a_closed_connection` | 1 |  |
-| A handshake announces no uncommitted size | `a_handshake_without_a_controller_does_not_announce_an_uncommitted_size` | 1 |  |
 | Activation creates no replica | `t15_a_delayed_create_does_not_revive_a_wiped_voter` | 1 |  |
 | A witnessed rollback stops the votes | `a_rolled_back_disk_does_not_vote` | 2 |  |
 | A restarted node asks its peers first | `a_rolled_back_disk_asks_its_peers_before_it_confirms_an_old_epoch` | 1 |  |

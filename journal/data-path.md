@@ -30,6 +30,9 @@ In this VM a wake-up costs about 25 µs, as much as 125 system calls or 35 encry
   the six nodes' idle cost. At depth 1, 6.7 sleeps were counted for each write.
 - **Depth 1** needs fio's own round trip (152 µs against a null server), one between peers (80 µs),
   and a durable write (169 µs, plus two wake-ups), so about 450 µs. Measured: 539 µs (507 to 541).
+- **1 MiB writes** to one volume reached 365 MiB/s (351 to 371), before the WAL overlapped large
+  batches. Faster builds did not move that, and three copies of it are the 1.1 GB/s that the disk takes
+  in durable 256 KiB appends, so the disk is the likely bound. That was not confirmed.
 
 ## Changes, each by itself (quiet; median and range)
 

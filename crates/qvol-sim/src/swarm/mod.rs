@@ -330,9 +330,9 @@ impl Run {
         self.world.wait_until_healthy(volume);
         for member in self.world.get_config(volume).voters.clone() {
             let call = HostCall::StartScrub(self.world.get_volume(volume).id);
-            self.world
-                .call_host(self.world.get_node_index(member.node), call)
-                .expect("the scrub starts");
+            let result = self.world.call_host(self.world.get_node_index(member.node), call);
+            // Damaged metadata may have come to light since the volume was healthy.
+            assert!(result.is_ok() || !self.is_voting(member), "the scrub returned {result:?}");
         }
         self.run_for(from_millis(1000));
     }

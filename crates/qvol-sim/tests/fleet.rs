@@ -3,8 +3,14 @@
 use qvol_sim::{FleetOptions, Report, Scenario};
 
 fn run_scenario(scenario: Scenario) -> Report {
-    let options =
-        FleetOptions { host_count: 24, rack_count: 12, write_rate: 100, rebuild_gb: 1, seed: 0 };
+    let options = FleetOptions {
+        host_count: 24,
+        rack_count: 12,
+        write_rate: 100,
+        rebuild_gb: 1,
+        link_mbit: 10_000,
+        seed: 0,
+    };
     let report = scenario.run(&options);
     assert!(!report.has_missed_target(), "{scenario:?}\n{report}");
     report

@@ -19,7 +19,6 @@ use crate::{from_micros, from_millis, queue::EventQueue, random::Draw};
 
 pub(super) type HostIndex = usize;
 
-const LINK_BYTES_PER_SECOND: u64 = 1_250_000_000;
 const LINK_LATENCY: Duration = from_micros(50);
 /// TCP and TLS.
 const HANDSHAKE_TIME: Duration = from_millis(2);
@@ -145,8 +144,8 @@ impl Fleet {
             store_write_count: 0,
             process: None,
             disk: Some((FleetDisk::new(rng.u64(..)), catalog.clone())),
-            egress: Device::new(LINK_BYTES_PER_SECOND),
-            ingress: Device::new(LINK_BYTES_PER_SECOND),
+            egress: Device::new(options.link_mbit * 125_000),
+            ingress: Device::new(options.link_mbit * 125_000),
         };
         let hosts: Vec<Host> = infos.into_iter().map(build_host).collect();
         let mut fleet = Self {

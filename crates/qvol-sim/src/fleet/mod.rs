@@ -49,6 +49,9 @@ pub struct FleetOptions {
     /// The GB that each volume holds in `lost-host`. The time for 200 is extrapolated.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=200))]
     pub rebuild_gb: u64,
+    /// The rate of each host's link, in Mbit/s each way.
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(100..=400_000))]
+    pub link_mbit: u64,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }

@@ -7,6 +7,7 @@ use qvol_core::{
     BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex,
     MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId, compute_checksum,
 };
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{Side, table::Summary};
@@ -143,6 +144,8 @@ pub enum ReplicaMutation {
     RestoreProgress(Box<Progress>),
     /// Only in a checkpoint.
     RestoreSummary(Box<Summary>),
+    /// Only in a checkpoint.
+    RestoreUnusedBlocks(Box<[RangeSet<u64>; 2]>),
 }
 
 impl Mutation {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use qvol_core::{Epoch, LogIndex, Progress, ReplicaId, WalPosition};
+use rangemap::RangeSet;
 
 use crate::{
     Side,
@@ -41,6 +42,8 @@ pub struct Replica {
     pub deletion_position: Option<WalPosition>,
     /// By side: false if there is certainly no block file, and so nothing to punch.
     pub may_have_block_file: [bool; 2],
+    /// By side: blocks that are still to be punched. Whatever writes to one removes it first.
+    pub unused_blocks: [RangeSet<u64>; 2],
     /// A write that was to bypass the WAL failed, so data in memory may not be on its side yet.
     pub has_failed_bypass: bool,
 }
@@ -73,6 +76,7 @@ impl Replica {
             }
             ReplicaMutation::RestoreProgress(progress) => self.progress = *progress,
             ReplicaMutation::RestoreSummary(summary) => self.summary = *summary,
+            ReplicaMutation::RestoreUnusedBlocks(blocks) => self.unused_blocks = *blocks,
         }
     }
 
@@ -181,6 +185,12 @@ impl Replica {
         Ok(Side::BOTH.into_iter().find(|&side| !is_used[side as usize]))
     }
 
+    /// Records that `blocks` are about to be written on `side`.
+    pub fn use_blocks(&mut self, side: Side, blocks: Range<u64>) {
+        self.may_have_block_file[side as usize] = true;
+        self.unused_blocks[side as usize].remove(blocks);
+    }
+
     fn get_page<'a>(
         &self,
         page: u64,
@@ -202,7 +212,7 @@ impl Replica {
 
     fn reserve_side(&mut self, change: &Change, generation: Generation) {
         if let Some(side) = change.get_payload().and_then(|payload| payload.side) {
-            self.may_have_block_file[side as usize] = true;
+            self.use_blocks(side, change.get_blocks());
             self.get_overlay_mut(generation).reservations.insert(change.get_blocks(), side);
         }
     }

@@ -197,13 +197,13 @@ impl<D: Disk> Engine<D> {
             builder.push(&mutation);
             let Mutation::Replica(id, ReplicaMutation::Create) = mutation else { continue };
             let mut push = |mutation| builder.push(&Mutation::Replica(id, mutation));
-            match replica {
-                Some(replica) => {
-                    push(ReplicaMutation::RestoreSummary(Box::new(replica.summary.clone())))
-                }
+            if let Some(replica) = replica {
+                push(ReplicaMutation::RestoreSummary(Box::new(replica.summary.clone())));
+                push(ReplicaMutation::RestoreUnusedBlocks(Box::new(replica.unused_blocks.clone())));
+            } else {
                 // The WAL holds the deletion, which already took effect on the files.
-                None => push(ReplicaMutation::MarkDamaged("its files were deleted".into())),
-            };
+                push(ReplicaMutation::MarkDamaged("its files were deleted".into()));
+            }
             if let Some(reason) = self.checkpointer.damage.get(&id) {
                 push(ReplicaMutation::MarkDamaged(reason.clone()));
             }

@@ -6,7 +6,7 @@ use qvol_core::{ReplicaId, StorageError};
 
 use super::{Engine, Purpose};
 use crate::{
-    Disk, DiskError, DiskResult,
+    Disk, DiskError, DiskResult, FileId,
     mutation::{Change, ChangeContent, Mutation},
     replica::MissingPage,
     wal::WalWrite,
@@ -52,7 +52,9 @@ impl<D: Disk> Engine<D> {
             && let Some(state) = self.state.get_replica(replica)
         {
             let sweeping = self.checkpointer.get_running_generation();
-            match state.find_free_side(blocks, sweeping, &mut self.table_cache) {
+            match state.find_free_side(blocks.clone(), sweeping, &mut self.table_cache) {
+                Ok(Some(side))
+                    if self.reclaimer.conflicts_with(FileId::Blocks(replica, side), blocks) => {}
                 Ok(side) => payload.side = side,
                 Err(MissingPage(page)) => self.prefetch_table(replica, page),
             }

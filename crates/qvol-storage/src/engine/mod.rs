@@ -3,6 +3,7 @@
 mod checkpoint;
 mod log;
 mod query;
+mod reclaim;
 mod recovery;
 mod space;
 mod sweep;
@@ -24,6 +25,7 @@ use slab::Slab;
 use self::{
     checkpoint::Checkpointer,
     query::{PendingQuery, QueryRead},
+    reclaim::Reclaimer,
     space::Space,
     sweep::SweepIo,
 };
@@ -87,6 +89,7 @@ enum Purpose {
         checkpointed_weight: u64,
     },
     AllocateBallast,
+    Punch,
     Remove,
     /// Wakes the event loop.
     Timer,
@@ -117,6 +120,7 @@ pub struct Engine<D> {
     /// Writes of the WAL or of the checkpoint that failed in a row.
     log_failure_count: u32,
     checkpointer: Checkpointer,
+    reclaimer: Reclaimer,
     space: Space,
     queries: Slab<PendingQuery>,
     query_read_bytes: usize,
@@ -151,6 +155,7 @@ impl<D: Disk> Engine<D> {
             timer_deadline: Duration::ZERO,
             log_failure_count: 0,
             checkpointer: Checkpointer::default(),
+            reclaimer: Reclaimer::default(),
             space: Space::default(),
             queries: Slab::new(),
             query_read_bytes: 0,
@@ -185,6 +190,11 @@ impl<D: Disk> Engine<D> {
     /// Returns the position of the last mutation, without requesting a sync.
     pub fn get_position(&self) -> WalPosition {
         self.wal.get_position()
+    }
+
+    /// Whether unused blocks still wait to be punched.
+    pub fn is_reclaiming(&self) -> bool {
+        !self.reclaimer.replicas.is_empty()
     }
 
     /// Returns about how many bytes of mutations no checkpoint covers yet.
@@ -234,6 +244,7 @@ impl<D: Disk> Engine<D> {
                 }
                 self.space.request_measurement();
             }
+            Purpose::Punch => self.finish_punch(result),
             Purpose::Timer => {}
         }
     }
@@ -402,6 +413,7 @@ impl<D: Disk> Storage for Engine<D> {
         self.advance_checkpoint();
         self.advance_wal();
         self.advance_sweep();
+        self.advance_reclaim();
         self.advance_space();
         while let Some(replica) = self.state.pop_deleted_replica(self.wal.get_durable_position()) {
             self.orphaned_files.extend(FileId::list_replica_files(replica));

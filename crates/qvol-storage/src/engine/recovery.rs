@@ -54,6 +54,7 @@ impl<D: Disk> Engine<D> {
         engine.checkpointer.number = header.number;
         engine.checkpointer.next_copy = copy ^ 1;
         while engine.state.pop_deleted_replica(u64::MAX).is_some() {}
+        engine.reclaimer.replicas.extend(engine.state.list_replicas());
         engine.report_replayed_damage();
         let mut defects = engine.check_replica_files(&files);
         defects.extend(engine.load_tails());

@@ -29,6 +29,8 @@ const MIN_QUEUE_DEPTH: f64 = 8.0;
 const MAX_QUEUE_DEPTH: f64 = 64.0;
 /// Bounds the time that one call of `submit` spends planning.
 const MAX_JOBS_PER_STEP: usize = 64;
+/// A replica's sweep waits while this many of its ranges are still to be punched.
+const MAX_UNUSED_RANGE_COUNT: usize = 8192;
 
 pub struct SweepIo {
     replica: ReplicaId,
@@ -105,7 +107,7 @@ impl Sweep {
             Request::Write { offset, buffers, .. } => (*offset, buffers.len()),
             _ => (0, 0),
         };
-        if let Request::Write { file, .. } | Request::Punch { file, .. } = request {
+        if let Request::Write { file, .. } = request {
             self.unsynced_files.insert(file);
         }
         let job = &mut self.jobs[job_key];
@@ -151,7 +153,11 @@ impl<D: Disk> Engine<D> {
                 break;
             }
             let Some((replica, block)) = sweep.cursors.pop_front() else { break };
-            self.start_job(replica, block);
+            if self.must_wait_for_punches(replica) {
+                self.get_sweep().cursors.push_back((replica, block));
+            } else {
+                self.start_job(replica, block);
+            }
         }
         let sweep = self.get_sweep();
         if sweep.cursors.is_empty() && sweep.jobs.is_empty() {
@@ -164,7 +170,7 @@ impl<D: Disk> Engine<D> {
             }));
         }
         while self.get_sweep().in_flight_count < queue_depth
-            && let Some((io, request)) = self.get_sweep().queue.pop_front()
+            && let Some((io, request)) = self.pop_sweep_request()
         {
             self.get_sweep().in_flight_count += 1;
             // A write would recreate the file of a deleted replica.
@@ -174,10 +180,29 @@ impl<D: Disk> Engine<D> {
             self.io.start(Purpose::Sweep(io), request);
         }
         let sweep = self.get_sweep();
-        if sweep.in_flight_count == 0 {
-            sweep.is_finished = sweep.cursors.is_empty();
-            if sweep.is_finished { self.finish_sweep() } else { self.start_timer(self.now) }
+        if sweep.in_flight_count == 0 && sweep.queue.is_empty() {
+            match sweep.cursors.front().copied() {
+                Some((replica, _)) if self.must_wait_for_punches(replica) => {}
+                Some(_) => self.start_timer(self.now),
+                None => {
+                    self.get_sweep().is_finished = true;
+                    self.finish_sweep();
+                }
+            }
         }
+    }
+
+    fn must_wait_for_punches(&self, id: ReplicaId) -> bool {
+        self.state.get_replica(id).is_some_and(|replica| {
+            replica.unused_blocks.iter().any(|blocks| blocks.len() >= MAX_UNUSED_RANGE_COUNT)
+        })
+    }
+
+    fn pop_sweep_request(&mut self) -> Option<(SweepIo, Request)> {
+        self.checkpointer.running.as_mut()?.sweep.queue.pop_front_if(|(io, request)| {
+            let blocks = io.first_index..io.first_index + io.count as u64;
+            !matches!(request, Request::Write { file, .. } if self.reclaimer.conflicts_with(*file, blocks))
+        })
     }
 
     /// Starts on the replica's first changed extent at or after `first_block`.
@@ -258,13 +283,8 @@ impl<D: Disk> Engine<D> {
                 (Stage::WritingTable, _) | (_, None) => return self.finish_job(job_key),
                 (Stage::ReadingTable, Some(replica)) => {
                     job.stage = Stage::WritingBlocks;
-                    let requests = job.plan.merge(replica, &mut job.pages);
-                    for (may_have, uses) in
-                        replica.may_have_block_file.iter_mut().zip(job.plan.uses_side)
-                    {
-                        *may_have |= uses;
-                    }
-                    requests
+                    self.reclaimer.replicas.insert(replica.id);
+                    job.plan.merge(replica, &mut job.pages)
                 }
                 (Stage::WritingBlocks, Some(replica)) => {
                     job.stage = Stage::WritingTable;

@@ -84,9 +84,13 @@ impl ExtentPlan {
             .filter(move |&page| changed_pages & get_page_bit(page) != 0)
     }
 
-    /// Updates `pages`, the old content of the changed pages, and returns the requests that update
-    /// the block files. They are in offset order and do not overlap.
-    pub fn merge(&mut self, replica: &Replica, pages: &mut BTreeMap<u64, Buffer>) -> Vec<Request> {
+    /// Updates `pages`, the old content of the changed pages, and the replica's unused blocks.
+    /// Returns the writes to the block files, in offset order.
+    pub fn merge(
+        &mut self,
+        replica: &mut Replica,
+        pages: &mut BTreeMap<u64, Buffer>,
+    ) -> Vec<Request> {
         let overlay = get_swept_overlay(replica);
         let mut writes = Vec::new();
         // Blocks whose data may be left on a side that they no longer use.
@@ -113,15 +117,22 @@ impl ExtentPlan {
                 .extend(list_overlaps(&overlay.reservations, blocks).map(|(range, _)| range));
             table_page.seal(replica.id, page);
         }
-        let mut requests = self.list_punches(replica, pages, &moved_blocks);
+        let unused_blocks =
+            Side::BOTH.map(|side| self.find_unused_blocks(replica, side, pages, &moved_blocks));
+        let (mut requests, mut used_blocks) = (Vec::new(), Vec::new());
         self.update_stored_pages();
         for run in writes.chunk_by(|left, right| left.0 == right.0 && left.1 + 1 == right.1) {
+            used_blocks.push((run[0].0, run[0].1..run[0].1 + run.len() as u64));
             requests.extend(run.chunks(MAX_WRITE_BLOCKS).map(|run| Request::Write {
                 file: FileId::Blocks(replica.id, run[0].0),
                 offset: run[0].1 * BLOCK_BYTES,
                 buffers: run.iter().map(|(_, _, bytes)| Bytes::clone(bytes)).collect(),
                 is_durable: false,
             }));
+        }
+        used_blocks.into_iter().for_each(|(side, blocks)| replica.use_blocks(side, blocks));
+        for (all_unused, unused) in replica.unused_blocks.iter_mut().zip(unused_blocks) {
+            all_unused.extend(unused);
         }
         requests
     }
@@ -159,40 +170,36 @@ impl ExtentPlan {
         (!is_written).then_some((side, bytes))
     }
 
-    fn list_punches(
+    fn find_unused_blocks(
         &self,
         replica: &Replica,
+        side: Side,
         pages: &BTreeMap<u64, Buffer>,
         moved_blocks: &RangeSet<u64>,
-    ) -> Vec<Request> {
-        let mut requests = Vec::new();
-        let has_stored_pages = self.summary.stored_pages != 0;
-        for side in
-            Side::BOTH.into_iter().filter(|&side| replica.may_have_block_file[side as usize])
-        {
-            let mut holes: RangeSet<u64> = (self.zeroed_pages.iter().filter(|_| has_stored_pages))
-                .map(|(pages, _)| pages.start * PAGE_BLOCKS..pages.end * PAGE_BLOCKS)
-                .collect();
-            let unused_blocks: Vec<_> = (moved_blocks.iter().cloned().flatten())
-                .filter(|index| {
-                    let page = TablePage::view(&pages[&(index / PAGE_BLOCKS)]);
-                    page.get_block(*index).get_side() != Some(side)
-                })
-                .collect();
-            let runs = unused_blocks.chunk_by(|left, right| left + 1 == *right);
-            holes.extend(runs.map(|run| run[0]..run[0] + run.len() as u64));
-            for (_, overlay) in &replica.overlays[1..] {
-                list_overlaps(&overlay.reservations, self.get_blocks())
-                    .filter(|(_, reserved_side)| *reserved_side == side)
-                    .for_each(|(reserved, _)| holes.remove(reserved));
-            }
-            requests.extend(holes.into_iter().map(|blocks| Request::Punch {
-                file: FileId::Blocks(replica.id, side),
-                offset: blocks.start * BLOCK_BYTES,
-                length: (blocks.end - blocks.start) * BLOCK_BYTES,
-            }));
+    ) -> RangeSet<u64> {
+        let mut unused = RangeSet::new();
+        if !replica.may_have_block_file[side as usize] {
+            return unused;
         }
-        requests
+        if self.summary.stored_pages != 0 {
+            let zeroed_pages = self.zeroed_pages.iter().map(|(pages, _)| pages);
+            unused.extend(
+                zeroed_pages.map(|pages| pages.start * PAGE_BLOCKS..pages.end * PAGE_BLOCKS),
+            );
+        }
+        let is_unused = |index: &u64| {
+            TablePage::view(&pages[&(index / PAGE_BLOCKS)]).get_block(*index).get_side()
+                != Some(side)
+        };
+        let indexes: Vec<_> = moved_blocks.iter().cloned().flatten().filter(is_unused).collect();
+        let runs = indexes.chunk_by(|left, right| left + 1 == *right);
+        unused.extend(runs.map(|run| run[0]..run[0] + run.len() as u64));
+        for (_, overlay) in &replica.overlays[1..] {
+            list_overlaps(&overlay.reservations, self.get_blocks())
+                .filter(|(_, reserved_side)| *reserved_side == side)
+                .for_each(|(reserved, _)| unused.remove(reserved));
+        }
+        unused
     }
 
     fn push_zeroed_page(&mut self, page: u64, version: LogIndex) {

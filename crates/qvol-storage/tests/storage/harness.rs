@@ -129,9 +129,10 @@ impl<D: TestDisk> Harness<D> {
         self.run_until(|harness| harness.get_durable_position() >= position);
     }
 
-    /// Waits until a checkpoint covers all mutations. One of them must have changed blocks.
+    /// Waits until a checkpoint covers all mutations, one of which must have changed blocks, and
+    /// until unused space is freed.
     pub fn checkpoint(&mut self) {
-        self.run_until(|harness| harness.get_backlog_bytes() == 0);
+        self.run_until(|harness| harness.get_backlog_bytes() == 0 && !harness.is_reclaiming());
     }
 
     /// Appends `operation` at the next index, commits it and waits until it is durable.

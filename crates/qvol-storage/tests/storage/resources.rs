@@ -211,3 +211,34 @@ fn too_small_a_disk_or_wal_is_refused() {
     let result = Engine::open(disk, EngineOptions { wal_bytes: 4096, ..<_>::default() });
     assert!(matches!(result, Err(OpenError::WalTooSmall(4096))));
 }
+
+#[test]
+fn punching_holds_up_no_checkpoint_and_resumes_after_a_restart() {
+    let mut harness = create_harness();
+    (0..200).for_each(|index| harness.write(FIRST, index << 14..(index << 14) + 64, index));
+    harness.checkpoint();
+    let full_bytes = harness.get_disk().get_used_bytes();
+    harness.apply(FIRST, build_zero(0..200 << 14)).unwrap();
+    harness.run_until(|harness| harness.get_backlog_bytes() == 0);
+    assert!(harness.get_disk().get_used_bytes() > full_bytes / 2);
+
+    let mut harness = harness.restart(|_| {});
+    let last_extent = 199 << 14;
+    harness.write(FIRST, last_extent..last_extent + 64, 1);
+    harness.checkpoint();
+    assert!(harness.get_disk().get_used_bytes() < 4 * MIB);
+    harness.assert_data(FIRST, last_extent..last_extent + 64, 1);
+}
+
+#[test]
+fn many_small_discards_are_all_punched() {
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 128 * MIB, ..<_>::default() });
+    (0..512).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
+    harness.checkpoint();
+    let full_bytes = harness.get_disk().get_used_bytes();
+    (0..16_384)
+        .for_each(|index| harness.apply(FIRST, build_zero(2 * index..2 * index + 1)).unwrap());
+    harness.checkpoint();
+    assert!(full_bytes - harness.get_disk().get_used_bytes() > 63 * MIB);
+    harness.assert_data(FIRST, 32_767..32_768, 1);
+}

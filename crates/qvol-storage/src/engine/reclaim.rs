@@ -1,0 +1,79 @@
+//! Punches holes where a sweep left unused data, one small request at a time.
+//!
+//! Punching is slow and locks the file. In the sweep, a discard of a whole volume would hold up
+//! the checkpoint, and so every volume of the node.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use qvol_core::{BLOCK_BYTES, ReplicaId};
+use rangemap::RangeSet;
+
+use super::{Engine, Purpose};
+use crate::{Disk, DiskError, DiskResult, FileId, Request, Side};
+
+/// Bounds how long a read of the same file waits (8 MiB).
+const MAX_PUNCH_BLOCKS: u64 = 2048;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Reclaimer {
+    /// The replicas that may have unused blocks.
+    pub replicas: BTreeSet<ReplicaId>,
+    running_punch: Option<(ReplicaId, Side, Range<u64>)>,
+    /// Replicas take turns.
+    last_replica: ReplicaId,
+    retry_time: Duration,
+}
+
+impl Reclaimer {
+    /// Whether the running punch could destroy a write to `blocks` of `file`.
+    pub fn conflicts_with(&self, file: FileId, blocks: Range<u64>) -> bool {
+        self.running_punch.as_ref().is_some_and(|(replica, side, punched)| {
+            file == FileId::Blocks(*replica, *side)
+                && punched.start < blocks.end
+                && blocks.start < punched.end
+        })
+    }
+}
+
+impl<D: Disk> Engine<D> {
+    pub(super) fn advance_reclaim(&mut self) {
+        let reclaimer = &mut self.reclaimer;
+        while reclaimer.running_punch.is_none()
+            && self.now >= reclaimer.retry_time
+            && let Some(&id) = (reclaimer.replicas.range(reclaimer.last_replica..))
+                .find(|&&id| id != reclaimer.last_replica)
+                .or(reclaimer.replicas.first())
+        {
+            reclaimer.last_replica = id;
+            let unused = self.state.get_replica(id).and_then(|replica| {
+                let get_first = |side| Some((side, replica.unused_blocks[side as usize].first()?));
+                Side::BOTH.into_iter().find_map(get_first)
+            });
+            let Some((side, unused)) = unused else {
+                reclaimer.replicas.remove(&id);
+                continue;
+            };
+            let block_count = (unused.end - unused.start).min(MAX_PUNCH_BLOCKS);
+            reclaimer.running_punch = Some((id, side, unused.start..unused.start + block_count));
+            let (offset, length) = (unused.start * BLOCK_BYTES, block_count * BLOCK_BYTES);
+            let request = Request::Punch { file: FileId::Blocks(id, side), offset, length };
+            self.io.start(Purpose::Punch, request);
+        }
+    }
+
+    pub(super) fn finish_punch(&mut self, result: DiskResult) {
+        let Some((id, side, blocks)) = self.reclaimer.running_punch.take() else { return };
+        if let Err(DiskError::NoSpace | DiskError::Exhausted(_)) = result {
+            self.reclaimer.retry_time = self.now + RETRY_DELAY;
+        } else if let Some(replica) = self.state.replicas.get_mut(&id) {
+            replica.unused_blocks[side as usize].remove(blocks);
+            if replica.unused_blocks.iter().all(RangeSet::is_empty) {
+                self.space.request_measurement();
+            }
+        }
+        if let Err(error) = result {
+            self.handle_replica_failure(id, error);
+        }
+    }
+}

@@ -10,7 +10,11 @@ use rustls::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_cert_signed_by_trust_anchor,
     },
-    crypto::{CryptoProvider, ring::cipher_suite, verify_tls13_signature},
+    crypto::{
+        CryptoProvider,
+        ring::{cipher_suite, kx_group},
+        verify_tls13_signature,
+    },
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
         ClientHello, ParsedCertificate, ResolvesServerCert,
@@ -28,9 +32,11 @@ pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
+    // The default order starts with P-384, for which ring has only slow, portable code.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
     let defaults = rustls::crypto::ring::default_provider();
-    Arc::new(CryptoProvider { cipher_suites, ..defaults })
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..defaults })
 });
 
 impl Credentials {

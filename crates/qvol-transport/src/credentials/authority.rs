@@ -33,7 +33,15 @@ pub struct Authority {
 impl Authority {
     /// Creates the CA of a new cluster in `directory`. Never overwrites one.
     pub fn create(directory: &Path) -> Result<Self, CredentialsError> {
-        Self::generate(directory, ClusterId(generate_random_id()?), "")
+        Self::create_for_cluster(directory, ClusterId(generate_random_id()?))
+    }
+
+    /// Creates a CA for the existing `cluster` in `directory`, without trust in any earlier CA.
+    pub fn create_for_cluster(
+        directory: &Path,
+        cluster: ClusterId,
+    ) -> Result<Self, CredentialsError> {
+        Self::generate(directory, cluster, "")
     }
 
     pub fn open(directory: &Path) -> Result<Self, CredentialsError> {

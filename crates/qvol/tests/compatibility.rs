@@ -1,0 +1,106 @@
+//! Every later version must read the data that a released version wrote.
+//!
+//! `fixtures/create` made `fixtures/cluster-0.1.0.tar.gz` with qvol 0.1.0: the data directories of
+//! three nodes, catalog caches included, and their SQLite catalog. It wrote to one volume, waited
+//! for the sweep, wrote again and killed the nodes, so the last writes are only in the WALs. The
+//! archive has no credentials; the test creates a CA for the same cluster id.
+//!
+//! Never regenerate an archive. When a format changes, add one for the new version.
+
+mod common;
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use common::{TestCluster, run_command, run_qemu_io};
+use qvol_transport::credentials::Authority;
+use tempfile::TempDir;
+
+const NODES: [&str; 3] = ["node1", "node2", "node3"];
+const VOLUME: &str = "fixture";
+const KIB: usize = 1024;
+const VOLUME_BYTES: usize = 16 * KIB * KIB;
+
+/// The requests of `fixtures/create` in order, as (byte, offset, length). Byte 0 is a discard.
+const FIXTURE_WRITES: [(u8, usize, usize); 10] = [
+    // Swept to the block files.
+    (0x11, 0, 256 * KIB),
+    (0x22, 128 * KIB, 128 * KIB),
+    (0x33, 1024 * KIB, 64 * KIB),
+    (0, 1040 * KIB, 16 * KIB),
+    (0x44, 5000, 1000),
+    (0x55, VOLUME_BYTES - 4 * KIB, 4 * KIB),
+    // Only in the WAL.
+    (0x66, 16 * KIB, 8 * KIB),
+    (0x77, 2048 * KIB, 16 * KIB),
+    (0, 64 * KIB, 32 * KIB),
+    (0x88, 132_000, 700),
+];
+
+/// Extracts `archive_name` into a directory in which `qvol dev up` keeps the data and the CA.
+fn extract_fixture(archive_name: &str) -> TempDir {
+    let directory = TempDir::with_prefix("qvol-test-").unwrap();
+    let path = directory.path();
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(archive_name);
+    run_command(Command::new("tar").arg("-xzf").arg(archive).current_dir(path));
+    File::create(path.join("dev.lock")).unwrap();
+    let cluster_id = fs::read_to_string(path.join("nodes/node1/data/cluster-id")).unwrap();
+    Authority::create_for_cluster(&path.join("credentials/ca"), cluster_id.trim().parse().unwrap())
+        .unwrap();
+    directory
+}
+
+/// Returns the block tables of all nodes. Their file names are the replica ids.
+fn list_table_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = NODES
+        .iter()
+        .flat_map(|node| fs::read_dir(directory.join(format!("nodes/{node}/data"))).unwrap());
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "table")).collect()
+}
+
+#[track_caller]
+fn assert_volume_content(cluster: &TestCluster, node: &str, expected: &[u8]) {
+    let path = cluster.get_directory().join("volume.raw");
+    run_command(Command::new("nbdcopy").arg(cluster.get_uri(node, VOLUME)).arg(&path));
+    let actual = fs::read(path).unwrap();
+    assert_eq!(actual.len(), expected.len());
+    let wrong_offset = actual.iter().zip(expected).position(|(left, right)| left != right);
+    assert_eq!(wrong_offset, None, "wrong byte read through {node}");
+}
+
+#[test]
+fn data_written_by_version_0_1_0_is_readable_and_writable() {
+    let directory = extract_fixture("cluster-0.1.0.tar.gz");
+    let table_files = list_table_files(directory.path());
+    assert_eq!(table_files.len(), NODES.len());
+    let mut expected = vec![0; VOLUME_BYTES];
+    for (byte, offset, length) in FIXTURE_WRITES {
+        expected[offset..][..length].fill(byte);
+    }
+
+    let cluster = TestCluster::start_in(directory, &["--nodes", "3", "--set", "wal_size=2MiB"]);
+    cluster.wait_until_healthy(VOLUME);
+    for node in NODES {
+        assert_volume_content(&cluster, node, &expected);
+    }
+
+    // The cluster rebuilds an unreadable cache, catalog or replica, which would hide the failure.
+    for node in cluster.list_nodes() {
+        let log = fs::read_to_string(node.log_file).unwrap();
+        for message in ["ignoring the catalog cache", "the store is new or restored"] {
+            assert!(!log.contains(message), "unexpected {message:?} from {}:\n{log}", node.name);
+        }
+    }
+    assert_eq!(list_table_files(cluster.get_directory()), table_files);
+
+    // An unaligned write merges with a swept block and with a block from the WAL.
+    run_qemu_io(&cluster.get_uri("node2", VOLUME), &["write -P 0x99 15000 3000"]);
+    expected[15_000..18_000].fill(0x99);
+    cluster.run_dev(&[&["node", "kill"], &NODES[..]].concat());
+    cluster.run_dev(&[&["node", "start"], &NODES[..]].concat());
+    assert_volume_content(&cluster, "node3", &expected);
+}

@@ -37,8 +37,8 @@ outlives a full sync by a minute.
 
 A backup or a delayed write can revive a finished intent.
 
-- Create: each attempt has its own volume id, so two replica sets never share one. The upper 44 bits
-  are the intent's, so a revived intent recognizes its volume or its tombstone.
+- Create: each attempt has its own volume id, so two replica sets never share one. The upper 50 bits
+  are the name's and the intent's, so a revived intent recognizes its volume or its tombstone.
 - Delete: the first version recorded an unforced delete that had timed out. Once refused, it could be
   revived and fire after the guest had detached. Now only forced deletes are recorded.
 - Drain: once the host has stored its flag, the flag rules.
@@ -62,12 +62,36 @@ The 100 seeds of the test suite passed at once. Sweeps of more seeds did not.
 | Placement test | A survey in mid-batch forgot placements in flight: one host got 69 replicas, the others 89 to 94 | Keep the higher count |
 | `dev store stall` | Scans succeed in a locked SQLite file, and reset the health | Only point reads and writes count as success |
 
-Open, from a sweep of about 1,900 seeds. Both schedules swap in a backup instantly under running
-nodes, and neither is diagnosed. Replay with `QVOL_CATALOG_SEEDS=2285..2286`.
+## One name, one volume, without the store
 
-- Seed 2285: two intents for one name both made a volume. Suspected: no node noticed the restore, and
-  the second create trusted a survey from before the first was activated.
-- Seed 6229: a resize intent never ended.
+A sweep of about 1,900 seeds left two failures, both with a backup swapped in under running nodes.
+
+Seed 2285 gave one name two volumes. Only the store's guards kept two creates apart, and a restore
+erases what they compare. The earlier fix, for seed 1305, worked only if a node noticed the restore.
+Scripted tests showed three routes: an unnoticed restore during an activation, a restored placement
+whose name had been taken since, and a repair while all hosts of the volume were down.
+
+| Option | Why not |
+|---|---|
+| Always use a fresh survey before the placement | Both creates can survey before either activates |
+| The loser deletes its volume afterwards | A guest may have opened it |
+| Any pending replica holds back any create | Serializes a batch |
+| Store the name in a pending replica | Changes the wire and disk formats |
+
+Chosen: the pending replicas are the claim. A volume id starts with 24 bits of its name's hash, and a
+create surveys the hosts after it has made them and before it activates them, so of two rivals at least
+one sees the other. It waits one activation window, discards what is still pending, and looks again.
+The cost is one more survey for each wave of up to 256 creates, which was not measured on a fleet. A
+repair now also keeps the cached names whose hosts are all missing.
+
+Hosts that do not answer can still hide a volume, so a handshake that has two candidates now refuses.
+It used to take the one whose controller had been confirmed last.
+
+Seed 6229 (at 4260e5e) left a resize pending for ever. The wrong guess was a lost tombstone. In fact the
+volume had one active replica, and the other two were gone. A node discarded its pending replicas when
+it found the intent changed, even if its own swap had timed out and another node could be activating
+them; a scripted test gives the same state that way. It now discards them only if every attempt at the
+swap was a definite conflict.
 
 ## The lock storm
 

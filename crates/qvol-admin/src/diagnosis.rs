@@ -4,7 +4,10 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use qvol_core::{HostStatus, REPLICA_COUNT, ReplicaCondition, VolumeState};
 
-use crate::{survey::Survey, *};
+use crate::{
+    survey::{Survey, SurveyedVolume},
+    *,
+};
 
 /// Well below the 30 s after which a guest remounts its disk read-only.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -33,6 +36,8 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
         }));
         problems.extend(diagnose_volume(volume));
     }
+    let by_name = volumes.chunk_by(|left, right| left.report.name == right.report.name);
+    problems.extend(by_name.filter_map(diagnose_name));
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
     problems.extend(diagnose_suspension(survey));
@@ -46,9 +51,8 @@ impl Problem {
     fn new(kind: ProblemKind, subject: String, cause: String, action: String) -> Self {
         use ProblemKind::*;
         let severity = match kind {
-            VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged => {
-                Severity::Critical
-            }
+            VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
+            | NameConflict => Severity::Critical,
             HostUnreachable | HostFull | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | DrainBlocked | VolumeDegraded => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
@@ -77,6 +81,28 @@ pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
         ));
     }
     problems
+}
+
+/// Reports a name that several `volumes` have. One that only a stale catalog mentions does not count.
+fn diagnose_name(volumes: &[SurveyedVolume]) -> Option<Problem> {
+    let describe_volume = |SurveyedVolume { report, .. }: &SurveyedVolume| {
+        let nodes = Vec::from_iter(report.replicas.iter().map(|replica| replica.node.as_str()));
+        format!("{} on {}", report.id, nodes.join(", "))
+    };
+    let reported = volumes.iter().filter(|volume| volume.config.is_some());
+    let descriptions: Vec<_> = reported.map(describe_volume).collect();
+    let name = &volumes.first()?.report.name;
+    (descriptions.len() > 1).then(|| {
+        Problem::new(
+            ProblemKind::NameConflict,
+            format!("volume {name}"),
+            format!("several volumes have this name: {}", descriptions.join("; ")),
+            format!(
+                "start their hosts; if this lasts, back up and delete the one that \
+                 `qvol volume show {name}` shows"
+            ),
+        )
+    })
 }
 
 /// Returns the kind, summary and action for a volume that is not healthy.

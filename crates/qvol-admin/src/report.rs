@@ -223,6 +223,7 @@ pub enum ProblemKind {
     DataCorrupt,
     RequestStalled,
     ReplicaDiverged,
+    NameConflict,
     HostUnreachable,
     HostFull,
     ReplacementSuspended,

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use qvol_core::{
     HostStatus, Member, NodeId, ReplicaCondition, VolumeConfig, VolumeId, VolumeLocation,
+    compute_checksum,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -223,12 +224,22 @@ pub enum Action {
     },
 }
 
+/// A new volume's id has 24 bits of its name's hash, 26 of its intent's id and 14 of its attempt.
+const NAME_MASK: u64 = !0 << 40;
+const ATTEMPT_MASK: u64 = (1 << 14) - 1;
+
+/// The ids that new volumes called `name` get. A pending replica has no name but this.
+pub(crate) fn get_name_range(name: &str) -> RangeInclusive<VolumeId> {
+    let prefix = (u64::from(compute_checksum(name.as_bytes())) << 32) & NAME_MASK;
+    VolumeId(prefix)..=VolumeId(prefix | !NAME_MASK)
+}
+
 impl Intent {
     /// The volume ids that attempts at this intent choose from. Each attempt has its own id, so two
     /// sets of replicas never share one, and the range tells which intent made a volume.
-    pub(crate) fn get_volume_range(&self) -> RangeInclusive<VolumeId> {
-        const ATTEMPT_MASK: u64 = (1 << 20) - 1;
-        VolumeId(self.id & !ATTEMPT_MASK)..=VolumeId(self.id | ATTEMPT_MASK)
+    pub(crate) fn get_volume_range(&self, name: &str) -> RangeInclusive<VolumeId> {
+        let id = get_name_range(name).start().0 | (self.id & !NAME_MASK);
+        VolumeId(id & !ATTEMPT_MASK)..=VolumeId(id | ATTEMPT_MASK)
     }
 
     pub fn get_key(&self) -> String {

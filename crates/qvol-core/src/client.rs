@@ -69,4 +69,6 @@ pub enum IoError {
 pub enum OpenError {
     #[error("no reachable host has a volume of this name; see `qvol volume list`")]
     UnknownVolume,
+    #[error("two volumes have this name, so neither is served; see `qvol status`")]
+    AmbiguousName,
 }

@@ -54,6 +54,18 @@ fn missing_answers_never_count_as_healthy() {
 }
 
 #[test]
+fn name_of_two_volumes_is_a_problem() {
+    let mut fleet = Fleet::new(6);
+    let configs = [[0, 1, 2], [3, 4, 5]].map(|hosts| fleet.add_volume("vm", hosts));
+    fleet.add_volume("other", [0, 1, 2]);
+    let mut problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    problems.retain(|problem| problem.kind == ProblemKind::NameConflict);
+    let [problem] = &problems[..] else { panic!("{problems:?}") };
+    assert_contains(&problem.cause, &format!("{} on host0", configs[0].volume));
+    assert_contains(&problem.cause, &format!("{} on host3", configs[1].volume));
+}
+
+#[test]
 fn deposed_controller_is_not_believed() {
     let mut fleet = Fleet::new(3);
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));

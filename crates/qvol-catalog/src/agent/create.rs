@@ -29,7 +29,7 @@ pub(super) fn build_exists_error(name: &str) -> IntentError {
 
 /// The outcome of `intent`, given that `record` has its name.
 pub(super) fn get_outcome(intent: &Intent, name: &str, record: &VolumeRecord) -> Outcome {
-    let is_own = intent.get_volume_range().contains(&record.volume);
+    let is_own = intent.get_volume_range(name).contains(&record.volume);
     is_own.then(|| Some(record.get_location())).ok_or_else(|| build_exists_error(name))
 }
 
@@ -69,36 +69,37 @@ pub(super) async fn place_volume(
     // A restored store can hold an intent that was placed, finished, or even finished and deleted.
     if !is_first_attempt(context, intent) {
         survey_hosts(context, Duration::ZERO).await?;
-        if context.survey.borrow().may_be_activating(intent.get_volume_range()) {
+        if context.survey.borrow().may_be_activating(intent.get_volume_range(&spec.name)) {
             return Err(Failure::Cluster("an earlier attempt still has pending replicas".into()));
         }
     }
     if let Some(record) = find_existing_volume(context, &spec.name).await? {
-        if intent.get_volume_range().contains(&record.volume)
+        if intent.get_volume_range(&spec.name).contains(&record.volume)
             && reload_intent(context, intent).await?.as_ref() != Some(intent)
         {
             return Err(StoreError::Conflict.into());
         }
         return remove_intent(context, intent, get_outcome(intent, &spec.name, &record)).await;
     }
-    if context.survey.borrow().volumes.has_deleted_in(intent.get_volume_range()) {
+    if context.survey.borrow().volumes.has_deleted_in(intent.get_volume_range(&spec.name)) {
         return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
     }
 
-    let (first, last) = intent.get_volume_range().into_inner();
+    let (first, last) = intent.get_volume_range(&spec.name).into_inner();
     let volume = VolumeId(context.io.rng.borrow_mut().u64(first.0..=last.0));
     let members = create_pending_replicas(context, spec, volume).await?;
     let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
     let action = Action::Create { spec: spec.clone(), placement: Some((volume, members)) };
     let placed = Intent { action, ..intent.clone() };
     let mut backoff = Backoff::new();
-    // After a timeout the swap may still land, so the replicas stay until the intent has changed.
+    let mut may_have_landed = false;
     while context.sync.borrow().history == history {
         let guards = vec![Guard::Equals(get_volume_key(&spec.name), None)];
         let transaction = Transaction { guards, writes: Vec::new() };
         let Err(error) = replace_intent(context, intent, Some(&placed), transaction).await else {
             return Ok(Some(placed));
         };
+        may_have_landed |= error != StoreError::Conflict;
         let keys = [intent.get_key(), get_volume_key(&spec.name)];
         if let Ok((_, [stored, entry])) = context.get_entries([&keys[0], &keys[1]]).await {
             let stored = stored.as_ref().and_then(decode::<Intent>);
@@ -107,8 +108,8 @@ pub(super) async fn place_volume(
             }
             let record = entry.as_ref().and_then(decode::<VolumeRecord>);
             if stored.as_ref() != Some(intent) || entry.is_some() {
-                // Another node may have finished the intent with these very replicas.
-                if record.as_ref().is_none_or(|record| record.volume != volume) {
+                // Another node may be activating these very replicas, even if a restore hides that.
+                if !may_have_landed {
                     discard_pending_replicas(context, volume, nodes);
                 }
                 if stored.as_ref() != Some(intent) {
@@ -159,6 +160,35 @@ fn discard_pending_replicas(context: &Rc<Context>, volume: VolumeId, nodes: Vec<
     });
 }
 
+/// Returns another volume that has `name`. `None` means that `volume` may be activated.
+///
+/// A restore lets two intents for one name pass the store's guards. Each makes its pending replicas
+/// before this survey, so at least one sees the other, and waits for it or discards it.
+async fn find_rival_volume(
+    context: &Rc<Context>,
+    name: &str,
+    volume: VolumeId,
+) -> Result<Option<VolumeRecord>, Failure> {
+    survey_hosts(context, Duration::ZERO).await?;
+    if context.survey.borrow().volumes.find_volumes(name).any(|record| record.volume == volume) {
+        return Ok(None);
+    }
+    if let Some(record) = find_existing_volume(context, name).await? {
+        return Ok(Some(record));
+    }
+    let mut rivals = context.survey.borrow().list_pending_replicas(get_name_range(name));
+    rivals.retain(|(_, rival)| *rival != volume);
+    if rivals.is_empty() {
+        return Ok(None);
+    }
+    for (node, rival) in rivals {
+        if !context.survey.borrow().may_be_activating(rival..=rival) {
+            discard_pending_replicas(context, rival, vec![node]);
+        }
+    }
+    Err(Failure::Cluster("another attempt to create this name has pending replicas".into()))
+}
+
 pub(super) async fn activate_volume(
     context: &Rc<Context>,
     intent: &Intent,
@@ -166,6 +196,14 @@ pub(super) async fn activate_volume(
     volume: VolumeId,
     members: &[Member],
 ) -> Result<Option<Intent>, Failure> {
+    if let Some(rival) = find_rival_volume(context, &spec.name, volume).await?
+        && rival.volume != volume
+    {
+        remove_intent(context, intent, get_outcome(intent, &spec.name, &rival)).await?;
+        let nodes = members.iter().map(|member| member.node).collect();
+        discard_pending_replicas(context, volume, nodes);
+        return Ok(None);
+    }
     let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
     let activate = |member: &Member| {
         context.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))

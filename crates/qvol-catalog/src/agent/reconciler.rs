@@ -121,6 +121,11 @@ impl Reconciler {
             survey_hosts(context, SURVEY_INTERVAL).await?;
         }
         let is_survey_complete = self.is_survey_complete(context);
+        // A restore may have gone unnoticed, so a new reconciler does this too.
+        if (!is_repaired && is_survey_complete) || (is_repaired && self.followed.is_none()) {
+            let cached = context.get_local_catalog().await?.volumes;
+            context.survey.borrow_mut().keep_unanswered_names(&cached);
+        }
 
         let creating_names = intents.iter().filter_map(|intent| match &intent.action {
             Action::Create { spec, .. } => Some(spec.name.clone()),

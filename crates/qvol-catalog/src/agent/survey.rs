@@ -9,7 +9,8 @@ use std::{
 
 use futures::{StreamExt, stream};
 use qvol_core::{
-    HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, choose_host,
+    HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeLocation,
+    choose_host,
 };
 
 use super::context::{CALL_TIMEOUT, Context, Failure};
@@ -151,6 +152,38 @@ impl Survey {
         let pending =
             self.hosts.values().flat_map(|host| host.pending_volumes.range(volumes.clone()));
         pending.into_iter().any(|(_, first_seen)| survey_start < *first_seen + ACTIVATION_WINDOW)
+    }
+
+    /// Returns the pending replicas of `volumes` on the hosts that answered the last survey.
+    pub fn list_pending_replicas(
+        &self,
+        volumes: RangeInclusive<VolumeId>,
+    ) -> Vec<(NodeId, VolumeId)> {
+        let hosts =
+            self.hosts.iter().filter(|(_, host)| host.reachability == Reachability::Reachable);
+        let pending = hosts.flat_map(|(node, host)| {
+            host.pending_volumes.range(volumes.clone()).map(|(volume, _)| (*node, *volume))
+        });
+        pending.collect()
+    }
+
+    /// Keeps the names in `cached` whose hosts are all missing, so that no new volume gets them.
+    /// Such a record has a size of 0 until a replica reports.
+    pub fn keep_unanswered_names(&mut self, cached: &BTreeMap<String, VolumeLocation>) {
+        let has_answered = |node| self.hosts.get(node).is_some_and(|host| host.has_answered);
+        for (name, VolumeLocation { volume, nodes }) in cached {
+            if !nodes.iter().any(has_answered) && !self.volumes.by_name.contains_key(name) {
+                let record = VolumeRecord {
+                    volume: *volume,
+                    size_bytes: 0,
+                    nodes: nodes.clone(),
+                    stamp: (0, 0),
+                    recovered_from: None,
+                };
+                self.volumes.by_name.insert(name.clone(), vec![record]);
+                self.volumes.version += 1;
+            }
+        }
     }
 
     pub fn release_if_idle(&mut self, now: Duration) {

@@ -1,12 +1,20 @@
 //! The catalog follows the replicas, also after the store is wiped or restored.
 
 use qvol_catalog::{records::*, *};
-use qvol_core::{Call, HostCall, VolumeCall, VolumeId};
+use qvol_core::{Call, CallError, HostCall, Member, Reply, VolumeCall, VolumeConfig, VolumeId};
 
 use crate::{CONVERGENCE_TIME, cluster::*, seconds};
 
 fn assert_exists(result: Result<qvol_core::VolumeLocation, IntentError>) {
     assert!(matches!(result, Err(IntentError::AlreadyExists(_))), "{result:?}");
+}
+
+/// Makes unrelated writes, so that a restore does not show in the store's revision.
+fn advance_revision(store: &mut MemoryStore) {
+    for count in 0..10 {
+        let writes = vec![("other".into(), Some(count.to_string()))];
+        store.execute(StoreRequest::Commit(Transaction { guards: Vec::new(), writes })).unwrap();
+    }
 }
 
 #[test]
@@ -104,6 +112,123 @@ fn placement_that_the_store_forgets_during_activation_keeps_its_name() {
     cluster.reply_delays.clear();
     cluster.wait_for_result(token).unwrap();
     cluster.run_for(seconds(30));
+    cluster.assert_converged();
+}
+
+/// No catalog change follows the backup, so no node can notice the restore.
+#[test]
+fn unnoticed_restore_during_activation_makes_no_second_volume() {
+    for delay_millis in [0, 50, 200, 1000, 2500] {
+        let mut cluster = Cluster::new(6);
+        cluster.run_for(seconds(15));
+        let backup = cluster.store.clone();
+        let first = cluster.start_create(0, "disk", &[0, 1, 2]);
+        cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
+        cluster.run_for(seconds(1) / 1000);
+        cluster.reply_delays.insert(0, seconds(delay_millis) / 1000);
+        cluster.wait_until("the volume is placed", |cluster| {
+            matches!(cluster.list_intents()[0].action, Action::Create { placement: Some(_), .. })
+        });
+        cluster.store = backup;
+        advance_revision(&mut cluster.store);
+        let second = cluster.create(5, "disk", &[3, 4, 5]);
+        cluster.reply_delays.clear();
+        let first = get_single_location(cluster.wait_for_result(first));
+        assert!(first.is_ok() != second.is_ok(), "{delay_millis} ms: {first:?} {second:?}");
+        cluster.run_for(CONVERGENCE_TIME);
+        cluster.assert_converged();
+    }
+}
+
+#[test]
+fn restored_placement_is_not_activated_once_another_volume_has_its_name() {
+    let mut cluster = Cluster::new(6);
+    cluster.run_for(seconds(15));
+    cluster.start_create(0, "disk", &[0, 1, 2]);
+    cluster.wait_until("the volume is placed", |cluster| {
+        let is_placed =
+            |intent: &Intent| matches!(intent.action, Action::Create { placement: Some(_), .. });
+        cluster.list_intents().iter().any(is_placed)
+    });
+    cluster.kill_host(0);
+    let backup = std::mem::take(&mut cluster.store);
+    cluster.start_host(0);
+    let expected = cluster.create(5, "disk", &[3, 4, 5]).unwrap().volume;
+    cluster.store = backup;
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, expected);
+    cluster.assert_converged();
+}
+
+#[test]
+fn replicas_that_another_node_may_activate_are_not_discarded() {
+    let mut cluster = Cluster::new(6);
+    cluster.run_for(seconds(15));
+    let backup = cluster.store.clone();
+    cluster.start_create(0, "disk", &[1, 2, 3]);
+    cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
+    cluster.store_fault = StoreFault::DownAfterWrite;
+    cluster.wait_until("the swap has landed", |cluster| cluster.store_fault == StoreFault::Down);
+    let Action::Create { placement: Some((volume, members)), .. } =
+        cluster.list_intents().remove(0).action
+    else {
+        panic!("the intent has no placement")
+    };
+    // A reconciler has read the placement, and its calls arrive on either side of a restore.
+    let config = VolumeConfig::new(volume, "disk".into(), SIZE_BYTES, members.clone());
+    let activate_replica = |cluster: &mut Cluster, member: &Member| {
+        cluster.call(4, Call::Host(member.node, HostCall::ActivateVolume(config.clone().into())))
+    };
+    activate_replica(&mut cluster, &members[0]).unwrap();
+    (cluster.store, cluster.store_fault) = (backup, StoreFault::RejectingWrites);
+    advance_revision(&mut cluster.store);
+    cluster.run_for(seconds(5));
+    activate_replica(&mut cluster, &members[1]).unwrap();
+    cluster.store_fault = StoreFault::None;
+    cluster.run_for(CONVERGENCE_TIME);
+    let resize = Operation::ResizeVolume { name: "disk".into(), size_bytes: 2 * SIZE_BYTES };
+    cluster.execute(5, resize).unwrap();
+}
+
+#[test]
+fn name_is_kept_while_all_its_hosts_are_down_throughout_a_repair() {
+    let mut cluster = Cluster::new(6);
+    cluster.create(0, "disk", &[3, 4, 5]).unwrap();
+    cluster.run_for(seconds(15));
+    (3..6).for_each(|index| cluster.kill_host(index));
+    cluster.store = MemoryStore::default();
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_exists(cluster.create(1, "disk", &[]));
+    (3..6).for_each(|index| cluster.start_host(index));
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.assert_converged();
+}
+
+#[test]
+fn handshake_refuses_a_name_that_two_volumes_have() {
+    let mut cluster = Cluster::new(6);
+    cluster.create(0, "disk", &[0, 1, 2]).unwrap();
+    let volume = VolumeId(7);
+    let voters = (3..6).map(get_node_id).map(|node| {
+        let call = HostCall::CreateReplica { volume, required_bytes: 0 };
+        let Ok(Reply::Replica(replica)) = cluster.call(0, Call::Host(node, call)) else { panic!() };
+        Member { replica, node }
+    });
+    let config = VolumeConfig::new(volume, "disk".into(), SIZE_BYTES, voters.collect());
+    for node in (3..6).map(get_node_id) {
+        cluster.call(0, Call::Host(node, HostCall::ActivateVolume(config.clone().into()))).unwrap();
+    }
+    cluster.run_for(seconds(15));
+    let find_volume = |cluster: &mut Cluster| cluster.call(3, Call::FindVolume("disk".into()));
+    assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
+    (0..3).for_each(|index| cluster.kill_host(index));
+    assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
+
+    (0..3).for_each(|index| cluster.start_host(index));
+    cluster.run_for(seconds(5));
+    cluster.delete(0, "disk", false).unwrap();
+    assert_eq!(find_volume(&mut cluster), Ok(Reply::Location((&config).into())));
+    cluster.run_for(CONVERGENCE_TIME);
     cluster.assert_converged();
 }
 

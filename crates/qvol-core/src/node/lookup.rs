@@ -23,6 +23,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const QUERY_COST: Duration = Duration::from_micros(500);
 const MAX_QUERY_BURST: Duration = Duration::from_secs(1);
 
+type LookupResult = Result<Arc<VolumeConfig>, OpenError>;
+
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Waiter {
     Connection(ConnectionId, ClientId),
@@ -64,7 +66,7 @@ impl Lookups {
 impl<S: Storage> Node<S> {
     pub(super) fn start_lookup(&mut self, name: &str, waiter: Waiter) {
         if crate::validate_name(name).is_err() {
-            return self.finish_lookup(waiter, None);
+            return self.finish_lookup(waiter, Err(OpenError::UnknownVolume));
         }
         let lookup = Lookup { waiters: Vec::new(), started_at: self.context.now, query: None };
         self.lookups.by_name.entry(name.to_owned()).or_insert(lookup).waiters.push(waiter);
@@ -74,10 +76,10 @@ impl<S: Storage> Node<S> {
     pub(super) fn advance_lookups(&mut self) {
         for (name, mut lookup) in std::mem::take(&mut self.lookups.by_name) {
             match self.advance_lookup(&name, &mut lookup) {
-                Some(config) => lookup
+                Some(result) => lookup
                     .waiters
                     .into_iter()
-                    .for_each(|waiter| self.finish_lookup(waiter, config.clone())),
+                    .for_each(|waiter| self.finish_lookup(waiter, result.clone())),
                 None => drop(self.lookups.by_name.insert(name, lookup)),
             }
         }
@@ -87,39 +89,46 @@ impl<S: Storage> Node<S> {
     fn list_candidates(&mut self, name: &str) -> BTreeSet<VolumeId> {
         let context = &mut self.context;
         let configs = self.replicas.get_configs().chain(context.routes.get_configs());
-        let mut hints: Vec<VolumeLocation> = configs
-            .filter(|config| config.name == name)
-            .map(|config| VolumeLocation::from(&**config))
-            .collect();
+        let configs: Vec<_> = configs.filter(|config| config.name == name).collect();
+        let superseded: Vec<_> =
+            configs.iter().filter_map(|config| config.recovered_from).collect();
+        let mut hints =
+            Vec::from_iter(configs.iter().map(|config| VolumeLocation::from(&***config)));
         hints.extend(context.directory.get_catalog().volumes.get(name).cloned());
+        hints.retain(|hint| !superseded.contains(&hint.volume));
         hints.retain(|hint| !context.routes.add_hint(hint, context.now).is_deleted);
         hints.iter().map(|hint| hint.volume).collect()
     }
 
-    /// Returns `Some` when the lookup is over, with the config if the volume exists.
-    fn advance_lookup(
-        &mut self,
-        name: &str,
-        lookup: &mut Lookup,
-    ) -> Option<Option<Arc<VolumeConfig>>> {
+    /// Returns `Some` when the lookup is over.
+    fn advance_lookup(&mut self, name: &str, lookup: &mut Lookup) -> Option<LookupResult> {
         let candidates = self.list_candidates(name);
         let elapsed = self.context.get_elapsed(lookup.started_at);
-        let routes = candidates.iter().filter_map(|volume| self.context.routes.get(*volume));
-        let best =
-            routes.filter(|route| route.config.is_some()).max_by_key(|route| route.confirmed_at);
-        if let Some(route) = best
-            && (route.confirmed_at >= Some(lookup.started_at) || elapsed >= CONFIRMATION_TIMEOUT)
-        {
-            return Some(route.config.clone());
+        // Usually all but one are deleted, and their hosts say so. A guess could be the wrong disk.
+        if candidates.len() > 1 && elapsed >= QUERY_TIMEOUT {
+            tracing::error!(name, ?candidates, "refusing a name that several volumes have");
+            return Some(Err(OpenError::AmbiguousName));
         }
-        let has_config = best.is_some();
+        let route = candidates.first().and_then(|volume| self.context.routes.get(*volume));
+        let config = route.and_then(|route| route.config.clone());
+        let is_confirmed = route.is_some_and(|route| route.confirmed_at >= Some(lookup.started_at));
+        // A host that has not answered yet may hold a second volume of this name.
+        let is_query_settled = lookup.query.as_ref().is_none_or(|query| {
+            query.answered.len() >= query.host_count
+                || self.context.now >= query.started_at + HINT_TIMEOUT
+        });
+        let has_sole_config = candidates.len() == 1 && config.is_some();
+        if has_sole_config && is_query_settled && (is_confirmed || elapsed >= CONFIRMATION_TIMEOUT)
+        {
+            return config.map(Ok);
+        }
         candidates.iter().for_each(|volume| self.context.locate_volume(*volume));
-        if has_config || (!candidates.is_empty() && elapsed < HINT_TIMEOUT) {
+        if has_sole_config || (!candidates.is_empty() && elapsed < HINT_TIMEOUT) {
             return None;
         }
         // A volume that the catalog lists exists even if its hosts are down, so its clients wait.
         let is_exhausted = self.advance_host_query(name, lookup) || elapsed > QUERY_TIMEOUT * 2;
-        (is_exhausted && candidates.is_empty()).then_some(None)
+        (is_exhausted && candidates.is_empty()).then_some(Err(OpenError::UnknownVolume))
     }
 
     /// Asks every host, within the rate limit. Returns whether they have all had their say.
@@ -157,19 +166,20 @@ impl<S: Storage> Node<S> {
         })
     }
 
-    fn finish_lookup(&mut self, waiter: Waiter, config: Option<Arc<VolumeConfig>>) {
-        match (waiter, config) {
-            (Waiter::Connection(connection, client), Some(config)) => {
+    fn finish_lookup(&mut self, waiter: Waiter, result: LookupResult) {
+        match (waiter, result) {
+            (Waiter::Connection(connection, client), Ok(config)) => {
                 self.frontend.add_connection(&mut self.context, connection, client, config);
             }
-            (Waiter::Connection(connection, _), None) => {
-                self.context
-                    .events
-                    .push_back(Event::Opened { connection, result: Err(OpenError::UnknownVolume) });
+            (Waiter::Connection(connection, _), Err(error)) => {
+                self.context.events.push_back(Event::Opened { connection, result: Err(error) });
             }
-            (Waiter::Call(token), config) => {
-                let location = config.map(|config| Reply::Location(VolumeLocation::from(&*config)));
-                self.finish_call(token, location.ok_or(CallError::NotFound));
+            (Waiter::Call(token), result) => {
+                let result = result.map_err(|error| match error {
+                    OpenError::UnknownVolume => CallError::NotFound,
+                    OpenError::AmbiguousName => CallError::Refused(error.to_string()),
+                });
+                self.finish_call(token, result.map(|config| Reply::Location((&*config).into())));
             }
         }
     }

@@ -96,9 +96,9 @@ impl Handshake {
         self.option = header.get_u32();
         let length = header.get_u32() as usize;
         let outcome = if length > MAX_OPTION_BYTES {
-            Err((REP_ERR_TOO_BIG, "the option's data exceeds 16 KiB"))
+            self.handle_option(None, output)
         } else if let Some(data) = rest.get(..length) {
-            self.handle_option(data, output)
+            self.handle_option(Some(data), output)
         } else {
             return Ok(HandshakeEvent::NeedInput);
         };
@@ -184,27 +184,34 @@ impl Handshake {
         Ok(self.client_flags.is_some())
     }
 
-    fn handle_option(&mut self, data: &[u8], output: &mut Output) -> OptionResult {
+    /// `data` is `None` if it exceeds [`MAX_OPTION_BYTES`].
+    fn handle_option(&mut self, data: Option<&[u8]>, output: &mut Output) -> OptionResult {
         let needs_tls = self.tls_policy == TlsPolicy::Required && !self.is_encrypted;
+        if needs_tls && ![OPT_ABORT, OPT_STARTTLS].contains(&self.option) {
+            return Err((
+                REP_ERR_TLS_REQD,
+                "use TLS with a client certificate of this cluster, or add the client's address \
+                 to nbd_allowed_networks",
+            ));
+        }
+        // A selection that fails still replaces the earlier one.
+        if self.option == OPT_SET_META_CONTEXT {
+            self.allocation_export = None;
+        }
+        let data = data.ok_or((REP_ERR_TOO_BIG, "the option's data exceeds 16 KiB"))?;
         match self.option {
             OPT_ABORT => {
                 self.put_reply(REP_ACK, &[], output);
                 Ok(HandshakeEvent::Abort)
             }
             OPT_STARTTLS if data.is_empty() => self.start_tls(output),
-            OPT_STARTTLS => Err(MALFORMED),
-            _ if needs_tls => Err((
-                REP_ERR_TLS_REQD,
-                "use TLS with a client certificate of this cluster, or add the client's address \
-                 to nbd_allowed_networks",
-            )),
             OPT_LIST if data.is_empty() => Ok(HandshakeEvent::List),
             OPT_STRUCTURED_REPLY if data.is_empty() => {
                 self.has_structured_replies = true;
                 self.put_reply(REP_ACK, &[], output);
                 Ok(HandshakeEvent::Answered)
             }
-            OPT_LIST | OPT_STRUCTURED_REPLY => Err(MALFORMED),
+            OPT_STARTTLS | OPT_LIST | OPT_STRUCTURED_REPLY => Err(MALFORMED),
             OPT_EXPORT_NAME => self.request_export(parse_name(data)),
             OPT_INFO | OPT_GO => self.request_export(parse_info_option(data)),
             OPT_LIST_META_CONTEXT | OPT_SET_META_CONTEXT => self.handle_meta_context(data, output),
@@ -235,11 +242,8 @@ impl Handshake {
     /// Every export has the same one context, so the export is not looked up.
     fn handle_meta_context(&mut self, data: &[u8], output: &mut Output) -> OptionResult {
         let is_selection = self.option == OPT_SET_META_CONTEXT;
-        if is_selection {
-            self.allocation_export = None;
-            if !self.has_structured_replies {
-                return Err((REP_ERR_INVALID, "negotiate structured replies first"));
-            }
+        if is_selection && !self.has_structured_replies {
+            return Err((REP_ERR_INVALID, "negotiate structured replies first"));
         }
         let (name, queries) = parse_meta_context_option(data).ok_or(MALFORMED)?;
         let is_wildcard = queries.is_empty() || queries.contains(&&b"base:"[..]);

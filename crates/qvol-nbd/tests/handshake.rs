@@ -132,6 +132,7 @@ fn required_tls_hides_everything_until_it_starts() {
     for option in [OPT_LIST, OPT_INFO, OPT_GO, OPT_STRUCTURED_REPLY, OPT_LIST_META_CONTEXT, 99] {
         assert_eq!(server.send_option(option, &encode_go(b"disk")), [REP_ERR_TLS_REQD]);
     }
+    assert_eq!(server.send_option(OPT_GO, &[0; 1 << 20]), [REP_ERR_TLS_REQD]);
     assert_eq!(server.send_option(OPT_STARTTLS, &[]), [REP_ACK]);
     assert_eq!(server.send_option(OPT_STARTTLS, &[]), [REP_ERR_INVALID]);
     assert_eq!(server.send_option(OPT_LIST, &[]), [REP_SERVER, REP_ACK]);

@@ -5,11 +5,13 @@
 #![forbid(unsafe_code)]
 
 pub mod credentials;
+pub mod durable_files;
 mod error;
-mod frame;
+pub mod frame;
 mod handshake;
 mod links;
 mod record;
 mod stream;
 
+pub use error::ConnectionError;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links};

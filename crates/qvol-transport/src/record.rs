@@ -24,9 +24,11 @@ const RECORDS_PER_KEY: u64 = if cfg!(test) { 5 } else { 1 << 23 };
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
-const CLOSE_NOTIFY: &[u8] = &[1, 0];
+const WARNING_LEVEL: u8 = 1;
+const CLOSE_NOTIFY: u8 = 0;
 /// A KeyUpdate message with `update_not_requested`.
 const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
+const KEY_UPDATE_REQUEST: &[u8] = &[24, 0, 0, 1, 1];
 
 /// Returns the size of the record at the start of `input`, if all of it is there.
 pub fn find_record(input: &[u8]) -> Result<Option<usize>, ConnectionError> {
@@ -83,6 +85,19 @@ impl TrafficKey {
         Ok(())
     }
 
+    /// Decrypts `record` in place, and returns its content type and its plaintext without padding.
+    fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<(u8, &'a [u8]), Error> {
+        let (header, body) = record.split_at_mut(HEADER_BYTES);
+        let nonce = self.take_nonce();
+        let padded = self.key.open_in_place(nonce, Aad::from(header), body);
+        let padded: &[u8] = padded.map_err(|_| Error::DecryptError)?;
+        if padded.len() > MAX_PLAINTEXT_BYTES + 1 {
+            return Err(Error::PeerSentOversizedRecord);
+        }
+        let type_index = padded.iter().rposition(|byte| *byte != 0).ok_or(Error::DecryptError)?;
+        Ok((padded[type_index], &padded[..type_index]))
+    }
+
     fn write_record(
         &mut self,
         content_type: u8,
@@ -106,31 +121,29 @@ pub struct RecordLayer {
     schedule: KeySchedule,
     send_key: TrafficKey,
     receive_key: TrafficKey,
+    /// The peer has asked for a key update before the next data.
+    is_update_requested: bool,
 }
 
 impl RecordLayer {
     pub fn new(secrets: ExtractedSecrets, schedule: KeySchedule) -> Result<Self, Error> {
         let (send_key, receive_key) = (TrafficKey::new(secrets.tx)?, TrafficKey::new(secrets.rx)?);
-        Ok(Self { schedule, send_key, receive_key })
+        Ok(Self { schedule, send_key, receive_key, is_update_requested: false })
     }
 
     /// Decrypts in place one whole `record`, as delimited by [`find_record`].
     pub fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<Record<'a>, ConnectionError> {
-        let (header, body) = record.split_at_mut(HEADER_BYTES);
-        let nonce = self.receive_key.take_nonce();
-        let padded = self.receive_key.key.open_in_place(nonce, Aad::from(header), body);
-        let padded: &[u8] = padded.map_err(|_| Error::DecryptError)?;
-        let type_index = padded.iter().rposition(|byte| *byte != 0).ok_or(Error::DecryptError)?;
-        match (padded[type_index], &padded[..type_index]) {
+        match self.receive_key.open(record)? {
             (APPLICATION_DATA, plaintext) => Ok(Record::Data(plaintext)),
-            (HANDSHAKE, KEY_UPDATE) => {
+            (HANDSHAKE, message @ (KEY_UPDATE | KEY_UPDATE_REQUEST)) => {
+                self.is_update_requested |= message == KEY_UPDATE_REQUEST;
                 self.receive_key = TrafficKey::new(match &mut self.schedule {
                     KeySchedule::Client(schedule) => schedule.update_rx_secret()?,
                     KeySchedule::Server(schedule) => schedule.update_rx_secret()?,
                 })?;
                 Ok(Record::KeyUpdate)
             }
-            (ALERT, CLOSE_NOTIFY) => Ok(Record::CloseNotify),
+            (ALERT, &[_, CLOSE_NOTIFY]) => Ok(Record::CloseNotify),
             (ALERT, &[_, description]) => Err(Error::AlertReceived(description.into()).into()),
             _ => Err(ConnectionError::Protocol("the peer sent an unexpected TLS record")),
         }
@@ -142,7 +155,9 @@ impl RecordLayer {
         output: &mut Vec<u8>,
         write_plaintext: impl FnOnce(&mut RecordWriter<'_>) -> Result<(), ConnectionError>,
     ) -> Result<(), ConnectionError> {
-        if self.send_key.sequence >= RECORDS_PER_KEY {
+        if std::mem::take(&mut self.is_update_requested)
+            || self.send_key.sequence >= RECORDS_PER_KEY
+        {
             self.send_key.write_record(HANDSHAKE, KEY_UPDATE, output)?;
             self.send_key = TrafficKey::new(match &mut self.schedule {
                 KeySchedule::Client(schedule) => schedule.update_tx_secret()?,
@@ -155,7 +170,7 @@ impl RecordLayer {
     }
 
     pub fn write_close_notify(&mut self, output: &mut Vec<u8>) -> Result<(), Error> {
-        self.send_key.write_record(ALERT, CLOSE_NOTIFY, output)
+        self.send_key.write_record(ALERT, &[WARNING_LEVEL, CLOSE_NOTIFY], output)
     }
 }
 
@@ -212,5 +227,52 @@ impl Write for RecordWriter<'_> {
     /// Does nothing: postcard flushes after each message, and messages should share a record.
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_key() -> TrafficKey {
+        let key = LessSafeKey::new(UnboundKey::new(&aead::AES_128_GCM, &[1; 16]).unwrap());
+        TrafficKey { key, iv: [2; aead::NONCE_LEN], sequence: 0 }
+    }
+
+    /// Returns a record whose plaintext, content type and padding are `inner`.
+    fn build_record(inner: &[u8]) -> Vec<u8> {
+        let (last, rest) = inner.split_last().unwrap();
+        let mut record = Vec::new();
+        build_key().write_record(*last, rest, &mut record).unwrap();
+        record
+    }
+
+    #[test]
+    fn padding_is_removed_and_a_record_of_only_padding_is_refused() {
+        let mut record = build_record(&[7, 0, APPLICATION_DATA, 0, 0]);
+        assert_eq!(build_key().open(&mut record), Ok((APPLICATION_DATA, &[7, 0][..])));
+        assert!(build_key().open(&mut build_record(&[0; 9])).is_err());
+    }
+
+    #[test]
+    fn oversized_plaintext_is_refused() {
+        let inner = vec![APPLICATION_DATA; MAX_PLAINTEXT_BYTES + 2];
+        assert!(build_key().open(&mut build_record(&inner[1..])).is_ok());
+        assert_eq!(
+            build_key().open(&mut build_record(&inner)),
+            Err(Error::PeerSentOversizedRecord)
+        );
+    }
+
+    #[test]
+    fn replayed_or_changed_record_is_refused() {
+        let (record, mut key) = (build_record(&[7, APPLICATION_DATA]), build_key());
+        assert!(key.open(&mut record.clone()).is_ok());
+        assert_eq!(key.open(&mut record.clone()), Err(Error::DecryptError));
+        for index in 0..record.len() {
+            let mut changed = record.clone();
+            changed[index] ^= 1;
+            assert_eq!(build_key().open(&mut changed), Err(Error::DecryptError));
+        }
     }
 }

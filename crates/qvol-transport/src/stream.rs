@@ -37,7 +37,7 @@ pub enum Input {
     Hello(Hello),
     Message(Message),
     /// The peer closes an idle connection.
-    Goodbye,
+    CloseNotify,
 }
 
 struct Session {
@@ -160,7 +160,7 @@ impl Stream {
         Ok(self.write(&output)?)
     }
 
-    pub fn write_goodbye(&mut self) -> Result<(), ConnectionError> {
+    pub fn write_close_notify(&mut self) -> Result<(), ConnectionError> {
         let mut output = Vec::new();
         self.get_records()?.write_close_notify(&mut output)?;
         Ok(self.write(&output)?)
@@ -244,7 +244,7 @@ impl Session {
                 Ok(())
             })?,
             Record::KeyUpdate => {}
-            Record::CloseNotify => inputs.push(Input::Goodbye),
+            Record::CloseNotify => inputs.push(Input::CloseNotify),
         }
         Ok(())
     }

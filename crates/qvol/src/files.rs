@@ -1,14 +1,9 @@
 //! File operations that the setup commands share.
 
-use std::{
-    fs::{self, File, Permissions},
-    io::Write,
-    os::unix::fs::PermissionsExt,
-    path::Path,
-    process::Command,
-};
+use std::{fs, path::Path, process::Command};
 
 use anyhow::{Context, ensure};
+use qvol_transport::durable_files;
 
 pub const PRIVATE_MODE: u32 = 0o600;
 pub const PUBLIC_MODE: u32 = 0o644;
@@ -21,18 +16,8 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
 
 /// Replaces `path` atomically and durably, and creates its directory if need be.
 pub fn write_atomically(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
-    let write = || {
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().unwrap_or(&path);
-        fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    durable_files::write_atomically(path, text, mode)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Lets the service read and write what root has created at `path`. Does nothing for other users, or

@@ -1,15 +1,11 @@
 //! Reads and writes PEM files.
 
-use std::{
-    fs::{self, File, Permissions},
-    io::{self, Write},
-    os::unix::fs::PermissionsExt,
-    path::Path,
-};
+use std::{fs, io, os::unix::fs::PermissionsExt, path::Path};
 
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 
 use super::CredentialsError;
+use crate::durable_files::write_atomically;
 
 pub(super) const PRIVATE_MODE: u32 = 0o600;
 pub(super) const PUBLIC_MODE: u32 = 0o644;
@@ -52,14 +48,5 @@ pub(super) fn write_file(
     mode: u32,
 ) -> Result<(), CredentialsError> {
     let path = directory.join(file_name);
-    let write = || {
-        fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().map_err(map_error("write", &path))
+    write_atomically(&path, text, mode).map_err(map_error("write", &path))
 }

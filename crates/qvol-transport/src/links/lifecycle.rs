@@ -254,7 +254,7 @@ impl Links {
             if connection.stream.is_blocked() {
                 continue;
             }
-            if let Err(error) = connection.stream.write_goodbye() {
+            if let Err(error) = connection.stream.write_close_notify() {
                 self.close_connection(index, Some(error));
                 continue;
             }

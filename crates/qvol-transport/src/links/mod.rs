@@ -146,7 +146,7 @@ enum ConnectionState {
     /// Before the peer's hello.
     Opening,
     Established(NodeId),
-    /// We said goodbye, and read on so that no message that crossed it is lost.
+    /// We sent close_notify, and read on so that no message that crossed it is lost.
     Closing(NodeId),
 }
 

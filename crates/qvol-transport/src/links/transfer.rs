@@ -35,7 +35,7 @@ impl Links {
                 Input::Authenticated(identity) => self.handle_identity(index, identity)?,
                 Input::Hello(hello) => self.handle_hello(index, hello)?,
                 Input::Message(message) => self.handle_message(index, message)?,
-                Input::Goodbye => self.close_connection(index, None),
+                Input::CloseNotify => self.close_connection(index, None),
             }
             if !self.connections.contains(index) {
                 return Ok(());

@@ -1,13 +1,11 @@
 //! Opens and formats a node's data directory.
 
-use std::{
-    fs::{self, DirBuilder},
-    os::unix::fs::DirBuilderExt,
-};
+use std::fs;
 
 use anyhow::{Context, bail, ensure};
 use qvol_core::ClusterId;
 use qvol_storage::{Engine, FileDisk, OpenError};
+use qvol_transport::durable_files;
 
 use crate::{config::NodeConfig, files};
 
@@ -34,10 +32,7 @@ pub fn open_storage(
         );
     }
     if may_format {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(directory)
+        durable_files::create_directory(directory, 0o700)
             .with_context(|| format!("cannot create the data directory {}", directory.display()))?;
     }
     let disk = match FileDisk::open(directory, config.get_disk_options(may_format)) {

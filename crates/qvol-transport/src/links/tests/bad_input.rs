@@ -116,6 +116,8 @@ fn stock_rustls_follows_records_key_updates_and_close() {
     let sent_frames = frames.clone();
     let client = thread::spawn(move || {
         client.write_all(&encode_hello(WIRE_VERSION, None)).unwrap();
+        // This asks the host to update its key too.
+        client.conn.refresh_traffic_keys().unwrap();
         client.write_all(&sent_frames).unwrap();
         let mut received = Vec::new();
         // This fails at an end of file without close_notify.

@@ -96,6 +96,10 @@ impl NodeId {
 /// A position in one volume's order of writes. The first write has index 1; 0 means "never written".
 pub type LogIndex = u64;
 
+/// No index, epoch number or other counter gets this far, so a higher one is bad input. Refusing
+/// it leaves room for all arithmetic.
+pub const MAX_COUNTER: u64 = 1 << 62;
+
 /// The authority of one controller over one volume. Compared field by field.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

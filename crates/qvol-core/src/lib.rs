@@ -15,6 +15,7 @@ mod frontend;
 mod ids;
 mod memory_storage;
 mod message;
+mod message_bounds;
 mod metrics;
 #[cfg(test)]
 mod model_check;

@@ -235,7 +235,7 @@ impl Candidate {
         } else if self.handover_from.is_some() {
             "handover"
         } else {
-            config.failover_streak += 1;
+            config.failover_streak = config.failover_streak.saturating_add(1);
             "failover"
         };
         let host = context.directory.get_host_name(context.id);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, ReplicaId};
+use qvol_core::{BLOCK_SIZE, MAX_COUNTER, ReplicaId};
 
 use crate::{
     frame::{Frame, has_damaged_payload, peek_salt},
@@ -83,6 +83,7 @@ fn find_frames(bytes: &Bytes, wal: &Wal) -> BTreeMap<u64, Frame<BatchHeader>> {
         .filter(|(offset, Frame { header, .. })| {
             header.offset % wal.get_capacity() == *offset as u64
                 && header.sequence >= wal.get_durable_sequence()
+                && header.sequence.max(header.offset).max(header.position) <= MAX_COUNTER
         })
         .map(|(_, frame)| (frame.header.sequence, frame))
         .collect()

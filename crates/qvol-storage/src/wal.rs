@@ -124,8 +124,9 @@ impl Wal {
 
     /// Continues after a batch that was found on disk.
     pub fn skip_batch(&mut self, header: &BatchHeader, length: u64, replicas: Vec<ReplicaId>) {
-        let batch_count = (header.sequence + 1 - self.checkpointed.sequence) as usize;
-        self.end_offsets.resize(batch_count, header.offset + length);
+        // No checkpoint ends between replayed batches, and after a loss they can be far apart.
+        self.checkpointed.sequence = header.sequence;
+        self.end_offsets = [header.offset + length].into();
         self.durable_sequence = header.sequence + 1;
         (self.durable_position, self.position) = (header.position, header.position);
         self.previous_replicas = replicas;

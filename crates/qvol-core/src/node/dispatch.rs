@@ -9,6 +9,9 @@ use crate::{
 impl<S: Storage> Node<S> {
     /// `from` is authenticated by the transport.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        if !message.has_valid_counters() {
+            return tracing::debug!(%from, "dropping a message with a counter above MAX_COUNTER");
+        }
         let is_host = self.is_host();
         let context = &mut self.context;
         match message {

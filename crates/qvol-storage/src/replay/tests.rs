@@ -67,6 +67,21 @@ fn replay_bytes(bytes: Vec<u8>) -> (u64, bool) {
     (wal.get_durable_position(), state.get_healthy_replica(REPLICA).is_none())
 }
 
+/// A checkpoint that was restored from an old backup leaves such a gap.
+#[test]
+fn gap_of_any_length_is_damage_and_takes_no_memory() {
+    let sequence = 1 << 60;
+    let header = BatchHeader {
+        sequence,
+        offset: 0,
+        durable_sequence: sequence,
+        position: sequence,
+        previous_replicas: Vec::new(),
+    };
+    let bytes = FrameBuilder::default().encode(SALT, &header, &mut Arena::new(0)).concat();
+    assert_eq!(replay_bytes(bytes), (sequence, true));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 

@@ -1,0 +1,64 @@
+//! Checks the counters in a peer's message once, so that no role's arithmetic on them overflows.
+
+use crate::{
+    ControllerMessage, HostCall, MAX_COUNTER, Message, ReplicaReply, ReplicaRequest, VolumeConfig,
+};
+
+impl Message {
+    /// Whether every index, epoch number and generation that a node may adopt is plausible.
+    pub(crate) fn has_valid_counters(&self) -> bool {
+        let max_counter = match self {
+            Self::ToReplica(address, request) => {
+                address.epoch.number.max(get_max_request_counter(request))
+            }
+            Self::FromReplica(_, reply) => get_max_reply_counter(reply),
+            Self::ToFrontend(_, ControllerMessage::Status(status)) => {
+                get_max_config_counter(&status.config)
+            }
+            Self::TakeOver(config) => get_max_config_counter(config),
+            Self::Location(location) | Self::NameFound { location: Some(location), .. } => {
+                get_max_config_counter(&location.config)
+            }
+            Self::CallHost { call: HostCall::ActivateVolume(config), .. } => {
+                get_max_config_counter(config)
+            }
+            _ => 0,
+        };
+        max_counter <= MAX_COUNTER
+    }
+}
+
+fn get_max_config_counter(config: &VolumeConfig) -> u64 {
+    let history = config.epoch_history.0.iter().map(|(epoch, index)| epoch.number.max(*index));
+    let counters = [config.stamp.epoch.number, config.stamp.generation, config.writer_generation];
+    history.chain(counters).fold(0, u64::max)
+}
+
+fn get_max_request_counter(request: &ReplicaRequest) -> u64 {
+    match request {
+        ReplicaRequest::Configure(config) => get_max_config_counter(config),
+        ReplicaRequest::Append { entry, commit_index } => entry.index.max(*commit_index),
+        ReplicaRequest::Lease(lease) => lease.commit_index,
+        ReplicaRequest::Query { commit_index, .. } | ReplicaRequest::Scan { commit_index, .. } => {
+            *commit_index
+        }
+        _ => 0,
+    }
+}
+
+fn get_max_reply_counter(reply: &ReplicaReply) -> u64 {
+    match reply {
+        ReplicaReply::PreVote { promised, config, .. }
+        | ReplicaReply::Refused { promised, config } => {
+            promised.number.max(get_max_config_counter(config))
+        }
+        ReplicaReply::Promise(promise) => {
+            let indexes = [promise.commit_index, promise.complete_index];
+            indexes.into_iter().fold(get_max_config_counter(&promise.config), u64::max)
+        }
+        ReplicaReply::Report(report) => {
+            report.commit_index.max(report.complete_index).max(report.durable_complete_index)
+        }
+        _ => 0,
+    }
+}

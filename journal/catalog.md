@@ -93,6 +93,9 @@ it found the intent changed, even if its own swap had timed out and another node
 them; a scripted test gives the same state that way. It now discards them only if every attempt at the
 swap was a definite conflict.
 
+Afterwards the 4,001 schedules with restores (odd seeds through 8001) passed. Such faults are rare in
+random schedules, so the five scripted tests, which fail without the fixes, are the better evidence.
+
 ## The lock storm
 
 Flooding etcd with puts fills its quota, and an open loop leaves a backlog that outlasts the fault.

@@ -151,7 +151,10 @@ impl Candidate {
 
     fn adopt_config(&mut self, config: Arc<VolumeConfig>) {
         if config.volume == self.config.volume && config.stamp >= self.config.stamp {
-            if config.get_members().any(|member| !self.config.has_member(member.replica)) {
+            // Only a higher stamp hurries the next request, or replies could feed a loop.
+            if config.stamp > self.config.stamp
+                && config.get_members().any(|member| !self.config.has_member(member.replica))
+            {
                 self.backoff.reset();
             }
             self.config = config;

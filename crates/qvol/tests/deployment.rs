@@ -198,3 +198,17 @@ fn repeated_join_neither_formats_nor_renames_the_host() {
         "invitation",
     );
 }
+
+#[test]
+fn format_syncs_the_parent_of_the_directory_that_it_creates() {
+    let deployment = Deployment::create();
+    run_command(&mut deployment.build_join_command("alpha", "alpha"));
+    fs::remove_dir_all(deployment.get_path("alpha/data")).unwrap();
+    let format = deployment.build_command("alpha", &["format"]);
+    let mut strace = Command::new("strace");
+    strace.args(["-y", "-e", "trace=fsync"]).arg(format.get_program()).args(format.get_args());
+    strace.envs(format.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let trace = String::from_utf8(strace.output().unwrap().stderr).unwrap();
+    let parent = deployment.get_path("alpha").canonicalize().unwrap();
+    assert_contains(&trace, &format!("<{}>)", parent.display()));
+}

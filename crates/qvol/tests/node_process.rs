@@ -47,20 +47,6 @@ fn node_never_formats_a_directory_that_failed_to_mount() {
 }
 
 #[test]
-fn format_syncs_the_parent_of_each_directory_that_it_creates() {
-    let cluster = TestCluster::start(&["--nodes", "1"]);
-    cluster.run_dev(&["node", "kill", "node1"]);
-    let node = cluster.get_node("node1");
-    let parent = node.data_dir.parent().unwrap().canonicalize().unwrap();
-    fs::remove_dir_all(&node.data_dir).unwrap();
-    let mut command = Command::new("strace");
-    command.args(["-y", "-e", "trace=fsync", env!("CARGO_BIN_EXE_qvol"), "format"]);
-    command.arg("--credentials").arg(node.credentials_dir);
-    let output = command.arg("--config").arg(cluster.get_config_path()).output().unwrap();
-    assert_contains(&String::from_utf8_lossy(&output.stderr), &format!("<{}>)", parent.display()));
-}
-
-#[test]
 fn low_open_files_limit_is_raised_or_refused() {
     let cluster = TestCluster::start(&["--nodes", "1"]);
     cluster.run_dev(&["node", "kill", "node1"]);

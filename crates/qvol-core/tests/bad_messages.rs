@@ -1,0 +1,44 @@
+//! Well-formed messages that no correct node sends. `fuzz/` finds such cases.
+
+use std::{sync::Arc, time::Duration};
+
+use qvol_core::*;
+
+#[test]
+fn two_configs_with_one_stamp_cause_no_message_loop() {
+    let host = HostInfo {
+        name: "host".into(),
+        rack: String::new(),
+        peer_address: String::new(),
+        admin_address: String::new(),
+        nbd_socket: None,
+        nbd_address: None,
+        is_draining: false,
+        version: 1,
+    };
+    let options = NodeOptions {
+        role: Role::Host(host),
+        settings: Settings::default(),
+        seed: 1,
+        start_time: Duration::ZERO,
+        catalog: CatalogSnapshot::default(),
+    };
+    let mut node = Node::new(options, MemoryStorage::default());
+    let build_config = |replica_id| {
+        let voter = Member { replica: ReplicaId(replica_id), node: NodeId(1) };
+        let config = VolumeConfig::new(VolumeId(1), "disk".into(), 4096, vec![voter]);
+        Arc::new(VolumeConfig { stamp: Stamp { generation: 1, ..config.stamp }, ..config })
+    };
+    node.handle_message(NodeId(1), Message::TakeOver(build_config(0)));
+    let mut request_count = 0;
+    while let Some(event) = node.pop_event() {
+        if let Event::Send { to, message: Message::ToReplica(address, _) } = event {
+            request_count += 1;
+            assert!(request_count < 10, "requests repeat although no time passes");
+            let (promised, config) = (Epoch::default(), build_config(request_count));
+            let reply = ReplicaReply::PreVote { is_granted: false, promised, config };
+            node.handle_message(to, Message::FromReplica(address, reply));
+        }
+    }
+    assert!(request_count > 0);
+}

@@ -1,0 +1,73 @@
+# The storm and the herd on one machine
+
+## Problem
+
+The simulator charges nothing for TLS, process starts or the kernel. `benchmarks/one_machine` runs
+the same events with real processes and real etcd. Every figure here is one run on a 32-core VM whose
+load average from other jobs was 100 to 300, so only CPU seconds and large ratios mean much.
+
+## Handshakes were most of a restart
+
+Thirty nodes took 7 to 11 s to become writable. The first guess was the disk; tmpfs changed nothing.
+The second was "only the other jobs": `/proc/PID/schedstat` showed 1 s on a core and 8 s in the run
+queue. That was true, and hid the cause. Pinned to two cores, 50 nodes with 150 volumes spent about
+50 CPU seconds on a restart, and `perf` put 80% of it in ring's portable P-384 code. Nobody had chosen
+P-384: it is the default of rcgen's `KeyPair::generate`, and the first key exchange group of rustls's
+ring provider. The slow handshakes then timed out after 5 s and were repeated.
+
+| 50 nodes, 150 volumes, 2 cores | Median CPU of a node until all were healthy | Longest time to writable |
+|---|---|---|
+| P-384 certificates and key exchange (2 runs) | 0.94, 1.19 s | 26.6, 30.8 s |
+| P-256 certificates | 0.32 s | 7.9 s |
+| And X25519 first | 0.28 s | 6.6 s |
+| The same without polling `qvol status` | 0.29 s | 6.7 s |
+
+The last row refutes the guess that the script's own polling was the rest. Ed25519 certificates were
+not tried, because the NBD clients were tested with ECDSA. Existing P-384 certificates keep working.
+
+## Running hosts shown as unreachable
+
+With 600 empty nodes, `qvol status` showed 491 as unreachable, and `qvol dev up` gave up after 180 s.
+
+- The answering node made 600 handshakes inside a fixed 1 s timeout. A longer timeout would slow every
+  report while a host is dead. The survey now continues while answers arrive at most 0.5 s apart, for
+  up to 4 s.
+- A host with fewer than four peers greeted a random host every 2 s: 300 handshakes a second in the
+  fleet, and 30,000 idle connections. The interval is now 50 ms for each host, and at least 2 s.
+
+With both changes and P-256, `dev up` took 18 s. Their separate gains were not measured.
+
+## 600 nodes did not fit beside the other jobs
+
+The scheduler's autogroups left the 600 nodes about 3 cores: a node had run for 0.4 s and waited for
+27 s. `volume create` made 4,814 of 9,000 volumes before its 90 s timeout. An idle node with 45 replicas
+takes about 2% of a core in a fleet of 100, which misses the target of 1%; 600 would need at least 13
+cores to stand still. At 100 nodes the data verified, but the run failed the 10 s promise with 19.4 s, of
+which the median node spent 18 s in the run queue. The limit was left alone.
+
+The test suite's run has 2 volumes for each node, not 15, so that it fits on two cores. With 3 it had
+failed there before the handshake fix, and passes since. Its debug build took 8.2 s of the 10 s.
+
+## Choices in the scripts
+
+- A restart changes no host's report, so a store that was true before would be true at once. The storm
+  moves replicas while etcd is down, then compares etcd's own keys with the hosts' answers.
+- Time to writable counts from the later of two forks: the second replica's node and the guest's.
+- `bench` has a fixed duration and a resync does not, so the herd measures consecutive 1 s windows.
+  The gaps between them, in which `bench` starts and reads back, are not measured.
+- Four sources serve six stale hosts, so that the sources' links, which the bystanders use, saturate.
+
+## The herd
+
+500 Mbit/s links with a 50 ms queue, 1,152 MiB missed, data on tmpfs. The p99 is the median window's.
+
+| Throttle | Admission | Quiet p99 | p99 during the resync | Longest stall | Resync |
+|---|---|---|---|---|---|
+| Starts at a quarter of `resync_max_rate` | default | 33 ms | 127 ms | 675 ms | 15.5 s |
+| | off | 20 ms | 259 ms | 1,007 ms | 10.3 s |
+| Starts at `resync_min_rate` | default | 40, 59, 3 ms | 62, 83, 22 ms | 660, 355, 208 ms | 14.2, 14.4, 11.7 s |
+| | off | 7, 15, 5 ms | 62, 62, 197 ms | 314, 417, 865 ms | 6.9, 7.7, 10.6 s |
+
+The first two pairs of the later throttle ran beside storm runs, and show no gain. In the third, whose
+quiet values agree, admission cuts the p99 ninefold, but leaves it at 7 times the quiet value: the
+targets are missed on links this slow. Resync bytes were 1.000 to 1.019 times the distinct bytes missed.

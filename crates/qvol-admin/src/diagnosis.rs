@@ -286,9 +286,10 @@ fn diagnose_suspension(survey: &Survey) -> Option<Problem> {
             ProblemKind::ReplacementSuspended,
             "cluster".into(),
             format!(
-                "{host_count} hosts replace no absent replica, because too many peers are down"
+                "{host_count} hosts replace no absent replica, because too many of their peers are \
+                 down, or were within replace_delay"
             ),
-            "start the hosts, or replace replicas with `qvol volume move`".into(),
+            "start any host that is down, or replace replicas with `qvol volume move`".into(),
         )
     })
 }

@@ -30,6 +30,7 @@ Each has a scenario. The seeds are in `tests/failed_seeds.txt`, but a seed's run
 | 759 | Scrub repaired nothing | The repair's read came from the engine's block cache | A checksum failure evicts the block |
 | 41182 | Not writable with a majority | A removed replica started the host's candidacy, with a config that lacked its successor on that host | Only the newest replica starts one |
 | 15756, 43228 | I/O failed inside the volume | After 1 s without a controller, a handshake announced a member's size, which was uncommitted or outdated | The handshake waits. Marking the uncommitted part in the config, tried first, fixed only the first seed |
+| 58801 | EPERM for the only writer after a 20 s outage | A restarted frontend counted the time without a quorum as waiting for its predecessor | A gap in statuses restarts the wait |
 | `t19` | An extra takeover | The new epoch ignored the promise that had been refused | Remember its number |
 
 No seed has violated linearizability. The first version of the core passed 98% of the seeds.

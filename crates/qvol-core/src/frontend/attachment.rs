@@ -202,6 +202,11 @@ impl Attachment {
         if self.status_at.is_some() && status.config.stamp < self.config.stamp {
             return;
         }
+        // Nobody can take the writer's role without a controller, so that time is not a wait for it.
+        if self.status_at.is_none_or(|at| context.get_elapsed(at) > context.settings.writer_timeout)
+        {
+            self.blocked_since = None;
+        }
         self.status_at = Some(context.now);
         self.path_at = context.now;
         self.config = status.config;

@@ -206,3 +206,19 @@ fn a_queued_write_of_a_closed_connection_never_starts() {
         assert_eq!(cluster.read_via(B, X), cluster.get_request(started).value);
     });
 }
+
+#[test]
+fn time_without_a_quorum_is_not_time_spent_waiting_for_the_writer() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        // The restarted frontend sees its predecessor as the writer, and then the quorum goes.
+        let acquires = cluster.intercept(Action::Drop, &[F], ANY, is_acquire);
+        cluster.restart(F);
+        let write = cluster.start_write(client, X);
+        cluster.wait_for_match(acquires);
+        [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.check_blocked(write, from_millis(25_000));
+        cluster.restore_all();
+        cluster.finish_write(write);
+    });
+}

@@ -1,0 +1,59 @@
+# Storage: checkpoints without deadlock or stalls
+
+## A tail larger than the WAL
+
+Copying tails forward inside the WAL needs room in the WAL, and deadlocks when a tail of several MiB meets
+a WAL of 1 MiB. Taking the snapshot only when a checkpoint starts deadlocks too: the snapshot then
+includes mutations that wait for room, and it may not be applied before they are durable.
+
+So the snapshot is taken inside the mutation that fills a generation, and goes to a file of its own.
+Each generation fits the WAL by construction, and any number of them can wait in memory.
+
+## Pacing
+
+A checkpoint frees 3/8 of the WAL at once. Unpaced writers run at full speed and then stall for most of a
+sweep. The engine counts the swept fraction as already free, and spaces batches so that the remaining
+headroom would last 15 ms. In overload the headroom settled near zero, so a node that crashed then had
+no room until its first sweep ended. A sixteenth of the WAL is now kept back.
+
+Each constant by itself; [storage-io-backend.md](storage-io-backend.md) describes the benchmark (8 × 512 MiB,
+128 MiB WAL, 1.5 s each). The base has a sweep depth of 64, one open batch at a time, and 30 ms.
+
+| Change | Load | Base | Changed |
+|---|---|---|---|
+| Sweep depth 16 | Uniform, writes/s | 28.5k, 28.0k, 31.5k | 18.7k, 19.4k, 23.1k |
+| Sweep depth 128 | The same | | 20.1k, 19.3k, 28.2k, with stalls up to 199 ms |
+| Sweep depth 16 | 16 in flight, p99.9 in ms | 5.7, 6.6, 6.1 | 3.0, 2.4, 2.8 |
+| Sweep depth 8 | 1 in flight, p99.9 in ms | 2.2, 1.8, 2.0 | 0.8, 0.8, 0.9 |
+| Two batches at a time | Zipf, writes/s | 31.5k, 43.0k, 45.9k | 42.9k, 45.3k, 49.3k |
+| Headroom lasts 10 ms | The same | | 49.2k, 48.9k, 46.2k |
+
+No fixed depth is right, so it follows the headroom, from 8 to 64. A second batch starts only once it holds
+32 KiB, because at a host's usual 6,000 writes a second more batches would only cost CPU. An extent with a
+quarter of its table pages changed has its whole table written in one request; that was not measured alone.
+
+All together, commit `d99cdbb` against `985cb9a` (8 × 256 MiB, 128 MiB WAL, 4 s each):
+
+| Load | Before | After |
+|---|---|---|
+| Uniform, writes/s | 33.8k, 37.1k, 25.5k | 30.5k, 28.2k, 32.7k |
+| Uniform, p99.9 in ms | 20, 17, 24 | 28, 33, 20 |
+| Zipf, writes/s | 63.2k, 53.9k, 52.2k | 55.7k, 55.7k, 58.6k |
+| Zipf, p99.9 in ms | 14, 16, 16 | 11, 11, 11 |
+| 16 in flight, writes/s | 18.2k, 21.0k, 18.0k | 21.0k, 20.0k, 21.7k |
+| 16 in flight, median and p99.9 in ms | 0.36 and 9.4 | 0.68 and 2.4 |
+
+Peak rates did not move beyond the noise. Below the peak the tail is four times shorter and the median
+twice as long, because a shallow sweep runs most of the time.
+
+## Do the tests bite?
+
+Each of these was removed once, and a test failed: erasing frames after a torn one; syncing the WAL and
+checkpoints at start; the sweep's syncs; keeping the sweep's punches, and its writes, off a reserved side;
+refusing a bypass on blocks being swept; rewriting after a failed bypass; repeating a read that a sweep
+overtook; pacing. Removing the check for a table read that a sweep overtook failed nothing, because
+simulated reads always saw the newest data. Now every other read sees the oldest, and three tests fail.
+
+Bugs found on the way: a generation whose only change was a commit was never checkpointed while idle;
+repeating a read after every sweep could starve it on a small WAL; and the block cache hid a corrupt block
+from the read that repairs it (found by the simulator).

@@ -32,8 +32,8 @@ pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    // The default order starts with P-384, for which ring has only slow, portable code.
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // Without P-384: a server picks it whatever the order, and ring has only slow code for it.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
     let defaults = rustls::crypto::ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..defaults })

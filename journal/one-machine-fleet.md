@@ -4,7 +4,7 @@
 
 The simulator charges nothing for TLS, process starts or the kernel. `benchmarks/one_machine` runs
 the same events with real processes and real etcd. Every figure here is one run on a 32-core VM whose
-load average from other jobs was 100 to 300, so only CPU seconds and large ratios mean much.
+load average from other jobs was 65 to 300, so only CPU seconds and large ratios mean much.
 
 ## Handshakes were most of a restart
 
@@ -19,10 +19,13 @@ ring provider. The slow handshakes then timed out after 5 s and were repeated.
 |---|---|---|
 | P-384 certificates and key exchange (2 runs) | 0.94, 1.19 s | 26.6, 30.8 s |
 | P-256 certificates | 0.32 s | 7.9 s |
-| And X25519 first | 0.28 s | 6.6 s |
+| And X25519 first, which had no effect | 0.28 s | 6.6 s |
 | The same without polling `qvol status` | 0.29 s | 6.7 s |
 
-The last row refutes the guess that the script's own polling was the rest. Ed25519 certificates were
+The last row refutes the guess that the script's own polling was the rest. A second profile still showed
+P-384, and so did `openssl s_client`: a rustls server ranks the groups itself, whatever the provider's
+order. Removing the group took a debug build with 100 volumes from 0.35 s of CPU and 8.2 s to 0.11 s and
+2.1 s. Ed25519 certificates were
 not tried, because the NBD clients were tested with ECDSA. Existing P-384 certificates keep working.
 
 ## Running hosts shown as unreachable
@@ -39,14 +42,15 @@ With both changes and P-256, `dev up` took 18 s. Their separate gains were not m
 
 ## 600 nodes did not fit beside the other jobs
 
-The scheduler's autogroups left the 600 nodes about 3 cores: a node had run for 0.4 s and waited for
+This was before the P-384 key exchange was removed. The scheduler's autogroups left the 600 nodes about 3 cores: a node had run for 0.4 s and waited for
 27 s. `volume create` made 4,814 of 9,000 volumes before its 90 s timeout. An idle node with 45 replicas
 takes about 2% of a core in a fleet of 100, which misses the target of 1%; 600 would need at least 13
 cores to stand still. At 100 nodes the data verified, but the run failed the 10 s promise with 19.4 s, of
-which the median node spent 18 s in the run queue. The limit was left alone.
+which the median node spent 18 s in the run queue. The limit was left alone. Without P-384, and at a load average of 66
+instead of 186, the same run took 1.3 s. The run with 600 nodes has not been repeated.
 
 The test suite's run has 2 volumes for each node, not 15, so that it fits on two cores. With 3 it had
-failed there before the handshake fix, and passes since. Its debug build took 8.2 s of the 10 s.
+failed there before the handshake fix, and took 6.6 s after its first part.
 
 ## Choices in the scripts
 

@@ -39,6 +39,21 @@ Wrong guesses: three seeds with a write that hung looked like a lost patch in th
 a link that the simulator had marked up at one end only. Seed 37115 was the simulator damaging a second
 replica, and 55280 a damaged table that nothing had read yet, so the run now scrubs first.
 
+## Runs of 100,000 seeds
+
+Seeds 0 to 99,999, on 10 threads of a busy machine.
+
+| Run | Failed | Wall time |
+|---|---|---|
+| First, before metadata rot and bursts were added | 7 | 6 min 49 s (57 min of CPU) |
+| Second, ended by its timeout after at least 90,000 | 7 | 11 min 40 s |
+| Third | 1 (seed 58801) | 12 min 30 s |
+
+The third covered 640 simulated hours, 4.0 million faults, 60 million writes, 94 million reads, 929,149
+epochs and 150,796 changes of voters. In the 75,986 seeds with a majority and no handover, the volume
+was writable after a median of 3.00 s (mostly `writer_timeout`, for a writer whose node stayed down) and
+at most 7.43 s. After the fix for seed 58801 only the fixed and the failed seeds were run again.
+
 ## Where a check was narrowed
 
 Each of these first failed a seed, and is behavior that the design asks for.

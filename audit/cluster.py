@@ -15,7 +15,13 @@ ATTACH_FRONTENDS = ["attach1", "attach2"]
 FRONTENDS = NODES + ATTACH_FRONTENDS
 GROUP_IDS = {name: 61000 + index for index, name in enumerate(FRONTENDS)}
 # A small WAL wraps often, and a short delay lets faults start replacements.
-SETTINGS = ["--set", "wal_size=16MiB", "--set", "replace_delay=6s"]
+REPLACE_DELAY_SECONDS = 6
+SETTINGS = [
+    "--set",
+    "wal_size=16MiB",
+    "--set",
+    f"replace_delay={REPLACE_DELAY_SECONDS}s",
+]
 
 
 class Cluster:

@@ -7,7 +7,7 @@ import time
 from typing import Any
 
 from client import Client
-from cluster import FRONTENDS, NODES, Cluster, CommandError
+from cluster import FRONTENDS, NODES, REPLACE_DELAY_SECONDS, Cluster, CommandError
 from recorder import Recorder
 
 # Longer than the checker's stall limit, so that a fault outlasts any stall that it causes.
@@ -32,6 +32,7 @@ class Nemesis:
         self.health_time = 0.0
         # The fault in force on each frontend: "kill", "stop", "pause" or "isolate".
         self.faults: dict[str, str] = {}
+        self.fault_times: dict[str, float] = {}
         # Nodes whose replicas do not count toward a majority, besides those in `faults`.
         self.impaired_nodes: set[str] = set()
 
@@ -61,6 +62,16 @@ class Nemesis:
             or len(self.members[client.volume.name] & absent) > 1
         ]
 
+    def allow_for_replacements(self) -> None:
+        """A member that has been absent for long may have been replaced, on any node."""
+        limit = time.monotonic() - REPLACE_DELAY_SECONDS + 1
+        replaceable = {
+            node for node, start in self.fault_times.items() if start < limit
+        }
+        for members in self.members.values():
+            if members & replaceable:
+                members.update(NODES)
+
     def record_outage(self) -> None:
         self.recorder.append_event(
             "outage", [c.name for c in self.list_blocked_clients()]
@@ -76,7 +87,9 @@ class Nemesis:
         """Applies `fault`, or a random one, to all of `frontends` at nearly the same time."""
         faults = {f: fault or self.choose_fault(f) for f in frontends}
         self.log_note(f"  inject {faults}")
+        self.allow_for_replacements()
         self.faults |= faults
+        self.fault_times |= dict.fromkeys(faults, time.monotonic())
         self.record_outage()
         if fault == "kill":
             self.cluster.run_command("dev", "node", "kill", *frontends)
@@ -92,6 +105,8 @@ class Nemesis:
     def end_fault(self, frontends: list[str]) -> None:
         self.log_note(f"  restore {frontends}")
         for frontend in frontends:
+            self.allow_for_replacements()
+            self.fault_times.pop(frontend, None)
             kind = self.faults.pop(frontend)
             if kind == "pause":
                 self.cluster.send_signal(frontend, signal.SIGCONT)

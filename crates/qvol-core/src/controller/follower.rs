@@ -41,7 +41,7 @@ pub(super) struct Follower {
     pub skipped_until: Option<Duration>,
     /// The member is stale until it reports being complete through this index.
     pub missed_index: LogIndex,
-    /// Time that writes have recently waited for this member's window.
+    /// Time that an idle quorum has recently waited for this member's window.
     pub blocking_time: Duration,
     pub confirmed_round: u64,
     /// When a read last had to be hedged because of this member.

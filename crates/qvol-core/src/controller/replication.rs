@@ -14,8 +14,10 @@ use crate::{
 
 /// Bounds the tails, and with them the work of a takeover.
 pub(super) const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
-/// The longest that writes wait for one member's window, or for a quorum without a skipped member.
-const MAX_BLOCKING_TIME: Duration = from_millis(25);
+/// The longest that an idle quorum waits for one member's window. See journal/backpressure.md.
+const MAX_BLOCKING_TIME: Duration = from_millis(50);
+/// The longest that an entry waits for a quorum before skipped members get it too.
+const MAX_COMMIT_DELAY: Duration = from_millis(25);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct PendingEntry {
@@ -240,14 +242,16 @@ impl Controller {
     }
 
     pub(super) fn tick_replication(&mut self, context: &mut Context, elapsed: Duration) {
-        let is_stuck = self.get_commit_delay(context) > MAX_BLOCKING_TIME;
+        let is_stuck = self.get_commit_delay(context) > MAX_COMMIT_DELAY;
+        // While entries are uncommitted, the quorum is busy too, and a skip would gain little.
+        let is_quorum_idle = self.log.is_empty() && self.writes.has_queued();
         for index in 0..self.followers.len() {
             let follower = &mut self.followers[index];
-            if follower.is_following() && follower.is_window_full() && self.writes.has_queued() {
+            if follower.is_following() && follower.is_window_full() && is_quorum_idle {
                 follower.blocking_time += elapsed;
             } else {
-                // Mild backpressure may take up to a fifth of the time.
-                follower.blocking_time = follower.blocking_time.saturating_sub(elapsed / 4);
+                // Mild backpressure may take up to half of the time.
+                follower.blocking_time = follower.blocking_time.saturating_sub(elapsed);
             }
             let is_overdue =
                 follower.get_first_in_flight().is_some_and(|(first_index, sent_at)| {

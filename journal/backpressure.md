@@ -1,0 +1,42 @@
+# When to skip a member
+
+With 8 volumes of 1 MiB writes at depth 8, healthy members were skipped and resynced: 29 to 62 times
+and a fifth of the data on a loaded machine. At saturation one member is always a little slower than
+the quorum, so its window is full most of the time, and the first rule counted all that time against it.
+
+## Rules tried
+
+An idle 32-core EPYC VM, three nodes on its one disk, release build, `qvol bench --sequential`. Each
+cell has two runs, alternating between the rules, on a new cluster each.
+
+- **Saturated:** 8 volumes, 1 MiB at depth 8, for 3 s, no fault, data verified.
+- **Frozen:** one volume, 64 KiB at depth 16. A member gets SIGSTOP for 1 s.
+- **Slow:** the same load. A member is stopped for 40 ms of every 44.
+
+| A member is skipped when | Saturated: skips | MiB resynced | MiB/s | Frozen: worst ms | Slow: MiB/s | Worst ms |
+|---|---|---|---|---|---|---|
+| Writes wait for its window for 25 ms, or a fifth of the time (first rule) | 16, 24 | 39, 40 | 378, 492 | 35, 31 | 342, 386 | 34, 27 |
+| The same, with a window of 16 MiB instead of 8 | 9, 17 | 45, 56 | 445, 453 | 34, 33 | 362, 337 | 28, 27 |
+| Its window is full at every tick for 60 ms | 25, 50 | 49, 59 | 391, 496 | 72, 56 | 273, 195 | 44, 62 |
+| The same, and one write has been queued that long | 26, 38 | 38, 52 | 433, 389 | 75, 70 | 291, 225 | 71, 73 |
+| Its window is full and it acknowledges nothing for 50 ms | 4, 7 | 42, 28 | 392, 403 | 51, 49 | 128, 204 | 80, 89 |
+| **It keeps the quorum idle for 50 ms, or half of the time** | 4, 10 | 41, 49 | 417, 435 | 60, 50 | 357, 382 | 43, 36 |
+
+## Choice
+
+The last rule compares the member's rate with the quorum's without measuring either: time counts only
+while writes are queued and no entry is uncommitted. It is the only one that both cut the skips to about
+a third and kept the throughput with a slow member. It costs about 20 ms more when a member freezes with
+its window full, which is still within 100 ms.
+
+- Waiting for silence lets a member that acknowledges now and then set the volume's rate.
+- A longer fixed limit was the wrong guess. At saturation a volume gets about 50 MiB/s, so its 4 MiB of
+  writes wait 80 ms even when all members are healthy.
+- A larger window doubles the memory that a frozen member pins, and 8 such volumes overflow a link's
+  64 MiB queue.
+
+## What it did not change
+
+Throughput at saturation is the same within the noise. So are the bytes resynced during the run, which
+the resync throttle probably bounds; the bytes that members missed were not counted. Healthy members are
+still skipped one to three times a second in this workload.

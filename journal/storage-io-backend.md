@@ -43,6 +43,6 @@ fio reaches 138k, 137k and 145k/s; about 3% of them hit the cache.
 - `DEFER_TASKRUN` was expected to save CPU by batching completions. It saved none that shows, though the
   uniform rate was perhaps 10% higher. It ties the engine to one thread, and the loop that drained
   completions spun for ever when the kernel left `IORING_SQ_TASKRUN` set (reproduced, and seen in gdb).
-- The 6 µs are missed: 7 to 8 µs under zipf with a 128 MiB WAL, 13 to 15 µs uniform. Three quarters of
-  a profile are the kernel, mostly the block layer, so only fewer requests would help
+- The 6 µs are missed: 7 to 8 µs under zipf with a 128 MiB WAL, 13 to 15 µs uniform. About 70% of
+  a profile is the kernel, so only fewer requests would help
   ([storage-layout.md](storage-layout.md)).

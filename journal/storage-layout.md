@@ -42,3 +42,19 @@ blocks that the WAL no longer covers, and a plain power cut would damage a repli
 
 Discards are kept as ranges of table pages in the summary, not as one version per 64 MiB extent: guests
 discard in pieces of any size and alignment, and each partly covered extent would need its table written.
+
+## ENOSPC with 50 GB free
+
+Uniform writes to 45 empty volumes of 200 GB on three nodes failed with ENOSPC while `df` showed 50 GB
+free. The first guess was that something else had filled the disk. The cause is ext4's preallocation
+around writes into holes: on a 5 GB test file system without a journal, `/proc/fs/ext4/*/mb_groups` showed
+4 to 455 MiB free while `df` showed about 3 GB. fio alone did not trigger the error.
+
+`FileDisk` now repeats such a write while `statvfs` shows room. On that file system the error appeared in
+the one run before the change and in neither of two runs after it. Stalls of 0.8 to 1.8 s remained, on a
+loop device of a busy machine. Calling `fallocate` for each hole should avoid the preallocation, at one
+more request per write and with files scattered block by block; it was not tried.
+
+In the same 45-volume runs a node peaked at 400 to 460 MB. It fell to 33 to 36 MB after 25 s of idling in
+one run, but only to 177 to 180 MB in another, after an overload with seconds of queued requests. The cause
+of the latter was not established.

@@ -10,6 +10,7 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
     thread,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -120,7 +121,7 @@ impl Files {
                 return Ok(Response::Data(buffer));
             }
             Request::Write { file, offset, buffers, is_durable } => {
-                (file, self.write(file, offset, &buffers, is_durable))
+                (file, self.retry_allocation(|| self.write(file, offset, &buffers, is_durable)))
             }
             Request::Sync { file } => (file, self.run_if_present(file, File::sync_data)),
             Request::Punch { file, offset, length } => {
@@ -178,6 +179,28 @@ impl Files {
             open_file.grow(end.next_multiple_of(step.max(BLOCK_SIZE as u64)))?;
         }
         open_file.write(offset, buffers, is_durable)
+    }
+
+    /// Repeats `write` while it reports `ENOSPC` although the file system has room.
+    ///
+    /// ext4 sets aside up to 8 MiB around each write into a hole of a large file, and `statvfs`
+    /// counts that as free. Random writes to thin volumes set aside all free space that way. ext4
+    /// then takes some back, but gives up if concurrent writes get it first.
+    fn retry_allocation(&self, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        const MAX_ATTEMPT_COUNT: u32 = 100;
+        const MIN_FREE_BYTES: u64 = 64 << 20;
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            let result = write();
+            if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::StorageFull) {
+                return result;
+            }
+            let statistics = fstatvfs(&self.directory.handle)?;
+            if statistics.f_bavail * statistics.f_frsize < MIN_FREE_BYTES {
+                return result;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        write()
     }
 
     fn allocate(&self, file: FileId, length: u64) -> io::Result<()> {

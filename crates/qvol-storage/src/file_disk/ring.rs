@@ -92,7 +92,7 @@ impl Ring {
         }
     }
 
-    /// Short or interrupted transfers are repeated by `workers`.
+    /// `workers` repeat transfers that were short, interrupted or out of space.
     pub fn collect_completions(
         &mut self,
         completions: &mut VecDeque<(usize, DiskResult)>,
@@ -108,6 +108,10 @@ impl Ring {
                     Ok(Response::Data(buffer))
                 }
                 (Ok(length), _) if length == expected_length => Ok(Response::Done),
+                (Err(Errno::NOSPC), request @ Request::Write { .. }) => {
+                    workers.start(tag, request);
+                    continue;
+                }
                 (
                     Err(error),
                     Request::Read { file, .. }

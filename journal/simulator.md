@@ -60,7 +60,7 @@ Each of these first failed a seed, and is behavior that the design asks for.
 
 - A handover reserves the writer's role for its target, so the 10 s bound has 20 s added after one.
 - A partial write to a rotten block waits for the intact copy, and so does the next writer.
-- Readers that share a displaced attachment get EPERM too, so any change of writer may explain it.
+- Any change of writer may explain an EPERM. This hid a fault in readers; see [audit.md](audit.md).
 - An invitation of a client that has just left may still move the controller; counting starts 200 ms later.
 - Two disks that forget can take both tombstones of a deleted volume, and a third replica then stays.
 

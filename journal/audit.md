@@ -64,7 +64,7 @@ No run returned wrong data, lost an acknowledged write, or acknowledged one with
 | The simulator allows EPERM after any change of writer | Too loose: it hid finding 1 |
 | The full-disk test's WAL went from 32 to 16 MiB | As strict: same capacities, writes and assertions |
 | The herd's control: "4 times the quiet p99" became "misses the target of 2, and twice the p99 with admission" | A looser number, but on the control alone. The product's limit is unchanged, and the test still fails if admission does nothing. The factor is 1.8 on 600 hosts, so it holds for the tested size only |
-| The storm in the test suite went from 3 to 2 volumes per node after failing | Not as strict: a failed test got a lighter workload. The cause was fixed since, so 3 should be restored |
+| The storm in the test suite went from 3 to 2 volumes per node after failing | Not as strict: a failed test got a lighter workload. The cause was fixed since, so 3 was restored |
 
 ## Runs
 
@@ -91,3 +91,5 @@ and never restarted node1, node2 or the `qvol attach` processes. Figures are max
 node could not format: "no space is left on the file system", on a disk shared with other jobs. Its
 memory was still rising. The 256 MiB block cache could explain that, since each replacement is a new
 replica, but this was not established.
+
+The recorder's run on separate machines, with true power loss, is in [separate-machines.md](separate-machines.md).

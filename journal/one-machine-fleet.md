@@ -49,8 +49,9 @@ cores to stand still. At 100 nodes the data verified, but the run failed the 10 
 which the median node spent 18 s in the run queue. The limit was left alone. Without P-384, and at a load average of 66
 instead of 186, the same run took 1.3 s. The run with 600 nodes has not been repeated.
 
-The test suite's run has 2 volumes for each node, not 15, so that it fits on two cores. With 3 it had
-failed there before the handshake fix, and took 6.6 s after its first part.
+The test suite's run has 3 volumes for each node, not 15, so that it fits on two cores. It failed there
+before the handshake fix, and took 6.6 s after its first part. It was cut to 2 for a while, which a second
+reader rejected as a weaker test.
 
 ## Choices in the scripts
 

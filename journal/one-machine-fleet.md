@@ -47,11 +47,29 @@ This was before the P-384 key exchange was removed. The scheduler's autogroups l
 takes about 2% of a core in a fleet of 100, which misses the target of 1%; 600 would need at least 13
 cores to stand still. At 100 nodes the data verified, but the run failed the 10 s promise with 19.4 s, of
 which the median node spent 18 s in the run queue. The limit was left alone. Without P-384, and at a load average of 66
-instead of 186, the same run took 1.3 s. The run with 600 nodes has not been repeated.
+instead of 186, the same run took 1.3 s.
 
 The test suite's run has 3 volumes for each node, not 15, so that it fits on two cores. It failed there
 before the handshake fix, and took 6.6 s after its first part. It was cut to 2 for a while, which a second
 reader rejected as a weaker test.
+
+## 600 nodes on an idle machine: failed
+
+One run of `storm.py` with its defaults, with a release build of `5d8a90e`, on a VM with 32 cores and
+125 GiB that ran nothing else. It exited with 1 after 65 s, and was not repeated.
+
+| Step | Result |
+|---|---|
+| Start 600 nodes in 20 racks | 5.65 s |
+| Create 9,000 volumes | 16.82 s |
+| Write to every volume, and read back | Failed on 2 of 9,000 volumes |
+| Kill, restart, move replicas, return the store | Not reached |
+
+`bench` named one of the two: node593 refused the export `vm-8882` with NBD option error 6, "no reachable
+host has a volume of this name", although `volume create` had returned. The load average was 636 at the
+end. The node logs were not kept, so the cause is not established. A guess is that the frontend did not have the
+volume in its catalog yet, and that its lookup timed out on the saturated machine. A guest that starts at that
+moment would fail to open its disk.
 
 ## Choices in the scripts
 

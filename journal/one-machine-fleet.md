@@ -67,9 +67,9 @@ One run of `storm.py` with its defaults, with a release build of `5d8a90e`, on a
 
 `bench` named one of the two: node593 refused the export `vm-8882` with NBD option error 6, "no reachable
 host has a volume of this name", although `volume create` had returned. The load average was 636 at the
-end. The node logs were not kept, so the cause is not established. A guess is that the frontend did not have the
-volume in its catalog yet, and that its lookup timed out on the saturated machine. A guest that starts at that
-moment would fail to open its disk.
+end. The node logs were not kept, so the cause is not established. The code allows this one: when the frontend's
+catalog lacks a name and no host reports it within `QUERY_TIMEOUT`, `node/lookup.rs` answers `UnknownVolume`,
+even though hosts have not answered yet. A guest that starts at that moment fails to open its disk.
 
 ## Choices in the scripts
 

@@ -58,3 +58,10 @@ machine at a load average of 40 to 80, so these only guided the investigation.
 The protocol's share of the replica rows is about 35 ms: the 25 ms hedge delay plus a tick. Most of the
 rest went away with the shared disk. The one 122 ms on tmpfs is unexplained. The table has a row without
 faults so that a noisy machine can be told from a slow product.
+
+## A test that needed a slow machine
+
+`status_and_ok_to_stop_follow_failures_with_the_store_down` failed on the first idle run. It stalled the store
+about 100 ms after the create, before the two nodes without a replica had polled it, and then stopped all three
+replicas. No running node had ever heard the name, and `volume show` said so: no such volume on the hosts that
+answered, three did not. The test now waits until those nodes list the volume. Its assertions are unchanged.

@@ -227,6 +227,13 @@ fn drain_empties_a_host_until_it_is_cancelled() {
 #[test]
 fn status_and_ok_to_stop_follow_failures_with_the_store_down() {
     let cluster = start_cluster_with_data(&[]);
+    // Once every replica is down, only these nodes' catalogs hold the name. They poll the store.
+    for node in ["node4", "node5"] {
+        wait_until(&format!("{node} lists vm"), || {
+            let uri = cluster.get_uri(node, "");
+            run_command(Command::new("nbdinfo").args(["--list", &uri])).contains("export=\"vm\"")
+        });
+    }
     cluster.run_dev(&["store", "stall"]);
     assert_contains(&cluster.run(&["host", "ok-to-stop", "node2", "node4"]), "ok to stop");
     assert_contains(&cluster.run_failing(&["host", "ok-to-stop", "node2", "node3"]), "not ok");

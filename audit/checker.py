@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from history import Event, read_events
+from history import READ_KINDS, Event, read_events
 from registers import Registers
 from stalls import StallTracker
 
@@ -42,6 +42,7 @@ class Checker:
         self.requests: dict[int, Request] = {}
         self.displaced_clients: set[str] = set()
         self.fenced_clients: set[str] = set()
+        self.standby_clients: set[str] = set()
         self.volumes_without_majority: set[str] = set()
         self.is_reading_back = False
         self.unread_sectors: dict[str, set[int]] = {}
@@ -92,6 +93,9 @@ class Checker:
         for request in self.requests.values():
             request.lacks_majority &= self.client_volumes[request.client] in volumes
 
+    def handle_standby(self, clients: list[str]) -> None:
+        self.standby_clients = set(clients)
+
     def handle_displace(self, client: str) -> None:
         self.displaced_clients.add(client)
 
@@ -100,6 +104,9 @@ class Checker:
 
     def handle_read_back(self) -> None:
         self.is_reading_back = True
+
+    def handle_violation(self, text: str) -> None:
+        self.report("scenario", text)
 
     def handle_note(self, text: str) -> None:
         pass
@@ -112,13 +119,13 @@ class Checker:
             client,
             kind,
             range(first, first + count),
-            is_fenced=kind != "read" and client in self.fenced_clients,
-            is_read_back=self.is_reading_back,
+            is_fenced=kind not in READ_KINDS and client in self.fenced_clients,
+            is_read_back=self.is_reading_back and kind == "read",
             lacks_majority=volume in self.volumes_without_majority,
         )
         self.requests[request_id] = request
         self.stalls.begin_request(client, request_id, self.now)
-        if kind == "read":
+        if kind in READ_KINDS:
             request.floors = self.volumes[volume].begin_read(request.sectors)
         elif not request.is_fenced:
             self.volumes[volume].begin_write(
@@ -147,9 +154,11 @@ class Checker:
             self.report(
                 "fencing", f"{label} succeeded after its successor's first write"
             )
-        elif request.kind != "read":
+        elif request.kind not in READ_KINDS:
             self.volumes[volume].acknowledge_write(request_id, request.sectors)
             self.unwritten_volumes.discard(volume)
+            if request.client in self.standby_clients:
+                self.report("writer", f"{label} succeeded beside a live writer")
         else:
             if problem := self.volumes[volume].end_read(
                 request.sectors, request.floors, runs or []
@@ -163,8 +172,12 @@ def check_record(
     path: Path,
     stall_limit_seconds: float = STALL_LIMIT_SECONDS,
     outages: Iterable[list[float]] = (),
+    violations: Iterable[tuple[str, str]] = (),
 ) -> bool:
-    """Prints the verdict. Every client may block in each (start, end) of `outages`."""
+    """Prints the verdict. Every client may block in each (start, end) of `outages`.
+
+    `violations` are the (rule, text) of checks outside the record.
+    """
     clients = (
         [event[2] for event in read_events(path) if event[1] == "open"]
         if outages
@@ -174,6 +187,7 @@ def check_record(
     for start_time, end_time in sorted(outages):
         outage_events += [[start_time, "outage", clients], [end_time, "outage", []]]
     checker = Checker(stall_limit_seconds)
+    checker.violations += violations
     checker.check_events(
         heapq.merge(read_events(path), outage_events, key=lambda event: event[0])
     )

@@ -12,8 +12,8 @@ from typing import Any
 from urllib.parse import parse_qs, unquote, urlparse
 
 import nbd
-from history import HistoryWriter
-from sectors import SECTOR_BYTES, decode_sectors, encode_sectors
+from history import READ_KINDS, HistoryWriter
+from sectors import SECTOR_BYTES, decode_extents, decode_sectors, encode_sectors
 from workload import Volume
 
 QUEUE_DEPTH = 16
@@ -111,6 +111,7 @@ class Client:
 
     def connect(self) -> None:
         self.handle = nbd.NBD()
+        self.handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
         uri = urlparse(self.uri)
         if uri.scheme != "nbd+unix":
             self.handle.aio_connect_uri(self.uri)
@@ -166,11 +167,11 @@ class Client:
                 if not self.overlaps_write(sectors):
                     self.submit_request(kind, sectors, False)
             else:
-                self.submit_request("read", self.volume.choose_read(), False)
+                self.submit_request(*self.volume.choose_read(), False)
 
     def overlaps_write(self, sectors: range) -> bool:
         return any(
-            r.kind != "read"
+            r.kind not in READ_KINDS
             and r.sectors.start < sectors.stop
             and sectors.start < r.sectors.stop
             for r in self.requests.values()
@@ -194,6 +195,14 @@ class Client:
         if kind == "read":
             request.buffer = nbd.Buffer(length)
             self.handle.aio_pread(request.buffer, offset, complete_request)
+        elif kind == "block_status":
+            extents = request.buffer = []
+            self.handle.aio_block_status(
+                length,
+                offset,
+                lambda _context, _offset, entries, _error: extents.extend(entries),
+                complete_request,
+            )
         elif kind == "write":
             data = bytearray(encode_sectors(request_id, self.volume.salt, sectors))
             request.buffer = nbd.Buffer.from_bytearray(data)
@@ -210,8 +219,10 @@ class Client:
             if error == 0 and request.kind == "read":
                 data = bytes(request.buffer.to_bytearray())
                 runs = decode_sectors(data, self.volume.salt, request.sectors)
+            elif error == 0 and request.kind == "block_status":
+                runs = decode_extents(request.buffer, request.sectors)
             self.options.history.append_event("end", request_id, error, runs)
-            if error == 0 and self.is_writer == (request.kind != "read"):
+            if error == 0 and self.is_writer == (request.kind not in READ_KINDS):
                 self.progress_time = max(self.progress_time, request.start_time)
             if error == errno.ENOTCONN and request.is_sweep:
                 self.queued.append((request.kind, request.sectors, True))

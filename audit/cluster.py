@@ -13,15 +13,11 @@ from network import Network
 NODES = [f"node{number}" for number in range(1, 6)]
 ATTACH_FRONTENDS = ["attach1", "attach2"]
 FRONTENDS = NODES + ATTACH_FRONTENDS
+BACKGROUND_VOLUMES = [f"background-{node}" for node in NODES]
 GROUP_IDS = {name: 61000 + index for index, name in enumerate(FRONTENDS)}
 # A small WAL wraps often, and a short delay lets faults start replacements.
 REPLACE_DELAY_SECONDS = 6
-SETTINGS = [
-    "--set",
-    "wal_size=16MiB",
-    "--set",
-    f"replace_delay={REPLACE_DELAY_SECONDS}s",
-]
+SETTINGS = ["wal_size=16MiB", f"replace_delay={REPLACE_DELAY_SECONDS}s"]
 
 
 class Cluster:
@@ -31,6 +27,8 @@ class Cluster:
         self.network = network
         self.environment = os.environ | {"QVOL_CONFIG": str(directory / "qvol.toml")}
         self.attach_processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.background_process: subprocess.Popen[bytes] | None = None
+        self.volumes: list[str] = []
         self.nodes: dict[str, Any] = {}
 
     def run_command(self, *arguments: str, group_id: int | None = None) -> str:
@@ -47,9 +45,10 @@ class Cluster:
             raise CommandError(f"qvol {' '.join(arguments)}: {result.stderr.strip()}")
         return result.stdout
 
-    def start(self) -> None:
+    def start(self, settings: list[str]) -> None:
+        options = [f"--set={setting}" for setting in SETTINGS + settings]
         self.run_command(
-            "dev", "up", "--dir", str(self.directory), "--store", "etcd", *SETTINGS
+            "dev", "up", "--dir", str(self.directory), "--store", "etcd", *options
         )
         self.nodes = self.get_node_statuses()
         if self.network:
@@ -77,11 +76,35 @@ class Cluster:
                     raise CommandError(f"{name} exited; see its log")
                 time.sleep(0.05)
 
+    def start_background_load(self, rate: int) -> None:
+        """Loads all nodes through unrecorded volumes, at a rate that the recorder cannot reach."""
+        for volume in BACKGROUND_VOLUMES:
+            self.create_volume(volume, "64MiB")
+        uris = map(self.get_uri, NODES, BACKGROUND_VOLUMES)
+        options = f"--rate {rate} --read-percent 20 --reconnect fast --duration 24h"
+        with (self.directory / "logs" / "background.log").open("w") as log:
+            self.background_process = subprocess.Popen(
+                [self.binary, "bench", *uris, *options.split()], stdout=log, stderr=log
+            )
+
+    def stop_background_load(self) -> None:
+        if self.background_process:
+            self.background_process.kill()
+            self.background_process.wait()
+
     def stop(self) -> None:
+        self.stop_background_load()
         for process in self.attach_processes.values():
             process.kill()
             process.wait()
         self.run_command("dev", "down")
+
+    def try_command(self, *arguments: str) -> bool:
+        try:
+            self.run_command(*arguments)
+        except CommandError:
+            return False
+        return True
 
     def get_node_statuses(self) -> dict[str, Any]:
         return {
@@ -107,8 +130,15 @@ class Cluster:
             return f"nbd://{self.nodes[frontend]['nbd_address']}/{export}"
         return f"nbd+unix:///{export}?socket={self.get_socket(frontend)}"
 
+    def create_volume(self, name: str, size: str) -> None:
+        self.run_command("volume", "create", name, "--size", size)
+        self.volumes.append(name)
+
     def get_volume(self, name: str) -> Any:
         return json.loads(self.run_command("volume", "show", name, "--json"))
+
+    def list_files(self, node: str) -> list[Path]:
+        return list(Path(self.nodes[node]["data_dir"]).rglob("*"))
 
     def start_node(self, node: str) -> None:
         self.run_command("dev", "node", "start", node, group_id=self.get_group_id(node))
@@ -119,10 +149,16 @@ class Cluster:
     def cut_links(
         self, side: list[str], other_side: list[str], replace: bool = False
     ) -> None:
+        self.drop_connections([(side, other_side), (other_side, side)], replace)
+
+    def drop_connections(
+        self, directions: list[tuple[list[str], list[str]]], replace: bool = False
+    ) -> None:
+        """Drops the connections that each (sources, targets) dials from sources to targets."""
         assert self.network
         pairs = (
             (GROUP_IDS[source], int(self.nodes[target]["peer_address"].split(":")[1]))
-            for sources, targets in ((side, other_side), (other_side, side))
+            for sources, targets in directions
             for source in sources
             for target in targets
             if target in NODES and target != source

@@ -3,13 +3,15 @@
 volume       name, sector count
 open         client, volume      The client wants I/O from now on
 close        client
-begin        request id, client, "read" | "write" | "zero" | "trim", first sector, sector count
-end          request id, errno (0 for success), a read's runs of [value, sector count]
+begin        request id, client, kind, first sector, sector count
+end          request id, errno (0 for success), runs of [value, sector count] for READ_KINDS
 outage       clients             Only these may block from now on: no majority, or no frontend
 no_majority  volumes             Exactly these are known to lack a majority from now on
+standby      clients             Exactly these must wait for a live writer from now on
 displace     client              Another writer has started, so this one may get EPERM
 fence        client              The other writer was acknowledged, so later writes must fail
 read_back                        Writes have ended, and every sector must now be read
+violation    text                A scenario's own check failed
 note         text
 """
 
@@ -20,6 +22,8 @@ from pathlib import Path
 from typing import Any
 
 Event = list[Any]
+# The other kinds of request are "write", "zero" and "trim".
+READ_KINDS = ("read", "block_status")
 
 
 class HistoryWriter:

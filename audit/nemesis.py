@@ -4,6 +4,7 @@ import itertools
 import random
 import signal
 import time
+from collections.abc import Callable
 from typing import Any
 
 from client import Client
@@ -39,6 +40,9 @@ class Nemesis:
     def log_note(self, text: str) -> None:
         print(time.strftime("%H:%M:%S"), text, flush=True)
         self.recorder.append_event("note", text)
+
+    def report_violation(self, text: str) -> None:
+        self.recorder.append_event("violation", text)
 
     def open_client(self, volume: str, frontend: str, is_writer: bool) -> Client:
         role = "writer" if is_writer else "reader"
@@ -83,14 +87,17 @@ class Nemesis:
             faults += ["kill", "kill", "stop"]
         return self.generator.choice(faults)
 
-    def inject_fault(self, frontends: list[str], fault: str | None = None) -> None:
-        """Applies `fault`, or a random one, to all of `frontends` at nearly the same time."""
-        faults = {f: fault or self.choose_fault(f) for f in frontends}
-        self.log_note(f"  inject {faults}")
+    def register_faults(self, faults: dict[str, str]) -> None:
         self.allow_for_replacements()
         self.faults |= faults
         self.fault_times |= dict.fromkeys(faults, time.monotonic())
         self.record_outage()
+
+    def inject_fault(self, frontends: list[str], fault: str | None = None) -> None:
+        """Applies `fault`, or a random one, to all of `frontends` at nearly the same time."""
+        faults = {f: fault or self.choose_fault(f) for f in frontends}
+        self.log_note(f"  inject {faults}")
+        self.register_faults(faults)
         if fault == "kill":
             self.cluster.run_command("dev", "node", "kill", *frontends)
             return
@@ -146,14 +153,30 @@ class Nemesis:
         if exited := set(FRONTENDS) - set(self.cluster.get_pids()):
             raise CommandError(f"{sorted(exited)} exited without a fault")
         self.wait_for_health()
-        self.recorder.read_volumes(list(self.writers.values()))
+        self.read_volumes()
+
+    def read_volumes(self) -> None:
+        """Reads every volume in full, through one client that must not block."""
+        blocked = self.list_blocked_clients()
+        clients = {c.volume.name: c for c in self.recorder.clients if c not in blocked}
+        clients |= {v: c for v, c in self.writers.items() if c not in blocked}
+        self.recorder.read_volumes(list(clients.values()))
+
+    def wait_until(self, condition: Callable[[], bool], description: str) -> None:
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        while not condition():
+            if time.monotonic() > deadline:
+                raise CommandError(
+                    f"timeout after {HEALTH_TIMEOUT_SECONDS} s of waiting for {description}"
+                )
+            time.sleep(0.1)
 
     def wait_for_health(self) -> None:
         deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
         while True:
             try:
                 self.statuses = {
-                    name: self.cluster.get_volume(name) for name in self.writers
+                    name: self.cluster.get_volume(name) for name in self.cluster.volumes
                 }
                 problems = [
                     s
@@ -178,6 +201,9 @@ class Nemesis:
     def list_members(self, volume: str) -> list[str]:
         members = sorted(self.members[volume])
         return self.generator.sample(members, len(members))
+
+    def choose_killable_member(self, volume: str) -> str:
+        return next(n for n in self.list_members(volume) if n in self.killable_nodes)
 
     def choose_non_member(self, volume: str) -> str:
         return self.generator.choice(

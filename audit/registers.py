@@ -8,7 +8,7 @@ a newer one that has begun.
 
 from bisect import bisect_left
 
-from sectors import SECTORS_PER_BLOCK, ZERO
+from sectors import SECTORS_PER_BLOCK, UNKNOWN, ZERO
 
 
 class Registers:
@@ -39,6 +39,8 @@ class Registers:
         self.raise_block_floors(sectors, floors, runs)
         values = (value for value, count in runs for _ in range(count))
         for sector, floor, value in zip(sectors, floors, values, strict=True):
+            if value == UNKNOWN:
+                continue
             write_id = value
             if value == ZERO:
                 # The oldest discard that explains the zeros constrains later reads least.

@@ -13,14 +13,20 @@ from pathlib import Path
 
 from checker import check_record
 from cluster import FRONTENDS, GROUP_IDS, NODES, Cluster
+from leaks import Sample, format_samples, list_growth_violations, list_idle_violations
 from nemesis import Nemesis
 from network import Network, can_create_namespace
 from recorder import Recorder
-from resources import format_resources, sample_resources
-from scenarios import NETWORK_SCENARIOS, PROCESS_SCENARIOS
+from resources import measure_processes, read_samples, sample_resources
+from scenarios import NETWORK_SCENARIOS, PROCESS_SCENARIOS, STORE_SCENARIOS
 
 WRITER_FRONTENDS = {"v1": "node1", "v2": "attach1", "v3": "node4", "v4": "attach2"}
 STORE_FAULTS = ["kill", "stall", "flap", "restore"]
+SOAK_KILLABLE_NODES = NODES[2:]
+# Caches that are full after a minute, so that any later growth is a leak.
+SOAK_SETTINGS = ["block_cache_size=4MiB", "table_cache_size=4MiB"]
+# A node frees its caches and buffers after 10 s without a request.
+IDLE_SECONDS = 30
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,14 +39,24 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--rate", type=float, default=400, help="requests a second per client"
     )
+    parser.add_argument(
+        "--background-rate",
+        type=int,
+        default=0,
+        help="requests a second of `qvol bench` on five more volumes",
+    )
+    parser.add_argument("--size", default="16MiB", help="of each recorded volume")
     parser.add_argument("--scenario", help="run only the scenario of this name")
     parser.add_argument(
         "--soak",
         action="store_true",
-        help="keep the store down throughout, and never restart node1 and node2, to show leaks",
+        help="keep the store down throughout, and fail on a leak in node1, node2 or `qvol attach`",
     )
     parser.add_argument(
         "--keep", action="store_true", help="keep the files of a run that passes"
+    )
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting"
     )
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -49,7 +65,9 @@ def parse_arguments() -> argparse.Namespace:
 def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
     cluster, generator = nemesis.cluster, nemesis.generator
     for volume in WRITER_FRONTENDS:
-        cluster.run_command("volume", "create", volume, "--size", "16MiB")
+        cluster.create_volume(volume, arguments.size)
+    if arguments.background_rate:
+        cluster.start_background_load(arguments.background_rate)
     cluster.run_command("dev", "store", "kill")
     for volume, frontend in WRITER_FRONTENDS.items():
         nemesis.open_client(volume, frontend, is_writer=True)
@@ -58,6 +76,7 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
     nemesis.wait_for_health()
 
     scenarios = PROCESS_SCENARIOS + (NETWORK_SCENARIOS if cluster.network else [])
+    scenarios += [] if arguments.soak else STORE_SCENARIOS
     scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
     deadline = time.monotonic() + arguments.seconds
     while True:
@@ -78,6 +97,18 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
             fault = generator.choice(STORE_FAULTS)
             nemesis.log_note(f"store {fault}")
             cluster.run_command("dev", "store", fault)
+
+
+def list_leaks(cluster: Cluster, samples: list[Sample]) -> list[str]:
+    cluster.stop_background_load()
+    time.sleep(IDLE_SECONDS)
+    idle_samples = measure_processes(cluster)
+    print("idle:", *idle_samples, sep="\n")
+    names = [f for f in FRONTENDS if f not in SOAK_KILLABLE_NODES]
+    return [
+        *list_growth_violations(samples, names),
+        *list_idle_violations(idle_samples, 3 * len(cluster.volumes)),
+    ]
 
 
 def main() -> None:
@@ -103,20 +134,22 @@ def main() -> None:
     recorder = Recorder(record_path, arguments.seed, arguments.rate, float("inf"))
     stop = threading.Event()
     try:
-        cluster.start()
+        cluster.start((SOAK_SETTINGS if arguments.soak else []) + arguments.set)
         threading.Thread(
             target=sample_resources, args=(cluster, resources_path, stop)
         ).start()
-        killable_nodes = NODES[2:] if arguments.soak else NODES
+        killable_nodes = SOAK_KILLABLE_NODES if arguments.soak else NODES
         run_scenarios(
             Nemesis(cluster, recorder, arguments.seed, killable_nodes), arguments
         )
         recorder.finish()
+        samples = read_samples(resources_path)
+        leaks = list_leaks(cluster, samples) if arguments.soak else []
     finally:
         stop.set()
         cluster.stop()
-    print(format_resources(resources_path))
-    if not check_record(record_path):
+    print(format_samples(samples))
+    if not check_record(record_path, violations=[("leak", leak) for leak in leaks]):
         sys.exit(1)
     if not arguments.keep:
         shutil.rmtree(directory)

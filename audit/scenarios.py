@@ -4,14 +4,47 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
+from functools import partial
 
+import nbd
 from cluster import FRONTENDS, NODES
+from corruption import corrupt_blocks, count_corrupt_blocks
 from nemesis import PROGRESS_TIMEOUT_SECONDS, Nemesis
+
+ZOMBIE_PAUSE_SECONDS = 20
 
 
 def fail_controller(nemesis: Nemesis, volume: str) -> None:
     nemesis.inject_fault([nemesis.statuses[volume]["controller"]])
     nemesis.hold_faults(9)
+
+
+def resume_replaced_controller(nemesis: Nemesis, volume: str) -> None:
+    """The controller stays paused until its replicas are replaced, and for 20 s at least."""
+    controller = nemesis.statuses[volume]["controller"]
+    resume_time = time.monotonic() + ZOMBIE_PAUSE_SECONDS
+    nemesis.inject_fault([controller], "pause")
+    nemesis.wait_for_health()
+    nemesis.read_volumes()
+    time.sleep(max(0, resume_time - time.monotonic()))
+
+
+def restart_two_members(nemesis: Nemesis, volume: str) -> None:
+    """Stops a second member as soon as `ok-to-stop` allows it, which must block no volume."""
+    cluster, first = nemesis.cluster, nemesis.choose_killable_member(volume)
+    second = next(n for n in nemesis.list_members(volume) if n != first)
+    nemesis.inject_fault([first], "stop")
+    is_allowed = cluster.try_command("host", "ok-to-stop", second)
+    # After a longer absence, `first` may have been replaced.
+    if is_allowed and time.monotonic() - nemesis.health_time < 4:
+        nemesis.report_violation(f"ok-to-stop allowed {second} while {first} was down")
+    nemesis.end_fault([first])
+    nemesis.wait_until(
+        lambda: cluster.try_command("host", "ok-to-stop", second),
+        f"ok-to-stop to allow {second}",
+    )
+    nemesis.inject_fault([second])
+    nemesis.hold_faults(1)
 
 
 def lose_majority(nemesis: Nemesis, volume: str) -> None:
@@ -39,18 +72,18 @@ def kill_all_nodes(nemesis: Nemesis, volume: str) -> None:
 
 
 def replace_disk(
-    nemesis: Nemesis, volume: str, victim: str, replace: Callable[[], object]
+    nemesis: Nemesis, volume: str, failed_node: str, replace: Callable[[], object]
 ) -> None:
     """Leaves acknowledged writes on one member only, which returns last."""
-    stale, survivor = (n for n in nemesis.list_members(volume) if n != victim)
+    stale, survivor = (n for n in nemesis.list_members(volume) if n != failed_node)
     nemesis.inject_fault([stale], "pause")
     nemesis.hold_faults(1)
-    nemesis.inject_fault([victim], "kill")
+    nemesis.inject_fault([failed_node], "kill")
     nemesis.inject_fault([survivor])
     replace()
-    nemesis.impaired_nodes.add(victim)
+    nemesis.impaired_nodes.add(failed_node)
     nemesis.recorder.append_event("no_majority", [volume])
-    nemesis.end_fault([victim, stale])
+    nemesis.end_fault([failed_node, stale])
     time.sleep(nemesis.generator.uniform(1.5, 3))
     nemesis.recorder.append_event("no_majority", [])
     nemesis.end_fault([survivor])
@@ -58,25 +91,21 @@ def replace_disk(
 
 
 def wipe_replica(nemesis: Nemesis, volume: str) -> None:
-    victim = next(
-        n for n in nemesis.list_members(volume) if n in nemesis.killable_nodes
-    )
+    failed_node = nemesis.choose_killable_member(volume)
     replace_disk(
         nemesis,
         volume,
-        victim,
-        lambda: nemesis.cluster.run_command("dev", "node", "wipe", victim),
+        failed_node,
+        lambda: nemesis.cluster.run_command("dev", "node", "wipe", failed_node),
     )
 
 
 def roll_back_replica(nemesis: Nemesis, volume: str) -> None:
     """Restores a copy of a disk from before a restart that its peers have witnessed."""
-    victim = next(
-        n for n in nemesis.list_members(volume) if n in nemesis.killable_nodes
-    )
-    data_directory = nemesis.cluster.nodes[victim]["data_dir"]
+    failed_node = nemesis.choose_killable_member(volume)
+    data_directory = nemesis.cluster.nodes[failed_node]["data_dir"]
     copy_directory = f"{data_directory}.copy"
-    nemesis.inject_fault([victim], "kill")
+    nemesis.inject_fault([failed_node], "kill")
     subprocess.run(["cp", "-a", data_directory, copy_directory], check=True)
     nemesis.restore_cluster()
     time.sleep(1)
@@ -85,10 +114,31 @@ def roll_back_replica(nemesis: Nemesis, volume: str) -> None:
         shutil.rmtree(data_directory)
         shutil.move(copy_directory, data_directory)
 
-    if victim in nemesis.members[volume]:
-        replace_disk(nemesis, volume, victim, restore_copy)
+    if failed_node in nemesis.members[volume]:
+        replace_disk(nemesis, volume, failed_node, restore_copy)
     else:
         shutil.rmtree(copy_directory)
+
+
+def corrupt_replica(nemesis: Nemesis, volume: str) -> None:
+    """Reads from a majority that includes corrupt blocks, which a scrub must then repair."""
+    cluster, failed_node = nemesis.cluster, nemesis.choose_killable_member(volume)
+    other = next(n for n in nemesis.list_members(volume) if n != failed_node)
+    nemesis.inject_fault([failed_node], "stop")
+    count = corrupt_blocks(cluster.list_files(failed_node), nemesis.generator)
+    nemesis.log_note(f"  corrupt {count} blocks on {failed_node}")
+    nemesis.end_fault([failed_node])
+    nemesis.inject_fault([other])
+    nemesis.read_volumes()
+    nemesis.restore_cluster()
+    for name in cluster.volumes:
+        nemesis.wait_until(
+            partial(cluster.try_command, "volume", "scrub", name), f"a scrub of {name}"
+        )
+    nemesis.wait_until(
+        lambda: count_corrupt_blocks(cluster.list_files(failed_node)) == 0,
+        f"the repair of {failed_node}",
+    )
 
 
 def overlap_faults(nemesis: Nemesis, volume: str) -> None:
@@ -133,11 +183,56 @@ def start_move(nemesis: Nemesis, volume: str) -> list[str]:
 
 def interrupt_move(nemesis: Nemesis, volume: str) -> None:
     nodes = [nemesis.statuses[volume]["controller"], *start_move(nemesis, volume)]
-    for victim in nemesis.generator.choices(nodes, k=2):
+    for failed_node in nemesis.generator.choices(nodes, k=2):
         time.sleep(nemesis.generator.uniform(0, 0.2))
-        nemesis.inject_fault([victim])
+        nemesis.inject_fault([failed_node])
         nemesis.hold_faults(1)
-        nemesis.end_fault([victim])
+        nemesis.end_fault([failed_node])
+
+
+def abort_move(nemesis: Nemesis, volume: str) -> None:
+    """The abort races with the move's steps, and is refused if the move has finished."""
+    nodes = start_move(nemesis, volume)
+    time.sleep(nemesis.generator.uniform(0, 0.2))
+    nemesis.cluster.try_command("volume", "move", volume, "--abort")
+    nemesis.inject_fault([nemesis.generator.choice(nodes)])
+    nemesis.hold_faults(1)
+
+
+def wipe_during_move(nemesis: Nemesis, volume: str) -> None:
+    """An old or new member returns empty while the controller of the move is paused."""
+    controller = nemesis.statuses[volume]["controller"]
+    start_move(nemesis, volume)
+    failed_node = nemesis.choose_killable_member(volume)
+    time.sleep(nemesis.generator.uniform(0, 0.3))
+    if controller != failed_node:
+        nemesis.inject_fault([controller], "pause")
+    nemesis.inject_fault([failed_node], "kill")
+    nemesis.cluster.run_command("dev", "node", "wipe", failed_node)
+    nemesis.impaired_nodes.add(failed_node)
+    nemesis.end_fault([failed_node])
+    nemesis.hold_faults(3)
+
+
+def migrate_writer(nemesis: Nemesis, volume: str) -> None:
+    """The destination's writes wait until the idle source disconnects, also across a failover."""
+    recorder, source = nemesis.recorder, nemesis.writers[volume]
+    others = [f for f in FRONTENDS if f != nemesis.frontends[source]]
+    source.is_generating = False
+    recorder.wait_until(source.is_idle, PROGRESS_TIMEOUT_SECONDS)
+    with recorder.lock:
+        destination = nemesis.open_client(
+            volume, nemesis.generator.choice(others), is_writer=True
+        )
+        recorder.append_event("standby", [destination.name])
+    members = [n for n in nemesis.list_members(volume) if n in others]
+    controller = nemesis.statuses[volume]["controller"]
+    nemesis.inject_fault([controller if controller in members else members[0]])
+    # Longer than `writer_timeout`, which must not apply to a live writer.
+    time.sleep(4)
+    recorder.append_event("standby", [])
+    recorder.close_client(source)
+    nemesis.hold_faults(0)
 
 
 def displace_writer(nemesis: Nemesis, volume: str) -> None:
@@ -173,8 +268,7 @@ def partition_nodes(nemesis: Nemesis, volume: str) -> None:
         nemesis.generator.choice([n for n in NODES if n != controller]),
     ]
     nemesis.log_note(f"  partition {minority} from the rest")
-    nemesis.faults |= dict.fromkeys(minority, "isolate")
-    nemesis.record_outage()
+    nemesis.register_faults(dict.fromkeys(minority, "isolate"))
     nemesis.cluster.cut_links(minority, [f for f in FRONTENDS if f not in minority])
     nemesis.hold_faults(8)
 
@@ -188,16 +282,58 @@ def cut_one_link(nemesis: Nemesis, volume: str) -> None:
     nemesis.hold_faults(8)
 
 
+def block_one_direction(nemesis: Nemesis, volume: str) -> None:
+    """The controller's node can only dial, or only be dialled, as behind a firewall."""
+    controller = nemesis.statuses[volume]["controller"]
+    direction = nemesis.generator.choice(
+        [([controller], NODES), (FRONTENDS, [controller])]
+    )
+    nemesis.log_note(f"  drop connections from {direction[0]} to {direction[1]}")
+    nemesis.register_faults({controller: "isolate"})
+    nemesis.cluster.drop_connections([direction])
+    nemesis.hold_faults(8)
+
+
+def resize_volume(nemesis: Nemesis, volume: str) -> None:
+    """The new size survives in a majority with the member that missed it, without the store."""
+    cluster, size = nemesis.cluster, nemesis.statuses[volume]["size_bytes"]
+    stale, second, third = nemesis.list_members(volume)
+    cluster.run_command("dev", "store", "restore")
+    nemesis.inject_fault([stale], "kill")
+    arguments = ("volume", "resize", volume, "--size", f"{size // 1024 + 1024}KiB")
+    nemesis.wait_until(partial(cluster.try_command, *arguments), "the resize")
+    cluster.run_command("dev", "store", "kill")
+    nemesis.inject_fault([second], "kill")
+    nemesis.end_fault([stale])
+    nemesis.hold_faults(0)
+    for node in (stale, third):
+        handle = nbd.NBD()
+        handle.connect_uri(cluster.get_uri(node, volume))
+        if handle.get_size() != size + 2**20:
+            nemesis.report_violation(f"{node} exports {handle.get_size()} bytes")
+        elif any(handle.pread(2**20, size)):
+            nemesis.report_violation(f"the added range is not zero on {node}")
+        handle.shutdown()
+
+
 Scenario = Callable[[Nemesis, str], None]
 PROCESS_SCENARIOS: list[Scenario] = [
     fail_controller,
+    resume_replaced_controller,
+    restart_two_members,
     lose_majority,
     kill_all_nodes,
     wipe_replica,
     roll_back_replica,
+    corrupt_replica,
     interrupt_move,
+    abort_move,
+    wipe_during_move,
     overlap_faults,
     move_clients,
+    migrate_writer,
     displace_writer,
 ]
-NETWORK_SCENARIOS: list[Scenario] = [partition_nodes, cut_one_link]
+NETWORK_SCENARIOS: list[Scenario] = [partition_nodes, cut_one_link, block_one_direction]
+# These need the store, so a soak leaves them out.
+STORE_SCENARIOS: list[Scenario] = [resize_volume]

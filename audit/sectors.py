@@ -8,6 +8,8 @@ SECTORS_PER_BLOCK = 8
 # Values of a sector, besides the positive id of a write.
 ZERO = 0
 CORRUPT = -1
+# Block status reported data, which may have any value.
+UNKNOWN = -2
 
 STAMP = struct.Struct("<QII")
 STAMPS_PER_SECTOR = SECTOR_BYTES // STAMP.size
@@ -24,6 +26,17 @@ def decode_sector(data: bytes, salt: int, sector: int) -> int:
     write_id: int = STAMP.unpack_from(data)[0]
     is_intact = data == STAMP.pack(write_id, salt, sector) * STAMPS_PER_SECTOR
     return write_id if is_intact and write_id else CORRUPT
+
+
+def decode_extents(extents: list[int], sectors: range) -> list[tuple[int, int]]:
+    """Converts `base:allocation`'s alternating lengths and flags to runs of (value, sector count)."""
+    values = [
+        ZERO if flags else UNKNOWN
+        for length, flags in zip(extents[::2], extents[1::2])
+        for _ in range(min(length // SECTOR_BYTES, len(sectors)))
+    ]
+    values += [UNKNOWN] * len(sectors)
+    return [(value, len(list(run))) for value, run in groupby(values[: len(sectors)])]
 
 
 def decode_sectors(data: bytes, salt: int, sectors: range) -> list[tuple[int, int]]:

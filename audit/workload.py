@@ -33,10 +33,11 @@ class Volume:
         self.recent_writes.append(sectors)
         return kind, sectors
 
-    def choose_read(self) -> range:
+    def choose_read(self) -> tuple[str, range]:
+        (kind,) = self.generator.choices(("read", "block_status"), (95, 5))
         if self.recent_writes and self.generator.random() < 0.6:
-            return self.generator.choice(self.recent_writes)
-        return self.choose_sectors(1)
+            return kind, self.generator.choice(self.recent_writes)
+        return kind, self.choose_sectors(1)
 
     def list_sweep_ranges(self) -> list[range]:
         return [

@@ -5,7 +5,14 @@ import unittest
 
 from checker import Checker
 from registers import Registers
-from sectors import CORRUPT, ZERO, decode_sectors, encode_sectors
+from sectors import (
+    CORRUPT,
+    UNKNOWN,
+    ZERO,
+    decode_extents,
+    decode_sectors,
+    encode_sectors,
+)
 
 
 def begin_request(request_id, kind, client="writer"):
@@ -20,10 +27,8 @@ def write_sector(request_id, kind="write", error=0, client="writer"):
     return begin_request(request_id, kind, client) + end_request(request_id, error)
 
 
-def read_sector(request_id, value):
-    return begin_request(request_id, "read", "reader") + end_request(
-        request_id, 0, value
-    )
+def read_sector(request_id, value, kind="read"):
+    return begin_request(request_id, kind, "reader") + end_request(request_id, 0, value)
 
 
 def advance_time(seconds):
@@ -88,6 +93,16 @@ LEGAL_HISTORIES = {
         + end_request(3, 0, ZERO),
         4,
     ),
+    "block status reports data": (read_sector(2, UNKNOWN, "block_status"), 1),
+    "standby client waits": (
+        [
+            ["standby", ["writer"]],
+            *begin_request(2, "write"),
+            ["standby", []],
+            *end_request(2),
+        ],
+        2,
+    ),
     "refused zombie": (DISPLACEMENT + write_sector(4, error=errno.EPERM), 3),
     "reply 9 s after an outage": (OUTAGE + advance_time(9) + end_request(2), 2),
     "reply after the majority returns": (
@@ -135,6 +150,18 @@ ILLEGAL_HISTORIES = {
         2,
         "majority",
     ),
+    "block status reports a false hole": (
+        read_sector(2, ZERO, "block_status"),
+        1,
+        "data",
+    ),
+    "block status instead of a read-back": (
+        [["read_back"], *read_sector(2, UNKNOWN, "block_status")],
+        None,
+        "incomplete",
+    ),
+    "second writer": ([["standby", ["writer"]], *write_sector(2)], 2, "writer"),
+    "scenario's check": ([["violation", "wrong size"]], 1, "scenario"),
     "EIO": (write_sector(2, error=errno.EIO), 1, "error"),
     "EPERM for the only writer": (write_sector(2, error=errno.EPERM), 1, "error"),
     "reply 11 s after an outage": (
@@ -178,6 +205,13 @@ class CheckerTest(unittest.TestCase):
         )
         self.assertEqual(decode_sectors(data, 5, range(1, 3)), [(CORRUPT, 2)])
         self.assertEqual(decode_sectors(data, 6, range(2)), [(CORRUPT, 2)])
+
+    def test_extents_are_padded_or_truncated_to_the_request(self):
+        extents = [1024, 3, 512, 0]
+        self.assertEqual(
+            decode_extents(extents, range(8, 13)), [(ZERO, 2), (UNKNOWN, 3)]
+        )
+        self.assertEqual(decode_extents(extents, range(8, 9)), [(ZERO, 1)])
 
     def test_a_write_may_be_torn_only_between_blocks(self):
         for written_count, is_legal in [(3, False), (8, True), (9, False), (16, True)]:

@@ -1,0 +1,73 @@
+"""Checks a soak's resource samples for growth, and for what an idle cluster still holds."""
+
+from statistics import median_high
+from typing import Any
+
+Sample = dict[str, Any]
+
+# The largest allowed rise of a median, from the second quarter of the run to the last.
+# Moves add and remove replicas of 16 MiB, with up to three files each.
+GROWTH_LIMITS = {
+    "memory_kib": 16 * 1024,
+    "descriptor_count": 10,
+    "thread_count": 4,
+    "file_count": 6,
+    "disk_kib": 40 * 1024,
+}
+IDLE_MEMORY_LIMIT_KIB = 64 * 1024
+MIN_SAMPLE_COUNT = 8
+
+
+def group_by_name(samples: list[Sample]) -> dict[str, list[Sample]]:
+    names = sorted({sample["name"] for sample in samples})
+    return {name: [s for s in samples if s["name"] == name] for name in names}
+
+
+def compute_quarter_medians(samples: list[Sample], key: str) -> list[int]:
+    count = len(samples)
+    quarters = (samples[count * i // 4 : count * (i + 1) // 4] for i in range(4))
+    return [median_high(s[key] for s in quarter) for quarter in quarters if quarter]
+
+
+def format_samples(samples: list[Sample]) -> str:
+    """Shows each process's median in each quarter of the run."""
+    lines = []
+    for name, own in group_by_name(samples).items():
+        columns = [
+            f"{key} " + "/".join(map(str, compute_quarter_medians(own, key)))
+            for key in GROWTH_LIMITS
+        ]
+        pid_count = len({sample["pid"] for sample in own})
+        lines.append(f"{name}: {pid_count} pids, {', '.join(columns)}")
+    return "\n".join(lines)
+
+
+def list_growth_violations(samples: list[Sample], names: list[str]) -> list[str]:
+    """The processes in `names` must have run throughout, since a restart hides a leak."""
+    violations = []
+    for name in names:
+        own = group_by_name(samples).get(name, [])
+        pid_count = len({sample["pid"] for sample in own})
+        if len(own) < MIN_SAMPLE_COUNT or pid_count != 1:
+            violations.append(f"{name} has {len(own)} samples of {pid_count} pids")
+            continue
+        for key, limit in GROWTH_LIMITS.items():
+            _, second, _, last = compute_quarter_medians(own, key)
+            if last - second > limit:
+                violations.append(f"{key} of {name} rose from {second} to {last}")
+    return violations
+
+
+def list_idle_violations(samples: list[Sample], replica_count: int) -> list[str]:
+    """Takes one sample of each process of a healthy cluster with no client."""
+    violations = [
+        f"idle {sample['name']} has memory_kib {sample['memory_kib']}"
+        for sample in samples
+        if sample["memory_kib"] > IDLE_MEMORY_LIMIT_KIB
+    ]
+    stored_count = sum(sample["replica_count"] for sample in samples)
+    if stored_count != replica_count:
+        violations.append(
+            f"the disks hold {stored_count} replicas, expected {replica_count}"
+        )
+    return violations

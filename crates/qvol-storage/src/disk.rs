@@ -147,6 +147,11 @@ pub enum OpenError {
         "data directory {0} is locked by another qvol node; stop that node or use another directory"
     )]
     Locked(PathBuf),
+    #[error(
+        "this user may not read and write {0}; give the data directory's files to the node's user, \
+         as `qvol format` does when root runs it"
+    )]
+    PermissionDenied(PathBuf),
     #[error("data directory {0} is not formatted; check that its file system is mounted")]
     NotFormatted(PathBuf),
     #[error("data directory {path} is not formatted and holds {entry:?}; use an empty directory")]

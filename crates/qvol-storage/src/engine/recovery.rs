@@ -31,8 +31,9 @@ impl<D: Disk> Engine<D> {
         }
         options.wal_bytes -= options.wal_bytes % BLOCK_BYTES;
         let files: FileLengths = disk.list_files()?.into_iter().collect();
-        let mut checkpoints: Vec<_> =
-            (0..2).filter_map(|copy| read_checkpoint(&mut disk, &files, copy)).collect();
+        let copies =
+            [read_checkpoint(&mut disk, &files, 0)?, read_checkpoint(&mut disk, &files, 1)?];
+        let mut checkpoints: Vec<_> = copies.into_iter().flatten().collect();
         checkpoints.sort_by_key(|checkpoint| checkpoint.frame.header.number);
         let has_two_copies = matches!(&checkpoints[..], [a, b] if a.frame.header == b.frame.header);
 
@@ -57,7 +58,7 @@ impl<D: Disk> Engine<D> {
         engine.reclaimer.replicas.extend(engine.state.list_replicas());
         engine.report_replayed_damage();
         let mut defects = engine.check_replica_files(&files);
-        defects.extend(engine.load_tails());
+        defects.extend(engine.load_tails()?);
         if !has_wal || header.wal_bytes != options.wal_bytes {
             engine.recreate_wal(has_wal, files.get(&FileId::Wal).copied().unwrap_or(0))?;
         } else if !has_two_copies || engine.wal.appended_weight > 0 {
@@ -103,8 +104,8 @@ impl<D: Disk> Engine<D> {
 
     /// Gives each tail entry its own copy of its data, reading what bypassed the WAL. Returns the
     /// replicas that lose an entry.
-    fn load_tails(&mut self) -> Vec<(ReplicaId, String)> {
-        let mut defects = Vec::new();
+    fn load_tails(&mut self) -> Result<Vec<(ReplicaId, String)>, DiskError> {
+        let (mut defects, mut outcome) = (Vec::new(), Ok(()));
         for (&id, replica) in &mut self.state.replicas {
             replica.tail.retain(|index, (_, change)| {
                 let offset = change.first_block.saturating_mul(BLOCK_BYTES);
@@ -116,6 +117,9 @@ impl<D: Disk> Engine<D> {
                 let (file, buffer) =
                     (FileId::Blocks(id, side), self.write_arena.allocate(payload.get_length()));
                 let result = self.io.disk.run_blocking(Request::Read { file, offset, buffer });
+                if let Err(error @ (DiskError::NoSpace | DiskError::Exhausted(_))) = &result {
+                    outcome = Err(error.clone());
+                }
                 payload.bytes = take_data(result, payload.checksums.len()).freeze();
                 let is_intact = payload.is_intact();
                 if !is_intact {
@@ -125,7 +129,7 @@ impl<D: Disk> Engine<D> {
                 is_intact
             });
         }
-        defects
+        outcome.map(|()| defects)
     }
 
     /// Creates the WAL at the configured size. A usable WAL is kept if that is not possible now.
@@ -173,12 +177,20 @@ fn read_durably(disk: &mut impl Disk, file: FileId, length: u64) -> Result<Bytes
     Ok(take_data(Ok(response), 0).freeze())
 }
 
-fn read_checkpoint(disk: &mut impl Disk, files: &FileLengths, copy: u8) -> Option<Checkpoint> {
+/// Returns `None` for a missing or damaged copy. A lack of resources is an error, not damage.
+fn read_checkpoint(
+    disk: &mut impl Disk,
+    files: &FileLengths,
+    copy: u8,
+) -> Result<Option<Checkpoint>, DiskError> {
     let file = FileId::Checkpoint(copy);
-    let bytes = read_durably(disk, file, *files.get(&file)?).ok()?;
-    let frame = Frame::decode(&bytes)?;
-    let is_intact = !frame.mutations.iter().any(has_damaged_payload);
-    is_intact.then_some(Checkpoint { copy, salt: peek_salt(&bytes)?, frame })
+    let bytes = match files.get(&file).map(|&length| read_durably(disk, file, length)) {
+        None | Some(Err(DiskError::Failed(_))) => return Ok(None),
+        Some(result) => result?,
+    };
+    let frame =
+        Frame::decode(&bytes).filter(|frame| !frame.mutations.iter().any(has_damaged_payload));
+    Ok(frame.zip(peek_salt(&bytes)).map(|(frame, salt)| Checkpoint { copy, salt, frame }))
 }
 
 /// Returns false if the WAL is unusable and has to be recreated.

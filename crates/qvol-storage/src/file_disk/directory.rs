@@ -39,6 +39,7 @@ impl Directory {
             })?;
         let directory = Self { path: path.into(), handle };
         directory.acquire_lock()?;
+        directory.check_permissions()?;
         let is_formatted = directory.check_format(may_format)?;
         directory.check_file_system()?;
         if !is_formatted {
@@ -81,6 +82,19 @@ impl Directory {
                 Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(5)),
             }
         }
+    }
+
+    /// The engine would take a file that it may not open for a damaged one, and give up its replica.
+    fn check_permissions(&self) -> Result<(), OpenError> {
+        let names = self.list_names().map_err(|cause| self.build_error("listing it", cause))?;
+        let is_required = |name: &&String| *name == FORMAT_FILE || name.parse::<FileId>().is_ok();
+        for path in names.iter().filter(is_required).map(|name| self.path.join(name)) {
+            let result = File::options().read(true).write(true).open(&path);
+            if result.is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
+                return Err(OpenError::PermissionDenied(path));
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the format file is valid, or an error if it must not be written either.

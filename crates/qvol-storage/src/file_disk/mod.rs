@@ -68,11 +68,6 @@ impl FileDisk {
         let workers = Workers::new(files.clone(), event_fd.clone());
         Ok(Self { ring, workers, files, event_fd, completions: VecDeque::new() })
     }
-
-    /// Returns the backend in use, which is never [`Backend::Auto`].
-    pub fn get_backend(&self) -> Backend {
-        if self.ring.is_some() { Backend::IoUring } else { Backend::Threads }
-    }
 }
 
 impl AsFd for FileDisk {

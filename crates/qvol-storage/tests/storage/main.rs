@@ -5,4 +5,5 @@ mod damage;
 mod files;
 mod format;
 mod harness;
+mod open;
 mod resources;

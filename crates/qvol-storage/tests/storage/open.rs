@@ -1,0 +1,101 @@
+//! A start that fails for a reason outside the disk costs no replica.
+
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
+
+use qvol_core::Storage;
+use qvol_storage::*;
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+use crate::{
+    files::{MAY_FORMAT, create_directory, open_harness},
+    harness::{FIRST, Harness, build_entry, build_write},
+};
+
+/// Fails the blocking requests on the files that `is_affected` accepts, as `EMFILE` would.
+struct ExhaustedDisk<'a> {
+    disk: &'a mut SimulatedDisk,
+    is_affected: fn(FileId) -> bool,
+}
+
+impl Disk for ExhaustedDisk<'_> {
+    fn start(&mut self, tag: usize, request: Request) {
+        self.disk.start(tag, request);
+    }
+
+    fn submit(&mut self) {
+        self.disk.submit();
+    }
+
+    fn poll(&mut self, now: Duration) {
+        self.disk.poll(now);
+    }
+
+    fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
+        self.disk.pop_completion()
+    }
+
+    fn run_blocking(&mut self, request: Request) -> DiskResult {
+        match request {
+            Request::Read { file, .. } if (self.is_affected)(file) => {
+                Err(DiskError::Exhausted("too many open files".into()))
+            }
+            request => self.disk.run_blocking(request),
+        }
+    }
+
+    fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
+        self.disk.list_files()
+    }
+
+    fn generate_salt(&mut self) -> Result<u64, DiskError> {
+        self.disk.generate_salt()
+    }
+}
+
+#[test]
+fn lack_of_descriptors_or_memory_fails_the_start_and_damages_nothing() {
+    let options = EngineOptions::for_simulation();
+    let filters: [fn(FileId) -> bool; 3] = [
+        |file| matches!(file, FileId::Checkpoint(_)),
+        |file| file == FileId::Wal,
+        |file| matches!(file, FileId::Blocks(..)),
+    ];
+    for is_affected in filters {
+        let mut harness = Harness::create(options);
+        harness.write(FIRST, 0..4, 1);
+        harness.checkpoint();
+        // Uncommitted, and large enough to bypass the WAL, so the start reads it from a block file.
+        harness.append_entry(FIRST, build_entry(2, build_write(64..128, 2))).unwrap();
+        harness.sync();
+        let mut harness = harness.restart(|disk| {
+            let result = Engine::open(ExhaustedDisk { disk, is_affected }, options);
+            assert!(matches!(result, Err(OpenError::Disk(DiskError::Exhausted(_)))));
+        });
+        assert_eq!(harness.damaged, []);
+        harness.assert_data(FIRST, 0..4, 1);
+        assert_eq!(harness.get_tail(FIRST).len(), 1);
+    }
+}
+
+#[test]
+fn file_of_another_user_fails_the_start_and_damages_nothing() {
+    let directory = create_directory();
+    let mut harness = open_harness(directory.path(), MAY_FORMAT);
+    harness.write(FIRST, 0..4, 1);
+    harness.checkpoint();
+    drop(harness);
+    let open_without_privileges = || {
+        let mut sets = capabilities(None).unwrap();
+        sets.effective = CapabilitySet::empty();
+        set_capabilities(None, sets).unwrap();
+        FileDisk::open(directory.path(), MAY_FORMAT).err()
+    };
+    for entry in fs::read_dir(directory.path()).unwrap() {
+        let path = entry.unwrap().path();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o400)).unwrap();
+        let error = std::thread::scope(|scope| scope.spawn(open_without_privileges).join());
+        assert!(matches!(error, Ok(Some(OpenError::PermissionDenied(denied))) if denied == path));
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    open_harness(directory.path(), MAY_FORMAT).assert_data(FIRST, 0..4, 1);
+}

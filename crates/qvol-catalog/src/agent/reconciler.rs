@@ -109,7 +109,7 @@ async fn run_reconciler(context: &Rc<Context>) {
 impl Reconciler {
     async fn run_pass(&mut self, context: &Rc<Context>, history: u64) -> Result<(), Failure> {
         // First, so that nothing else keeps the history from being compacted.
-        self.compact_history(context).await?;
+        self.compact_history(context).await;
         let intents = list_intents(context).await?;
         adopt_intents(context, &intents);
         self.merge_status_records(context).await?;
@@ -170,14 +170,18 @@ impl Reconciler {
         Ok(context.list_entries(STATUS_PREFIX, STATUS_PAGE_SIZE, visit).await?)
     }
 
-    async fn compact_history(&mut self, context: &Context) -> Result<(), Failure> {
+    /// A failure must not end the pass: etcd with authentication lets only the role `root` compact.
+    async fn compact_history(&mut self, context: &Context) {
         let now = context.io.get_time();
         match self.next_compaction {
-            Some((time, _)) if now < time => return Ok(()),
-            Some((_, revision)) => drop(context.io.execute(StoreRequest::Compact(revision)).await?),
+            Some((time, _)) if now < time => return,
+            Some((_, revision)) => {
+                if let Err(error) = context.io.execute(StoreRequest::Compact(revision)).await {
+                    tracing::warn!(%error, "cannot compact the store's history");
+                }
+            }
             None => {}
         }
         self.next_compaction = Some((now + COMPACTION_INTERVAL, context.sync.borrow().revision));
-        Ok(())
     }
 }

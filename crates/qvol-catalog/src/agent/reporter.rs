@@ -13,6 +13,9 @@ use crate::{Entry, Guard, Transaction, records::*};
 /// The least time between two writes, failed ones included.
 const WRITE_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The records can change unnoticed: by a write that timed out and is applied late, or by a restore
+/// that keeps the revision from going back (`etcdutl snapshot restore --bump-revision`).
+const REREAD_INTERVAL: Duration = Duration::from_secs(60);
 /// Keeps two versions of a report within one transaction. The reconciler asks a host that reaches
 /// this many for the rest.
 pub(super) const MAX_REPORTED_VOLUME_COUNT: usize = 1000;
@@ -26,6 +29,7 @@ pub(super) struct Reporter {
 
 struct StoredRecords {
     history: u64,
+    read_time: Duration,
     host: Option<HostInfo>,
     status: Option<Entry>,
 }
@@ -33,19 +37,29 @@ struct StoredRecords {
 impl Reporter {
     pub async fn report_if_due(&mut self, context: &Rc<Context>) -> Result<(), Failure> {
         let io = &context.io;
-        if io.get_time() < self.next_check_time {
+        let now = io.get_time();
+        if now < self.next_check_time {
             return Ok(());
         }
-        self.next_check_time = io.get_time() + CHECK_INTERVAL;
+        self.next_check_time = now + CHECK_INTERVAL;
         let (host, report) = build_report(context).await?;
         let host_key = format!("{HOST_PREFIX}{}", host.name);
         let status_key = format!("{STATUS_PREFIX}{}", host.name);
         let history = context.sync.borrow().history;
         let stored = match self.stored.take() {
-            Some(stored) if stored.history == history => stored,
+            Some(stored)
+                if stored.history == history && now < stored.read_time + REREAD_INTERVAL =>
+            {
+                stored
+            }
             _ => {
                 let (_, [host, status]) = context.get_entries([&host_key, &status_key]).await?;
-                StoredRecords { history, host: host.as_ref().and_then(decode), status }
+                StoredRecords {
+                    history,
+                    read_time: now,
+                    host: host.as_ref().and_then(decode),
+                    status,
+                }
             }
         };
 

@@ -46,6 +46,7 @@ impl MemoryStore {
                 self.commit(transaction)?;
                 Vec::new()
             }
+            StoreRequest::Compact(revision) if revision > self.revision => Vec::new(),
             StoreRequest::Compact(revision) => {
                 self.compacted_revision = self.compacted_revision.max(revision);
                 self.entries.retain(|_, entry| entry.value.is_some() || entry.revision >= revision);

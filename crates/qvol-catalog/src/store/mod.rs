@@ -48,7 +48,7 @@ pub enum StoreRequest {
         through: Revision,
     },
     Commit(Transaction),
-    /// Frees the history before this revision.
+    /// Frees the history before this revision. Ignores a future one, which a restore can leave.
     Compact(Revision),
 }
 

@@ -167,6 +167,7 @@ fn execute_request(
                 insert.execute(params![cluster, key, value, revision])?;
             }
         }
+        StoreRequest::Compact(before) if before > revision as Revision => {}
         StoreRequest::Compact(before) => {
             compacted = compacted.max(before as i64);
             transaction.execute(

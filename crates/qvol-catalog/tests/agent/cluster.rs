@@ -37,6 +37,8 @@ pub enum StoreFault {
     Down,
     /// Reads succeed, and writes are lost.
     RejectingWrites,
+    /// Compactions fail, and all else succeeds.
+    RefusingCompaction,
     /// Writes are applied, their replies are lost, and the store is then [`StoreFault::Down`].
     DownAfterWrite,
     /// Requests and replies are lost or delayed at random.
@@ -373,6 +375,12 @@ impl Cluster {
             || (self.store_fault == StoreFault::RejectingWrites && is_write)
         {
             return;
+        }
+        if self.store_fault == StoreFault::RefusingCompaction
+            && matches!(request, StoreRequest::Compact(_))
+        {
+            let error = StoreError::Unavailable("permission denied".into());
+            return self.send_input(index, start_count, Input::StoreResult(token, Err(error)));
         }
         let result = self.store.execute(request);
         assert!(!matches!(result, Err(StoreError::Unavailable(_))), "{result:?}");

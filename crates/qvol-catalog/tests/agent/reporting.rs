@@ -58,3 +58,30 @@ fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
         cluster.assert_converged();
     }
 }
+
+#[test]
+fn reconciler_works_in_a_store_that_refuses_compaction() {
+    let mut cluster = Cluster::new(5);
+    cluster.store_fault = StoreFault::RefusingCompaction;
+    let location = cluster.create(0, "disk", &[]).unwrap();
+    cluster.run_for(seconds(90));
+    let call = VolumeCall::Move { from: location.nodes[0], to: None };
+    cluster.call(0, Call::Volume(location, call)).unwrap();
+    cluster.run_for(seconds(45));
+    cluster.assert_converged();
+    assert!((0..5).all(|index| !cluster.get_health(index).is_unavailable()));
+}
+
+/// As after a restore with `--bump-revision` from a backup that no catalog change follows.
+#[test]
+fn status_that_changes_unnoticed_is_written_again() {
+    let mut cluster = Cluster::new(5);
+    cluster.create_many(5);
+    cluster.run_for(seconds(45));
+    let writes = cluster.store.list_values(STATUS_PREFIX).map(|(key, _)| (key.to_owned(), None));
+    let transaction = Transaction { guards: Vec::new(), writes: writes.collect() };
+    cluster.store.execute(StoreRequest::Commit(transaction)).unwrap();
+    cluster.run_for(seconds(70));
+    assert_eq!(cluster.store.list_values(STATUS_PREFIX).count(), 5);
+    cluster.assert_converged();
+}

@@ -94,6 +94,7 @@ async fn check_changes(store: &dyn Store) {
     let through = commit(store, &[("log/changed", Some("2")), ("log/new", Some("2"))]).await;
     let read_changes =
         |after| store.execute(StoreRequest::ReadChanges { prefix: "log/".into(), after, through });
+    store.execute(StoreRequest::Compact(through + 1)).await.unwrap();
     let reply = read_changes(after).await.unwrap();
     assert_eq!(reply.revision, through);
     let changes = reply.entries.iter().map(|entry| (entry.key.as_str(), entry.value.as_deref()));

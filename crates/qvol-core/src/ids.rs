@@ -135,4 +135,7 @@ pub enum ClientId {
     Process { boot_id: String, pid: u32, start_time: u64 },
     /// A TCP client: its source address, and the `ID` of an export name `NAME@ID`.
     Remote { address: std::net::IpAddr, label: Option<String> },
+    /// A client on a Unix socket that names itself with `NAME@ID`. It outlives the connecting
+    /// process, which may be a proxy that serves only one connection.
+    Labeled { boot_id: String, label: String },
 }

@@ -59,6 +59,9 @@ pub struct Connection {
     pub stream: Stream,
     pub output: Output,
     pub phase: Phase,
+    /// What the socket tells of the client.
+    peer: ClientId,
+    /// `peer`, with the `ID` of the export name last asked for.
     pub client: ClientId,
     /// The volume last asked for, without any `@ID`.
     pub volume_name: String,
@@ -88,6 +91,7 @@ impl Connection {
             handshake: Handshake::new(accepted.tls_policy, &mut output),
             output,
             phase: Phase::Negotiating,
+            peer: accepted.client.clone(),
             client: accepted.client,
             volume_name: String::new(),
             listener_index,
@@ -237,9 +241,7 @@ impl Connection {
             return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
         }
         self.volume_name = name.to_owned();
-        if let ClientId::Remote { label, .. } = &mut self.client {
-            *label = id.map(str::to_owned);
-        }
+        self.client = super::identity::apply_label(&self.peer, id);
         Ok(())
     }
 

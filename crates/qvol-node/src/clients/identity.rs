@@ -51,6 +51,19 @@ impl ProcessTable {
     }
 }
 
+/// Returns the identity of `peer` when its export name ends in `@label`.
+pub fn apply_label(peer: &ClientId, label: Option<&str>) -> ClientId {
+    match (peer, label.map(str::to_owned)) {
+        (&ClientId::Remote { address, .. }, label) => ClientId::Remote { address, label },
+        // Scoped to the machine, because a guest that is started elsewhere has the same label.
+        (ClientId::Process { boot_id, .. }, Some(label)) => {
+            let boot_id = boot_id.split_once('/').map_or(&**boot_id, |(kernel, _)| kernel).into();
+            ClientId::Labeled { boot_id, label }
+        }
+        _ => peer.clone(),
+    }
+}
+
 fn is_hidden(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
 }

@@ -97,7 +97,7 @@ impl Scenario {
         list_uris(&self.volumes, |volume| format_unix_uri(&socket, volume))
     }
 
-    /// Every client on a Unix socket would have this process's identity. These have their own.
+    /// Unnamed clients share this process's identity. These have their own.
     pub fn list_client_uris(&self, node: &str, client_id: &str) -> Vec<NbdUri> {
         list_uris(&self.volumes, |volume| format!("{}@{client_id}", self.get_tcp_uri(node, volume)))
     }

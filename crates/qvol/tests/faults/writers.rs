@@ -1,6 +1,6 @@
 //! One writer at a time, and readers anywhere.
 
-use std::{thread, time::Duration};
+use std::{process::Command, thread, time::Duration};
 
 use qvol_check::{
     check::{Endpoint, Load, LoadOptions},
@@ -76,4 +76,35 @@ fn client_reconnects_and_resends_when_its_own_frontend_restarts() {
     stop_load(writers);
     stop_load(readers);
     scenario.verify_history("node2");
+}
+
+/// Each qemu-io is a new process, as each connection through a forking proxy would be.
+#[test]
+fn named_client_on_a_unix_socket_stays_fenced_after_its_process_exits() {
+    let cluster = TestCluster::start(&["--nodes", "4"]);
+    cluster.create_volume(VOLUME, "1GiB", &REPLICA_NODES);
+    let get_uri = |node, client_id| cluster.get_uri(node, &format!("{VOLUME}@{client_id}"));
+    let build_write = |client_id| {
+        let mut command = Command::new("qemu-io");
+        command.args(["-f", "raw", &get_uri("node4", client_id), "-c", "write -P 1 0 4k"]);
+        command
+    };
+    let old_client = cluster.spawn("old", build_write("old").args(["-c", "sleep 90000"]));
+    wait_until("the old client has written", || {
+        let mut read = Command::new("qemu-io");
+        read.args(["-r", "-f", "raw", &get_uri("node4", "reader"), "-c", "read -P 1 0 4k"]);
+        read.output().unwrap().status.success()
+    });
+    cluster.run_dev(&["node", "pause", "node4"]);
+    run_qemu_io(&get_uri("node1", "new"), &["write -P 2 0 4k"]);
+    drop(old_client);
+    cluster.run_dev(&["node", "resume", "node4"]);
+    // Long enough for node4 to lift the fence of a process that has exited.
+    run_qemu_io(&get_uri("node4", "reader"), &["read -P 2 0 4k", "sleep 3000"]);
+
+    let output = build_write("old").output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "Operation not permitted");
+    run_qemu_io(&get_uri("node4", "other"), &["read -P 2 0 4k", "write -P 3 0 4k"]);
+    cluster.run(&["volume", "handover", VOLUME]);
+    run_command(&mut build_write("old"));
 }

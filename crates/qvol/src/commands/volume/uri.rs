@@ -29,7 +29,7 @@ pub struct UriArgs {
     /// Use this Unix socket, such as that of `qvol attach`
     #[arg(long, value_name = "PATH", conflicts_with_all = ["node", "tcp"])]
     socket: Option<std::path::PathBuf>,
-    /// Tell TCP clients that share an address apart, so that a superseded one stays fenced
+    /// Name the client, so that it stays fenced if superseded: needed behind a proxy or a shared address
     #[arg(long, value_name = "ID")]
     client_id: Option<String>,
     /// The guest's device in libvirt XML

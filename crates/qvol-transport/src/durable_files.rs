@@ -1,26 +1,34 @@
 //! File operations whose result survives a power loss.
 
 use std::{
-    fs::{DirBuilder, File, Permissions},
+    fs::{self, DirBuilder, File, Permissions},
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::Path,
 };
 
-/// Creates `path` and its missing ancestors. Syncing a directory does not persist its own name.
+/// Lets the service's user reach what root creates for it, whatever root's umask.
+const PUBLIC_DIRECTORY_MODE: u32 = 0o755;
+
+/// Creates `path` with `mode`, and its missing ancestors. Leaves an existing directory as it is.
 pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(mode).create(&path)?;
-    let mut parents = path.ancestors().skip(1).take(missing_count);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent, PUBLIC_DIRECTORY_MODE)?;
+    match DirBuilder::new().mode(mode).create(&path) {
+        // Another process has just created it.
+        Err(_) if path.is_dir() => {}
+        result => result.and_then(|()| fs::set_permissions(&path, Permissions::from_mode(mode)))?,
+    }
+    // Syncing a directory does not persist its own name.
+    File::open(parent)?.sync_all()
 }
 
 /// Replaces `path` atomically, and creates its directory if need be.
 pub fn write_atomically(path: &Path, text: &str, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(&path);
-    create_directory(directory, 0o777)?;
+    create_directory(directory, PUBLIC_DIRECTORY_MODE)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.as_file().set_permissions(Permissions::from_mode(mode))?;
     file.write_all(text.as_bytes())?;

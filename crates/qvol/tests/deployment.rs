@@ -212,3 +212,19 @@ fn format_syncs_the_parent_of_the_directory_that_it_creates() {
     let parent = deployment.get_path("alpha").canonicalize().unwrap();
     assert_contains(&trace, &format!("<{}>)", parent.display()));
 }
+
+#[test]
+fn service_user_can_reach_what_join_creates_under_a_strict_umask() {
+    let directory = TempDir::new().unwrap();
+    let get_path = |relative_path: &str| directory.path().join(relative_path);
+    let config_path = get_path("admin/qvol.toml");
+    run_command(build_qvol_command().args(["init", "--config"]).arg(&config_path));
+    let host_table = "[hosts.alpha]\ndata_directory = 'disks/0'\nwal_size = '1MiB'\n";
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + host_table).unwrap();
+    let script = r#"umask 077; "$0" invite alpha --config admin/qvol.toml | "$0" join --dir host"#;
+    let mut shell = Command::new("sh");
+    run_command(shell.current_dir(&directory).args(["-c", script, env!("CARGO_BIN_EXE_qvol")]));
+    let get_mode = |path| fs::metadata(get_path(path)).unwrap().permissions().mode() & 0o777;
+    assert_eq!(["host", "host/credentials", "host/disks"].map(get_mode), [0o755; 3]);
+    assert_eq!(["host/disks/0", "host/credentials/host/key.pem"].map(get_mode), [0o700, 0o600]);
+}

@@ -1,4 +1,4 @@
-//! Disks that forget, rot, fail and fill up.
+//! Disks that are wiped, rolled back, corrupt, failing or full.
 
 use std::{
     fs::{self, File},
@@ -15,7 +15,7 @@ use qvol_check::{
 
 use crate::{
     common::*,
-    injection::{TRACEABLE_DISKS, check_root, inject_disk_fault},
+    injection::{inject_disk_fault, start_traceable_scenario},
     scenario::*,
 };
 
@@ -54,7 +54,7 @@ fn build_uniform_options() -> LoadOptions {
 #[derive(PartialEq)]
 enum Damage {
     /// node2 must not vote until it is replaced.
-    Forgetful,
+    Disqualifying,
     /// node2 may serve what is intact.
     Partial,
 }
@@ -90,7 +90,7 @@ fn run_damaged_majority(
     let readers =
         scenario.recorder.start_load(&Endpoint::list_readers(&uris), build_uniform_options());
     let readers = readers.unwrap();
-    if damage == Damage::Forgetful {
+    if damage == Damage::Disqualifying {
         assert_blocked(&readers);
         assert_eq!(scenario.show_volume(VOLUME)["state"], "unavailable");
     } else {
@@ -108,38 +108,42 @@ fn run_damaged_majority(
 
 #[test]
 fn wiped_disk_does_not_vote_and_is_replaced() {
-    run_damaged_majority(5, Damage::Forgetful, |scenario, _, _| scenario.apply("wipe", &["node2"]));
+    run_damaged_majority(5, Damage::Disqualifying, |scenario, _, _| {
+        scenario.apply("wipe", &["node2"])
+    });
 }
 
 #[test]
 fn three_nodes_heal_a_wiped_disk() {
-    run_damaged_majority(3, Damage::Forgetful, |scenario, _, _| scenario.apply("wipe", &["node2"]));
+    run_damaged_majority(3, Damage::Disqualifying, |scenario, _, _| {
+        scenario.apply("wipe", &["node2"])
+    });
 }
 
 #[test]
 fn rolled_back_disk_does_not_vote_and_is_replaced() {
-    run_damaged_majority(3, Damage::Forgetful, |_, directory, copy| {
+    run_damaged_majority(3, Damage::Disqualifying, |_, directory, copy| {
         copy_directory(copy, directory)
     });
 }
 
 #[test]
 fn copy_of_another_nodes_disk_does_not_vote_and_is_replaced() {
-    run_damaged_majority(4, Damage::Forgetful, |scenario, directory, _| {
+    run_damaged_majority(4, Damage::Disqualifying, |scenario, directory, _| {
         copy_directory(&scenario.get_node("node3").data_dir, directory);
     });
 }
 
 #[test]
 fn damaged_checkpoints_do_not_vote() {
-    run_damaged_majority(3, Damage::Forgetful, |_, directory, _| {
+    run_damaged_majority(3, Damage::Disqualifying, |_, directory, _| {
         damage_files(directory, "checkpoint", 512)
     });
 }
 
 #[test]
 fn missing_wal_does_not_vote() {
-    run_damaged_majority(3, Damage::Forgetful, |_, directory, _| {
+    run_damaged_majority(3, Damage::Disqualifying, |_, directory, _| {
         fs::remove_file(directory.join("wal")).unwrap()
     });
 }
@@ -192,13 +196,7 @@ fn one_damaged_replica_does_not_keep_a_node_from_serving_its_others() {
 
 #[test]
 fn replica_whose_disk_returns_errors_is_replaced() {
-    if !check_root() {
-        return;
-    }
-    let scenario = Scenario::start(ScenarioOptions {
-        settings: &[TRACEABLE_DISKS],
-        ..ScenarioOptions::default()
-    });
+    let Some(scenario) = start_traceable_scenario() else { return };
     let writers = scenario.start_writers(&scenario.list_node_uris("node1"));
     let fault = inject_disk_fault(&scenario, "node2", "error=EIO");
     assert_serving_for(&writers, Duration::from_secs(2));

@@ -6,7 +6,7 @@ use qvol_check::check::{Endpoint, LoadOptions, RecorderOptions};
 
 use crate::{
     common::*,
-    injection::{TRACEABLE_DISKS, check_root, inject_disk_fault},
+    injection::{inject_disk_fault, start_traceable_scenario},
     scenario::*,
 };
 
@@ -120,11 +120,11 @@ fn random_crashes_and_pauses_under_large_and_small_writes_lose_nothing() {
     let nodes = ["node1", "node2", "node3", "node4", "node5"];
     let mut random = fastrand::Rng::with_seed(1);
     for _ in 0..20 {
-        let victim_count = random.usize(1..=3);
-        let victims = random.choose_multiple(nodes, victim_count);
-        scenario.apply(if random.bool() { "kill" } else { "pause" }, &victims);
+        let target_count = random.usize(1..=3);
+        let targets = random.choose_multiple(nodes, target_count);
+        scenario.apply(if random.bool() { "kill" } else { "pause" }, &targets);
         thread::sleep(Duration::from_millis(random.u64(..2000)));
-        scenario.apply("start", &victims);
+        scenario.apply("start", &targets);
         thread::sleep(Duration::from_millis(random.u64(..500)));
     }
     loads.into_iter().chain([readers]).for_each(stop_load);
@@ -155,13 +155,7 @@ fn starved_controller_causes_no_takeover_loop() {
 
 #[test]
 fn slow_disk_is_skipped_and_resynced() {
-    if !check_root() {
-        return;
-    }
-    let scenario = Scenario::start(ScenarioOptions {
-        settings: &[TRACEABLE_DISKS],
-        ..ScenarioOptions::default()
-    });
+    let Some(scenario) = start_traceable_scenario() else { return };
     let writers = scenario.start_writers(&scenario.list_node_uris("node1"));
     // The second is the controller's own disk, which serves the reads.
     for node in ["node2", "node1"] {

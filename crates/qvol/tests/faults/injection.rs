@@ -7,7 +7,7 @@ use rustix::{
     thread::{UnshareFlags, set_thread_gid, unshare_unsafe},
 };
 
-use crate::{common::*, scenario::Scenario};
+use crate::{common::*, scenario::*};
 
 /// The node setting under which disk I/O is made of system calls that strace can intercept.
 pub const TRACEABLE_DISKS: &str = "io_backend=threads";
@@ -24,6 +24,12 @@ pub fn check_root() -> bool {
         std::io::Write::write_all(&mut std::io::stderr(), message.as_bytes()).unwrap();
     }
     is_allowed
+}
+
+/// Returns a scenario that [`inject_disk_fault`] works on, or `None` if the test has to be skipped.
+pub fn start_traceable_scenario() -> Option<Scenario> {
+    let options = ScenarioOptions { settings: &[TRACEABLE_DISKS], ..ScenarioOptions::default() };
+    check_root().then(|| Scenario::start(options))
 }
 
 /// Applies strace's `--inject=CALLS:ACTION` to `node` until the returned process is dropped.

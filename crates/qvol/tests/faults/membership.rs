@@ -31,11 +31,11 @@ fn move_finishes_or_aborts_whichever_node_crashes() {
         let to = ALL_NODES.into_iter().rfind(|node| !members.contains(node)).unwrap();
         let controller = volume["controller"].as_str().unwrap();
         let choices = [&[controller][..], &[to], &[from], &ALL_NODES];
-        let victims = choices[round % 4];
+        let targets = choices[round % 4];
         scenario.run(&["volume", "move", VOLUME, "--from", from, "--to", to, "--no-wait"]);
         thread::sleep(Duration::from_millis(80 * round as u64));
-        scenario.apply("kill", victims);
-        scenario.apply("start", victims);
+        scenario.apply("kill", targets);
+        scenario.apply("start", targets);
         assert_serving(&writers);
         let moved: BTreeSet<_> =
             members.iter().copied().filter(|node| *node != from).chain([to]).collect();

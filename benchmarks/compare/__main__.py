@@ -1,28 +1,30 @@
 """Compare qvol with Ceph RBD, Vitastor, nbdkit and the bare disk, using stock fio.
 
 The systems take turns, each on a new cluster on loopback, so only one has data on the
-disk at a time. A turn counts only if its data verifies and its replicas end complete.
+disk at a time. A turn counts only if its data verifies and its replicas end complete,
+and for qvol identical on the disk. The results are saved after each turn.
 Needs the Debian packages fio, nbdkit, ceph-mon, ceph-osd and ceph-common, and for
 Vitastor etcd-server, etcd-client, nodejs and lp-solve.
 """
 
 import argparse
-import json
 import os
 import platform
+import shlex
 import shutil
 import signal
 import sys
 import tempfile
 import time
 from contextlib import ExitStack
-from dataclasses import asdict
 from pathlib import Path
 
-from processes import BenchmarkError, run_command, wait_until
-from report import Run, draw_chart, format_resync_notes, format_table, list_rows
+from chart import draw_chart
+from disks import MKFS_COMMANDS, describe_file_system, mount_loop_file_system
+from processes import MIB, BenchmarkError, run_command, wait_until
+from report import format_report
+from results import Results, Run
 from systems import (
-    MIB,
     REPLICA_COUNT,
     Ceph,
     Files,
@@ -36,6 +38,9 @@ from systems import (
 from workloads import WORKLOADS, Workload, fill_volumes, run_workload, verify_volumes
 
 SYSTEM_KINDS = ["qvol", "ceph", "vitastor", "nbdkit", "disk"]
+#: For the logs of Ceph's monitor and etcd, and the space that qvol keeps free.
+SPARE_MIB = 2048
+START_TIME = time.monotonic()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -71,6 +76,12 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--rounds", type=int, default=3, help="turns of each system (default: 3)")
     add("--seconds", type=int, default=4, help="of each row (default: 4)")
+    add(
+        "--wraps",
+        type=int,
+        default=0,
+        help="extend qvol's zipf and uniform writes until its WALs wrap this often",
+    )
     add("--volume-mib", type=int, default=256, help="of 8 volumes (default: 256)")
     add("--holes", action="store_true", help="run each write row on empty volumes")
     add("--nodes", type=int, default=REPLICA_COUNT, help="qvol nodes (default: 3)")
@@ -82,10 +93,28 @@ def parse_arguments() -> argparse.Namespace:
         help="on the disk to measure (default: /var/tmp)",
     )
     add(
+        "--loop",
+        choices=MKFS_COMMANDS,
+        help="run on this new file system, on a loop device with direct I/O (needs root)",
+    )
+    add(
+        "--skip-replica-check",
+        action="store_true",
+        help="do not compare qvol's replicas on the disk; the tables then say so",
+    )
+    add(
         "--output-directory",
         type=Path,
         default=Path("target/compare"),
         help="for results.json, results.md and results.svg (default: target/compare)",
+    )
+    add("--append", action="store_true", help="add to the output directory's results")
+    add(
+        "--report",
+        nargs="+",
+        type=Path,
+        metavar="RESULTS_JSON",
+        help="run nothing; merge these results into the output directory, and print them",
     )
     arguments = parser.parse_args()
     if min(arguments.rounds, arguments.seconds) < 1 or arguments.volume_mib < 16:
@@ -117,38 +146,55 @@ def list_volumes(workloads: list[Workload], size_mib: int) -> list[Volume]:
     return list(dict.fromkeys(v for w in workloads for v in w.list_volumes(size_mib)))
 
 
+def log_progress(text: str) -> None:
+    print(f"[{time.monotonic() - START_TIME:3.0f} s] {text}", file=sys.stderr)
+
+
 def run_turn(
-    system: System, workloads: list[Workload], arguments: argparse.Namespace
+    system: System,
+    workloads: list[Workload],
+    parent_directory: Path,
+    arguments: argparse.Namespace,
 ) -> dict[str, dict[str, float]]:
     """Run `workloads` on a new cluster, and return their figures by name."""
-    volumes = list_volumes(workloads, arguments.volume_mib)
+    volumes, is_filled = (
+        list_volumes(workloads, arguments.volume_mib),
+        not arguments.holes,
+    )
     results = {}
     with ExitStack() as cleanup:
-        directory = tempfile.TemporaryDirectory(dir=arguments.data_directory.resolve())
-        system.directory, system.server_pids = (
-            Path(cleanup.enter_context(directory)),
-            [],
-        )
+        cleanup.callback(
+            os.sync
+        )  # So that freeing the files does not slow the next turn.
+        directory = tempfile.TemporaryDirectory(dir=parent_directory)
+        system.directory = Path(cleanup.enter_context(directory))
+        system.server_pids = []
         system.start(cleanup, volumes)
-        if not arguments.holes:
+        log_progress("  started")
+        if is_filled:
             fill_volumes(system, volumes)
         wait_until("all copies are complete", lambda: system.is_healthy(volumes))
+        log_progress("  ready")
         for workload in workloads:
             start_bytes = system.count_resynced_bytes()
             figures = run_workload(
-                system, workload, arguments.volume_mib, arguments.seconds
+                system,
+                workload,
+                arguments.volume_mib,
+                arguments.seconds,
+                arguments.wraps,
+                arguments.holes,
             )
             wait_until("all copies are complete", lambda: system.is_healthy(volumes))
-            figures["resynced_mib"] = (
-                system.count_resynced_bytes() - start_bytes
-            ) / MIB
-            results[workload.name] = figures
-            values = ", ".join(
-                f"{figures[m.key]:,.0f} {m.unit}" for m in workload.metrics
-            )
-            print(f"  {workload.name}: {values}", file=sys.stderr)
-        verify_volumes(system, volumes, is_filled=not arguments.holes)
-    os.sync()  # So that freeing this turn's files does not slow the next.
+            resynced_bytes = system.count_resynced_bytes() - start_bytes
+            results[workload.name] = figures | {"resynced_mib": resynced_bytes / MIB}
+            values = [f"{figures[m.key]:,.0f} {m.unit}" for m in workload.metrics]
+            log_progress(f"  {workload.name}: {', '.join(values)}")
+        last_write_time = verify_volumes(system, volumes, is_filled)
+        log_progress("  verified")
+        if not arguments.skip_replica_check:
+            system.check_replicas(volumes, is_filled, last_write_time)
+    log_progress("  done")
     return results
 
 
@@ -164,19 +210,55 @@ def list_turns(
     return [workloads] if workloads else []
 
 
-def check_free_space(arguments: argparse.Namespace, workloads: list[Workload]) -> None:
-    volumes = list_volumes(workloads, arguments.volume_mib)
-    required_mib = REPLICA_COUNT * get_device_mib(volumes)
-    free_mib = shutil.disk_usage(arguments.data_directory).free // MIB
-    if free_mib < required_mib:
+def prepare_disk(
+    cleanup: ExitStack,
+    systems: list[System],
+    volumes: list[Volume],
+    arguments: argparse.Namespace,
+) -> Path:
+    """Return the directory in which to run the turns."""
+    directory: Path = arguments.data_directory.resolve()
+    turn_mib = REPLICA_COUNT * get_device_mib(volumes) + SPARE_MIB
+    free_mib = shutil.disk_usage(directory).free // MIB
+    if free_mib < turn_mib:
         raise BenchmarkError(
-            f"{arguments.data_directory} has {free_mib} MiB free but needs "
-            f"{required_mib}; lower --volume-mib or change --data-directory"
+            f"{directory} has {free_mib} MiB free but needs {turn_mib}; "
+            "lower --volume-mib or change --data-directory"
         )
+    # Writing the OSDs' device files takes as long as filling the volumes. Keeping them
+    # between turns saves that, but needs room for qvol's turn beside them.
+    peers = [system for system in systems if system.role == "peer"]
+    keeps_devices = len(peers) * arguments.rounds > 1 and free_mib >= 2 * turn_mib
+    if arguments.loop:
+        size_mib = 2 * turn_mib if keeps_devices else turn_mib
+        file_system = mount_loop_file_system(directory, arguments.loop, size_mib)
+        directory = cleanup.enter_context(file_system)
+    if keeps_devices:
+        name = cleanup.enter_context(tempfile.TemporaryDirectory(dir=directory))
+        for peer in peers:
+            peer.device_directory = Path(name)
+    return directory
 
 
-def main() -> int:
-    arguments = parse_arguments()
+def describe_setup(directory: Path, arguments: argparse.Namespace) -> str:
+    return (
+        f"{'Empty' if arguments.holes else 'Prefilled'} volumes of "
+        f"{arguments.volume_mib:,} MiB, {describe_file_system(directory)}"
+        + (", replicas not compared" if arguments.skip_replica_check else "")
+    )
+
+
+def write_outputs(results: Results, directory: Path) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    results.save(directory / "results.json")
+    (directory / "results.md").write_text(format_report(results))
+    for setup in results.list_setups()[:1]:
+        caption = f"{setup}. Medians and ranges; all copies on one disk."
+        chart = draw_chart(results.select_setup(setup), caption)
+        (directory / "results.svg").write_text(chart)
+
+
+def run_rounds(results: Results, arguments: argparse.Namespace) -> None:
     systems = build_systems(arguments)
     workloads = [
         workload
@@ -184,52 +266,49 @@ def main() -> int:
         if workload.name in arguments.rows
         and (workload.is_write() or not arguments.holes)
     ]
-    check_free_space(arguments, workloads)
-    versions = {system.name: system.get_version() for system in systems}
-    versions |= {"fio": run_command("fio", "-v").strip(), "linux": platform.release()}
-    caption = (
-        f"Median and range of {arguments.rounds} runs of {arguments.seconds} s, "
-        f"{'empty' if arguments.holes else 'prefilled'} volumes of "
-        f"{arguments.volume_mib} MiB, {os.cpu_count()} cores, all copies on one disk. "
-        "nbdkit and disk keep one copy."
-    )
-    output = arguments.output_directory
-    output.mkdir(parents=True, exist_ok=True)
-    runs: list[Run] = []
-    failures: list[str] = []
-    start_time, table = time.monotonic(), ""
-    for number in range(1, arguments.rounds + 1):
-        for system in systems:
+    versions = {system.name: system.get_version() for system in systems} | {
+        "fio": run_command("fio", "-v").strip(),
+        "linux": f"{platform.release()}, {os.cpu_count()} cores",
+    }
+    roles = {system.name: system.role for system in systems}
+    results.merge(Results([shlex.join(sys.argv)], versions, roles))
+    with ExitStack() as cleanup:
+        volumes = list_volumes(workloads, arguments.volume_mib)
+        directory = prepare_disk(cleanup, systems, volumes, arguments)
+        setup = describe_setup(directory, arguments)
+        for system in systems * arguments.rounds:
+            runs = results.select_setup(setup).runs
+            rounds = (run.round for run in runs if run.system == system.name)
+            number = max(rounds, default=0) + 1
             for turn in list_turns(system, workloads, arguments.holes):
                 title = f"{system.name}, round {number}"
-                print(
-                    f"[{time.monotonic() - start_time:.0f} s] {title}", file=sys.stderr
-                )
+                log_progress(title)
                 try:
-                    results = run_turn(system, turn, arguments)
+                    figures = run_turn(system, turn, directory, arguments)
+                    results.runs += [
+                        Run(setup, system.name, workload, number, values)
+                        for workload, values in figures.items()
+                    ]
                 except BenchmarkError as error:
-                    failures.append(f"{title}: {error}")
-                    print(f"FAILED: {failures[-1]}", file=sys.stderr)
-                    continue
-                runs += [Run(system.name, k, number, v) for k, v in results.items()]
+                    results.failures.append(f"{title} ({setup}): {error}")
+                    log_progress(f"FAILED: {results.failures[-1]}")
+                write_outputs(results, arguments.output_directory)
 
-            # Written after each turn, so that an interrupted comparison leaves its results.
-            rows = list(list_rows(workloads, runs))
-            table = f"{format_table(systems, rows)}\n{caption}\n"
-            table += format_resync_notes(runs)
-            table += "".join(f"\nFAILED: {f.splitlines()[0]}\n" for f in failures)
-            document = {
-                "command": sys.argv,
-                "caption": caption,
-                "versions": versions,
-                "failures": failures,
-                "runs": [asdict(run) for run in runs],
-            }
-            (output / "results.json").write_text(json.dumps(document, indent=1))
-            (output / "results.md").write_text(table)
-            (output / "results.svg").write_text(draw_chart(systems, rows, caption))
-    print(table, end="")
-    return 1 if failures else 0
+
+def main() -> int:
+    arguments = parse_arguments()
+    results, paths = Results(), list(arguments.report or [])
+    results_path = arguments.output_directory / "results.json"
+    if arguments.append and results_path.exists():
+        paths.insert(0, results_path)
+    for path in paths:
+        results.merge(Results.load(path))
+    if arguments.report:
+        write_outputs(results, arguments.output_directory)
+    else:
+        run_rounds(results, arguments)
+    print(format_report(results), end="")
+    return 1 if results.failures else 0
 
 
 if __name__ == "__main__":

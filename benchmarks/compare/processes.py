@@ -1,6 +1,7 @@
 """Runs commands and servers, and reads their CPU time."""
 
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -8,6 +9,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 
+MIB = 1 << 20
+POLL_SECONDS = 0.25
 COMMAND_TIMEOUT_SECONDS = 300
 START_TIMEOUT_SECONDS = 90
 
@@ -20,27 +23,45 @@ def run_command(
     *command: object,
     environment: Mapping[str, str] | None = None,
     timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
-    input_text: str = "",
+    should_stop: Callable[[], bool] = lambda: False,
 ) -> str:
-    """Return the standard output of a command that must succeed."""
+    """Return the standard output of a command that must succeed.
+
+    Once the polled `should_stop` is true, the command gets SIGTERM and may fail.
+    """
     words = [str(word) for word in command]
+    deadline, is_stopped = time.monotonic() + timeout_seconds, False
     try:
-        result = subprocess.run(
+        process = subprocess.Popen(
             words,
             env={**os.environ, **(environment or {})},
-            input=input_text,
-            capture_output=True,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
             text=True,
-            timeout=timeout_seconds,
-            check=False,
         )
-    except (OSError, subprocess.TimeoutExpired) as error:
+    except OSError as error:
         raise BenchmarkError(f"cannot run {words[0]}: {error}") from error
-    if result.returncode != 0:
-        output = (result.stdout + result.stderr)[-2000:]
-        summary = f"{words[0]} exited with status {result.returncode}"
+    with process:
+        try:
+            while True:
+                try:
+                    stdout, stderr = process.communicate(timeout=POLL_SECONDS)
+                    break
+                except subprocess.TimeoutExpired as error:
+                    if time.monotonic() > deadline:
+                        message = f"{words[0]} did not end in {timeout_seconds} s"
+                        raise BenchmarkError(message) from error
+                if not is_stopped and should_stop():
+                    process.send_signal(signal.SIGTERM)
+                    is_stopped = True
+        finally:
+            process.kill()
+    if process.returncode != 0 and not is_stopped:
+        summary = f"{words[0]} exited with status {process.returncode}"
+        output = (stdout + stderr)[-2000:]
         raise BenchmarkError(f"{summary}\n{' '.join(words)[:500]}\n{output}")
-    return result.stdout
+    return stdout
 
 
 @contextmanager

@@ -1,122 +1,126 @@
-"""Turns the runs into a Markdown table and an SVG chart."""
+"""Turns the results into the Markdown tables of docs/performance.md."""
 
-from collections.abc import Iterator
-from dataclasses import dataclass
-from html import escape
+from collections import Counter
 from statistics import median
 
-from systems import Qvol, System
-from workloads import Metric, Workload
-
-
-@dataclass(frozen=True)
-class Run:
-    system: str
-    workload: str
-    round: int
-    figures: dict[str, float]
-
-    def has_all_copies(self) -> bool:
-        """Return false if a replica was skipped, which makes writes cheaper."""
-        return self.figures["resynced_mib"] == 0
-
-
-@dataclass(frozen=True)
-class Row:
-    metric: Metric
-    #: By system name. A system without a valid run is absent.
-    values: dict[str, list[float]]
-
-    def format_ratio(self, subject: System, rivals: list[System]) -> str:
-        """Return the ratio of the medians of `subject` and the best of `rivals`."""
-        medians = {name: median(values) for name, values in self.values.items()}
-        names = [rival.name for rival in rivals if medians.get(rival.name)]
-        if subject.name not in medians or not names:
-            return ""
-        choose = max if self.metric.is_higher_better else min
-        best = choose(names, key=medians.__getitem__)
-        return f"{medians[subject.name] / medians[best]:.2f}x {best}"
-
-
-def list_rows(workloads: list[Workload], runs: list[Run]) -> Iterator[Row]:
-    for workload in workloads:
-        for metric in workload.metrics:
-            values: dict[str, list[float]] = {}
-            for run in runs:
-                if run.workload == workload.name and run.has_all_copies():
-                    values.setdefault(run.system, []).append(run.figures[metric.key])
-            yield Row(metric, values)
+from results import Results
+from targets import MIN_WORKING_SET_FACTOR, MIN_WRAP_COUNT, TARGETS
+from wal_monitor import MAX_FLAT_GROWTH_PERCENT
+from workloads import WORKLOADS
 
 
 def format_number(value: float) -> str:
     return f"{value / 1000:.1f}k" if value >= 10_000 else f"{value:,.0f}"
 
 
-def format_table(systems: list[System], rows: list[Row]) -> str:
-    subject, *others = systems
-    peers = [s for s in others if s.is_replicated and not isinstance(s, Qvol)]
-    comparisons = {"best replicated peer": peers} if peers else {}
-    comparisons |= {s.name: [s] for s in others if isinstance(s, Qvol)}
-    header = ["Median (range)", *(system.name for system in systems)]
-    header += [f"{subject.name} / {name}" for name in comparisons]
-    lines = [header, ["---"] * len(header)]
-    for row in rows:
-        cells = [f"{row.metric.title} ({row.metric.unit})"]
-        for system in systems:
-            values = row.values.get(system.name)
-            numbers = [format_number(f(values)) for f in (median, min, max) if values]
-            cells.append("{} ({} to {})".format(*numbers) if numbers else "")
-        cells += [row.format_ratio(subject, rivals) for rivals in comparisons.values()]
-        lines.append(cells)
+def format_range(values: list[float], format_spec: str) -> str:
+    low, high = (format(choose(values), format_spec) for choose in (min, max))
+    return low if low == high else f"{low} to {high}"
+
+
+def format_verdict(is_met: bool) -> str:
+    return "yes" if is_met else "**no**"
+
+
+def format_table(header: list[str], rows: list[list[str]]) -> str:
+    lines = [header, ["---"] * len(header), *rows] if rows else []
     return "".join(f"| {' | '.join(cells)} |\n" for cells in lines)
 
 
-def format_resync_notes(runs: list[Run]) -> str:
-    return "".join(
-        f"\nLEFT OUT: {run.system}, {run.workload}, round {run.round}: "
+def format_figures(results: Results) -> str:
+    systems = results.list_systems()
+    subject = systems[0]
+    peers = [name for name in results.list_systems("peer") if name != subject]
+    comparisons = {"best replicated peer": peers} if peers else {}
+    comparisons |= {name: [name] for name in results.list_systems("qvol")[1:]}
+    lines = []
+    for row in results.list_rows():
+        cells = [f"{row.metric.title} ({row.metric.unit})"]
+        for values in map(row.values.get, systems):
+            numbers = [format_number(f(values)) for f in (median, min, max) if values]
+            cells.append("{} ({} to {})".format(*numbers) if numbers else "")
+        ratios = [row.get_ratio(subject, rivals) for rivals in comparisons.values()]
+        cells += ["{:.2f}x {}".format(*ratio) if ratio else "" for ratio in ratios]
+        lines.append(cells)
+    ratio_titles = [f"{subject} / {name}" for name in comparisons]
+    return format_table(["Median (range)", *systems, *ratio_titles], lines)
+
+
+def format_run_counts(results: Results) -> str:
+    descriptions = []
+    for system in results.list_systems():
+        runs = [r for r in results.runs if r.system == system and r.has_all_copies()]
+        if runs:
+            counts = Counter(run.workload for run in runs).values()
+            seconds = [run.figures["seconds"] for run in runs]
+            descriptions.append(
+                f"{system} {format_range(list(counts), 'd')} "
+                f"of {format_range(seconds, '.0f')} s"
+            )
+    text = f"Runs of each row: {', '.join(descriptions)}.\n"
+    if references := results.list_systems("reference"):
+        text += f"One copy only: {', '.join(references)}.\n"
+    return text
+
+
+def format_targets(results: Results) -> str:
+    lines = []
+    for subject in results.list_systems("qvol")[:1]:
+        for target in TARGETS:
+            if outcome := target.evaluate(results, subject):
+                result, limit, is_met = outcome
+                lines.append([target.title, result, limit, format_verdict(is_met)])
+    title = "Against the best replicated peer, unless stated"
+    return format_table([title, "Result", "Target", "Met"], lines)
+
+
+def format_wal_figures(results: Results) -> str:
+    columns = {
+        "seconds": ("Seconds", ".0f"),
+        "wal_wraps": ("WAL wraps", ".1f"),
+        "working_set_factor": ("Volumes / WAL", ".0f"),
+        "peak_backlog_mib": ("Peak backlog, MiB", ".0f"),
+        "backlog_growth_percent": ("Backlog growth, % of bytes logged", ".1f"),
+        "p99.9_us": ("p99.9, µs", ",.0f"),
+    }
+    lines = []
+    for system in results.list_systems("qvol"):
+        for name in (workload.name for workload in WORKLOADS if workload.is_sustained):
+            values = {k: results.list_values(name, k).get(system, []) for k in columns}
+            if not values["wal_wraps"]:
+                continue
+            is_sustained = (
+                min(values["wal_wraps"]) >= MIN_WRAP_COUNT
+                and min(values["working_set_factor"]) >= MIN_WORKING_SET_FACTOR
+                and max(values["backlog_growth_percent"]) < MAX_FLAT_GROWTH_PERCENT
+            )
+            cells = [format_range(values[k], spec) for k, (_, spec) in columns.items()]
+            lines.append([f"{system}, {name}", *cells, format_verdict(is_sustained)])
+    titles = [title for title, _ in columns.values()]
+    return format_table(["Range of the runs, worst node", *titles, "Sustained"], lines)
+
+
+def format_resync_notes(results: Results) -> list[str]:
+    return [
+        f"LEFT OUT: {run.system}, {run.workload}, round {run.round}: "
         f"{run.figures['iops']:,.0f} requests/s, but a replica was skipped and resynced "
         f"{run.figures['resynced_mib']:.1f} of {run.figures['total_mib']:.0f} MiB.\n"
-        for run in runs
+        for run in results.runs
         if not run.has_all_copies()
-    )
-
-
-def draw_chart(systems: list[System], rows: list[Row], caption: str) -> str:
-    """Draw a panel for each row, with bars for medians and whiskers for ranges."""
-    panel_width, label_width, bar_width, line_height = 440, 90, 260, 18
-    panel_height = line_height * len(systems) + 52
-    height = panel_height * ((len(rows) + 1) // 2) + 36
-    elements = [
-        '<rect width="100%" height="100%" fill="white"/>',
-        f'<text x="12" y="{height - 12}" fill="#555">{escape(caption)}</text>',
     ]
-    for index, row in enumerate(rows):
-        x, y = 12 + panel_width * (index % 2), 24 + panel_height * (index // 2)
-        direction = "higher" if row.metric.is_higher_better else "lower"
-        elements += [
-            f'<g transform="translate({x} {y})">',
-            f'<text font-weight="bold">{escape(row.metric.title)}</text>',
-            f'<text y="15" fill="#555">{row.metric.unit}, {direction} is better</text>',
+
+
+def format_report(results: Results) -> str:
+    paragraphs = []
+    for setup in results.list_setups():
+        selected = results.select_setup(setup)
+        paragraphs += [
+            f"## {setup}\n",
+            format_figures(selected),
+            format_run_counts(selected),
+            format_targets(selected),
+            format_wal_figures(selected),
+            *format_resync_notes(selected),
         ]
-        largest = max((max(values) for values in row.values.values()), default=0)
-        scale = bar_width / (largest or 1)
-        present = [system for system in systems if system.name in row.values]
-        for position, system in enumerate(present):
-            values, top = row.values[system.name], 23 + line_height * position
-            low, high = (label_width + scale * f(values) for f in (min, max))
-            color = "#8a94a0" if system.is_replicated else "#d5d9de"
-            if isinstance(system, Qvol):
-                color = "#1f6feb" if system is systems[0] else "#9cc2fa"
-            elements += [
-                f'<text y="{top + 11}">{escape(system.name)}</text>',
-                f'<rect x="{label_width}" y="{top}" height="14" fill="{color}" '
-                + f'width="{scale * median(values):.1f}"/>',
-                f'<path d="M{low:.1f} {top + 7}H{high:.1f}" stroke="black"/>',
-                f'<text x="{high + 5:.1f}" y="{top + 11}">'
-                + f"{format_number(median(values))}</text>",
-            ]
-        elements.append("</g>")
-    size = f'width="{2 * panel_width}" height="{height}"'
-    font = 'font-family="sans-serif" font-size="12"'
-    opening = f'<svg xmlns="http://www.w3.org/2000/svg" {size} {font}>'
-    return "\n".join([opening, *elements, "</svg>\n"])
+    paragraphs += [f"FAILED: {text.splitlines()[0]}\n" for text in results.failures]
+    return "\n".join(filter(None, paragraphs))

@@ -1,8 +1,10 @@
 """The systems under test. Each acknowledges a write only once it is durable."""
 
+import hashlib
 import json
 import os
 import re
+import time
 import uuid
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
@@ -14,7 +16,10 @@ from typing import TypeVar
 from urllib.parse import quote
 from urllib.request import ProxyHandler, build_opener
 
+from data_directory import HEAD_RESOLUTION_BYTES, compare_replicas, read_wal_state
+from disks import prepare_device_file
 from processes import (
+    MIB,
     BenchmarkError,
     find_free_port,
     run_command,
@@ -22,9 +27,10 @@ from processes import (
     wait_until,
 )
 
-MIB = 1 << 20
 REPLICA_COUNT = 3
 PLACEMENT_GROUP_COUNT = 64
+#: A qvol node starts a checkpoint 3 s after its last write.
+IDLE_CHECKPOINT_SECONDS = 3.5
 
 FioOptions = dict[str, object]
 Item = TypeVar("Item")
@@ -48,22 +54,20 @@ def get_device_mib(volumes: list[Volume]) -> int:
     return sum(volume.size_mib for volume in volumes) * 9 // 8 + 1024
 
 
-def create_device_file(path: Path, size_mib: int) -> None:
-    """Write the whole file, so that an OSD pays for no allocation, as on a raw disk."""
-    options = ["bs=4M", "oflag=direct", "conv=fsync", f"count={size_mib // 4}"]
-    run_command("dd", "if=/dev/zero", f"of={path}", *options)
-
-
 class System(ABC):
-    #: Whether it keeps three copies, and so competes in the ratios.
-    is_replicated = True
+    #: "qvol", "peer" (keeps three copies, and so competes in the ratios) or "reference".
+    role = "peer"
     #: Whether fio must follow each write with a sync, which its latencies omit.
     needs_client_sync = False
 
     def __init__(self, name: str) -> None:
         self.name = name
         self.directory = Path()
+        #: Where OSDs' device files are kept between turns, if they are.
+        self.device_directory: Path | None = None
         self.server_pids: list[int] = []
+        #: The data directories of qvol's nodes.
+        self.data_directories: list[Path] = []
         self.fio_environment: dict[str, str] = {}
 
     @abstractmethod
@@ -84,12 +88,24 @@ class System(ABC):
         """Return the bytes that a copy missed and was sent later, since the start."""
         return 0
 
+    def check_replicas(
+        self, volumes: list[Volume], is_filled: bool, last_write_time: float
+    ) -> None:
+        """Check that the copies on the disk are identical, where their format is known."""
+
+    def prepare_device(self, index: int, volumes: list[Volume]) -> Path:
+        path = (self.device_directory or self.directory) / f"device{index}"
+        prepare_device_file(path, get_device_mib(volumes))
+        return path
+
     def start_server(self, cleanup: ExitStack, name: str, *command: object) -> None:
         log_path = self.directory / f"{name}.log"
         self.server_pids.append(cleanup.enter_context(run_server(log_path, *command)))
 
 
 class Qvol(System):
+    role = "qvol"
+
     def __init__(
         self, name: str, binary: Path, node_count: int, settings: list[str]
     ) -> None:
@@ -100,15 +116,16 @@ class Qvol(System):
         self.status_addresses: list[str] = []
 
     def get_version(self) -> str:
-        return " ".join(
-            [run_command(self.binary, "--version").strip(), *self.up_options]
-        )
+        version = run_command(self.binary, "--version").strip()
+        digest = hashlib.sha256(self.binary.read_bytes()).hexdigest()[:12]
+        return " ".join([version, f"(SHA-256 {digest})", *self.up_options])
 
     def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
         cleanup.callback(self.run_dev, "down")
         self.run_dev("up", *self.up_options)
         nodes = json.loads(self.run_dev("status"))["nodes"]
         self.server_pids = [node["pid"] for node in nodes]
+        self.data_directories = [Path(node["data_dir"]) for node in nodes]
         self.sockets = [node["nbd_socket"] for node in nodes]
         self.status_addresses = [node["status_address"] for node in nodes]
         run_in_parallel(
@@ -121,12 +138,31 @@ class Qvol(System):
         return {"ioengine": "nbd", "uri": f"nbd+unix:///{volume.name}?socket={socket}"}
 
     def is_healthy(self, volumes: list[Volume]) -> bool:
-        for volume in volumes:
-            status = json.loads(self.run_volume("show", volume.name, "--json"))
+        statuses = json.loads(self.run_volume("list", "--json"))
+        for status in statuses:
             states = [replica["state"] for replica in status["replicas"]]
             if status["state"] != "healthy" or states != ["complete"] * REPLICA_COUNT:
                 return False
-        return True
+        return len(statuses) == len(volumes)
+
+    def check_replicas(
+        self, volumes: list[Volume], is_filled: bool, last_write_time: float
+    ) -> None:
+        wait_until("all copies are complete", lambda: self.is_healthy(volumes))
+        time.sleep(max(0, last_write_time + IDLE_CHECKPOINT_SECONDS - time.monotonic()))
+        wait_until(
+            "every WAL is applied",
+            lambda: all(
+                read_wal_state(path).get_backlog_bytes() < HEAD_RESOLUTION_BYTES
+                for path in self.data_directories
+            ),
+        )
+        sizes = sorted(compare_replicas(self.data_directories, REPLICA_COUNT))
+        full_sizes = sorted(volume.size_mib * MIB for volume in volumes)
+        if len(sizes) != len(volumes) or (is_filled and sizes != full_sizes):
+            raise BenchmarkError(
+                f"replicas are incomplete: they hold {sizes} bytes of {full_sizes}"
+            )
 
     def count_resynced_bytes(self) -> int:
         total_bytes = 0
@@ -173,9 +209,11 @@ class Ceph(System):
         def start_osd(index: int) -> None:
             osd_uuid, directory = uuid.uuid4(), self.directory / f"osd{index}"
             directory.mkdir()
-            create_device_file(directory / "block", get_device_mib(volumes))
+            (directory / "block").symlink_to(self.prepare_device(index, volumes))
             self.run_tool("ceph", "osd", "new", osd_uuid, index)
-            self.run_tool("ceph-osd", "--mkfs", "-i", index, "--osd-uuid", osd_uuid)
+            # Formatting reopens the device often, and each close waits for a poll.
+            mkfs = ["--mkfs", "--bdev_aio_poll_ms=5", "--bluestore_fsck_on_mkfs=false"]
+            self.run_tool("ceph-osd", *mkfs, "-i", index, "--osd-uuid", osd_uuid)
             self.start_server(
                 cleanup, f"osd{index}", "ceph-osd", *daemon_options, index
             )
@@ -183,6 +221,7 @@ class Ceph(System):
         run_in_parallel(start_osd, range(REPLICA_COUNT))
         wait_until("Ceph's OSDs are up", self.are_osds_up)
         self.run_tool("ceph", "osd", "pool", "create", "rbd", PLACEMENT_GROUP_COUNT)
+        self.run_tool("rados", "--pool=rbd", "ls")  # Waits until every PG is active.
         # Layering alone: the exclusive lock and the object map slow writes down.
         create = ["rbd", "create", "--image-feature=layering"]
         run_in_parallel(
@@ -273,8 +312,7 @@ class Vitastor(System):
         self.start_server(cleanup, "mon", "node", monitor, *config_options)
 
         def start_osd(number: int) -> None:
-            device = self.directory / f"osd{number}.bin"
-            create_device_file(device, get_device_mib(volumes))
+            device = self.prepare_device(number - 1, volumes)
             layout_tool = [self.binaries / "vitastor-disk", "simple-offsets"]
             layout = json.loads(run_command(*layout_tool, device, "--format", "json"))
             options = {"osd_num": number, **layout}
@@ -334,7 +372,7 @@ class Vitastor(System):
 class Files(System):
     """fio on one plain file for each volume: the disk's own limit."""
 
-    is_replicated = False
+    role = "reference"
 
     def get_version(self) -> str:
         return "O_DIRECT and O_DSYNC files"

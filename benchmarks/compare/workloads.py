@@ -2,8 +2,12 @@
 
 import json
 import os
+import random
 import resource
+import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 from processes import (
@@ -15,10 +19,14 @@ from processes import (
     wait_for_idle,
 )
 from systems import FioOptions, System, Volume
+from wal_monitor import WalMonitor
 
 VOLUME_COUNT = 8
 HOST_VOLUME_COUNT = 15
+HOST_VOLUME_MAX_MIB = 32
 HOST_WRITES_PER_SECOND = 2000
+#: Ends a run that is waiting for the WAL to wrap.
+MAX_SUSTAINED_SECONDS = 120
 
 #: Every 4 KiB that is written holds new data, its offset and a checksum.
 COMMON_OPTIONS: FioOptions = {
@@ -62,6 +70,8 @@ class Workload:
     ramp_seconds: int = 0
     #: Whether plain files give a meaningful limit.
     has_disk_limit: bool = False
+    #: Whether it can outrun the applying of a WAL, so that a short run overstates the rate.
+    is_sustained: bool = False
 
     def is_write(self) -> bool:
         return "write" in str(self.options["rw"])
@@ -72,7 +82,8 @@ class Workload:
     def list_volumes(self, size_mib: int) -> list[Volume]:
         if self.is_host_shape:
             indexes = range(self.volume_count)
-            return [Volume(f"small{index}", size_mib // 8, 0) for index in indexes]
+            size_mib = min(size_mib // 8, HOST_VOLUME_MAX_MIB)
+            return [Volume(f"small{index}", size_mib, 0) for index in indexes]
         count = VOLUME_COUNT if self.neighbour_options else self.volume_count
         return [Volume(f"volume{index}", size_mib, index) for index in range(count)]
 
@@ -98,6 +109,7 @@ WORKLOADS = [
             build_rate_metric("4 KiB writes, zipf 1.1, 8 volumes, depth 32"),
             build_time_metric("server_cpu_us", "Server CPU per write, zipf"),
         ],
+        is_sustained=True,
     ),
     Workload(
         "uniform-write",
@@ -106,6 +118,7 @@ WORKLOADS = [
             build_rate_metric("4 KiB writes, uniform, 8 volumes, depth 32"),
             build_time_metric("server_cpu_us", "Server CPU per write, uniform"),
         ],
+        is_sustained=True,
     ),
     Workload(
         "latency",
@@ -157,9 +170,15 @@ WORKLOADS = [
 ]
 
 
-def run_fio(system: System, jobs: list[Job], extra_seconds: int = 0) -> list[Any]:
+def run_fio(
+    system: System,
+    jobs: list[Job],
+    extra_seconds: int = 0,
+    should_stop: Callable[[], bool] = lambda: False,
+) -> list[Any]:
     """Return fio's report of each group of `jobs`."""
     report_path = system.directory / "fio.json"
+    report_path.unlink(missing_ok=True)
     arguments = ["--output-format=json", f"--output={report_path}"]
     for volume, job_options in jobs:
         options = {
@@ -177,6 +196,7 @@ def run_fio(system: System, jobs: list[Job], extra_seconds: int = 0) -> list[Any
         *arguments,
         environment=system.fio_environment,
         timeout_seconds=COMMAND_TIMEOUT_SECONDS + extra_seconds,
+        should_stop=should_stop,
     )
     # Engines print notices before the JSON.
     report = report_path.read_text()
@@ -192,15 +212,47 @@ def fill_volumes(system: System, volumes: list[Volume]) -> None:
     wait_for_idle(system.server_pids)
 
 
-def verify_volumes(system: System, volumes: list[Volume], is_filled: bool) -> None:
-    """Check every block's checksum and offset, and that new writes read back."""
-    passes: list[FioOptions] = [{"rw": "randwrite", "iodepth": 32, "io_size": "2M"}]
-    if is_filled:
-        passes.insert(0, {"rw": "read", "bs": "1M", "iodepth": 2})
-    for options in passes:
+def verify_volumes(system: System, volumes: list[Volume], is_filled: bool) -> float:
+    """Check that new writes read back, and every block's checksum and offset.
+
+    Return the time of the last write.
+    """
+
+    def run_pass(options: FioOptions) -> None:
         jobs = [(volume, options | CHECKSUM_OPTIONS) for volume in volumes]
         if run_fio(system, jobs)[0]["read"]["io_bytes"] == 0:
             raise BenchmarkError("fio's verification read nothing")
+
+    run_pass({"rw": "randwrite", "iodepth": 32, "io_size": "1M"})
+    last_write_time = time.monotonic()
+    if is_filled:
+        run_pass({"rw": "read", "bs": "1M", "iodepth": 4})
+    return last_write_time
+
+
+def log_requests(system: System, jobs: list[Job]) -> list[Job]:
+    """Return `jobs` with the seed and the log that `verify_requests` needs."""
+    seed = random.randrange(1, 1 << 24)
+    options: FioOptions = {"randseed": seed, "per_job_logs": 0}
+    return [
+        (volume, job | options | {"write_bw_log": system.directory / volume.name})
+        for volume, job in jobs
+    ]
+
+
+def verify_requests(system: System, jobs: list[Job]) -> None:
+    """Read the blocks that `jobs` wrote, in volumes whose other blocks have no checksum."""
+    read_jobs: list[Job] = []
+    for volume, options in jobs:
+        log = Path(f"{options['write_bw_log']}_bw.log").read_text()
+        keys = ["bs", "norandommap", "random_distribution", "randseed"]
+        read_options = {key: options[key] for key in keys if key in options} | {
+            "rw": str(options["rw"]).replace("write", "read"),
+            "iodepth": 32,
+            "number_ios": max(1, log.count("\n")),
+        }
+        read_jobs.append((volume, read_options | CHECKSUM_OPTIONS))
+    run_fio(system, read_jobs)
 
 
 def evict_page_cache(system: System) -> None:
@@ -222,13 +274,35 @@ def read_cpu_times(system: System) -> dict[str, float]:
 
 
 def run_workload(
-    system: System, workload: Workload, size_mib: int, seconds: int
+    system: System,
+    workload: Workload,
+    size_mib: int,
+    seconds: int,
+    wrap_count: int = 0,
+    has_holes: bool = False,
 ) -> dict[str, float]:
-    """Return the figures of one run. CPU times are per request."""
+    """Return the figures of one run. CPU times are per request.
+
+    A sustained workload on qvol goes on until each WAL has wrapped `wrap_count` times.
+    """
+    monitor = None
+    if workload.is_sustained and system.data_directories:
+        monitor = WalMonitor(system.data_directories)
+    is_extended = monitor is not None and wrap_count > 0
+    runtime_seconds = max(seconds, MAX_SUSTAINED_SECONDS) if is_extended else seconds
+    end_time = time.monotonic() + seconds
+
+    def should_stop() -> bool:
+        if monitor is None:
+            return False
+        monitor.take_sample()
+        has_wrapped = is_extended and monitor.count_wraps() >= wrap_count
+        return has_wrapped and time.monotonic() >= end_time
+
     direction = "write" if workload.is_write() else "read"
     timed: FioOptions = {
         "time_based": 1,
-        "runtime": seconds,
+        "runtime": runtime_seconds,
         "ramp_time": workload.ramp_seconds,
         "norandommap": 1,
     }
@@ -241,11 +315,16 @@ def run_workload(
     for index, volume in enumerate(volumes[workload.volume_count :]):
         group = {"new_group": 1} if index == 0 else {}
         jobs.append((volume, timed | workload.neighbour_options | group))
+    if has_holes:
+        jobs = log_requests(system, jobs)
 
     start_times = read_cpu_times(system)
-    groups = [group[direction] for group in run_fio(system, jobs, seconds)]
+    reports = run_fio(system, jobs, runtime_seconds, should_stop)
+    groups = [group[direction] for group in reports]
     wait_for_idle(system.server_pids)
     end_times = read_cpu_times(system)
+    if has_holes:
+        verify_requests(system, jobs)
 
     main = groups[0]
     if main["total_ios"] == 0:
@@ -254,6 +333,7 @@ def run_workload(
         group["total_ios"] + group["iops"] * workload.ramp_seconds for group in groups
     )
     figures = {
+        "seconds": main["runtime"] / 1e3,
         "iops": main["iops"],
         "mib_per_second": main["bw_bytes"] / (1 << 20),
         "total_mib": main["io_bytes"] / (1 << 20),
@@ -266,6 +346,9 @@ def run_workload(
     for neighbours in groups[1:]:
         percentiles = neighbours["clat_ns"]["percentile"]
         figures["neighbour_p99_us"] = percentiles["99.000000"] / 1e3
-    for key, end_time in end_times.items():
-        figures[key] = (end_time - start_times[key]) * 1e6 / request_count
+    for key, cpu_seconds in end_times.items():
+        figures[key] = (cpu_seconds - start_times[key]) * 1e6 / request_count
+    if monitor:
+        figures |= monitor.get_figures()
+        figures["working_set_factor"] = len(volumes) * size_mib / figures["wal_mib"]
     return figures

@@ -1,0 +1,69 @@
+"""The speed targets, and whether a comparison's medians meet them."""
+
+from dataclasses import dataclass
+from statistics import median
+from typing import Literal
+
+from results import Results
+
+#: A sustained figure needs this many laps of the WAL, and this many WALs of volumes.
+MIN_WRAP_COUNT = 5
+MIN_WORKING_SET_FACTOR = 10
+
+
+@dataclass(frozen=True)
+class Target:
+    title: str
+    workload: str
+    key: str
+    limit: float
+    #: What the figure is divided by: the best peer's, the disk's, or nothing.
+    reference: Literal["peer", "disk"] | None = "peer"
+    #: Multiplies the result.
+    factor: float = 1
+
+    def evaluate(self, results: Results, subject: str) -> tuple[str, str, bool] | None:
+        """Return the result, the limit and whether it is met, if it was measured."""
+        rows = {(row.workload, row.metric.key): row for row in results.list_rows()}
+        row = rows.get((self.workload, self.key))
+        if row is None or subject not in row.values:
+            return None
+        if self.reference is None:
+            value = median(row.values[subject]) * self.factor
+            result = f"{value:,.1f}" if value < 100 else f"{value:,.0f}"
+            limit = f"{self.limit:,g}"
+        else:
+            is_peer = self.reference == "peer"
+            rivals = results.list_systems("peer") if is_peer else ["disk"]
+            ratio = row.get_ratio(subject, rivals)
+            if ratio is None:
+                return None
+            value = ratio[0] * self.factor
+            result = f"{value:.2f}x {ratio[1]}" if is_peer else f"{value:.2f}x"
+            limit = f"{self.limit:g}x"
+        if row.metric.is_higher_better:
+            return result, f"at least {limit}", value >= self.limit
+        return result, f"at most {limit}", value <= self.limit
+
+
+TARGETS = [
+    Target("Zipf writes a second", "zipf-write", "iops", 4),
+    Target("Uniform writes a second", "uniform-write", "iops", 2),
+    Target("CPU per zipf write", "zipf-write", "server_cpu_us", 0.25),
+    Target("CPU per uniform write", "uniform-write", "server_cpu_us", 0.25),
+    Target("Latency at depth 1", "latency", "period_us", 0.5),
+    Target("Zipf reads a second", "zipf-read", "iops", 2),
+    Target("Uniform reads, against the disk", "uniform-read", "iops", 0.9, "disk"),
+    Target("Sequential writes", "sequential-write", "mib_per_second", 1),
+    Target(
+        "Sequential writes, against a third of the disk",
+        "sequential-write",
+        "mib_per_second",
+        0.8,
+        "disk",
+        factor=3,
+    ),
+    Target("One volume at depth 16, writes/s", "one-volume", "iops", 16_000, None),
+    Target("Its neighbours' p99, ms", "one-volume", "neighbour_p99_us", 10, None, 1e-3),
+    Target("CPU per write at 2,000 a second", "fixed-rate", "server_cpu_us", 0.5),
+]

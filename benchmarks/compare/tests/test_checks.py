@@ -1,0 +1,152 @@
+"""Shows that the comparison's checks can fail. $QVOL names the binary."""
+
+import os
+import tempfile
+import unittest
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from data_directory import BLOCK_BYTES, WalState
+from processes import MIB, BenchmarkError
+from report import format_report
+from results import Results, Run
+from systems import Nbdkit, Qvol, Volume
+from wal_monitor import MAX_FLAT_GROWTH_PERCENT, get_growth_percent
+from workloads import (
+    CHECKSUM_OPTIONS,
+    WORKLOADS,
+    fill_volumes,
+    log_requests,
+    run_fio,
+    run_workload,
+    verify_requests,
+    verify_volumes,
+)
+
+VOLUME_MIB = 4
+WAL_MIB = 16
+[UNIFORM_WRITE] = [one for one in WORKLOADS if one.name == "uniform-write"]
+
+
+def start_system(cleanup, system, volumes):
+    directory = tempfile.TemporaryDirectory(dir="/var/tmp")
+    system.directory = Path(cleanup.enter_context(directory))
+    system.start(cleanup, volumes)
+    return system
+
+
+@contextmanager
+def change_files(paths, change):
+    """Replace the content of each file by `change(content)`, and restore it afterwards."""
+    originals = {path: path.read_bytes() for path in paths}
+    try:
+        for path, content in originals.items():
+            path.write_bytes(change(content))
+        yield
+    finally:
+        for path, content in originals.items():
+            path.write_bytes(content)
+
+
+def flip_bit(content):
+    return content[:-1] + bytes([content[-1] ^ 1])
+
+
+class QvolTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        settings = [f"wal_size={WAL_MIB}MiB", "scrub_rate=0"]
+        cls.volumes = UNIFORM_WRITE.list_volumes(VOLUME_MIB)
+        cls.system = Qvol("qvol", Path(os.environ["QVOL"]), 3, settings)
+        start_system(cls.enterClassContext(ExitStack()), cls.system, cls.volumes)
+        fill_volumes(cls.system, cls.volumes)
+        cls.figures = run_workload(cls.system, UNIFORM_WRITE, VOLUME_MIB, 1, 2)
+        cls.last_write_time = verify_volumes(cls.system, cls.volumes, is_filled=True)
+
+    def setUp(self):
+        self.check_replicas()
+
+    def check_replicas(self):
+        self.system.check_replicas(self.volumes, True, self.last_write_time)
+
+    def test_run_lasts_until_the_wal_has_wrapped(self):
+        self.assertGreaterEqual(self.figures["wal_wraps"], 2)
+        # A batch of one block has one more of metadata.
+        logged_mib = self.figures["wal_wraps"] * WAL_MIB
+        self.assertLess(logged_mib, 2 * self.figures["total_mib"] + 2)
+
+    def test_one_flipped_bit_in_one_replica_fails(self):
+        table = next(self.system.data_directories[1].glob("*.table"))
+        with (
+            change_files(table.parent.glob(f"{table.stem}.blocks-*"), flip_bit),
+            self.assertRaisesRegex(BenchmarkError, f"(?s)differ.*{table.name}"),
+        ):
+            self.check_replicas()
+
+    def test_blocks_missing_from_every_replica_fail(self):
+        with (
+            change_files(
+                self.system.directory.rglob("*.table"),
+                lambda table: bytes(BLOCK_BYTES) + table[BLOCK_BYTES:],
+            ),
+            self.assertRaisesRegex(BenchmarkError, "incomplete"),
+        ):
+            self.check_replicas()
+
+
+class HolesTest(unittest.TestCase):
+    def test_one_lost_write_fails(self):
+        volume = Volume("volume", VOLUME_MIB, 0)
+        system = start_system(
+            self.enterContext(ExitStack()), Nbdkit("nbdkit"), [volume]
+        )
+        options = {
+            "rw": "randwrite",
+            "norandommap": 1,
+            "number_ios": 100,
+            "do_verify": 0,
+        }
+        jobs = log_requests(system, [(volume, options | CHECKSUM_OPTIONS)])
+        run_fio(system, jobs)
+        verify_requests(system, jobs)
+        with system.get_path(volume).open("r+b") as file:
+            last_index = len(file.read().rstrip(b"\0")) - 1
+            file.seek(last_index // BLOCK_BYTES * BLOCK_BYTES)
+            file.write(bytes(BLOCK_BYTES))
+        with self.assertRaisesRegex(BenchmarkError, "verify"):
+            verify_requests(system, jobs)
+
+
+class ReportTest(unittest.TestCase):
+    def test_only_a_growing_backlog_is_not_flat(self):
+        for applied_share, is_flat in (1, True), (0.9, False):
+            states = [
+                WalState(
+                    256 * MIB, int(head * applied_share) // 96 * 96 * MIB, head * MIB
+                )
+                for head in range(0, 1280, 23)
+            ]
+            self.assertEqual(
+                get_growth_percent(states) < MAX_FLAT_GROWTH_PERCENT, is_flat
+            )
+
+    def test_merged_results_are_judged_against_the_best_peer(self):
+        results = Results()
+        for name, role, period_us, resynced_mib in [
+            ("slow", "peer", 4000, 0),
+            ("fast", "peer", 1000, 0),
+            ("nbdkit", "reference", 400, 0),
+            ("qvol", "qvol", 600, 0),
+            ("qvol", "qvol", 100, 1),
+        ]:
+            figures = {"period_us": period_us, "resynced_mib": resynced_mib}
+            figures |= {"seconds": 1, "iops": 1, "total_mib": 1}
+            run = Run("setup", name, "latency", 1, figures)
+            results.merge(Results([], {name: "1"}, {name: role}, [], [run]))
+        report = format_report(results)
+        self.assertIn(
+            "| Latency at depth 1 | 0.60x fast | at most 0.5x | **no** |", report
+        )
+        self.assertIn("LEFT OUT: qvol", report)
+        with self.assertRaisesRegex(BenchmarkError, "cannot merge"):
+            results.merge(Results(versions={"qvol": "2"}))

@@ -27,6 +27,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// then this node's own, such as a TLS handshake with each of hundreds of hosts.
 const SURVEY_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_SURVEY_DURATION: Duration = Duration::from_secs(4);
+/// Covers a read of the store, and the time that hosts have to contradict it.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(900);
 /// For calls that write to a host's disk.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -130,10 +132,20 @@ impl Cluster {
         }
     }
 
-    /// Surveys the volume's own nodes or, if the cached catalog does not lead to it, all hosts.
+    /// Surveys the volume's own nodes or, if neither the cached catalog nor a lookup leads to it,
+    /// all hosts.
     pub async fn find_volume(&self, name: &str) -> ApiResult<(Survey, SurveyedVolume)> {
         qvol_core::validate_name(name).map_err(ApiError::invalid)?;
-        let catalog = self.get_catalog().await?;
+        let mut catalog = self.get_catalog().await?;
+        if !catalog.volumes.contains_key(name) {
+            match self.call(Call::FindVolume(name.to_owned()), LOOKUP_TIMEOUT).await {
+                Ok(Reply::Location(location)) => {
+                    Arc::make_mut(&mut catalog.volumes).insert(name.to_owned(), location);
+                }
+                Err(CallError::NotFound) => return Err(ApiError::volume_not_found(name)),
+                _ => {}
+            }
+        }
         let first_nodes = catalog.volumes.get(name).map_or(&[][..], |location| &location.nodes);
         let (mut survey, asked_nodes) =
             self.survey_volume(catalog.clone(), name, first_nodes).await;

@@ -41,6 +41,10 @@ impl ApiError {
         Self { kind: ErrorKind::NotFound, message: message.into() }
     }
 
+    pub(crate) fn volume_not_found(name: &str) -> Self {
+        Self::not_found(format!("no volume {name:?}; see `qvol volume list`"))
+    }
+
     pub(crate) fn refused(message: impl Into<String>) -> Self {
         Self { kind: ErrorKind::Refused, message: message.into() }
     }

@@ -57,11 +57,21 @@ impl Survey {
             (Some(volume.location.volume) != current_id, volume.report.state)
         });
         volumes.into_iter().next().ok_or_else(|| {
-            let qualifier = match self.catalog.hosts.len().saturating_sub(self.answers.len()) {
-                0 => String::new(),
-                count => format!(" on the hosts that answered ({count} did not)"),
-            };
-            ApiError::not_found(format!("no volume {name:?}{qualifier}; see `qvol volume list`"))
+            match self.catalog.hosts.len().saturating_sub(self.answers.len()) {
+                0 if self.answers.len() < qvol_core::REPLICA_COUNT => {
+                    ApiError::unavailable(format!(
+                        "cannot determine whether volume {name:?} exists: this node knows only {} \
+                     hosts; see `qvol host list`, and retry",
+                        self.answers.len()
+                    ))
+                }
+                0 => ApiError::volume_not_found(name),
+                count => ApiError::unavailable(format!(
+                    "cannot determine whether volume {name:?} exists: {count} of {} hosts did not \
+                     answer; see `qvol status`, and retry",
+                    self.catalog.hosts.len()
+                )),
+            }
         })
     }
 

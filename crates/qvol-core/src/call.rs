@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogSnapshot, HostStatus, NodeId, ReplicaId, ResyncLimits, VolumeConfig, VolumeId,
-    VolumeLocation, VolumeStatus,
+    CatalogSnapshot, HostStatus, NameQuery, NodeId, ReplicaId, ResyncLimits, StoredName,
+    VolumeConfig, VolumeId, VolumeLocation, VolumeStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,8 +17,14 @@ pub enum Call {
     GetCatalog,
     /// Merges the hosts by version and replaces the volume locations. Returns [`Reply::Done`].
     SetCatalog(CatalogSnapshot),
-    /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`].
+    /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`], or
+    /// [`CallError::NotFound`] only if the name is known not to exist.
     FindVolume(String),
+    /// Returns [`Reply::NameQueries`] once a lookup needs the store, whatever the timeout.
+    TakeNameQueries,
+    /// Each answer must come from a read that started after its query was taken. Returns
+    /// [`Reply::Done`].
+    AnswerNameQueries(Vec<(NameQuery, StoredName)>),
     Host(NodeId, HostCall),
     /// Finds the volume's controller, and calls it.
     Volume(VolumeLocation, VolumeCall),
@@ -90,6 +96,7 @@ pub enum Reply {
     Done,
     Catalog(CatalogSnapshot),
     Location(VolumeLocation),
+    NameQueries(Vec<NameQuery>),
     Host(Box<HostStatus>),
     Replica(ReplicaId),
     Volume(Box<VolumeStatus>),

@@ -47,6 +47,23 @@ impl From<&VolumeConfig> for VolumeLocation {
     }
 }
 
+/// A lookup's request to read a name from the store.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NameQuery {
+    pub from: NodeId,
+    pub name: String,
+    pub token: u64,
+}
+
+/// What the store says about a name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StoredName {
+    Present(VolumeLocation),
+    Absent,
+    /// The store is down or being repaired, or the volume is being created.
+    Unknown,
+}
+
 /// The maps are shared, so cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CatalogSnapshot {

@@ -67,8 +67,13 @@ pub enum IoError {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum OpenError {
-    #[error("no reachable host has a volume of this name; see `qvol volume list`")]
+    #[error("no volume has this name; see `qvol volume list`")]
     UnknownVolume,
+    #[error(
+        "cannot determine whether the volume exists, because the store and some hosts did not \
+         answer; see `qvol status`, and retry"
+    )]
+    Undetermined,
     #[error("two volumes have this name, so neither is served; see `qvol status`")]
     AmbiguousName,
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AttachmentId, BlockRun, CallResult, CatalogSnapshot, ClientId, DiskHistory, DiskPosition,
     Entry, Epoch, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
-    Operation, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, VolumeCall, VolumeConfig,
-    VolumeId,
+    Operation, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, StoredName, VolumeCall,
+    VolumeConfig, VolumeId,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -49,10 +49,27 @@ pub enum Message {
     Catalog(CatalogSnapshot),
     Locate(VolumeId),
     Location(Location),
-    FindName(String),
+    /// Asks a host whether it holds a volume of this name. `token` ties the answer to one lookup.
+    FindName {
+        name: String,
+        token: u64,
+    },
     NameFound {
         name: String,
+        token: u64,
         location: Option<Location>,
+        /// How many hosts the sender knows.
+        host_count: usize,
+    },
+    /// Asks a host to read the name from the store.
+    FindStoredName {
+        name: String,
+        token: u64,
+    },
+    StoredNameFound {
+        name: String,
+        token: u64,
+        stored: StoredName,
     },
 
     /// A controller asks for a pending replica, to add it as a learner.
@@ -375,7 +392,8 @@ impl Message {
                 | Self::TakeOver(_)
                 | Self::GetCatalog { .. }
                 | Self::Locate(_)
-                | Self::FindName(_)
+                | Self::FindName { .. }
+                | Self::FindStoredName { .. }
         )
     }
 }

@@ -179,3 +179,13 @@ fn survey_continues_while_answers_keep_arriving() {
     let unreachable = hosts.iter().filter(|host| host.state == HostState::Unreachable);
     assert_eq!(Vec::from_iter(unreachable.map(|host| host.name.as_str())), ["host7"]);
 }
+
+#[test]
+fn unknown_name_is_undetermined_while_a_host_and_the_store_are_silent() {
+    let server = TestServer::start(Fleet::new(6));
+    assert_eq!(server.client.get_volume("disk").unwrap_err().kind, ErrorKind::NotFound);
+    server.lock_fleet().silence_host(3);
+    let error = server.client.get_volume("disk").unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    assert!(error.message.contains("1 of 6 hosts did not answer"), "{error}");
+}

@@ -11,6 +11,7 @@ mod drain;
 mod follow;
 mod intent;
 mod io;
+mod names;
 mod reconciler;
 mod reporter;
 mod survey;
@@ -51,6 +52,7 @@ impl Agent {
         let executor = LocalPool::new();
         let context = Rc::new(Context::new(node, io::Io::new(seed, now), executor.spawner()));
         context.spawn(sync::run_polling);
+        context.spawn(names::serve_name_queries);
         Self { executor, context }
     }
 

@@ -15,7 +15,7 @@ pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 pub const SIZE_BYTES: u64 = 1 << 20;
 const LATENCY: Duration = Duration::from_millis(1);
 /// Tells the test's own calls from the agent's.
-const TEST_CALL_TOKEN: u64 = u64::MAX;
+const FIRST_TEST_CALL_TOKEN: u64 = 1 << 63;
 
 pub fn get_host_name(index: usize) -> String {
     format!("host{index}")
@@ -78,7 +78,7 @@ pub struct Cluster {
     /// How long the store's replies take to reach these hosts.
     pub reply_delays: BTreeMap<usize, Duration>,
     rack_count: usize,
-    call_result: Option<qvol_core::CallResult>,
+    call_results: BTreeMap<u64, qvol_core::CallResult>,
     indexes: BTreeMap<NodeId, usize>,
     /// By arrival time and sequence number: the host, its start count when sent, and the input.
     inputs: BTreeMap<(Duration, u64), (usize, u64, Input)>,
@@ -101,7 +101,7 @@ impl Cluster {
             listed_entry_count: 0,
             reply_delays: BTreeMap::new(),
             rack_count,
-            call_result: None,
+            call_results: BTreeMap::new(),
             indexes: (0..host_count).map(|index| (get_node_id(index), index)).collect(),
             inputs: BTreeMap::new(),
             last_token: 0,
@@ -198,10 +198,21 @@ impl Cluster {
 
     /// Makes a call past the catalog, as the admin API does for in-band changes.
     pub fn call(&mut self, index: usize, call: qvol_core::Call) -> qvol_core::CallResult {
-        self.get_process(index).node.start_call(TEST_CALL_TOKEN, call, OPERATION_TIMEOUT);
+        let token = self.start_call(index, call);
+        self.wait_for_call(token)
+    }
+
+    pub fn start_call(&mut self, index: usize, call: qvol_core::Call) -> u64 {
+        self.last_token += 1;
+        let token = FIRST_TEST_CALL_TOKEN + self.last_token;
+        self.get_process(index).node.start_call(token, call, 2 * OPERATION_TIMEOUT);
         self.poll_host(index);
+        token
+    }
+
+    pub fn wait_for_call(&mut self, token: u64) -> qvol_core::CallResult {
         loop {
-            if let Some(result) = self.call_result.take() {
+            if let Some(result) = self.call_results.remove(&token) {
                 return result;
             }
             self.advance(Duration::MAX);
@@ -438,8 +449,8 @@ impl Cluster {
                         let input = Input::Message(get_node_id(index), message);
                         self.send_input(target, self.hosts[target].start_count, input);
                     }
-                    Event::CallCompleted { token: TEST_CALL_TOKEN, result } => {
-                        self.call_result = Some(result)
+                    Event::CallCompleted { token: token @ FIRST_TEST_CALL_TOKEN.., result } => {
+                        self.call_results.insert(token, result);
                     }
                     Event::CallCompleted { token, result } => {
                         self.get_process(index).agent.handle_call_result(token, result);

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod intents;
+mod lookups;
 mod random;
 mod repair;
 mod reporting;

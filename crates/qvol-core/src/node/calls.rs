@@ -31,6 +31,11 @@ impl<S: Storage> Node<S> {
                 context.directory.set_volumes(catalog.volumes);
                 Ok(Reply::Done)
             }
+            Call::TakeNameQueries => return self.wait_for_store_queries(token),
+            Call::AnswerNameQueries(answers) => {
+                self.answer_store_queries(answers);
+                Ok(Reply::Done)
+            }
             _ if self.calls.len() >= MAX_CALL_COUNT => {
                 Err(CallError::Busy("the node has too many calls in progress".to_owned()))
             }
@@ -55,7 +60,7 @@ impl<S: Storage> Node<S> {
                 };
             }
         };
-        context.events.push_back(Event::CallCompleted { token, result });
+        self.context.events.push_back(Event::CallCompleted { token, result });
     }
 
     pub(super) fn finish_call(&mut self, wire_token: u64, result: CallResult) {

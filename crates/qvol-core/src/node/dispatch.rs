@@ -2,8 +2,8 @@
 
 use super::{Node, lookup::Waiter};
 use crate::{
-    FrontendMessage, Location, Message, NodeId, QueryResult, ReplicaAddress, ReplicaReply,
-    SessionAddress, Storage, VolumeId, controller::Controller,
+    FrontendMessage, Location, Message, NameQuery, NodeId, QueryResult, ReplicaAddress,
+    ReplicaReply, SessionAddress, Storage, VolumeId, controller::Controller,
 };
 
 impl<S: Storage> Node<S> {
@@ -19,7 +19,12 @@ impl<S: Storage> Node<S> {
                 self.frontend.handle_message(context, from, address, message);
             }
             Message::Location(location) => self.handle_location(from, location),
-            Message::NameFound { name, location } => self.handle_name_found(from, &name, location),
+            Message::NameFound { name, token, location, host_count } => {
+                self.handle_name_found(from, &name, token, location, host_count)
+            }
+            Message::StoredNameFound { name, token, stored } => {
+                self.handle_stored_name(&name, token, stored)
+            }
             Message::Catalog(catalog) => self.handle_catalog(catalog),
             Message::CallReply { token, result } => self.finish_call(token, result),
             _ if !is_host => {}
@@ -45,7 +50,10 @@ impl<S: Storage> Node<S> {
                 self.answer_catalog_request(from, host_digest, volume_digest)
             }
             Message::Locate(volume) => self.send_location(from, volume),
-            Message::FindName(name) => self.answer_name_query(from, name),
+            Message::FindName { name, token } => self.answer_name_query(from, name, token),
+            Message::FindStoredName { name, token } => {
+                self.enqueue_store_query(NameQuery { from, name, token })
+            }
 
             Message::Recruit { volume, token, required_bytes } => {
                 let result = self.replicas.create_replica(context, volume, required_bytes);

@@ -61,7 +61,7 @@ impl<S: Storage> Node<S> {
         }
     }
 
-    fn pull_catalog(&mut self, node: NodeId) {
+    pub(super) fn pull_catalog(&mut self, node: NodeId) {
         let context = &self.context;
         let has_hosts = context.directory.get_catalog().hosts.len() > usize::from(self.is_host());
         if has_hosts

@@ -4,6 +4,7 @@ mod calls;
 mod dispatch;
 mod gossip;
 mod lookup;
+mod name_queries;
 mod timers;
 
 use std::{
@@ -15,6 +16,7 @@ use self::{
     calls::OutgoingCall,
     gossip::Gossip,
     lookup::{Lookups, Waiter},
+    name_queries::StoreQueries,
     timers::Timers,
 };
 use crate::{
@@ -74,6 +76,7 @@ pub struct Node<S> {
     dirty_controllers: BTreeSet<VolumeId>,
     candidates: BTreeMap<VolumeId, Candidate>,
     lookups: Lookups,
+    store_queries: StoreQueries,
     calls: BTreeMap<u64, OutgoingCall>,
     gossip: Gossip,
     timers: Timers,
@@ -107,6 +110,7 @@ impl<S: Storage> Node<S> {
             dirty_controllers: BTreeSet::new(),
             candidates: BTreeMap::new(),
             lookups: Lookups::default(),
+            store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
             gossip: Gossip::default(),
             timers: Timers::default(),

@@ -1,5 +1,6 @@
 //! The cluster's config file, which all hosts can share. `docs/configuration.md` is its reference.
 
+mod duration;
 mod node;
 mod size;
 
@@ -89,6 +90,11 @@ impl Config {
         let node = NodeConfig::from_table(file.node.clone(), directory).context("in [node]")?;
         let mut hosts = BTreeMap::new();
         for (name, overrides) in file.hosts {
+            qvol_core::validate_name(&name).map_err(anyhow::Error::msg).context("in [hosts]")?;
+            ensure!(
+                !overrides.values().any(toml::Value::is_table),
+                "[hosts.{name}] contains a table; quote a name with dots, as in [hosts.\"{name}.example\"]"
+            );
             let mut table = file.node.clone();
             table.extend(overrides);
             let host = NodeConfig::from_table(table, directory)

@@ -40,13 +40,13 @@ pub struct NodeConfig {
     /// The node treats its disk as full when its files reach this size.
     pub capacity: Option<Size>,
     pub io_backend: IoBackend,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     pub failure_timeout: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     pub writer_timeout: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     pub writer_wait: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     pub replace_delay: Duration,
     pub scrub_rate: Size,
     pub resync_concurrency: u32,
@@ -142,7 +142,22 @@ impl NodeConfig {
             [("data_directory", &self.data_directory), ("nbd_socket", &self.nbd_socket)]
         {
             ensure!(!path.as_os_str().is_empty(), "`{key}` is empty; it must be a path");
+            ensure!(
+                !path.starts_with("~"),
+                "`{key}` is {path:?}; `~` is not expanded, so write the full path"
+            );
         }
+        // Two labels that only look the same would put two replicas in one rack.
+        ensure!(
+            self.rack.is_ascii()
+                && self.rack.split_whitespace().collect::<Vec<_>>().join(" ") == self.rack,
+            "`rack` is {:?}; use ASCII, with single spaces and none at either end",
+            self.rack
+        );
+        ensure!(
+            self.capacity != Some(Size(0)),
+            "`capacity` is 0; remove the key to use the whole file system"
+        );
         if let Some(host) = &self.advertise_host {
             ensure!(
                 super::is_valid_host(host),

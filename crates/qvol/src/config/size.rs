@@ -7,9 +7,14 @@ use serde::{Deserialize, Serialize};
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let digit_count = text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len());
     let (number, unit) = text.split_at(digit_count);
-    let unit = unit.trim_start().to_ascii_lowercase();
+    let unit = unit.trim();
+    if ["Kb", "Mb", "Gb", "Tb"].contains(&unit) {
+        return Err(format!("{unit} may mean bits; write the bytes, as in 10GiB or 10GB"));
+    }
+    let unit = unit.to_ascii_lowercase();
     let suffix = if ["k", "m", "g", "t", "p"].contains(&unit.as_str()) { "ib" } else { "" };
     match format!("{number}{unit}{suffix}").parse::<ByteSize>() {
+        Ok(ByteSize(u64::MAX)) => Err("the size does not fit in 64 bits".into()),
         Ok(size) if !unit.is_empty() => Ok(size.0),
         _ => Err("expected a number and a unit, such as 10GiB, 10G or 512B".into()),
     }
@@ -52,7 +57,8 @@ mod tests {
         }
         assert_eq!(parse_size("1.5K"), Ok(1536));
         assert_eq!(parse_size("10GB"), Ok(10_000_000_000));
-        for text in ["", "10", "G", "-1G", "1.2.3G", "10 apples", "1e3G", "١G"] {
+        for text in ["", "10", "G", "-1G", "1.2.3G", "10 apples", "1e3G", "١G", "10Gb", "99999999T"]
+        {
             assert!(parse_size(text).is_err(), "{text}");
         }
     }

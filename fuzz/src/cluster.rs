@@ -101,16 +101,7 @@ impl Cluster {
 }
 
 fn build_host(index: usize) -> HostInfo {
-    HostInfo {
-        name: format!("host{index}"),
-        rack: String::new(),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        nbd_socket: None,
-        nbd_address: None,
-        is_draining: false,
-        version: 1,
-    }
+    HostInfo::new(format!("host{index}"), String::new())
 }
 
 /// Creates a volume, uses it, moves a replica and hands the controller over. Returns states of

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{NodeId, VolumeConfig, VolumeId};
 
 /// A host as it describes itself. Peers pass on the record with the highest `version`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HostInfo {
     pub name: String,
     /// Empty if the host has no rack label.
@@ -26,6 +26,11 @@ pub struct HostInfo {
 }
 
 impl HostInfo {
+    /// Returns a host without addresses, as a simulated network needs none.
+    pub fn new(name: String, rack: String) -> Self {
+        Self { name, rack, version: 1, ..Self::default() }
+    }
+
     pub fn get_id(&self) -> NodeId {
         NodeId::from_name(&self.name)
     }

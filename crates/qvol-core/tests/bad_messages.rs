@@ -6,16 +6,7 @@ use qvol_core::*;
 
 #[test]
 fn two_configs_with_one_stamp_cause_no_message_loop() {
-    let host = HostInfo {
-        name: "host".into(),
-        rack: String::new(),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        nbd_socket: None,
-        nbd_address: None,
-        is_draining: false,
-        version: 1,
-    };
+    let host = HostInfo::new("host".into(), String::new());
     let options = NodeOptions {
         role: Role::Host(host),
         settings: Settings::default(),

@@ -116,16 +116,7 @@ impl Cluster {
     }
 
     fn build_info(&self, index: usize) -> HostInfo {
-        HostInfo {
-            name: get_host_name(index),
-            rack: format!("rack{}", index % self.rack_count),
-            peer_address: String::new(),
-            admin_address: String::new(),
-            nbd_socket: None,
-            nbd_address: None,
-            is_draining: false,
-            version: 1,
-        }
+        HostInfo::new(get_host_name(index), format!("rack{}", index % self.rack_count))
     }
 
     pub fn start_host(&mut self, index: usize) {

@@ -120,15 +120,8 @@ impl Fleet {
     /// Starts hosts that know each other and have no volume.
     pub fn new(options: &FleetOptions, settings: Settings, store: StoreCondition) -> Self {
         let mut rng = fastrand::Rng::with_seed(options.seed);
-        let build_info = |index| HostInfo {
-            name: format!("host{index}"),
-            rack: format!("rack{}", index % options.rack_count),
-            peer_address: String::new(),
-            admin_address: String::new(),
-            nbd_socket: None,
-            nbd_address: None,
-            is_draining: false,
-            version: 1,
+        let build_info = |index| {
+            HostInfo::new(format!("host{index}"), format!("rack{}", index % options.rack_count))
         };
         let infos: Vec<HostInfo> = (0..options.host_count).map(build_info).collect();
         let catalog = CatalogSnapshot {

@@ -1,6 +1,7 @@
 """One NBD client that reconnects, and records each request and reply."""
 
 import errno
+import os
 import socket
 import subprocess
 import sys
@@ -135,6 +136,10 @@ class Client:
             self.peer_process.stdout.readline()
             self.handle.set_export_name(unquote(uri.path[1:]))
             self.handle.aio_connect_socket(connection.detach())
+
+    def get_local_port(self) -> int:
+        with socket.socket(fileno=os.dup(self.handle.aio_get_fd())) as connection:
+            return int(connection.getsockname()[1])
 
     def has_timed_out(self, now: float) -> bool:
         start_time = self.connect_time if self.handle.aio_is_connecting() else now

@@ -7,10 +7,19 @@ from pathlib import Path
 BLOCK_BYTES = 4096
 MARKER = b"corrupted by the audit"
 CORRUPT_FRACTION = 0.02
+MIN_ALLOCATED_BYTES = 4 << 20
 
 
 def select_block_files(files: list[Path]) -> list[Path]:
     return [path for path in files if path.suffix.startswith(".blocks")]
+
+
+def has_enough_blocks(files: list[Path]) -> bool:
+    """A new volume's blocks are only in the WAL."""
+    with suppress(FileNotFoundError):
+        sizes = (path.stat().st_blocks * 512 for path in select_block_files(files))
+        return sum(sizes) >= MIN_ALLOCATED_BYTES
+    return False
 
 
 def corrupt_blocks(files: list[Path], generator: random.Random) -> int:

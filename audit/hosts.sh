@@ -74,6 +74,13 @@ move_replicas() {
     done
 }
 
+# Short runs, because a connection to a host that lost power can stay silent for ever.
+run_background_load() {
+    while sleep 0.1; do
+        qvol bench "$@" --rate 3000 --reconnect fast --duration 10s --timeout 5s --no-read-back || true
+    done
+}
+
 # Runs two recorders: one whose writers connect to the hosts, and one whose clients use `qvol attach`.
 record_clients() {
     export QVOL_CONFIG=$1/qvol.toml
@@ -93,7 +100,8 @@ record_clients() {
         helper_pids+=($!)
         until [[ -S $results/$role.sock ]]; do sleep 0.1 && kill -0 $!; done
     done
-    qvol bench "${background[@]}" --rate 5000 --reconnect fast --duration "${seconds}s" &>"$results/background.log" &
+    run_background_load "${background[@]}" &>"$results/background.log" &
+    helper_pids+=($!)
     move_replicas "$@" &>"$results/moves.log" &
     helper_pids+=($!)
     # shellcheck disable=SC2064 # The local array is gone when the trap runs.

@@ -35,6 +35,12 @@ class Network:
         rule = "add rule inet audit label tcp flags == syn meta skgid {0} ct mark set {0}\n"
         run_nft("".join(map(rule.format, group_ids)))
 
+    def drop_segments(self, source_port: int, only_fin: bool) -> None:
+        """Replaces all rules with one for the segments that a client's socket sends."""
+        match = "tcp flags & fin == fin" if only_fin else ""
+        run_nft(f"""flush chain inet audit partition
+            add rule inet audit partition tcp sport {source_port} {match} drop""")
+
     def drop_connections(self, pairs: Iterable[tuple[int, int]], replace: bool) -> None:
         """Drops all packets of connections from each (group id, destination port)."""
         rule = "add rule inet audit partition meta l4proto tcp ct mark {} ct original proto-dst {} drop\n"

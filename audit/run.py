@@ -78,6 +78,8 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
     scenarios = PROCESS_SCENARIOS + (NETWORK_SCENARIOS if cluster.network else [])
     scenarios += [] if arguments.soak else STORE_SCENARIOS
     scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
+    if not scenarios:
+        sys.exit(f"scenario {arguments.scenario} does not exist or cannot run here")
     deadline = time.monotonic() + arguments.seconds
     while True:
         for scenario in generator.sample(scenarios, len(scenarios)):

@@ -8,7 +8,7 @@ from functools import partial
 
 import nbd
 from cluster import FRONTENDS, NODES
-from corruption import corrupt_blocks, count_corrupt_blocks
+from corruption import corrupt_blocks, count_corrupt_blocks, has_enough_blocks
 from nemesis import PROGRESS_TIMEOUT_SECONDS, Nemesis
 
 ZOMBIE_PAUSE_SECONDS = 20
@@ -124,6 +124,9 @@ def corrupt_replica(nemesis: Nemesis, volume: str) -> None:
     """Reads from a majority that includes corrupt blocks, which a scrub must then repair."""
     cluster, failed_node = nemesis.cluster, nemesis.choose_killable_member(volume)
     other = next(n for n in nemesis.list_members(volume) if n != failed_node)
+    nemesis.wait_until(
+        lambda: has_enough_blocks(cluster.list_files(failed_node)), "block files"
+    )
     nemesis.inject_fault([failed_node], "stop")
     count = corrupt_blocks(cluster.list_files(failed_node), nemesis.generator)
     nemesis.log_note(f"  corrupt {count} blocks on {failed_node}")
@@ -294,6 +297,35 @@ def block_one_direction(nemesis: Nemesis, volume: str) -> None:
     nemesis.hold_faults(8)
 
 
+def delay_closed_connection(nemesis: Nemesis, volume: str) -> None:
+    """A closed connection's writes arrive after their client has reconnected and overwritten them.
+
+    The kernel retransmits them after a partition, and the FIN follows a round trip or more later.
+    """
+    recorder, network = nemesis.recorder, nemesis.cluster.network
+    assert network
+    recorder.close_client(nemesis.writers[volume])
+    client = nemesis.open_client(
+        volume, nemesis.generator.choice(NODES), is_writer=True
+    )
+    nemesis.wait_for_progress()
+    client.is_generating = False
+    recorder.wait_until(client.is_idle, PROGRESS_TIMEOUT_SECONDS)
+    writes = [("write", range(i * 32, (i + 1) * 32), False) for i in range(8)]
+    port = client.get_local_port()
+    network.drop_segments(port, only_fin=False)
+    client.queued.extend(writes)
+    time.sleep(0.1)
+    with recorder.lock:
+        client.disconnect()
+        client.queued.extend(writes)
+    recorder.wait_until(client.is_idle, PROGRESS_TIMEOUT_SECONDS)
+    network.drop_segments(port, only_fin=True)
+    time.sleep(2)
+    nemesis.read_volumes()
+    client.is_generating = True
+
+
 def resize_volume(nemesis: Nemesis, volume: str) -> None:
     """The new size survives in a majority with the member that missed it, without the store."""
     cluster, size = nemesis.cluster, nemesis.statuses[volume]["size_bytes"]
@@ -334,6 +366,11 @@ PROCESS_SCENARIOS: list[Scenario] = [
     migrate_writer,
     displace_writer,
 ]
-NETWORK_SCENARIOS: list[Scenario] = [partition_nodes, cut_one_link, block_one_direction]
+NETWORK_SCENARIOS: list[Scenario] = [
+    partition_nodes,
+    cut_one_link,
+    block_one_direction,
+    delay_closed_connection,
+]
 # These need the store, so a soak leaves them out.
 STORE_SCENARIOS: list[Scenario] = [resize_volume]

@@ -197,8 +197,9 @@ class Client:
             completions.append((request_id, error.value))
             return 1
 
+        # The binding of libnbd 1.14 never frees an `nbd.Buffer`, but does free plain buffers.
         if kind == "read":
-            request.buffer = nbd.Buffer(length)
+            request.buffer = bytearray(length)
             self.handle.aio_pread(request.buffer, offset, complete_request)
         elif kind == "block_status":
             extents = request.buffer = []
@@ -209,8 +210,7 @@ class Client:
                 complete_request,
             )
         elif kind == "write":
-            data = bytearray(encode_sectors(request_id, self.volume.salt, sectors))
-            request.buffer = nbd.Buffer.from_bytearray(data)
+            request.buffer = encode_sectors(request_id, self.volume.salt, sectors)
             self.handle.aio_pwrite(request.buffer, offset, complete_request)
         elif kind == "zero":
             self.handle.aio_zero(length, offset, complete_request)
@@ -222,7 +222,7 @@ class Client:
             request = self.requests.pop(request_id)
             runs = None
             if error == 0 and request.kind == "read":
-                data = bytes(request.buffer.to_bytearray())
+                data = bytes(request.buffer)
                 runs = decode_sectors(data, self.volume.salt, request.sectors)
             elif error == 0 and request.kind == "block_status":
                 runs = decode_extents(request.buffer, request.sectors)

@@ -32,11 +32,73 @@ Not covered: the `node` target uses the in-memory storage, and checkpoints and b
 | NBD replies, disconnects and TLS modes | `doc/proto.md` of the NBD project, read | An oversized option before STARTTLS got `TOO_BIG`, not `TLS_REQD`: fixed. TLS 1.2 is required and not offered: left, and stated in `docs/nbd.md` |
 | NBD options, flags and errors | The same, from memory | An oversized `SET_META_CONTEXT` kept the earlier selection: fixed |
 | `reconnect-delay`, `open-timeout` | The option help of QEMU's `block/nbd.c`, read | Match |
-| `<reconnect delay>` | libvirt's `formatdomain.rst`, read | Matches. It names no version for the attribute, so 9.2 is unconfirmed |
 | TLS key update | RFC 8446, 4.6.3, read | `update_requested` closed the connection: it is now answered |
 | TLS records | RFC 8446, 5 and 6 | An oversized plaintext was accepted, and close_notify depended on its level: fixed. Nonces, padding, the usage limit and truncation match. A bad record closes the connection without an alert, and a session ticket or a fragmented KeyUpdate is refused; no node sends either |
-| etcd | Its v3 API | No mismatch in paging, compaction, the limits of 128 operations and 1.5 MiB, or unknown outcomes. One caller treated an unknown outcome as a failure: see `journal/catalog.md` |
-| Linux | fsync(2), write(2), fallocate(2) | A new data or credentials directory was not synced in its parent, so a power loss could remove it: fixed. Short and interrupted transfers, new files' names and hole punching match |
+
+## etcd
+
+The first review was from memory and found no mismatch. The second read etcd's source (3.8.0-alpha:
+`v3rpc/key.go`, `v3rpc/auth.go`, `mvcc/watcher_group.go`, `storage/quota.go`) and its 3.6 pages on API
+guarantees, maintenance and recovery. The tests run etcd 3.4.23 only, so the first two faults are
+reproduced with the in-memory store.
+
+| Subject | Result |
+|---|---|
+| Who may compact | **Fault.** With authentication, only `root` may, since the fix of CVE-2026-33413. Compaction was the first step of a reconciler pass and was retried until it succeeded, so after 60 s nothing else ran. It is now logged and skipped |
+| Restored revisions | **Fault.** etcd recommends `--bump-revision`, under which the revision does not go back. If no catalog change followed the backup, no host rewrote its status. A write that timed out and is applied late has the same effect. Hosts now reread their record every minute |
+| Compacting a future revision | **Fault** in SQLite and the in-memory store: they accepted it, and then reported all history as compacted. etcd refuses it |
+| Limits | Match: 128 applies to guards and to operations separately, and no key is written twice |
+| Paging | Match: pages are of different revisions, and the next incremental sync replays what changed |
+| Watches | Match: a revision is never split, a batch has at most 1,000 revisions, and a start below the compaction revision returns `compact_revision`. Watches are not linearizable, so the client waits for a revision that it has read |
+| Unknown outcomes | Match: a timeout or an election may leave a write applied, and every write but `repaired` has a guard of its own |
+| Quota | The runbook lacked the way out of the `NOSPACE` alarm |
+
+## Linux
+
+Read: fsync(2), fallocate(2), write(2), readv(2) and open(2) of man-pages 5.13, and the kernel's
+`fs/iomap/direct-io.c` and `io_uring/sync.c`. XFS's and current ext4's own sources were not read.
+
+| Subject | Result |
+|---|---|
+| `EMFILE`, `ENOMEM` and `EACCES` at start | **Fault.** On the checkpoints or a block file they counted as damage, which is recorded durably. Files left by one `sudo qvol node` would have cost the host those replicas. The start now fails |
+| mkdir's mode | **Fault.** The data directory's 0700 also went to its missing ancestors, and root's umask to `/etc/qvol`, so the service's user could not reach them |
+| Directory fsync | Match, after the first review's fix for new directories. A removal is not synced, and a start removes orphans again |
+| Short transfers | Match. A direct read that meets an error returns the error and no count, so a short one is the end of the file. The rest is continued, by a worker thread for io_uring |
+| `RWF_DSYNC` | Match. It covers only its own range, and may be a FUA write with no cache flush; the sweep syncs its files itself. A write into a hole or an unwritten extent syncs the metadata |
+| fsync errors | Match. An error goes to whichever call on the descriptor comes first, so a failed durable write also repeats the running sweep. `EIO` is never retried |
+| `O_DIRECT` and fork(2) | No process is started while I/O is in flight |
+| Hole punching | It is not durable until a sync. No read depends on a hole, so a power loss can only leak that space |
+
+## libvirt
+
+Its XML bindings for Go, which track each release, gained a disk's `<reconnect delay>` in the release
+for 9.2.0. The printed XML validates against the schema of 9.0.0 without that element, and fails with it.
+No libvirt of 9.2 or later was run.
+
+## `NAME@ID` on Unix sockets
+
+The `ID` was ignored, because the peer's process identifies the client. Behind a proxy that forks for
+each connection it does not: the old process exits, its fence is lifted, and the superseded guest's
+resent write is applied once the successor has left. `qvol volume uri --client-id` printed such a URI
+without a warning. Refusing the `ID` would have left those clients with no safe choice, so it now
+replaces the process. It is scoped to the machine: a guest that is restarted elsewhere has the same
+XML, and the same identity there would never be fenced.
+
+Each new test of these sections fails with its fix reverted.
+
+## The config file
+
+Thirty variants of the file's encoding and layout were read correctly or refused with a line or a key.
+Values typed as people write them did worse. These were accepted, and are now refused:
+
+| Value | Was read as |
+|---|---|
+| `replace_delay = "10M"` | Ten months |
+| `resync_max_rate = "500Mb"` | 500 megabytes |
+| `capacity = 0` | A disk that is always full |
+| `data_directory = "~/data"` | A directory named `~` |
+| `rack = "r1 "`, or with a no-break space | A rack other than `r1` |
+| `[hosts."host 1"]` | A table that no host can match |
 
 ## Structure
 

@@ -41,6 +41,14 @@ pub struct Member {
     pub node: NodeId,
 }
 
+/// A former voter that keeps its data, because its successor has copied a corrupt block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RetainedReplica {
+    pub member: Member,
+    /// Every later write is on a majority of the voters that remained.
+    pub commit_index: LogIndex,
+}
+
 /// The one attachment that may write, and the clients that write through it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Writer {
@@ -107,6 +115,8 @@ pub struct VolumeConfig {
     pub learners: Vec<Member>,
     /// The voter that the learner replaces, so that a successor finishes the change.
     pub outgoing_voter: Option<ReplicaId>,
+    /// These are not members: they have no vote and get no writes.
+    pub retained: Vec<RetainedReplica>,
     pub writer: Option<Writer>,
     /// Counts changes of `writer` and `fenced_clients`; frontends compare and swap on it.
     pub writer_generation: u64,
@@ -157,6 +167,10 @@ impl VolumeConfig {
 
     pub fn has_voter(&self, replica: ReplicaId) -> bool {
         self.voters.iter().chain(&self.next_voters).any(|member| member.replica == replica)
+    }
+
+    pub fn get_retained(&self, replica: ReplicaId) -> Option<&RetainedReplica> {
+        self.retained.iter().find(|retained| retained.member.replica == replica)
     }
 
     /// Whether `predicate` holds for a majority of the voters and, while joint, of the next voters.

@@ -159,6 +159,11 @@ pub enum ReplicaRequest {
         complete_copies: u8,
     },
     Repair(Vec<BlockRun>),
+    /// Reads a retained replica, under any epoch: it holds only committed blocks, and gets no more.
+    ReadRetained {
+        token: u64,
+        blocks: Range<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -239,6 +244,8 @@ pub struct ReplicaReport {
     pub is_full: bool,
     /// The disk is not keeping up, or has just refused an entry.
     pub is_stalled: bool,
+    /// A resync has copied a corrupt block, and no repair or overwrite of it is known to be durable.
+    pub has_corrupt_blocks: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

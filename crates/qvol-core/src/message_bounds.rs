@@ -5,7 +5,7 @@ use crate::{
 };
 
 impl Message {
-    /// Whether every index, epoch number and generation that a node may adopt is plausible.
+    /// Whether every index, epoch number, boot number and generation that a node may adopt is plausible.
     pub(crate) fn has_valid_counters(&self) -> bool {
         let max_counter = match self {
             Self::ToReplica(address, request) => {
@@ -14,6 +14,9 @@ impl Message {
             Self::FromReplica(_, reply) => get_max_reply_counter(reply),
             Self::ToFrontend(_, ControllerMessage::Status(status)) => {
                 get_max_config_counter(&status.config)
+            }
+            Self::WitnessReport { positions, .. } => {
+                positions.iter().map(|position| position.boot_number).fold(0, u64::max)
             }
             Self::TakeOver(config) => get_max_config_counter(config),
             Self::Location(location) | Self::NameFound { location: Some(location), .. } => {
@@ -31,7 +34,8 @@ impl Message {
 fn get_max_config_counter(config: &VolumeConfig) -> u64 {
     let history = config.epoch_history.0.iter().map(|(epoch, index)| epoch.number.max(*index));
     let counters = [config.stamp.epoch.number, config.stamp.generation, config.writer_generation];
-    history.chain(counters).fold(0, u64::max)
+    let retained = config.retained.iter().map(|retained| retained.commit_index);
+    history.chain(counters).chain(retained).fold(0, u64::max)
 }
 
 fn get_max_request_counter(request: &ReplicaRequest) -> u64 {

@@ -11,18 +11,26 @@ use crate::{DiskId, Incarnation, NodeId, WalPosition};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskPosition {
     pub disk: DiskId,
-    /// Counts the starts on this disk.
+    /// Grows with each start on this disk.
     pub boot_number: u64,
     pub incarnation: Incarnation,
     pub position: WalPosition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Boot {
+    number: u64,
+    incarnation: Incarnation,
+    recovered: WalPosition,
 }
 
 /// The recent starts on one disk, each with the position that it recovered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskHistory {
     disk: DiskId,
+    /// A position of an earlier boot contradicts nothing.
     first_boot_number: u64,
-    boots: Vec<(Incarnation, WalPosition)>,
+    boots: Vec<Boot>,
 }
 
 impl DiskHistory {
@@ -37,19 +45,35 @@ impl DiskHistory {
         self.disk
     }
 
-    pub(crate) fn record_boot(&mut self, incarnation: Incarnation, recovered: WalPosition) {
-        self.boots.push((incarnation, recovered));
+    pub(crate) fn get_boot_number(&self) -> u64 {
+        self.boots.last().map_or(0, |boot| boot.number)
+    }
+
+    /// Adds a boot whose number is at least `min_number`, and above every earlier one.
+    pub(crate) fn record_boot(
+        &mut self,
+        min_number: u64,
+        incarnation: Incarnation,
+        recovered: WalPosition,
+    ) {
+        let number = min_number.max(self.get_boot_number() + 1);
+        self.boots.push(Boot { number, incarnation, recovered });
         if self.boots.len() > Self::MAX_BOOT_COUNT {
-            self.boots.remove(0);
-            self.first_boot_number += 1;
+            self.first_boot_number = self.boots.remove(0).number + 1;
         }
     }
 
     /// Returns `position` in the latest boot.
     pub(crate) fn get_position(&self, position: WalPosition) -> Option<DiskPosition> {
-        let (incarnation, _) = *self.boots.last()?;
-        let boot_number = self.first_boot_number + self.boots.len() as u64 - 1;
-        Some(DiskPosition { disk: self.disk, boot_number, incarnation, position })
+        let Boot { number, incarnation, .. } = *self.boots.last()?;
+        Some(DiskPosition { disk: self.disk, boot_number: number, incarnation, position })
+    }
+
+    /// Returns the history of a replica that the boot `boot_number` created. Boot numbers grow along
+    /// a lost history too, so a lost state with a lower number never included that replica.
+    pub(crate) fn get_suffix(&self, boot_number: u64) -> Self {
+        let boots = self.boots.iter().filter(|boot| boot.number >= boot_number).copied().collect();
+        Self { disk: self.disk, first_boot_number: self.first_boot_number.max(boot_number), boots }
     }
 
     /// Whether this disk once reached `witnessed`, and has lost it.
@@ -57,13 +81,13 @@ impl DiskHistory {
         if witnessed.disk != self.disk || witnessed.boot_number < self.first_boot_number {
             return false;
         }
-        let boot_index = (witnessed.boot_number - self.first_boot_number) as usize;
-        self.boots.get(boot_index).is_none_or(|boot| boot.0 != witnessed.incarnation)
-            || self.boots.get(boot_index + 1).is_some_and(|next| next.1 < witnessed.position)
+        let mut boots = self.boots.iter().skip_while(|boot| boot.number != witnessed.boot_number);
+        boots.next().is_none_or(|boot| boot.incarnation != witnessed.incarnation)
+            || boots.next().is_some_and(|next| next.recovered < witnessed.position)
     }
 }
 
-/// The positions that peers have reported, one per incarnation, until the peer has checked them.
+/// The positions that peers have reported, one per boot, until the peer has checked them.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Witnesses {
     positions: BTreeMap<NodeId, Vec<DiskPosition>>,
@@ -90,7 +114,8 @@ impl Witnesses {
                 .retain(|old| old.disk != latest.disk || old.boot_number >= latest.boot_number);
         }
         let is_same_boot = |old: &&mut DiskPosition| {
-            (old.disk, old.incarnation) == (latest.disk, latest.incarnation)
+            (old.disk, old.boot_number, old.incarnation)
+                == (latest.disk, latest.boot_number, latest.incarnation)
         };
         let is_trimmed = positions.len() < old_count;
         match positions.iter_mut().find(is_same_boot) {

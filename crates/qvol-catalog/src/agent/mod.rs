@@ -11,6 +11,7 @@ mod drain;
 mod follow;
 mod intent;
 mod io;
+mod leftovers;
 mod names;
 mod reconciler;
 mod reporter;

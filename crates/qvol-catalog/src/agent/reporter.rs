@@ -7,6 +7,7 @@ use qvol_core::HostInfo;
 use super::{
     commit::commit,
     context::{Context, Failure},
+    leftovers::delete_leftovers,
 };
 use crate::{Entry, Guard, Transaction, records::*};
 
@@ -91,6 +92,7 @@ impl Reporter {
 
 async fn build_report(context: &Context) -> Result<(HostInfo, HostReport), Failure> {
     let status = context.get_host_status(context.node).await?;
+    delete_leftovers(context, &status).await?;
     let mut report = HostReport::from(&*status);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
     if !report.deleted_volumes.is_empty() {

@@ -298,6 +298,24 @@ fn report_of_a_dead_host_does_not_revive_a_deleted_volume() {
 }
 
 #[test]
+fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
+    let mut cluster = Cluster::new(5);
+    for name in ["deleted", "kept"] {
+        cluster.create(0, name, &[1, 2, 3]).unwrap();
+    }
+    cluster.run_for(seconds(15));
+    cluster.kill_host(3);
+    cluster.delete(0, "deleted", false).unwrap();
+    // No host is left that has seen the deletion, and both volumes have one replica.
+    for index in [0, 1, 2, 4] {
+        cluster.wipe_host(index);
+    }
+    (0..5).for_each(|index| cluster.start_host(index));
+    cluster.run_for(seconds(120));
+    assert_eq!(Vec::from_iter(cluster.list_held_volumes().into_keys()), ["kept"]);
+}
+
+#[test]
 fn catalog_follows_a_recovery() {
     let mut cluster = Cluster::new(5);
     let old = cluster.create(0, "disk", &[2, 3, 4]).unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Controller, follower::Follower};
 use crate::{
     CallError, Member, MemberState, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
-    VolumeConfig, choose_host,
+    RetainedReplica, VolumeConfig, choose_host,
     config::has_majority,
     context::Context,
     timing::{Backoff, RETRANSMIT_INTERVAL},
@@ -19,6 +19,8 @@ const RECRUIT_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_LEARNER_ABSENCE: Duration = Duration::from_secs(60);
 /// A member must be well for this long to end a spell of trouble, or a flapping one is never replaced.
 const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
+/// Keeps a config small.
+const MAX_RETAINED_COUNT: usize = 16;
 
 /// A request to a host for a pending replica.
 #[derive(Clone, Debug, Hash)]
@@ -40,6 +42,8 @@ pub(super) struct Membership {
     /// While joint: every entry above this index is committed on a majority of the next voters.
     pub barrier: u64,
     is_aborting: bool,
+    /// A retained replica that its host has reported lost.
+    pub lost_retained: Option<ReplicaId>,
 }
 
 impl Controller {
@@ -69,10 +73,40 @@ impl Controller {
             self.advance_learner(context, learner);
         } else if self.membership.recruit.is_some() {
             self.advance_recruit(context);
+        } else if let Some(retained) = self.find_obsolete_retained() {
+            let host = context.directory.get_host_name(retained.member.node);
+            let description = format!("released the retained replica on {host}");
+            self.propose_config(context, Some(description), |config| {
+                config.retained.retain(|other| *other != retained);
+            });
         } else {
             self.membership.is_aborting = false;
             self.start_replacement(context);
         }
+    }
+
+    /// Returns a retained replica that is lost, or has no intact block that a voter lacks.
+    fn find_obsolete_retained(&self) -> Option<RetainedReplica> {
+        let is_obsolete = |retained: &RetainedReplica| {
+            let is_repaired = |follower: &Follower| {
+                !follower.is_lost
+                    && follower.report.is_some_and(|report| {
+                        !report.has_corrupt_blocks && report.complete_index >= retained.commit_index
+                    })
+            };
+            self.membership.lost_retained == Some(retained.member.replica)
+                || self.followers.iter().all(is_repaired)
+        };
+        self.config.retained.iter().copied().find(is_obsolete)
+    }
+
+    /// Returns `outgoing` if it may hold the only intact copy of a block that `incoming` has copied.
+    fn plan_retention(&self, outgoing: Member, incoming: Member) -> Option<RetainedReplica> {
+        let is_needed = self.get_follower(incoming)?.report?.has_corrupt_blocks
+            && !self.get_follower(outgoing)?.is_lost
+            && self.config.retained.len() < MAX_RETAINED_COUNT;
+        is_needed
+            .then_some(RetainedReplica { member: outgoing, commit_index: self.membership.barrier })
     }
 
     fn is_absent(follower: &Follower, context: &Context, delay: Duration) -> bool {
@@ -106,7 +140,12 @@ impl Controller {
             });
         } else if is_past_barrier(*incoming) && has_majority(&config.next_voters, is_past_barrier) {
             let outgoing = config.voters.iter().find(|member| !config.next_voters.contains(member));
+            let retained = outgoing.and_then(|outgoing| self.plan_retention(*outgoing, *incoming));
             let description = match outgoing {
+                Some(outgoing) if retained.is_some() => format!(
+                    "{host} replaced {} as a voter, whose replica is retained to repair corrupt blocks",
+                    context.directory.get_host_name(outgoing.node)
+                ),
                 Some(outgoing) => format!(
                     "{host} replaced {} as a voter",
                     context.directory.get_host_name(outgoing.node)
@@ -115,6 +154,7 @@ impl Controller {
             };
             self.propose_config(context, Some(description), |config| {
                 config.voters = std::mem::take(&mut config.next_voters);
+                config.retained.extend(retained);
                 config.outgoing_voter = None;
             });
         }

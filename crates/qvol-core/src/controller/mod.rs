@@ -186,7 +186,7 @@ impl Controller {
         let member = Member { replica, node: from };
         let Some(index) = self.followers.iter().position(|follower| follower.member == member)
         else {
-            return;
+            return self.handle_retained_reply(context, member, reply);
         };
         let follower = &mut self.followers[index];
         match reply {

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     AttachmentId, BlockRun, IoError, IoReply, LogIndex, MAX_ENTRY_BLOCKS, Member, MemberState,
-    Query, QueryResult, ReadKind, ReplicaRequest, VolumeConfig, Write,
+    Query, QueryResult, ReadKind, ReplicaReply, ReplicaRequest, VolumeConfig, Write,
     context::Context,
     get_covering_blocks, is_overlapping,
     timing::{RETRANSMIT_INTERVAL, from_millis},
@@ -25,6 +25,8 @@ const SLOW_PENALTY: Duration = Duration::from_secs(2);
 const MAX_READ_COUNT: usize = 4096;
 const MAX_READ_COUNT_FOR_REPAIR: usize = 1024;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a read of a corrupt block waits for the retained replicas, whose hosts may never return.
+const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
@@ -53,6 +55,7 @@ pub(super) struct Read {
     asked: Vec<Member>,
     asked_at: Duration,
     replies: Vec<MemberReply>,
+    retained_asked_at: Option<Duration>,
 }
 
 impl Read {
@@ -157,6 +160,7 @@ impl Controller {
             asked: Vec::new(),
             asked_at: context.now,
             replies: Vec::new(),
+            retained_asked_at: None,
         };
         let token = context.allocate_token();
         let member = match read.purpose {
@@ -234,7 +238,9 @@ impl Controller {
                 .all(|follower| follower.is_lost || read.has_reply(follower.member));
             let newest_corrupt =
                 merged.iter().filter(|run| run.is_corrupt()).map(|run| run.version).max();
-            if newest_corrupt.is_none() || has_all_replies {
+            if newest_corrupt.is_none()
+                || (has_all_replies && !self.ask_retained(context, token, &mut read))
+            {
                 self.send_repairs(context, &read, &merged);
                 return match newest_corrupt {
                     None => self.finish_read(context, read.purpose, merged),
@@ -250,6 +256,46 @@ impl Controller {
             read.ask_member(context, token, member);
         }
         self.reads.insert(token, read);
+    }
+
+    /// Asks the retained replicas for blocks that no member has intact. Returns whether `read` waits.
+    fn ask_retained(&self, context: &mut Context, token: u64, read: &mut Read) -> bool {
+        let asked_at = *read.retained_asked_at.get_or_insert(context.now);
+        let mut is_waiting = false;
+        for retained in &self.config.retained {
+            if !read.has_reply(retained.member) && context.get_elapsed(asked_at) < RETAINED_TIMEOUT
+            {
+                let request = ReplicaRequest::ReadRetained { token, blocks: read.get_blocks() };
+                self.send_to_member(context, retained.member, request);
+                is_waiting = true;
+            }
+        }
+        is_waiting
+    }
+
+    pub(super) fn handle_retained_reply(
+        &mut self,
+        context: &mut Context,
+        member: Member,
+        reply: ReplicaReply,
+    ) {
+        if !self.config.retained.iter().any(|retained| retained.member == member) {
+            return;
+        }
+        match reply {
+            ReplicaReply::Lost => self.membership.lost_retained = Some(member.replica),
+            ReplicaReply::QueryResult { token, result: QueryResult::Blocks(runs), .. } => {
+                let Some(mut read) = self.reads.remove(&token) else { return };
+                if read.retained_asked_at.is_some()
+                    && is_exact_cover(&runs, &read.get_blocks())
+                    && !read.has_reply(member)
+                {
+                    read.replies.push(MemberReply { member, is_complete: false, runs });
+                }
+                self.advance_read(context, token, read);
+            }
+            _ => {}
+        }
     }
 
     fn send_repairs(&self, context: &mut Context, read: &Read, merged: &[BlockRun]) {

@@ -17,8 +17,9 @@ const READER_SETTLE_TIME: Duration = from_millis(500);
 const RETURN_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(64);
 const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the writer's role stays reserved after a handover; less than a write waits for it.
-const HANDOVER_DURATION: Duration = Duration::from_secs(10);
+/// How long the writer's role stays reserved after a handover. If the target is absent nobody writes
+/// meanwhile, so this, `writer_timeout` and a takeover must fit in the 10 s of a recovery.
+const HANDOVER_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Session {

@@ -195,7 +195,7 @@ impl<S: Storage> Node<S> {
     pub(super) fn handle_location(&mut self, from: NodeId, location: Location) {
         let context = &mut self.context;
         let (volume, epoch) = (location.config.volume, location.config.stamp.epoch);
-        self.replicas.retire_replicas(&location);
+        self.replicas.retire_replicas(context, &location);
         self.lookups.is_dirty = true;
         let is_deleted = location.is_committed && location.config.is_deleted;
         if self

@@ -43,7 +43,7 @@ pub struct NodeOptions {
     pub settings: Settings,
     /// Source of the incarnation, of new ids and of jitter. Must differ at each start.
     pub seed: u64,
-    /// The wall clock when `now` is zero, since 1970. For display only.
+    /// The wall clock when `now` is zero, since 1970. Safety does not depend on it.
     pub start_time: Duration,
     /// The copy saved after the last [`Event::CatalogChanged`], or an empty one.
     pub catalog: CatalogSnapshot,
@@ -95,7 +95,7 @@ impl<S: Storage> Node<S> {
         };
         let mut context = Context::new(id, settings, seed, Directory::new(catalog));
         context.unix_time = start_time.as_secs();
-        let replicas = ReplicaSet::open(&mut context, storage);
+        let replicas = ReplicaSet::open(&mut context, storage, start_time);
         if let Role::Host(host) = role {
             let host = HostInfo { is_draining: replicas.is_draining(), ..host };
             context.directory.set_own_host(host, context.unix_time);

@@ -6,6 +6,7 @@ use super::{
     disk::{AfterSync, Disk, QueryOwner},
     records::{ReplicaRecord, save_record},
     resync::Resync,
+    retention::RepairState,
 };
 use crate::{
     BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query,
@@ -32,6 +33,7 @@ pub(super) struct Replica {
     pub is_new: bool,
     pub durable_complete_index: LogIndex,
     pub resync: Option<Resync>,
+    pub repair: RepairState,
     /// Entries accepted in this poll. They share one sync and one acknowledgement.
     unacknowledged: Vec<Range<LogIndex>>,
 }
@@ -48,6 +50,7 @@ impl Replica {
             is_new: false,
             durable_complete_index: 0,
             resync: None,
+            repair: RepairState::default(),
             unacknowledged: Vec::new(),
         }
     }
@@ -120,7 +123,7 @@ impl Replica {
                     config: config.clone(),
                 });
             }
-            if epoch < promised {
+            if epoch < promised && !matches!(request, ReplicaRequest::ReadRetained { .. }) {
                 let is_entry = matches!(request, ReplicaRequest::Append { .. });
                 context.counters.stale_entries_rejected += u64::from(is_entry);
                 return Some(ReplicaReply::Refused { promised, config: config.clone() });
@@ -138,6 +141,17 @@ impl Replica {
                 let is_full = self.is_intact() && disk.storage.get_space().is_full;
                 return is_full.then(|| ReplicaReply::Report(self.build_report(context, disk)));
             }
+            ReplicaRequest::ReadRetained { token, blocks } => {
+                let commit_index = self.get_retention()?.commit_index;
+                self.start_query(
+                    context,
+                    disk,
+                    (from, address),
+                    token,
+                    commit_index,
+                    Query::Blocks(blocks),
+                );
+            }
             _ if !is_adopted => return Some(ReplicaReply::NeedsConfig),
             ReplicaRequest::Append { entry, commit_index } => {
                 return self.handle_append(context, disk, entry, commit_index);
@@ -146,7 +160,7 @@ impl Replica {
             ReplicaRequest::Confirm { round } => return Some(ReplicaReply::Confirmed { round }),
             ReplicaRequest::Query { token, commit_index, query }
             | ReplicaRequest::Scan { token, commit_index, query, .. } => {
-                self.start_query(context, disk, from, token, commit_index, query);
+                self.start_query(context, disk, (from, address), token, commit_index, query);
             }
             ReplicaRequest::Repair(runs) => {
                 let block_count: u64 = runs.iter().map(|run| run.block_count).sum();
@@ -220,7 +234,7 @@ impl Replica {
             commit_index,
             complete_index,
             tail: disk.storage.get_tail(self.id),
-            disk_history: disk.record.history.clone(),
+            disk_history: disk.record.history.get_suffix(self.record.boot_number),
             witnessed,
         };
         let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));
@@ -233,7 +247,7 @@ impl Replica {
         }
     }
 
-    fn handle_config(
+    pub fn handle_config(
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
@@ -359,6 +373,7 @@ impl Replica {
             allocated_bytes: disk.storage.get_allocated_bytes(self.id),
             is_full: disk.storage.get_space().is_full,
             is_stalled: disk.is_stalled(context),
+            has_corrupt_blocks: self.has_corrupt_blocks(disk),
         }
     }
 
@@ -366,7 +381,7 @@ impl Replica {
         &self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        node: NodeId,
+        (node, address): (NodeId, ReplicaAddress),
         token: u64,
         commit_index: LogIndex,
         query: Query,
@@ -381,8 +396,7 @@ impl Replica {
         disk.storage.commit_entries(self.id, commit_index);
         let is_complete = disk.get_indexes(self.id).1 >= commit_index;
         let is_scan = matches!(query, Query::Changes { .. });
-        let owner =
-            QueryOwner::Peer { node, address: self.get_address(), token, is_complete, is_scan };
+        let owner = QueryOwner::Peer { node, address, token, is_complete, is_scan };
         disk.start_query(context, self.id, query, owner);
     }
 

@@ -82,9 +82,9 @@ impl<S: Storage> Disk<S> {
     }
 
     /// Adds this incarnation to the disk's history. Positions are published once that is durable.
-    pub fn record_boot(&mut self, context: &Context) {
+    pub fn record_boot(&mut self, context: &Context, min_number: u64) {
         let recovered = self.storage.get_durable_position();
-        self.record.history.record_boot(context.incarnation, recovered);
+        self.record.history.record_boot(min_number, context.incarnation, recovered);
         self.published_position = None;
         self.save_node_record();
         self.run_after_sync(context, AfterSync::Publish);

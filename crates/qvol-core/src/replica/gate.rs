@@ -5,10 +5,10 @@ use std::{
     time::Duration,
 };
 
-use super::ReplicaSet;
+use super::{ReplicaSet, acceptor::Replica};
 use crate::{
-    DiskHistory, DiskId, DiskPosition, Heartbeat, Incarnation, Message, NodeId, ReplicaAddress,
-    ReplicaCondition, ReplicaRequest, Storage,
+    DiskPosition, Heartbeat, Incarnation, Message, NodeId, ReplicaAddress, ReplicaCondition,
+    ReplicaRequest, Storage,
     context::Context,
     timing::{Backoff, LEASE_INTERVAL, from_millis},
 };
@@ -119,9 +119,10 @@ impl<S: Storage> ReplicaSet<S> {
         incarnation: Option<Incarnation>,
         positions: &[DiskPosition],
     ) {
-        if positions.iter().any(|position| self.disk.record.history.is_contradicted_by(position)) {
-            let witness = context.directory.get_host_name(from);
-            self.renounce_disk(context, format!("the disk lacks writes that host {witness} saw"));
+        let history = &self.disk.record.history;
+        let lost = positions.iter().filter(|position| history.is_contradicted_by(position));
+        if let Some(boot_number) = lost.map(|position| position.boot_number).max() {
+            self.handle_rollback(context, from, boot_number);
         }
         if incarnation == Some(context.incarnation) && self.gate.checked.insert(from) {
             self.gate.asking.remove(&from);
@@ -130,25 +131,33 @@ impl<S: Storage> ReplicaSet<S> {
         }
     }
 
-    /// Takes a new disk id. That one record disqualifies every older replica, and makes the evidence
-    /// irrelevant to the replicas that replace them.
-    fn renounce_disk(&mut self, context: &mut Context, reason: String) {
+    /// Disqualifies the replicas that may have existed in the boot `lost_boot_number`, whose state
+    /// `witness` saw and the disk lacks. Witnesses repeat their evidence, so this is idempotent.
+    fn handle_rollback(&mut self, context: &mut Context, witness: NodeId, lost_boot_number: u64) {
+        let is_affected = |replica: &Replica| {
+            replica.is_intact() && replica.record.boot_number <= lost_boot_number
+        };
+        if lost_boot_number < self.disk.record.history.get_boot_number()
+            && !self.replicas.values().any(is_affected)
+        {
+            return;
+        }
         self.disk.cancel_sync_waiters();
-        self.disk.record.history = DiskHistory::new(DiskId(context.rng.u64(..)));
-        self.disk.record_boot(context);
+        let host = context.directory.get_host_name(witness);
+        let condition =
+            ReplicaCondition::Lost(format!("the disk lacks writes that host {host} saw"));
         for replica in self.replicas.values_mut() {
-            if replica.is_new {
-                replica.record.disk = self.disk.record.history.get_disk();
-                replica.is_promise_pending = false;
-                replica.save(&mut self.disk);
-                self.disk.storage.request_sync();
-            } else {
-                replica.set_condition(
-                    context,
-                    &mut self.disk,
-                    ReplicaCondition::Lost(reason.clone()),
-                );
+            replica.is_promise_pending = false;
+            if is_affected(replica) && !replica.is_new {
+                replica.set_condition(context, &mut self.disk, condition.clone());
             }
+        }
+        // The witness drops its evidence at the next position, which waits until the above is durable.
+        self.disk.record_boot(context, lost_boot_number + 1);
+        for replica in self.replicas.values_mut().filter(|replica| is_affected(replica)) {
+            replica.record.boot_number = self.disk.record.history.get_boot_number();
+            replica.save(&mut self.disk);
+            self.disk.storage.request_sync();
         }
     }
 

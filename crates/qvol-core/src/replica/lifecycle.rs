@@ -9,13 +9,19 @@ use super::{
     records::{ReplicaRecord, save_record},
 };
 use crate::{
-    CallError, CallResult, Epoch, EpochHistory, HostCall, HostInfo, Location, Member, Message,
-    NodeId, RecordKey, ReplicaCondition, ReplicaId, Reply, Storage, VolumeConfig, VolumeId,
+    CallError, CallResult, EpochHistory, HostCall, HostInfo, Location, Member, Message, NodeId,
+    RecordKey, ReplicaCondition, ReplicaId, Reply, Storage, VolumeConfig, VolumeId, VolumeLocation,
     context::Context,
 };
 
 /// A pending replica has never voted, so deleting one too early costs a replacement, not data.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A replica that no controller has claimed for this long asks whether it is still a member.
+const ORPHAN_DELAY: Duration = Duration::from_secs(2);
+/// After this long it also asks a random host: those that it knows may all have lost their disks.
+const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
+/// Each random host costs a TLS handshake, so a whole fleet asks about this many in each round.
+const MAX_SWEEP_COUNT: usize = 20;
 
 impl<S: Storage> ReplicaSet<S> {
     /// Sends `message` once everything that this host has done so far is durable.
@@ -87,14 +93,7 @@ impl<S: Storage> ReplicaSet<S> {
         }
         let id = ReplicaId(context.rng.u64(..));
         self.disk.storage.create_replica(id).map_err(|error| format!("host {host}: {error}"))?;
-        let record = ReplicaRecord {
-            volume,
-            disk: self.disk.record.history.get_disk(),
-            promised: Epoch::default(),
-            config: None,
-            condition: ReplicaCondition::Intact,
-            resync_cursor: None,
-        };
+        let record = ReplicaRecord::new(volume, &self.disk.record.history, None);
         let mut replica = Replica::new(id, record, context.now);
         replica.is_new = true;
         replica.save(&mut self.disk);
@@ -156,14 +155,8 @@ impl<S: Storage> ReplicaSet<S> {
         let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
         config.recovered_from = Some(old.volume);
         config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
-        let record = ReplicaRecord {
-            volume: new_volume,
-            disk: self.disk.record.history.get_disk(),
-            promised: Epoch::default(),
-            config: Some(Arc::new(config)),
-            condition: ReplicaCondition::Intact,
-            resync_cursor: None,
-        };
+        let record =
+            ReplicaRecord::new(new_volume, &self.disk.record.history, Some(Arc::new(config)));
         *replica = Replica::new(id, record, context.now);
         replica.is_new = true;
         replica.save(&mut self.disk);
@@ -177,12 +170,18 @@ impl<S: Storage> ReplicaSet<S> {
         self.delete_replicas(|replica| replica.record.volume == volume);
     }
 
-    /// Deletes the replicas that `location` proves to be obsolete.
-    pub fn retire_replicas(&mut self, location: &Location) {
+    /// Deletes the replicas that `location` proves to be obsolete, unless it retains them.
+    pub fn retire_replicas(&mut self, context: &mut Context, location: &Location) {
         let config = &location.config;
+        for retained in config.retained.iter().filter(|_| location.is_committed) {
+            if let Some(replica) = self.replicas.get_mut(&retained.member.replica) {
+                replica.adopt_retention(context, &mut self.disk, config);
+            }
+        }
         let is_obsolete = |replica: &Replica| {
             let is_removed = replica.record.condition != ReplicaCondition::Diverged
                 && !config.has_member(replica.id)
+                && config.get_retained(replica.id).is_none()
                 && replica.record.config.as_ref().is_some_and(|own| own.stamp <= config.stamp);
             replica.record.volume == config.volume && (config.is_deleted || is_removed)
         };
@@ -193,6 +192,33 @@ impl<S: Storage> ReplicaSet<S> {
             );
             self.save_tombstone(config);
             self.delete_replicas(is_obsolete);
+        }
+    }
+
+    /// Asks for the location of each replica that has no controller, which may retire it.
+    pub(super) fn locate_orphans(&self, context: &mut Context) {
+        let mut swept_volumes = Vec::new();
+        for replica in self.replicas.values() {
+            let absence = context.get_elapsed(replica.lease_expiry);
+            let Some(config) = replica.record.config.as_ref().filter(|_| absence > ORPHAN_DELAY)
+            else {
+                continue;
+            };
+            context.routes.add_hint(&VolumeLocation::from(&**config), context.now);
+            let listed = context.directory.get_catalog().volumes.get(&config.name);
+            if let Some(hint) = listed.filter(|hint| hint.volume == config.volume) {
+                context.routes.add_hint(hint, context.now);
+            }
+            context.locate_volume(config.volume);
+            swept_volumes.extend((absence > ORPHAN_SWEEP_DELAY).then_some(config.volume));
+        }
+        let host_count = context.directory.get_catalog().hosts.len();
+        if !swept_volumes.is_empty() && context.rng.usize(..=host_count) < MAX_SWEEP_COUNT {
+            for node in context.directory.sample_hosts(1, &mut context.rng) {
+                swept_volumes
+                    .iter()
+                    .for_each(|volume| context.send(node, Message::Locate(*volume)));
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod gate;
 mod lifecycle;
 mod records;
 mod resync;
+mod retention;
 mod scrub;
 mod throttle;
 
@@ -28,14 +29,11 @@ use self::{
 use crate::{
     BlockRun, DiskHistory, DiskId, Epoch, Location, Message, NodeId, QueryResult, RecordKey,
     ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest, ReplicaStatus,
-    Storage, StorageError, StorageEvent, VolumeConfig, VolumeId, VolumeLocation,
+    Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
     context::Context,
     timing::{LEASE_INTERVAL, SLOW_TICK},
     witness::Witnesses,
 };
-
-/// A replica that no controller has claimed for this long asks whether it is still a member.
-const ORPHAN_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(crate) struct ReplicaSet<S> {
@@ -55,7 +53,8 @@ pub(crate) struct ReplicaSet<S> {
 }
 
 impl<S: Storage> ReplicaSet<S> {
-    pub fn open(context: &mut Context, mut storage: S) -> Self {
+    /// `start_time` is the wall clock, since 1970.
+    pub fn open(context: &mut Context, mut storage: S, start_time: Duration) -> Self {
         let mut node_record = None;
         let mut witnesses = Witnesses::default();
         let mut tombstones = BTreeMap::new();
@@ -86,7 +85,9 @@ impl<S: Storage> ReplicaSet<S> {
             ..NodeRecord::default()
         });
         let mut disk = Disk::new(storage, node_record, witnesses);
-        disk.record_boot(context);
+        // With a correct clock, a boot after a rollback has a higher number than every lost boot.
+        // A wrong clock only makes late evidence disqualify replicas that it could have spared.
+        disk.record_boot(context, start_time.as_millis() as u64);
 
         let mut replicas = BTreeMap::new();
         for (id, record) in records.into_iter().filter_map(|(id, record)| Some((id, record?))) {
@@ -181,6 +182,7 @@ impl<S: Storage> ReplicaSet<S> {
         }
         let is_due = |replica: &&Replica| {
             replica.is_intact()
+                && replica.get_retention().is_none()
                 && replica.get_foreign_node(context).is_none()
                 && !replica.is_promise_pending
                 && context.now >= replica.lease_expiry + replica.election_delay
@@ -194,7 +196,10 @@ impl<S: Storage> ReplicaSet<S> {
             self.replicas.values().filter(is_due).filter_map(to_election).collect();
         if !elections.is_empty() {
             // A removed replica's config would keep the candidate from asking its successor here.
-            let intact = self.replicas.values().filter(|replica| replica.is_intact());
+            let intact = self
+                .replicas
+                .values()
+                .filter(|replica| replica.is_intact() && replica.get_retention().is_none());
             let stamps: BTreeSet<_> = intact
                 .filter_map(|replica| replica.record.config.as_ref())
                 .map(|config| (config.volume, config.stamp))
@@ -268,14 +273,8 @@ impl<S: Storage> ReplicaSet<S> {
     pub fn run_housekeeping(&mut self, context: &mut Context) {
         self.disk.save_witnesses();
         self.delete_expired_pending_replicas(context.now);
-        for replica in self.replicas.values() {
-            if let Some(config) = &replica.record.config
-                && context.now > replica.lease_expiry + ORPHAN_DELAY
-            {
-                context.routes.add_hint(&VolumeLocation::from(&**config), context.now);
-                context.locate_volume(config.volume);
-            }
-        }
+        self.recheck_corrupt_blocks(context);
+        self.locate_orphans(context);
     }
 
     /// Handles the storage's events, then the replies whose sync has finished. Returns whether there

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -21,11 +22,30 @@ pub(super) struct ReplicaRecord {
     pub volume: VolumeId,
     /// The replica is lost if this is no longer the id of the disk.
     pub disk: DiskId,
+    /// The boot of that disk which created the replica.
+    pub boot_number: u64,
     pub promised: Epoch,
     /// `None` while the replica is pending.
     pub config: Option<Arc<VolumeConfig>>,
     pub condition: ReplicaCondition,
     pub resync_cursor: Option<ResyncCursor>,
+    /// Includes every block that a resync has copied as corrupt, until a scrub finds it intact.
+    pub corrupt_blocks: RangeSet<u64>,
+}
+
+impl ReplicaRecord {
+    pub fn new(volume: VolumeId, history: &DiskHistory, config: Option<Arc<VolumeConfig>>) -> Self {
+        Self {
+            volume,
+            disk: history.get_disk(),
+            boot_number: history.get_boot_number(),
+            promised: Epoch::default(),
+            config,
+            condition: ReplicaCondition::Intact,
+            resync_cursor: None,
+            corrupt_blocks: RangeSet::new(),
+        }
+    }
 }
 
 /// The blocks below `next_block` are complete through `commit_index`.

@@ -19,7 +19,7 @@ pub(super) const CHUNK_BYTES: u32 = 256 << 10;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = from_millis(100);
 /// How long a learner waits for its source's corrupt blocks to be repaired. The voter that it
-/// replaces may hold their only intact copy.
+/// replaces may hold their only intact copy, and once that is replaced, reads stop waiting for it.
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Hash)]
@@ -166,6 +166,7 @@ impl Replica {
         next_block: u64,
     ) {
         self.report_corrupt_blocks(context, &runs);
+        self.record_corrupt_blocks(disk, &runs);
         let Some(resync) = &mut self.resync else { return };
         let Some(chunk) = &mut resync.chunk else { return };
         let payload_bytes: usize = runs.iter().map(BlockRun::get_payload_bytes).sum();

@@ -19,9 +19,6 @@ use crate::{
 /// The promise: a volume is writable within this time of a majority returning.
 const WRITABLE_TIMEOUT: Duration = from_millis(10_000);
 
-/// A handover, whose call is retried for 10 s, reserves the writer's role for its target for 10 s.
-const HANDOVER_TIMEOUT: Duration = from_millis(20_000);
-
 /// Ends a fault.
 enum Repair {
     Node(NodeIndex),
@@ -39,7 +36,7 @@ pub struct Summary {
     pub read_count: u64,
     pub epoch_count: u64,
     pub voter_change_count: u64,
-    /// From the return of a majority to the first write. `None` without one, or after a handover.
+    /// From the return of a majority to the first write. `None` without a majority.
     pub writable_after: Option<Duration>,
 }
 
@@ -244,19 +241,14 @@ impl Run {
         let node = self.rng.draw_item(&nodes);
         let mut client = kept.unwrap_or_else(|| self.world.add_client(node, volume));
         let start_time = self.world.get_time();
-        let has_handover =
-            self.world.history.handovers.contains_key(&self.world.get_volume(volume).id);
-        let timeout =
-            WRITABLE_TIMEOUT + if has_handover { HANDOVER_TIMEOUT } else { Duration::ZERO };
         loop {
             let request = self.world.submit(client, Access::Write, 0..8);
-            let remaining = timeout.saturating_sub(self.world.get_time() - start_time);
+            let remaining = WRITABLE_TIMEOUT.saturating_sub(self.world.get_time() - start_time);
             self.world
                 .try_run_until(remaining, |world| world.get_request(request).outcome.is_some());
             match self.world.get_request(request).outcome {
                 Some(Outcome::Written) => {
-                    self.summary.writable_after =
-                        (!has_handover).then(|| self.world.get_time() - start_time);
+                    self.summary.writable_after = Some(self.world.get_time() - start_time);
                     break;
                 }
                 Some(_) => self.world.remove_client(client),
@@ -298,15 +290,30 @@ impl Run {
             }
             self.world.check_replicas_are_identical(volume);
         }
-        // Tombstones are not replaced, so two disks that forget can take both that a quorum has.
         if let Some(volume) = self.deleted_volume
             && self.world.get_config(volume).is_deleted
-            && self.forgetful_disk_count < 2
         {
-            self.world.wait_until_replica_count(volume, 0);
+            self.check_deletion(volume);
         }
         self.check_errors();
         self.world.check_history();
+    }
+
+    /// Every replica must go. Only if no host knows of the deletion any more, which takes two disks
+    /// that forget, is the store's tombstone applied as the catalog agent would.
+    fn check_deletion(&mut self, volume: VolumeIndex) {
+        let id = self.world.get_volume(volume).id;
+        let is_known = self
+            .world
+            .list_hosts()
+            .any(|host| self.world.get_host_status(host).deleted_volumes.contains(&id));
+        if !is_known && self.forgetful_disk_count >= 2 {
+            for host in self.world.list_hosts() {
+                let result = self.world.call_host(host, HostCall::TombstoneVolume(id));
+                assert!(result.is_ok(), "the tombstone call returned {result:?}");
+            }
+        }
+        self.world.wait_until_replica_count(volume, 0);
     }
 
     /// Without faults, a controller moves at most once, to its writer's node.

@@ -224,35 +224,82 @@ fn the_acknowledgement_of_a_replica_that_is_then_lost_does_not_count() {
     });
 }
 
+/// Rolls D back past `start_count` starts that only E has witnessed, and then moves a replica to D.
+/// Returns the rule that holds E's evidence.
+fn create_replica_after_rollback(cluster: &mut Cluster, start_count: usize) -> RuleId {
+    let snapshot = cluster.take_snapshot(D).unwrap();
+    let isolation = cluster.partition(&[D], &[A, B, C]);
+    let witnessed = cluster.intercept(Action::Watch, &[D], &[E], |message| matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disk_position.is_some()));
+    for _ in 0..start_count {
+        cluster.restart(D);
+        cluster.run_for(from_millis(10));
+    }
+    connect_e_to_d(cluster);
+    cluster.wait_for_match(witnessed);
+    cluster.run_for(from_millis(10));
+    cluster.remove_rules(&isolation);
+
+    let evidence = cluster.intercept(Action::Hold, &[E], &[D], |message| {
+        matches!(message, Message::WitnessReport { .. })
+    });
+    cluster.restore_snapshot(snapshot);
+    cluster.start_node(D);
+    cluster.start_move(C, D);
+    cluster.wait_for_voters(&[A, B, D]);
+    evidence
+}
+
+fn connect_e_to_d(cluster: &mut Cluster) {
+    let call = Call::Host(cluster.get_node_id(D), HostCall::GetStatus);
+    cluster.start_call(E, call);
+}
+
+fn deliver_evidence(cluster: &mut Cluster, evidence: RuleId) {
+    connect_e_to_d(cluster);
+    cluster.wait_for_match(evidence);
+    cluster.remove_rules(&[evidence]);
+    cluster.run_for(from_millis(100));
+}
+
 #[test]
 fn late_evidence_of_a_rollback_spares_a_replica_that_was_created_after_it() {
-    run_scenario(|cluster| {
-        cluster.attach_writer(A);
-        let call_to_d = Call::Host(cluster.get_node_id(D), HostCall::GetStatus);
-        let snapshot = cluster.take_snapshot(D).unwrap();
-        let isolation = cluster.partition(&[D], &[A, B, C]);
-        let witnessed = cluster.intercept(Action::Watch, &[D], &[E], |message| matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disk_position.is_some()));
-        cluster.restart(D);
-        cluster.run_for(from_millis(10));
-        cluster.start_call(E, call_to_d.clone());
-        cluster.wait_for_match(witnessed);
-        cluster.run_for(from_millis(10));
-        cluster.remove_rules(&isolation);
-
-        let evidence = cluster.intercept(Action::Hold, &[E], &[D], |message| {
-            matches!(message, Message::WitnessReport { .. })
+    for (start_count, is_restarted) in [(1, false), (1, true), (5, true)] {
+        run_scenario(|cluster| {
+            cluster.attach_writer(A);
+            let evidence = create_replica_after_rollback(cluster, start_count);
+            if is_restarted {
+                cluster.restart(D);
+            }
+            deliver_evidence(cluster, evidence);
+            assert_eq!(cluster.get_counters(D).replicas_lost, 0);
+            cluster.restart(D);
+            assert_eq!(cluster.get_counters(D).replicas_lost, 0);
         });
+    }
+}
+
+#[test]
+fn evidence_of_an_earlier_rollback_does_not_hide_a_later_one() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let evidence = create_replica_after_rollback(cluster, 1);
+        let snapshot = cluster.take_snapshot(D).unwrap();
+        let acks = cluster.intercept(
+            Action::Watch,
+            &[D],
+            &[A],
+            match_reply!(Ack { indexes, .. } if !indexes.is_empty()),
+        );
+        cluster.write(client, X);
+        cluster.wait_for_match(acks);
+        cluster.run_for(from_millis(10));
+        let isolation = cluster.partition(&[D], &[A, B, C]);
         cluster.restore_snapshot(snapshot);
         cluster.start_node(D);
-        cluster.start_move(C, D);
-        cluster.wait_for_voters(&[A, B, D]);
-        cluster.start_call(E, call_to_d.clone());
-        cluster.wait_for_match(evidence);
-        cluster.remove_rules(&[evidence]);
-        cluster.run_for(from_millis(100));
-        assert_eq!(cluster.get_counters(D).replicas_lost, 0);
-        cluster.restart(D);
-        assert_eq!(cluster.get_counters(D).replicas_lost, 0);
+        deliver_evidence(cluster, evidence);
+        cluster.remove_rules(&isolation);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(cluster.get_counters(D).replicas_lost, 1);
     });
 }
 

@@ -8,6 +8,7 @@ mod cluster;
 mod durability;
 mod membership;
 mod reads;
+mod retention;
 mod stalls;
 mod takeover;
 mod writes;

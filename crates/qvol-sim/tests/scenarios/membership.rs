@@ -371,3 +371,24 @@ fn a_move_keeps_the_voter_with_the_only_intact_copy_until_the_block_is_repaired(
         assert_eq!(cluster.read(client, X), value);
     });
 }
+
+#[test]
+fn a_removed_replica_is_deleted_although_every_host_that_it_knows_was_wiped() {
+    for is_deleted in [false, true] {
+        let options = WorldOptions { host_count: 6, ..build_options() };
+        let mut cluster = Cluster::new(options, 16 * 4096);
+        cluster.cut_power(C);
+        for (from, to, voters) in [(C, D, [A, B, D]), (B, E, [A, D, E]), (A, F, [D, E, F])] {
+            cluster.start_move(from, to);
+            cluster.wait_for_voters(&voters);
+            cluster.run_for(from_millis(100));
+        }
+        [A, B].into_iter().for_each(|node| cluster.wipe_disk(node));
+        cluster.run_for(TIMEOUT);
+        if is_deleted {
+            cluster.call_volume(D, VOLUME, VolumeCall::Delete { force: true }).unwrap();
+        }
+        cluster.restore_all();
+        cluster.wait_until_replica_count(VOLUME, if is_deleted { 0 } else { 3 });
+    }
+}

@@ -151,6 +151,21 @@ fn a_second_writer_waits_then_fails_and_succeeds_after_a_handover() {
 }
 
 #[test]
+fn a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_majority() {
+    run_scenario(|cluster| {
+        cluster.attach_writer(F);
+        [F, A, B].into_iter().for_each(|node| cluster.cut_power(node));
+        let to = Some(cluster.get_node_id(F));
+        let handover = cluster.start_volume_call(C, VOLUME, VolumeCall::Handover { to });
+        cluster.run_for(from_millis(3000));
+        cluster.start_node(B);
+        let client = cluster.add_client(C, VOLUME);
+        assert!(cluster.time_write(client, X) < TIMEOUT);
+        assert!(cluster.wait_for_call(handover).is_ok());
+    });
+}
+
+#[test]
 fn a_handshake_waits_for_the_writes_of_a_closed_connection() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(F);

@@ -1,0 +1,103 @@
+//! A replaced voter that may hold the only intact copy of a block.
+
+use std::time::Duration;
+
+use qvol_core::Settings;
+
+use crate::cluster::*;
+
+/// Longer than a learner's wait for a repair, or the longest interval between two attempts at one.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Runs `scenario` after C, which has the only intact copy of X, has lost power and been replaced.
+/// `settle_time` is how long C runs after the write: without any, X is only in its tail.
+fn run_after_replacement(
+    settle_time: Duration,
+    scenario: impl Fn(&mut Cluster, ClientIndex, Value),
+) {
+    let settings = Settings { replace_delay: Duration::from_secs(30), ..Settings::default() };
+    run_scenario_with(WorldOptions { settings, ..build_options() }, |cluster| {
+        let client = cluster.attach_writer(A);
+        let resync = cluster.block_resync(&[B]);
+        let value = cluster.write_without(&[B], client, X);
+        cluster.run_for(settle_time);
+        assert_eq!(cluster.get_tail(cluster.get_member(C)).is_empty(), !settle_time.is_zero());
+        let outgoing = cluster.get_member(C);
+        cluster.cut_power(C);
+        cluster.run_for(from_millis(500));
+        let member = cluster.get_member(A);
+        cluster.corrupt_block(member, X);
+        cluster.remove_rules(&[resync]);
+        cluster.run_until(REPAIR_TIMEOUT * 2, |world| {
+            !world.get_config(VOLUME).has_member(outgoing.replica)
+        });
+        cluster.wait_until_healthy(VOLUME);
+        let read = cluster.start_read(client, X);
+        assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+        scenario(cluster, client, value);
+    });
+}
+
+fn wait_for_release(cluster: &mut Cluster) {
+    cluster.run_until(REPAIR_TIMEOUT, |world| world.get_config(VOLUME).retained.is_empty());
+}
+
+#[test]
+fn a_read_uses_the_intact_copy_of_a_replaced_voter_that_returns() {
+    for settle_time in [Duration::ZERO, from_millis(500)] {
+        run_after_replacement(settle_time, |cluster, client, value| {
+            cluster.start_node(C);
+            cluster.run_for(from_millis(5000));
+            assert_eq!(cluster.read(client, X), value);
+        });
+    }
+}
+
+#[test]
+fn a_replaced_voter_repairs_the_volume_without_a_read_after_further_changes() {
+    run_after_replacement(from_millis(500), |cluster, client, value| {
+        let incoming = cluster.list_voters()[2];
+        let spare = if incoming == D { E } else { D };
+        cluster.start_move(incoming, spare);
+        cluster.run_for(REPAIR_TIMEOUT);
+        assert_eq!(cluster.list_voters(), [A, B, spare]);
+        [A, B, spare, C].into_iter().for_each(|node| cluster.restart(node));
+        wait_for_release(cluster);
+        cluster.cut_power(C);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn a_replaced_voter_is_kept_until_the_repair_is_durable() {
+    run_after_replacement(from_millis(500), |cluster, client, value| {
+        let incoming = cluster.list_voters()[2];
+        let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair(_)));
+        cluster.start_node(C);
+        cluster.run_until(REPAIR_TIMEOUT, |world| !world.get_matches(repairs).is_empty());
+        cluster.set_disk_stalled(incoming, true);
+        cluster.remove_rules(&[repairs]);
+        cluster.run_for(TIMEOUT);
+        assert_eq!(cluster.list_replicas(VOLUME, C).len(), 1);
+        cluster.restore_node(incoming);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn a_replaced_voter_is_released_when_the_block_is_overwritten() {
+    run_after_replacement(from_millis(500), |cluster, client, _| {
+        cluster.write(client, X);
+        wait_for_release(cluster);
+    });
+}
+
+#[test]
+fn a_replaced_voter_is_released_when_its_disk_is_wiped() {
+    run_after_replacement(from_millis(500), |cluster, client, _| {
+        cluster.wipe_disk(C);
+        cluster.start_node(C);
+        wait_for_release(cluster);
+        cluster.write(client, X);
+    });
+}

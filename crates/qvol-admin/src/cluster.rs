@@ -26,6 +26,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A survey outlasts [`STATUS_TIMEOUT`] while answers arrive at most this far apart: the delay is
 /// then this node's own, such as a TLS handshake with each of hundreds of hosts.
 const SURVEY_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Once nine hosts in ten have answered, the rest are probably down. To end by this time, the survey
+/// shortens its idle timeout as far as [`MIN_IDLE_TIMEOUT`].
+const TARGET_SURVEY_DURATION: Duration = Duration::from_millis(1600);
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_SURVEY_DURATION: Duration = Duration::from_secs(4);
 /// Covers a read of the store, and the time that hosts have to contradict it.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(900);
@@ -71,11 +75,16 @@ impl Cluster {
     }
 
     pub async fn get_host_status(&self, node: NodeId) -> Option<HostStatus> {
-        self.get_host_status_within(node, STATUS_TIMEOUT).await
+        self.request_status(node, HostCall::GetStatus, STATUS_TIMEOUT).await
     }
 
-    async fn get_host_status_within(&self, node: NodeId, timeout: Duration) -> Option<HostStatus> {
-        match self.call(Call::Host(node, HostCall::GetStatus), timeout).await {
+    async fn request_status(
+        &self,
+        node: NodeId,
+        call: HostCall,
+        timeout: Duration,
+    ) -> Option<HostStatus> {
+        match self.call(Call::Host(node, call), timeout).await {
             Ok(Reply::Host(status)) => Some(*status),
             _ => None,
         }
@@ -88,17 +97,25 @@ impl Cluster {
         Ok(self.survey_hosts(catalog, &nodes).await)
     }
 
+    /// The configs in the answers have no events.
     pub async fn survey_hosts(&self, catalog: CatalogSnapshot, nodes: &[NodeId]) -> Survey {
         let _permit = self.survey_permits.acquire().await;
         let mut pending = FuturesUnordered::from_iter(nodes.iter().map(|&node| async move {
-            (node, self.get_host_status_within(node, MAX_SURVEY_DURATION).await)
+            (node, self.request_status(node, HostCall::GetBriefStatus, MAX_SURVEY_DURATION).await)
         }));
         let mut answers = BTreeMap::new();
-        let mut deadline = Instant::now() + STATUS_TIMEOUT;
+        let start = Instant::now();
+        let mut deadline = start + STATUS_TIMEOUT;
         while let Ok(Some((node, status))) = timeout_at(deadline, pending.next()).await {
             if let Some(status) = status {
                 answers.insert(node, status);
-                deadline = deadline.max(Instant::now() + SURVEY_IDLE_TIMEOUT);
+                let now = Instant::now();
+                let mut idle_deadline = now + SURVEY_IDLE_TIMEOUT;
+                if pending.len() * 10 <= nodes.len() {
+                    let target = (start + TARGET_SURVEY_DURATION).max(now + MIN_IDLE_TIMEOUT);
+                    idle_deadline = idle_deadline.min(target);
+                }
+                deadline = idle_deadline.max(start + STATUS_TIMEOUT);
             }
         }
         Survey { catalog, answers }
@@ -152,7 +169,12 @@ impl Cluster {
         if !survey.find_volume(name).is_ok_and(|volume| volume.config.is_some()) {
             let other_nodes = catalog.hosts.keys().filter(|node| !asked_nodes.contains(node));
             let other_nodes: Vec<NodeId> = other_nodes.copied().collect();
-            survey.answers.extend(self.survey_hosts(catalog, &other_nodes).await.answers);
+            survey.answers.extend(self.survey_hosts(catalog.clone(), &other_nodes).await.answers);
+            // Only its own hosts' full answers have the volume's events.
+            let nodes = survey.find_volume(name)?.location.nodes;
+            let nodes = nodes.into_iter().filter(|node| survey.answers.contains_key(node));
+            let (full, _) = self.survey_volume(catalog, name, &Vec::from_iter(nodes)).await;
+            survey.answers.extend(full.answers);
         }
         let volume = survey.find_volume(name)?;
         Ok((survey, volume))

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use qvol_core::{
     HostStatus, Member, NodeId, ReplicaCondition, VolumeConfig, VolumeId, VolumeLocation,
-    compute_checksum,
+    compute_name_hash,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -224,13 +224,13 @@ pub enum Action {
     },
 }
 
-/// A new volume's id has 24 bits of its name's hash, 26 of its intent's id and 14 of its attempt.
-const NAME_MASK: u64 = !0 << 40;
+/// A new volume's id has its name's hash, then 26 bits of its intent's id and 14 of its attempt.
+const NAME_MASK: u64 = !0 << VolumeId::NAME_HASH_SHIFT;
 const ATTEMPT_MASK: u64 = (1 << 14) - 1;
 
 /// The ids that new volumes called `name` get. A pending replica has no name but this.
 pub(crate) fn get_name_range(name: &str) -> RangeInclusive<VolumeId> {
-    let prefix = (u64::from(compute_checksum(name.as_bytes())) << 32) & NAME_MASK;
+    let prefix = u64::from(compute_name_hash(name)) << VolumeId::NAME_HASH_SHIFT;
     VolumeId(prefix)..=VolumeId(prefix | !NAME_MASK)
 }
 

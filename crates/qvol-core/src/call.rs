@@ -2,7 +2,7 @@
 //!
 //! Every call is idempotent. The node retransmits it until it is answered or its timeout passes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,11 @@ pub enum Call {
 pub enum HostCall {
     /// Returns [`Reply::Host`].
     GetStatus,
+    /// Returns [`Reply::Host`], whose configs have no `events` and no `epoch_history`. Those are
+    /// most of the bytes, and a survey of all hosts needs neither.
+    GetBriefStatus,
+    /// Returns [`Reply::Replicas`]: those whose [`crate::compute_name_hash`] is one of these.
+    FindReplicas(Arc<[u32]>),
     /// Makes a pending replica, or finds the one already pending for `volume`, if the host is not
     /// draining and has `required_bytes` free. Returns [`Reply::Replica`]. A pending replica that
     /// no config names within an hour is deleted.
@@ -99,6 +104,8 @@ pub enum Reply {
     NameQueries(Vec<NameQuery>),
     Host(Box<HostStatus>),
     Replica(ReplicaId),
+    /// The name's hash and the volume of each.
+    Replicas(Vec<(u32, VolumeId)>),
     Volume(Box<VolumeStatus>),
 }
 

@@ -36,6 +36,20 @@ impl HostInfo {
     }
 }
 
+/// Returns the 24 bits with which the id of a new volume called `name` starts.
+pub fn compute_name_hash(name: &str) -> u32 {
+    crate::compute_checksum(name.as_bytes()) >> (VolumeId::NAME_HASH_SHIFT - u32::BITS)
+}
+
+impl VolumeId {
+    pub const NAME_HASH_SHIFT: u32 = 40;
+
+    /// A pending replica has no name but this.
+    pub(crate) fn get_name_hash(self) -> u32 {
+        (self.0 >> Self::NAME_HASH_SHIFT) as u32
+    }
+}
+
 /// Where to start looking for a volume.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeLocation {

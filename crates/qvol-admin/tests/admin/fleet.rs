@@ -142,7 +142,11 @@ impl Fleet {
     /// Returns the calls to hosts that change something.
     pub fn list_changes(&self) -> Vec<(NodeId, HostCall)> {
         let changes = self.calls.iter().filter_map(|call| match call {
-            Call::Host(node, call) if *call != HostCall::GetStatus => Some((*node, call.clone())),
+            Call::Host(node, call)
+                if !matches!(call, HostCall::GetStatus | HostCall::GetBriefStatus) =>
+            {
+                Some((*node, call.clone()))
+            }
             _ => None,
         });
         changes.collect()
@@ -152,7 +156,7 @@ impl Fleet {
         match call {
             Call::Host(node, _) if self.silent_hosts.contains(node) => None,
             _ if self.silent_hosts.contains(&get_node_id(0)) => None,
-            Call::Host(node, HostCall::GetStatus) => {
+            Call::Host(node, HostCall::GetStatus | HostCall::GetBriefStatus) => {
                 Some(Reply::Host(self.hosts[node].clone().into()))
             }
             Call::GetCatalog => Some(Reply::Catalog(CatalogSnapshot {

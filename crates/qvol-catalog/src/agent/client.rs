@@ -26,7 +26,10 @@ const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the wait for the local catalog to show a change that is already complete.
 const FINAL_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_CONCURRENT_CREATE_COUNT: usize = 256;
+/// Each round of creates asks every host once, so a larger fleet gets larger rounds.
+const CONCURRENT_CREATES_PER_HOST: usize = 2;
+const MIN_CONCURRENT_CREATE_COUNT: usize = 256;
+const MAX_CONCURRENT_CREATE_COUNT: usize = 2048;
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 struct Request<'a> {
@@ -215,8 +218,9 @@ impl Request<'_> {
         let create =
             async |(index, spec)| (index, self.create_volume(spec, placement_deadline).await);
         let creates = stream::iter(specs.into_iter().enumerate()).map(create);
-        let mut results: Vec<_> =
-            creates.buffer_unordered(MAX_CONCURRENT_CREATE_COUNT).collect().await;
+        let concurrency = (self.context.sync.borrow().host_count * CONCURRENT_CREATES_PER_HOST)
+            .clamp(MIN_CONCURRENT_CREATE_COUNT, MAX_CONCURRENT_CREATE_COUNT);
+        let mut results: Vec<_> = creates.buffer_unordered(concurrency).collect().await;
         results.sort_by_key(|(index, _)| *index);
         results.into_iter().map(|(_, result)| result).collect()
     }

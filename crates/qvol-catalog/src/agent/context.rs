@@ -8,7 +8,10 @@ use qvol_core::{
     VolumeLocation, VolumeStatus,
 };
 
-use super::{commit::CommitQueue, intent::Progress, io::Io, survey::Survey, sync::SyncState};
+use super::{
+    commit::CommitQueue, intent::Progress, io::Io, probe::ProbeQueue, survey::Survey,
+    sync::SyncState,
+};
 use crate::{
     Entry, Revision, StoreError, StoreRequest,
     records::{Action, Intent},
@@ -40,6 +43,7 @@ pub(super) struct Context {
     pub sync_lock: Mutex<()>,
     pub survey: RefCell<Survey>,
     pub survey_lock: Mutex<()>,
+    pub probes: RefCell<ProbeQueue>,
     pub commits: RefCell<CommitQueue>,
     /// By intent id: those that this agent drives or, as the reconciler, has seen.
     pub intents: RefCell<BTreeMap<u64, Progress>>,
@@ -55,6 +59,7 @@ impl Context {
             sync_lock: Mutex::new(()),
             survey: RefCell::default(),
             survey_lock: Mutex::new(()),
+            probes: RefCell::default(),
             commits: RefCell::default(),
             intents: RefCell::default(),
             spawner,
@@ -117,7 +122,7 @@ impl Context {
     }
 
     pub async fn get_host_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {
-        match self.call_host(node, HostCall::GetStatus).await? {
+        match self.call_host(node, HostCall::GetBriefStatus).await? {
             Reply::Host(status) => Ok(status),
             _ => Err(build_reply_error()),
         }

@@ -13,6 +13,7 @@ use super::{
         Outcome, is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome,
     },
     io::Backoff,
+    probe::is_sole_holder,
     survey::survey_hosts,
     volume::finish_intent,
 };
@@ -163,12 +164,18 @@ fn discard_pending_replicas(context: &Rc<Context>, volume: VolumeId, nodes: Vec<
 /// Returns another volume that has `name`. `None` means that `volume` may be activated.
 ///
 /// A restore lets two intents for one name pass the store's guards. Each makes its pending replicas
-/// before this survey, so at least one sees the other, and waits for it or discards it.
+/// before it asks the hosts, so at least one sees the other, and waits for it or discards it.
 async fn find_rival_volume(
     context: &Rc<Context>,
     name: &str,
     volume: VolumeId,
 ) -> Result<Option<VolumeRecord>, Failure> {
+    if is_sole_holder(context, name, volume).await
+        && context.sync.borrow().is_repaired
+        && context.survey.borrow().volumes.find_volumes(name).next().is_none()
+    {
+        return Ok(None);
+    }
     survey_hosts(context, Duration::ZERO).await?;
     if context.survey.borrow().volumes.find_volumes(name).any(|record| record.volume == volume) {
         return Ok(None);

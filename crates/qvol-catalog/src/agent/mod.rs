@@ -13,6 +13,7 @@ mod intent;
 mod io;
 mod leftovers;
 mod names;
+mod probe;
 mod reconciler;
 mod reporter;
 mod survey;

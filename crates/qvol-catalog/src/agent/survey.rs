@@ -20,7 +20,7 @@ use crate::records::{HostReport, VolumeRecord};
 /// Bounds the memory that replies take.
 const MAX_CONCURRENT_CALL_COUNT: usize = 128;
 /// After this long, a survey stops waiting for its last few hosts.
-const STRAGGLER_DELAY: Duration = Duration::from_millis(300);
+pub(super) const STRAGGLER_DELAY: Duration = Duration::from_millis(300);
 /// A node that has swapped its placement into an intent activates it within a store timeout and a
 /// call timeout, or reads the intent again.
 const ACTIVATION_WINDOW: Duration = STORE_TIMEOUT.saturating_add(CALL_TIMEOUT);
@@ -207,6 +207,10 @@ impl Survey {
         hosts.filter(|host| !host.is_draining).map(|host| host.name.clone()).collect()
     }
 
+    pub fn is_unreachable(&self, node: NodeId) -> bool {
+        self.hosts.get(&node).is_some_and(|host| host.reachability == Reachability::Unreachable)
+    }
+
     /// Excludes `node` from placement until it answers a survey again.
     pub fn exclude_host(&mut self, node: NodeId) {
         if let Some(observation) = self.hosts.get_mut(&node) {
@@ -301,6 +305,10 @@ impl Survey {
     }
 }
 
+pub(super) fn get_max_straggler_count(host_count: usize) -> usize {
+    (host_count / 50).max(REPLICA_COUNT - 1)
+}
+
 /// Asks all hosts for their status, unless that was done within `max_age`. Hosts that were
 /// unreachable are asked too, but not waited for.
 pub(super) async fn survey_hosts(context: &Rc<Context>, max_age: Duration) -> Result<(), Failure> {
@@ -319,7 +327,7 @@ pub(super) async fn survey_hosts(context: &Rc<Context>, max_age: Duration) -> Re
         let hosts = context.get_local_catalog().await?.hosts;
         let generation = start_calls(context, hosts.values());
         let start = io.get_time();
-        let max_straggler_count = (hosts.len() / 50).max(REPLICA_COUNT - 1);
+        let max_straggler_count = get_max_straggler_count(hosts.len());
         loop {
             io.sleep(Duration::from_millis(2)).await;
             let mut survey = context.survey.borrow_mut();

@@ -61,7 +61,7 @@ pub(super) struct SyncState {
     pub leader: Option<Entry>,
     pub host_name: String,
     identity_value: Option<String>,
-    host_count: usize,
+    pub host_count: usize,
     /// `None` until the first full sync of `history`.
     cursor: Option<Cursor>,
     /// When polling starts the first full sync of `history`. Chosen once that is possible.

@@ -1,11 +1,11 @@
 //! Carries administrative calls to their target, and answers those addressed to this host.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use super::{Node, lookup::Waiter};
 use crate::{
-    Call, CallError, CallResult, Epoch, Event, HostCall, HostStatus, Message, NodeId, Reply,
-    Storage, VolumeId, timing::RETRANSMIT_INTERVAL,
+    Call, CallError, CallResult, Epoch, Event, HostCall, HostStatus, Message, NodeId,
+    ReplicaStatus, Reply, Storage, VolumeId, compute_name_hash, timing::RETRANSMIT_INTERVAL,
 };
 
 const MAX_CALL_COUNT: usize = 1 << 15;
@@ -127,11 +127,7 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn answer_host_call(&mut self, from: NodeId, token: u64, call: HostCall) {
-        if call == HostCall::GetStatus {
-            let result = self
-                .build_status()
-                .map(|status| Reply::Host(Box::new(status)))
-                .ok_or(CallError::NotFound);
+        if let Some(result) = self.answer_host_query(&call) {
             return self.context.send(from, Message::CallReply { token, result });
         }
         if let HostCall::TombstoneVolume(volume) = call {
@@ -139,6 +135,25 @@ impl<S: Storage> Node<S> {
         }
         let result = self.replicas.handle_call(&mut self.context, call);
         self.replicas.send_after_sync(&self.context, from, Message::CallReply { token, result });
+    }
+
+    /// Returns `None` if `call` changes something, and so has to wait for the disk.
+    fn answer_host_query(&self, call: &HostCall) -> Option<CallResult> {
+        let status = match call {
+            HostCall::GetStatus => self.build_status(),
+            HostCall::GetBriefStatus => self.build_status().map(remove_histories),
+            HostCall::FindReplicas(name_hashes) => {
+                let replicas = self.replicas.list_statuses(&self.context).into_iter();
+                let replicas = replicas.map(|ReplicaStatus { config, volume, .. }| {
+                    let name_hash = config.map(|config| compute_name_hash(&config.name));
+                    (name_hash.unwrap_or(volume.get_name_hash()), volume)
+                });
+                let matches = replicas.filter(|(name_hash, _)| name_hashes.contains(name_hash));
+                return Some(Ok(Reply::Replicas(matches.collect())));
+            }
+            _ => return None,
+        };
+        Some(status.map(|status| Reply::Host(Box::new(status))).ok_or(CallError::NotFound))
     }
 
     fn build_status(&self) -> Option<HostStatus> {
@@ -160,4 +175,14 @@ impl<S: Storage> Node<S> {
             counters: context.counters.clone(),
         })
     }
+}
+
+fn remove_histories(mut status: HostStatus) -> HostStatus {
+    let replica_configs = status.replicas.iter_mut().filter_map(|replica| replica.config.as_mut());
+    for config in replica_configs.chain(status.volumes.iter_mut().map(|volume| &mut volume.config))
+    {
+        let config = Arc::make_mut(config);
+        (config.events, config.epoch_history) = Default::default();
+    }
+    status
 }

@@ -31,7 +31,9 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub fn handle_call(&mut self, context: &mut Context, call: HostCall) -> CallResult {
         match call {
-            HostCall::GetStatus => return Err(CallError::NotFound),
+            HostCall::GetStatus | HostCall::GetBriefStatus | HostCall::FindReplicas(_) => {
+                return Err(CallError::NotFound);
+            }
             HostCall::CreateReplica { volume, required_bytes } => {
                 let result = self.create_replica(context, volume, required_bytes);
                 return result.map(Reply::Replica).map_err(CallError::Refused);

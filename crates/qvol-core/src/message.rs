@@ -170,6 +170,8 @@ pub enum ReplicaRequest {
 pub struct Lease {
     /// The controller hears a quorum, and commits if anything is pending.
     pub has_progress: bool,
+    /// The next lease comes up to two seconds later, unless [`ReplicaReply::NeedsLease`] asks for it.
+    pub is_idle: bool,
     pub commit_index: LogIndex,
     pub resync: Option<ResyncOrder>,
 }
@@ -198,6 +200,8 @@ pub enum ReplicaReply {
         disk_position: DiskPosition,
     },
     Report(ReplicaReport),
+    /// The replica has cut an idle lease to the usual length.
+    NeedsLease,
     Confirmed {
         round: u64,
     },
@@ -336,7 +340,7 @@ impl Message {
                 | Reply::QueryResult { result: QueryResult::Changes { .. }, .. },
             ) => Channel::Resync,
             Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
-            | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_))
+            | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_) | Reply::NeedsLease)
             | Self::ToController(_, FrontendMessage::Report(_))
             | Self::ToFrontend(_, ControllerMessage::Status(_)) => Channel::Control,
             Self::ToReplica(..)

@@ -7,8 +7,8 @@ use std::{
 
 use crate::NodeId;
 
-/// Heartbeats come once a second.
-const DOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Heartbeats come once a second, or every two seconds from an idle host.
+const DOWN_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Hash)]
 struct Peer {

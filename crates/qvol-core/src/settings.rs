@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+use crate::timing::IDLE_LEASE_INTERVAL;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Settings {
     /// A controller that reports no progress for this long is replaced.
@@ -30,6 +32,12 @@ impl Default for Settings {
             scrub_rate: ByteSize::mib(4),
             resync: ResyncLimits::default(),
         }
+    }
+}
+
+impl Settings {
+    pub(crate) fn get_lease_duration(&self, is_idle: bool) -> Duration {
+        self.failure_timeout + if is_idle { IDLE_LEASE_INTERVAL } else { Duration::ZERO }
     }
 }
 

@@ -7,7 +7,7 @@ use rangemap::RangeSet;
 use crate::{
     Entry, LogIndex, Member, MemberState, ReplicaReport, Stamp,
     context::Context,
-    timing::{Backoff, from_millis},
+    timing::{Backoff, IDLE_LEASE_INTERVAL, from_millis},
 };
 
 /// Twice what can be uncommitted, so only a member that lags behind the quorum fills its window.
@@ -31,6 +31,8 @@ pub(super) struct Follower {
     pub config_backoff: Backoff,
     /// The last reply that accepted this epoch.
     pub heard_at: Option<Duration>,
+    /// The member gets idle leases, and so answers less often.
+    pub is_idle: bool,
     pub report: Option<ReplicaReport>,
     pub is_lost: bool,
     /// Since when the member has refused this epoch for a higher promise.
@@ -59,6 +61,7 @@ impl Follower {
             stamp: Stamp::default(),
             config_backoff: Backoff::default(),
             heard_at: None,
+            is_idle: false,
             report: None,
             is_lost: false,
             refused_since: None,
@@ -75,11 +78,17 @@ impl Follower {
     }
 
     pub fn is_reachable(&self, context: &Context) -> bool {
+        let timeout = context.settings.get_lease_duration(self.is_idle);
         !self.is_lost
             && self.refused_since.is_none()
-            && self
-                .heard_at
-                .is_some_and(|at| context.get_elapsed(at) < context.settings.failure_timeout)
+            && self.heard_at.is_some_and(|at| context.get_elapsed(at) < timeout)
+    }
+
+    /// Does not count the time in which no answer was due as silence.
+    pub fn end_idle(&mut self, now: Duration) {
+        if std::mem::take(&mut self.is_idle) {
+            self.heard_at = self.heard_at.map(|at| now.min(at + IDLE_LEASE_INTERVAL));
+        }
     }
 
     pub fn is_full(&self) -> bool {

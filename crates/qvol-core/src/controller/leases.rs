@@ -26,6 +26,7 @@ impl Controller {
         let first_in_flight = follower.get_first_in_flight().map(|(index, _)| index);
         let lease = Lease {
             has_progress: self.has_progress(context),
+            is_idle: follower.is_idle,
             commit_index: self
                 .commit_index
                 .min(first_in_flight.map_or(u64::MAX, |index| index - 1)),

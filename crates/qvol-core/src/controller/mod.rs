@@ -3,6 +3,7 @@
 mod calls;
 mod confirmations;
 mod follower;
+mod idle;
 mod leases;
 mod membership;
 mod merge;
@@ -66,6 +67,8 @@ pub(crate) struct Controller {
 
     previous_epoch: Epoch,
     started_at: Duration,
+    /// When the volume last had work, or a reason for frequent leases.
+    active_at: Duration,
     progress_since: Duration,
     quorum_heard_at: Duration,
     /// The volume's state, and since when it has held.
@@ -98,6 +101,7 @@ impl Controller {
             calls: Vec::new(),
             previous_epoch,
             started_at: now,
+            active_at: now,
             progress_since: now,
             quorum_heard_at: now,
             state: (VolumeState::Unavailable, now),
@@ -224,6 +228,10 @@ impl Controller {
                 self.handle_query_result(context, index, token, is_complete, result);
             }
             ReplicaReply::Corrupt(blocks) => self.handle_corruption(context, member, blocks),
+            ReplicaReply::NeedsLease => {
+                self.record_activity(context.now);
+                self.send_lease(context, index);
+            }
             ReplicaReply::NeedsConfig => {
                 follower.rewind(self.commit_index);
                 self.retransmit_config(context);
@@ -243,6 +251,9 @@ impl Controller {
         let indexes =
             (0..self.followers.len()).filter(|index| self.followers[*index].member.node == node);
         for index in indexes.collect::<Vec<_>>() {
+            if channel == Channel::Control {
+                self.record_activity(context.now);
+            }
             match (channel, is_up) {
                 (Channel::Data, false) => {
                     self.followers[index].rewind(self.commit_index);
@@ -302,7 +313,10 @@ impl Controller {
             self.advance_membership(context);
             self.advance_calls(context);
         }
-        context.needs_fast_tick |= self.is_busy();
+        if self.is_busy() {
+            context.needs_fast_tick = true;
+            self.record_activity(context.now);
+        }
     }
 
     fn is_busy(&self) -> bool {

@@ -88,6 +88,10 @@ impl Controller {
         self.sessions.contains_key(&attachment)
     }
 
+    pub(super) fn has_remote_session(&self, context: &Context) -> bool {
+        self.list_open_sessions().any(|session| session.attachment.frontend != context.id)
+    }
+
     fn list_open_sessions(&self) -> impl Iterator<Item = &Session> {
         self.sessions.values().filter(|session| session.is_open)
     }

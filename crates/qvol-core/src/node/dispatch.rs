@@ -49,7 +49,10 @@ impl<S: Storage> Node<S> {
             Message::GetCatalog { host_digest, volume_digest } => {
                 self.answer_catalog_request(from, host_digest, volume_digest)
             }
-            Message::Locate(volume) => self.send_location(from, volume),
+            Message::Locate(volume) => {
+                self.replicas.shorten_idle_lease(context, volume);
+                self.send_location(from, volume);
+            }
             Message::FindName { name, token } => self.answer_name_query(from, name, token),
             Message::FindStoredName { name, token } => {
                 self.enqueue_store_query(NameQuery { from, name, token })

@@ -3,10 +3,14 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use super::Node;
-use crate::{CatalogSnapshot, Heartbeat, Message, NodeId, Storage, timing::LEASE_INTERVAL};
+use crate::{
+    CatalogSnapshot, DiskPosition, Heartbeat, Message, NodeId, Storage,
+    timing::{IDLE_LEASE_INTERVAL, IDLE_LEASE_ROUNDS, LEASE_INTERVAL},
+};
 
-/// Each peer gets a heartbeat in one of this many lease rounds, so once a second.
-pub(super) const HEARTBEAT_ROUNDS: u64 = 4;
+/// Each peer gets a heartbeat in one of this many lease rounds, so once a second. A host with no
+/// news sends one only with the idle leases.
+pub(super) const HEARTBEAT_ROUNDS: u32 = 4;
 /// A node with fewer peers than this may not hear of changes through them, so it also asks strangers.
 const MIN_PEER_COUNT: usize = 4;
 const STRANGER_INTERVAL: Duration = Duration::from_secs(2);
@@ -19,6 +23,14 @@ pub(super) struct Gossip {
     /// The last host table pulled. Its owner may simply be behind, so it is not pulled again.
     pulled_digest: u64,
     stranger_asked_at: Duration,
+    /// The disk position and host digest that heartbeats carry, and when either last changed.
+    news: (Option<DiskPosition>, u64),
+    news_at: Duration,
+}
+
+/// Spreads the peers over `round_count` rounds. Messages of one round to one peer share a packet.
+pub(super) fn is_turn_of(node: NodeId, round: u64, round_count: u32) -> bool {
+    node.0 % u64::from(round_count) == round % u64::from(round_count)
 }
 
 impl<S: Storage> Node<S> {
@@ -33,9 +45,13 @@ impl<S: Storage> Node<S> {
             members.map(|member| member.node).chain(self.replicas.list_peers()).collect();
         peers.remove(&context.id);
         context.peers.set_nodes(&peers, context.now);
-        for node in
-            peers.iter().filter(|node| node.0 % HEARTBEAT_ROUNDS == round % HEARTBEAT_ROUNDS)
-        {
+        let news = (self.replicas.get_published_position(), context.directory.get_host_digest());
+        if std::mem::replace(&mut self.gossip.news, news) != news {
+            self.gossip.news_at = context.now;
+        }
+        let has_news = context.get_elapsed(self.gossip.news_at) < IDLE_LEASE_INTERVAL;
+        let round_count = if has_news { HEARTBEAT_ROUNDS } else { IDLE_LEASE_ROUNDS };
+        for node in peers.iter().filter(|node| is_turn_of(**node, round, round_count)) {
             self.replicas.send_heartbeat(context, *node);
         }
         if peers.len() < MIN_PEER_COUNT

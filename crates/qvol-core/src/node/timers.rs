@@ -2,11 +2,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::{Node, gossip::HEARTBEAT_ROUNDS};
+use super::{
+    Node,
+    gossip::{HEARTBEAT_ROUNDS, is_turn_of},
+};
 use crate::{
     Epoch, Message, Storage, VolumeConfig, VolumeId,
     takeover::Candidate,
-    timing::{FAST_TICK, LEASE_INTERVAL, SLOW_TICK},
+    timing::{FAST_TICK, IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
 };
 
 /// Invitations come from frontends, so their number needs a bound.
@@ -61,16 +64,21 @@ impl<S: Storage> Node<S> {
         self.advance_calls(None);
         self.run_elections();
         if is_lease_due {
-            self.timers.next_lease_at = now + LEASE_INTERVAL;
+            // A late round does not delay the next, or the delays would add up in an idle lease.
+            self.timers.next_lease_at =
+                (self.timers.next_lease_at + LEASE_INTERVAL).max(now + SLOW_TICK);
             self.timers.lease_round += 1;
             self.run_lease_round(self.timers.lease_round);
         }
     }
 
     fn run_lease_round(&mut self, round: u64) {
-        self.controllers.values().for_each(|controller| controller.send_leases(&mut self.context));
+        for controller in self.controllers.values_mut() {
+            controller
+                .renew_leases(&mut self.context, |node| is_turn_of(node, round, IDLE_LEASE_ROUNDS));
+        }
         self.send_heartbeats(round);
-        if round.is_multiple_of(HEARTBEAT_ROUNDS) {
+        if round.is_multiple_of(HEARTBEAT_ROUNDS.into()) {
             self.replicas.run_housekeeping(&mut self.context);
             self.context.routes.remove_idle(self.context.now);
         }

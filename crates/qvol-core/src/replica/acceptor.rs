@@ -347,7 +347,7 @@ impl Replica {
     ) -> ReplicaReply {
         if lease.has_progress {
             self.has_served = true;
-            self.extend_lease(context);
+            self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
         }
         disk.storage.commit_entries(self.id, lease.commit_index);
         self.follow_resync_order(context, disk, lease);

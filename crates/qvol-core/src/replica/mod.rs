@@ -4,6 +4,7 @@ mod acceptor;
 mod admission;
 mod disk;
 mod gate;
+mod leases;
 mod lifecycle;
 mod records;
 mod resync;
@@ -27,9 +28,9 @@ use self::{
     throttle::Throttle,
 };
 use crate::{
-    BlockRun, DiskHistory, DiskId, Epoch, Location, Message, NodeId, QueryResult, RecordKey,
-    ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest, ReplicaStatus,
-    Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
+    BlockRun, DiskHistory, DiskId, DiskPosition, Epoch, Location, Message, NodeId, QueryResult,
+    RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest,
+    ReplicaStatus, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
     context::Context,
     timing::{LEASE_INTERVAL, SLOW_TICK},
     witness::Witnesses,
@@ -132,6 +133,10 @@ impl<S: Storage> ReplicaSet<S> {
         self.disk.storage
     }
 
+    pub fn get_published_position(&self) -> Option<DiskPosition> {
+        self.disk.get_published_position()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.disk.record.is_draining
     }
@@ -219,6 +224,9 @@ impl<S: Storage> ReplicaSet<S> {
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) {
+        if matches!(request, ReplicaRequest::PreVote { .. }) {
+            self.shorten_idle_lease(context, address.volume);
+        }
         let is_append = matches!(request, ReplicaRequest::Append { .. });
         let reply = match self.replicas.get_mut(&address.replica) {
             Some(replica) if replica.is_intact() && replica.record.volume == address.volume => {

@@ -6,6 +6,7 @@
 #[macro_use]
 mod cluster;
 mod durability;
+mod idle;
 mod membership;
 mod reads;
 mod retention;

@@ -8,6 +8,7 @@ that is not writable within the promised 10 s, or a store that stays out of date
 import base64
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -266,14 +267,20 @@ def main() -> int:
     parser = build_parser(__doc__)
     parser.add_argument("--nodes", type=int, default=600, help="node processes")
     parser.add_argument("--volumes-per-node", type=int, default=15, help="guest disks")
+    parser.add_argument("--log-directory", type=Path, help="where to keep node logs")
     arguments = parser.parse_args()
     program = (arguments.qvol.resolve(),)
-    return run_scenario(
-        arguments.directory,
-        lambda directory: run_storm(
-            Cluster(directory, program), arguments.nodes, arguments.volumes_per_node
-        ),
-    )
+
+    def run_in_directory(directory: Path) -> None:
+        cluster = Cluster(directory, program)
+        try:
+            run_storm(cluster, arguments.nodes, arguments.volumes_per_node)
+        finally:
+            logs = directory / "logs"
+            if arguments.log_directory and logs.exists():
+                shutil.copytree(logs, arguments.log_directory, dirs_exist_ok=True)
+
+    return run_scenario(arguments.directory, run_in_directory)
 
 
 if __name__ == "__main__":

@@ -350,8 +350,11 @@ impl Controller {
             self.progress_since = context.now;
         }
         if state != self.state.0 {
+            // After a handover the members refuse this controller, and serve its successor.
+            let is_superseded =
+                self.followers.iter().any(|follower| follower.refused_since.is_some());
             match state {
-                VolumeState::Unavailable => {
+                VolumeState::Unavailable if !is_superseded => {
                     tracing::warn!(volume = self.config.name, "requests block: no quorum commits")
                 }
                 _ => tracing::debug!(volume = self.config.name, ?state, "state changed"),

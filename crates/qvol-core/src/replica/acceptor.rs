@@ -17,6 +17,9 @@ use crate::{
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
 const RANK_DELAY: Duration = from_millis(150);
 const MAX_ELECTION_JITTER: Duration = from_millis(50);
+/// How long after its lease a replica on a slow disk still favors a controller that it hears. That disk
+/// may be why commits are late, and a successor would only wait for it again.
+const SLOW_VOTE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Replica {
@@ -24,6 +27,8 @@ pub(super) struct Replica {
     pub record: ReplicaRecord,
     /// Until then, pre-votes are refused in favor of the promised epoch.
     pub lease_expiry: Duration,
+    /// Until then, the promised epoch's controller counts as running, with or without progress.
+    pub contact_expiry: Duration,
     /// The controller of the adopted config has reported progress since the last promise.
     pub has_served: bool,
     /// How long after `lease_expiry` this replica's node becomes a candidate.
@@ -44,6 +49,7 @@ impl Replica {
             id,
             record,
             lease_expiry: now,
+            contact_expiry: now,
             has_served: false,
             election_delay: Duration::ZERO,
             is_promise_pending: false,
@@ -116,7 +122,9 @@ impl Replica {
         if let Some(config) = &self.record.config {
             if let ReplicaRequest::PreVote { handover_from } = request {
                 let is_free = !self.has_lease(context.now) || handover_from == Some(promised);
-                let is_granted = is_free && !disk.is_stalled(context);
+                let is_deferring = disk.is_slow(context)
+                    && context.now < self.contact_expiry.min(self.lease_expiry + SLOW_VOTE_DELAY);
+                let is_granted = is_free && !is_deferring;
                 return Some(ReplicaReply::PreVote {
                     is_granted,
                     promised,
@@ -130,6 +138,9 @@ impl Replica {
             }
         }
         let is_adopted = self.record.config.as_ref().is_some_and(|own| own.stamp.epoch == epoch);
+        if is_adopted && matches!(request, ReplicaRequest::Lease(_)) {
+            self.contact_expiry = context.now + context.settings.failure_timeout;
+        }
         match request {
             // A pending replica has no vote.
             ReplicaRequest::PreVote { .. } => {}
@@ -242,7 +253,7 @@ impl Replica {
         if is_fresh {
             let action = AfterSync::Promise { replica: self.id, to: from, message };
             self.is_promise_pending = disk.run_after_sync(context, action);
-        } else if !disk.is_stalled(context) {
+        } else {
             disk.run_after_sync(context, AfterSync::Send { to: from, message });
         }
     }

@@ -17,6 +17,8 @@ const MAX_SYNC_WAITERS: usize = 1 << 16;
 const MAX_QUERY_COUNT: usize = 4096;
 /// A disk that has not finished a sync for this long takes no new work from controllers or resyncs.
 const STALL_TIMEOUT: Duration = from_millis(500);
+/// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`.
+const SLOW_DURATION: Duration = Duration::from_secs(1);
 
 /// What to do once every earlier mutation is durable.
 #[derive(Clone, Debug, Hash)]
@@ -67,6 +69,7 @@ pub(super) struct Disk<S> {
     /// it, or idle peers would keep each other's disks busy for ever.
     published_position: Option<WalPosition>,
     sync_waiters: VecDeque<SyncWaiter>,
+    slow_until: Duration,
 }
 
 impl<S: Storage> Disk<S> {
@@ -78,6 +81,7 @@ impl<S: Storage> Disk<S> {
             queries: BTreeMap::new(),
             published_position: None,
             sync_waiters: VecDeque::new(),
+            slow_until: Duration::ZERO,
         }
     }
 
@@ -121,17 +125,24 @@ impl<S: Storage> Disk<S> {
     }
 
     /// Returns the next action whose sync has finished, with the time at which it was requested.
-    pub fn pop_synced(&mut self) -> Option<(AfterSync, Duration)> {
+    pub fn pop_synced(&mut self, context: &Context) -> Option<(AfterSync, Duration)> {
         let durable_position = self.storage.get_durable_position();
         let waiter =
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.published_position = Some(waiter.position);
+        if context.get_elapsed(waiter.started_at) > STALL_TIMEOUT {
+            self.slow_until = context.now + SLOW_DURATION;
+        }
         Some((waiter.action, waiter.started_at))
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
         let oldest = self.sync_waiters.front();
         oldest.is_some_and(|waiter| context.get_elapsed(waiter.started_at) > STALL_TIMEOUT)
+    }
+
+    pub fn is_slow(&self, context: &Context) -> bool {
+        context.now < self.slow_until || self.is_stalled(context)
     }
 
     /// Returns false, and starts nothing, if too many queries are running.

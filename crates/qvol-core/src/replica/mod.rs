@@ -306,7 +306,7 @@ impl<S: Storage> ReplicaSet<S> {
                 }
             }
         }
-        while let Some((action, started_at)) = self.disk.pop_synced() {
+        while let Some((action, started_at)) = self.disk.pop_synced(context) {
             has_completions = true;
             self.run_synced_action(context, action, started_at);
         }

@@ -82,3 +82,57 @@ fn a_flapping_link_causes_no_takeover_loop() {
         assert!((2..=12).contains(&takeover_count), "{takeover_count} takeovers");
     });
 }
+
+/// Makes each sync of B take 0.7 to 1.4 s, while a second volume keeps that disk busy.
+fn overload_disk(cluster: &mut Cluster) {
+    let neighbor = cluster.create_volumes(16 * 4096, &[vec![A, B, C]])[0];
+    let client = cluster.add_client(D, neighbor);
+    cluster.set_workload(
+        client,
+        Some(Workload {
+            write_percent: 100,
+            queue_depth: 32,
+            max_think_time: from_millis(200),
+            hot_block_count: 15,
+            ..Workload::default()
+        }),
+    );
+    cluster.run_until(TIMEOUT, |world| world.get_controller(neighbor) == D);
+    let latency = from_millis(700);
+    cluster.set_disk_conditions(B, DiskConditions { latency, ..Default::default() });
+    cluster.run_for(from_millis(3000));
+}
+
+#[test]
+fn a_majority_with_an_overloaded_disk_replaces_a_failed_controller_once() {
+    for fault in MACHINE_FAULTS {
+        run_scenario_with(build_options(), |cluster| {
+            let client = cluster.attach_writer(F);
+            overload_disk(cluster);
+            assert_eq!(cluster.get_controller(VOLUME), A);
+            let epoch_count = cluster.count_epochs(VOLUME);
+            fault(cluster, A);
+            let stall = cluster.time_write(client, X);
+            assert!(stall < TIMEOUT, "{stall:?}");
+            for _ in 0..20 {
+                // The sync that is running, and the write's own.
+                let stall = cluster.time_write(client, X);
+                assert!(stall < from_millis(3000), "{stall:?}");
+            }
+            assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
+        });
+    }
+}
+
+#[test]
+fn an_overloaded_disk_votes_against_a_controller_that_answers_but_never_commits() {
+    run_scenario_with(build_options(), |cluster| {
+        let client = cluster.attach_writer(F);
+        overload_disk(cluster);
+        cluster.set_disk_stalled(A, true);
+        cluster.partition(&[A], &[C]);
+        // The vote takes up to 4.25 s. A promise, a config and the write then take two syncs each.
+        let stall = cluster.time_write(client, X);
+        assert!(stall < from_millis(4250 + 6 * 1400), "{stall:?}");
+    });
+}

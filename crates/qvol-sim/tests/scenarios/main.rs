@@ -5,6 +5,7 @@
 
 #[macro_use]
 mod cluster;
+mod backpressure;
 mod durability;
 mod idle;
 mod membership;

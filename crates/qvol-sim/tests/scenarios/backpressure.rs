@@ -1,0 +1,76 @@
+//! When a member with a full window is skipped. See `journal/backpressure.md`.
+
+use std::time::Duration;
+
+use qvol_sim::SECTOR_SIZE;
+
+use crate::cluster::*;
+
+const VOLUME_BYTES: u64 = 256 << 20;
+const REQUEST_BYTES: u64 = 1 << 20;
+/// Twice the window, so that the frontend always has a write for the controller.
+const QUEUE_DEPTH: usize = 16;
+
+#[derive(Debug)]
+struct FillResult {
+    duration: Duration,
+    /// The longest time between two completions.
+    max_gap: Duration,
+    skip_count: u64,
+}
+
+fn set_latency(cluster: &mut Cluster, node: NodeIndex, latency: Duration) {
+    cluster.set_disk_conditions(node, DiskConditions { latency, ..Default::default() });
+}
+
+/// Fills the volume as fast as A and B, whose syncs take `quorum_latency` or up to twice that, allow.
+fn fill_volume(quorum_latency: Duration, disturb_member: impl Fn(&mut Cluster)) -> FillResult {
+    let options = WorldOptions { skips_entry_checks: true, ..build_options() };
+    let mut cluster = Cluster::new(options, VOLUME_BYTES);
+    cluster.link_conditions.bytes_per_second = 100 << 30;
+    let client = cluster.attach_writer(A);
+    [A, B, C].into_iter().for_each(|node| set_latency(&mut cluster, node, quorum_latency));
+    disturb_member(&mut cluster);
+
+    let start_time = cluster.get_time();
+    let mut times = vec![start_time];
+    let sector_count = REQUEST_BYTES / SECTOR_SIZE;
+    for start in (0..VOLUME_BYTES / SECTOR_SIZE).step_by(sector_count as usize) {
+        cluster.submit(client, Access::Fill, start..start + sector_count);
+        cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) < QUEUE_DEPTH);
+        times.push(cluster.get_time());
+    }
+    cluster.stop_workload(client);
+    cluster.check_no_request_failed();
+    FillResult {
+        duration: cluster.get_time() - start_time,
+        max_gap: times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap(),
+        skip_count: cluster.get_counters(A).members_skipped,
+    }
+}
+
+#[test]
+fn a_frozen_member_is_skipped_within_100_ms_of_filling_its_window() {
+    let result = fill_volume(from_millis(1), |cluster| cluster.set_paused(C, true));
+    assert!(result.skip_count == 1 && result.max_gap <= from_millis(100), "{result:?}");
+}
+
+#[test]
+fn a_slow_member_that_keeps_acknowledging_does_not_set_the_rate() {
+    let healthy = fill_volume(from_millis(1), |_| {});
+    let result = fill_volume(from_millis(1), |cluster| set_latency(cluster, C, from_millis(15)));
+    assert!(
+        result.skip_count > 0 && result.duration < healthy.duration * 2 + from_millis(100),
+        "{result:?}, {healthy:?}"
+    );
+}
+
+#[test]
+fn a_slightly_slower_member_slows_the_writes_and_is_not_skipped() {
+    let healthy = fill_volume(from_millis(10), |_| {});
+    let result = fill_volume(from_millis(10), |cluster| set_latency(cluster, C, from_millis(25)));
+    assert!(
+        result.skip_count == 0 && result.duration > healthy.duration * 11 / 10,
+        "{result:?}, {healthy:?}"
+    );
+}

@@ -1,25 +1,35 @@
-//! A peer's byte stream decodes alike in any split, and each message in it round-trips.
+//! A peer's byte stream decodes in any split as a plain parser reads it, and each message in it round-trips.
 #![no_main]
 
-use qvol_core::Message;
+use qvol_core::{MAX_MESSAGE_BYTES, Message};
 use qvol_transport::frame::{FrameDecoder, Hello, decode_payload};
 
-fn split_frames(stream: &[u8], chunk_bytes: usize) -> (Vec<Vec<u8>>, bool) {
-    let (mut decoder, mut payloads) = (FrameDecoder::default(), Vec::new());
-    let result = stream.chunks(chunk_bytes).try_for_each(|chunk| {
-        decoder.decode(chunk, |payload| {
-            payloads.push(payload.to_vec());
-            Ok(())
-        })
-    });
-    (payloads, result.is_ok())
+/// Returns the complete payloads in `stream`, and whether no header exceeds the limit.
+fn parse_frames(mut stream: &[u8]) -> (Vec<&[u8]>, bool) {
+    let mut payloads = Vec::new();
+    while let Some((header, body)) = stream.split_first_chunk() {
+        let length = u32::from_le_bytes(*header) as usize;
+        let Some((payload, rest)) = body.split_at_checked(length) else {
+            return (payloads, length <= MAX_MESSAGE_BYTES);
+        };
+        payloads.push(payload);
+        stream = rest;
+    }
+    (payloads, true)
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((chunk_bytes, stream)) = data.split_first() else { return };
-    let whole = split_frames(stream, usize::MAX);
-    assert_eq!(split_frames(stream, usize::from(*chunk_bytes) + 1), whole);
-    for payload in whole.0.iter().map(Vec::as_slice).chain([stream]) {
+    let (payloads, is_valid) = parse_frames(stream);
+    let (mut decoder, mut expected) = (FrameDecoder::default(), payloads.iter().copied());
+    let mut check_payload = |payload: &[u8]| {
+        assert_eq!(Some(payload), expected.next());
+        Ok(())
+    };
+    let mut chunks = stream.chunks(usize::from(*chunk_bytes) + 1);
+    let result = chunks.try_for_each(|chunk| decoder.decode(chunk, &mut check_payload));
+    assert_eq!((result.is_ok(), expected.next()), (is_valid, None));
+    for payload in payloads.into_iter().chain([stream]) {
         let _ = Hello::decode(payload);
         if let Ok((message, _)) = postcard::take_from_bytes::<Message>(payload) {
             let encoded = postcard::to_stdvec(&message).unwrap();

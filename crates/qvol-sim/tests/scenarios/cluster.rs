@@ -268,11 +268,14 @@ impl Cluster {
         voters.iter().map(|voter| self.get_node_index(voter.node)).collect()
     }
 
+    pub fn build_move(&self, from: NodeIndex, to: NodeIndex) -> VolumeCall {
+        VolumeCall::Move { from: self.get_node_id(from), to: Some(self.get_node_id(to)) }
+    }
+
     /// Returns once the learner is in the config.
     #[track_caller]
     pub fn start_move(&mut self, from: NodeIndex, to: NodeIndex) {
-        let call =
-            VolumeCall::Move { from: self.get_node_id(from), to: Some(self.get_node_id(to)) };
+        let call = self.build_move(from, to);
         let controller = self.get_controller(VOLUME);
         self.call_volume(controller, VOLUME, call).unwrap();
     }

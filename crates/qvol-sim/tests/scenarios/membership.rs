@@ -19,6 +19,23 @@ fn hold_complete_learner(cluster: &mut Cluster) -> RuleId {
     reports
 }
 
+/// Starts to replace C with D, and keeps the change in its joint step.
+fn hold_joint_step(cluster: &mut Cluster) {
+    let is_durably_complete = match_reply!(Report(report) if report.durable_complete_index > 0);
+    cluster.intercept(Action::Drop, &[D], ANY, is_durably_complete);
+    cluster.start_move(C, D);
+    wait_until_joint(cluster);
+}
+
+/// Completes each move `(from, to, resulting voters)` in turn.
+fn run_moves(cluster: &mut Cluster, moves: &[(NodeIndex, NodeIndex, [NodeIndex; 3])]) {
+    for (from, to, voters) in moves {
+        cluster.start_move(*from, *to);
+        cluster.wait_for_voters(voters);
+        cluster.run_for(from_millis(100));
+    }
+}
+
 fn wait_until_joint(cluster: &mut Cluster) {
     cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).is_joint());
 }
@@ -99,14 +116,7 @@ fn a_write_while_joint_needs_a_majority_of_both_sets_of_voters() {
     for missing in [[B, C], [B, D]] {
         run_scenario(|cluster| {
             let client = cluster.attach_writer(E);
-            cluster.intercept(
-                Action::Drop,
-                &[D],
-                ANY,
-                match_reply!(Report(report) if report.durable_complete_index > 0),
-            );
-            cluster.start_move(C, D);
-            wait_until_joint(cluster);
+            hold_joint_step(cluster);
             let appends =
                 cluster.intercept(Action::Hold, ANY, &missing, match_request!(Append { .. }));
             let write = cluster.start_write(client, X);
@@ -235,14 +245,7 @@ fn t20_an_incomplete_learner_costs_no_availability_and_can_be_aborted() {
 fn t20_an_abort_needs_the_joint_quorum_until_its_config_is_stored() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
-        cluster.intercept(
-            Action::Drop,
-            &[D],
-            ANY,
-            match_reply!(Report(report) if report.durable_complete_index > 0),
-        );
-        cluster.start_move(C, D);
-        wait_until_joint(cluster);
+        hold_joint_step(cluster);
         cluster.run_for(from_millis(10));
 
         let exit = cluster.intercept(Action::Hold, &[E], ANY, match_request!(Configure(_)));
@@ -267,10 +270,7 @@ fn a_crash_of_any_node_at_any_step_of_a_move_loses_nothing() {
                 cluster.set_workload(client, Some(Workload::default()));
                 cluster.run_for(from_millis(200));
                 let config_count = cluster.list_configs(VOLUME).count();
-                let call = VolumeCall::Move {
-                    from: cluster.get_node_id(C),
-                    to: Some(cluster.get_node_id(D)),
-                };
+                let call = cluster.build_move(C, D);
                 cluster.start_volume_call(E, VOLUME, call);
                 cluster.run_until(TIMEOUT, |world| {
                     world.list_configs(VOLUME).count() == config_count + step_count
@@ -306,8 +306,7 @@ fn a_move_to_a_full_host_is_refused() {
         cluster.attach_writer(E);
         cluster
             .set_disk_conditions(E, DiskConditions { is_full: true, ..DiskConditions::default() });
-        let call =
-            VolumeCall::Move { from: cluster.get_node_id(C), to: Some(cluster.get_node_id(E)) };
+        let call = cluster.build_move(C, E);
         let result = cluster.call_volume(A, VOLUME, call);
         assert!(
             matches!(&result, Err(CallError::Refused(reason)) if reason.contains("disk space")),
@@ -321,11 +320,7 @@ fn an_attachment_finds_a_volume_that_has_left_every_member_it_can_reach() {
     run_scenario(|cluster| {
         let client = cluster.connect(F);
         let isolation = cluster.partition(&[F], ANY);
-        for (from, to, voters) in [(B, D, [A, C, D]), (C, E, [A, D, E])] {
-            cluster.start_move(from, to);
-            cluster.wait_for_voters(&voters);
-            cluster.run_for(from_millis(100));
-        }
+        run_moves(cluster, &[(B, D, [A, C, D]), (C, E, [A, D, E])]);
         [A, B, C].into_iter().for_each(|node| cluster.cut_power(node));
         cluster.remove_rules(&isolation);
         assert!(cluster.time_write(client, X) < from_millis(5000));
@@ -378,11 +373,7 @@ fn a_removed_replica_is_deleted_although_every_host_that_it_knows_was_wiped() {
         let options = WorldOptions { host_count: 6, ..build_options() };
         let mut cluster = Cluster::new(options, 16 * 4096);
         cluster.cut_power(C);
-        for (from, to, voters) in [(C, D, [A, B, D]), (B, E, [A, D, E]), (A, F, [D, E, F])] {
-            cluster.start_move(from, to);
-            cluster.wait_for_voters(&voters);
-            cluster.run_for(from_millis(100));
-        }
+        run_moves(&mut cluster, &[(C, D, [A, B, D]), (B, E, [A, D, E]), (A, F, [D, E, F])]);
         [A, B].into_iter().for_each(|node| cluster.wipe_disk(node));
         cluster.run_for(TIMEOUT);
         if is_deleted {

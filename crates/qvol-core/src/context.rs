@@ -7,6 +7,21 @@ use crate::{
     Settings, VolumeId, directory::Directory, peers::Peers, routes::Routes,
 };
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LatencyKind {
+    /// A write at its controller, over the network and a quorum's disks.
+    Commit,
+    /// A write at a replica, on this host's disk.
+    Sync,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LatencySample {
+    pub kind: LatencyKind,
+    pub started_at: Duration,
+    pub completed_at: Duration,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
     pub id: NodeId,
@@ -21,8 +36,8 @@ pub(crate) struct Context {
     pub directory: Directory,
     pub routes: Routes,
     pub peers: Peers,
-    /// The sum and count of write latencies since the resync throttle last looked.
-    pub guest_latency: (Duration, u32),
+    /// The resync throttle takes them in each poll.
+    pub latency_samples: Vec<LatencySample>,
     pub is_stopping: bool,
     /// Set by a role that waits on a timer finer than the slow tick.
     pub needs_fast_tick: bool,
@@ -49,7 +64,7 @@ impl Context {
             directory,
             routes: Routes::default(),
             peers: Peers::default(),
-            guest_latency: (Duration::ZERO, 0),
+            latency_samples: Vec::new(),
             is_stopping: false,
             needs_fast_tick: false,
             events: VecDeque::new(),
@@ -105,8 +120,7 @@ impl Context {
         self.last_epoch_number = self.last_epoch_number.max(epoch.number);
     }
 
-    pub fn record_guest_latency(&mut self, started_at: Duration) {
-        self.guest_latency.0 += self.get_elapsed(started_at);
-        self.guest_latency.1 = self.guest_latency.1.saturating_add(1);
+    pub fn record_guest_latency(&mut self, kind: LatencyKind, started_at: Duration) {
+        self.latency_samples.push(LatencySample { kind, started_at, completed_at: self.now });
     }
 }

@@ -3,12 +3,16 @@
 use qvol_sim::{FleetOptions, Report, Scenario};
 
 fn run_scenario(scenario: Scenario) -> Report {
+    run_scenario_on_links(scenario, 10_000)
+}
+
+fn run_scenario_on_links(scenario: Scenario, link_mbit: u64) -> Report {
     let options = FleetOptions {
         host_count: 24,
         rack_count: 12,
         write_rate: 100,
         rebuild_gb: 1,
-        link_mbit: 10_000,
+        link_mbit,
         seed: 0,
     };
     let report = scenario.run(&options);
@@ -23,13 +27,19 @@ fn volumes_and_status_recover_from_power_loss() {
 
 #[test]
 fn resync_admission_protects_bystanders() {
-    let get_p99 =
-        |scenario| run_scenario(scenario).get_value("bystander latency, p99 (ms)").unwrap();
-    let (limited, unlimited) = (get_p99(Scenario::Herd), get_p99(Scenario::UnlimitedHerd));
+    let (herd, control) = (run_scenario(Scenario::Herd), run_scenario(Scenario::UnlimitedHerd));
+    assert!(control.get_value("control: bystander p99 over quiet p99") >= Some(4.0), "{control}");
+    let [limited, unlimited] =
+        [herd, control].map(|report| report.get_value("bystander latency, p99 (ms)").unwrap());
     assert!(
         unlimited >= 2.0 * limited,
         "p99 is {limited} ms with admission, {unlimited} ms without"
     );
+}
+
+#[test]
+fn resync_adapts_to_links_slower_than_its_max_rate() {
+    run_scenario_on_links(Scenario::Herd, 2000);
 }
 
 #[test]

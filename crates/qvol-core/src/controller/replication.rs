@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Entry, IoReply, LogIndex, Operation, ReplicaReport, ReplicaRequest, Stamp, VolumeConfig,
-    context::Context,
+    context::{Context, LatencyKind},
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
@@ -220,7 +220,7 @@ impl Controller {
             self.log_bytes -= pending.get_bytes();
             context.counters.entries_committed += 1;
             if let Some(number) = pending.number {
-                context.record_guest_latency(pending.appended_at);
+                context.record_guest_latency(LatencyKind::Commit, pending.appended_at);
                 self.finish_write(context, number, Ok(IoReply::Written));
             }
         }

@@ -135,7 +135,8 @@ impl<S: Storage> Node<S> {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.external_now + self.get_next_tick().saturating_sub(self.context.now)
+        let admission_at = self.replicas.next_admission_at.unwrap_or(Duration::MAX);
+        self.external_now + self.get_next_tick().min(admission_at).saturating_sub(self.context.now)
     }
 
     /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.

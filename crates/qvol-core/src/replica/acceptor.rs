@@ -406,8 +406,9 @@ impl Replica {
         }
         disk.storage.commit_entries(self.id, commit_index);
         let is_complete = disk.get_indexes(self.id).1 >= commit_index;
-        let is_scan = matches!(query, Query::Changes { .. });
-        let owner = QueryOwner::Peer { node, address, token, is_complete, is_scan };
+        let scan_bytes =
+            if let Query::Changes { max_bytes, .. } = query { Some(max_bytes) } else { None };
+        let owner = QueryOwner::Peer { node, address, token, is_complete, scan_bytes };
         disk.start_query(context, self.id, query, owner);
     }
 

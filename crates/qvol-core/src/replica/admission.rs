@@ -1,9 +1,12 @@
 //! Admits resync chunks at both ends: a few at a time, the most endangered volume first.
 
+use std::time::Duration;
+
 use super::{
     ReplicaSet,
     disk::QueryOwner,
-    resync::{CHUNK_BYTES, Resync, get_priority},
+    resync::{Resync, get_priority},
+    throttle::Direction,
 };
 use crate::{
     BlockRun, Message, NodeId, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
@@ -33,18 +36,17 @@ impl<S: Storage> ReplicaSet<S> {
         context: &mut Context,
         from: NodeId,
         address: ReplicaAddress,
-        mut request: ReplicaRequest,
+        request: ReplicaRequest,
     ) {
         let ReplicaRequest::Scan {
             token,
             complete_copies,
-            query: Query::Changes { ref blocks, ref mut max_bytes, .. },
+            query: Query::Changes { ref blocks, .. },
             ..
         } = request
         else {
             return;
         };
-        *max_bytes = CHUNK_BYTES.min(*max_bytes);
         let next_block = blocks.start;
         self.scans.push(QueuedScan { from, address, token, complete_copies, next_block, request });
         self.scans.sort_by_key(|scan| get_priority(scan.complete_copies, scan.next_block));
@@ -67,20 +69,20 @@ impl<S: Storage> ReplicaSet<S> {
         else {
             return;
         };
-        let Some(target) = self.replicas.values_mut().find(|replica| {
-            replica.resync.as_ref().is_some_and(|resync| resync.is_waiting_for(token))
+        let Some((reserved_bytes, target)) = self.replicas.values_mut().find_map(|replica| {
+            Some((replica.resync.as_ref()?.get_requested_bytes(token)?, replica))
         }) else {
             return;
         };
+        let mut bytes = 0;
         if let ReplicaReply::QueryResult {
             is_complete,
             result: QueryResult::Changes { runs, next_block },
             ..
         } = reply
         {
-            let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+            bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
             context.counters.resync_bytes_received += bytes;
-            self.throttle.charge_inbound(context.now, bytes);
             target.store_chunk(
                 context,
                 &mut self.disk,
@@ -92,29 +94,56 @@ impl<S: Storage> ReplicaSet<S> {
         } else if let Some(resync) = &mut target.resync {
             resync.postpone(context);
         }
+        self.throttle.settle_chunk(Direction::Inbound, context.now, reserved_bytes, bytes);
         self.needs_admission = true;
     }
 
     /// Starts the scans and chunk requests that the limits allow now.
     pub(super) fn admit_resyncs(&mut self, context: &mut Context) {
-        let now = context.now;
         let concurrency = self.get_resync_limits(context).concurrency as usize;
+        let scan_at = self.admit_scans(context, concurrency);
+        let request_at = self.admit_chunk_requests(context, concurrency);
+        self.next_admission_at = scan_at.into_iter().chain(request_at).min();
+    }
 
-        if !self.scans.is_empty() && self.throttle.outbound.is_available(now) {
-            let is_scan =
-                |owner: &&QueryOwner| matches!(owner, QueryOwner::Peer { is_scan: true, .. });
-            let running_count = self.disk.queries.values().filter(is_scan).count();
-            let start_count = concurrency.saturating_sub(running_count).min(self.scans.len());
-            for scan in self.scans.drain(..start_count).collect::<Vec<_>>() {
-                self.run_request(context, scan.from, scan.address, scan.request);
-            }
+    /// Returns the time for which a scan waits, if only the throttle holds it back.
+    fn admit_scans(&mut self, context: &mut Context, concurrency: usize) -> Option<Duration> {
+        if self.scans.is_empty() {
+            return None;
         }
+        let is_scan =
+            |owner: &&QueryOwner| matches!(owner, QueryOwner::Peer { scan_bytes: Some(_), .. });
+        let running_count = self.disk.queries.values().filter(is_scan).count();
+        for _ in 0..concurrency.saturating_sub(running_count).min(self.scans.len()) {
+            let available_at = self.throttle.get_available_time(Direction::Outbound);
+            if available_at > context.now {
+                return Some(available_at);
+            }
+            let mut scan = self.scans.remove(0);
+            if let ReplicaRequest::Scan { query: Query::Changes { max_bytes, .. }, .. } =
+                &mut scan.request
+            {
+                *max_bytes =
+                    self.throttle.reserve_chunk(Direction::Outbound, context.now, *max_bytes, 1);
+            }
+            self.run_request(context, scan.from, scan.address, scan.request);
+        }
+        context.needs_fast_tick |= !self.scans.is_empty();
+        None
+    }
 
+    /// Returns the time for which a request waits, if only the throttle holds it back.
+    fn admit_chunk_requests(
+        &mut self,
+        context: &mut Context,
+        concurrency: usize,
+    ) -> Option<Duration> {
+        let now = context.now;
         let resyncs = || self.replicas.values().filter_map(|replica| replica.resync.as_ref());
         let running_count = resyncs().filter(|resync| resync.is_running(now)).count();
-        context.needs_fast_tick |= !self.scans.is_empty() || resyncs().next().is_some();
-        if !self.throttle.inbound.is_available(now) || self.disk.is_stalled(context) {
-            return;
+        context.needs_fast_tick |= resyncs().next().is_some();
+        if self.disk.is_stalled(context) {
+            return None;
         }
         let mut targets: Vec<_> = self
             .replicas
@@ -124,7 +153,12 @@ impl<S: Storage> ReplicaSet<S> {
             .collect();
         targets.sort_by_key(|replica| replica.resync.as_ref().map(Resync::get_priority));
         for target in targets.into_iter().take(concurrency.saturating_sub(running_count)) {
-            target.request_chunk(context, &self.disk);
+            let available_at = self.throttle.get_available_time(Direction::Inbound);
+            if available_at > now {
+                return Some(available_at);
+            }
+            target.request_chunk(context, &self.disk, &mut self.throttle);
         }
+        None
     }
 }

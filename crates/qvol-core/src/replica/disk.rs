@@ -55,7 +55,14 @@ struct SyncWaiter {
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) enum QueryOwner {
-    Peer { node: NodeId, address: ReplicaAddress, token: u64, is_complete: bool, is_scan: bool },
+    /// `scan_bytes` is the size limit of a resync's chunk, and `None` for a read.
+    Peer {
+        node: NodeId,
+        address: ReplicaAddress,
+        token: u64,
+        is_complete: bool,
+        scan_bytes: Option<u32>,
+    },
     Scrubber,
 }
 

@@ -25,13 +25,13 @@ use self::{
     gate::Gate,
     records::{NodeRecord, ReplicaRecord, decode_record},
     scrub::Scrubber,
-    throttle::Throttle,
+    throttle::{Direction, Throttle},
 };
 use crate::{
     BlockRun, DiskHistory, DiskId, DiskPosition, Epoch, Location, Message, NodeId, QueryResult,
     RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest,
     ReplicaStatus, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
-    context::Context,
+    context::{Context, LatencyKind},
     timing::{LEASE_INTERVAL, SLOW_TICK},
     witness::Witnesses,
 };
@@ -49,6 +49,8 @@ pub(crate) struct ReplicaSet<S> {
     /// Replicas that accepted entries in this poll.
     dirty: BTreeSet<ReplicaId>,
     needs_admission: bool,
+    /// When the throttle lets the next waiting chunk start.
+    pub next_admission_at: Option<Duration>,
     /// A volume is new, so its first election should not wait for a tick.
     pub needs_election: bool,
 }
@@ -114,6 +116,7 @@ impl<S: Storage> ReplicaSet<S> {
             scrubber: Scrubber::default(),
             dirty: BTreeSet::new(),
             needs_admission: false,
+            next_admission_at: None,
             needs_election: false,
         };
         set.gate = Gate::new(set.list_peers().filter(|node| *node != context.id).collect());
@@ -264,9 +267,10 @@ impl<S: Storage> ReplicaSet<S> {
                 replica.flush_acks(context, &mut self.disk);
             }
         }
+        let limits = self.get_resync_limits(context);
+        self.throttle.adjust_rate(context.now, &mut context.latency_samples, limits);
+        self.needs_admission |= self.next_admission_at.take_if(|at| *at <= context.now).is_some();
         if std::mem::take(&mut self.needs_admission) {
-            let limits = self.get_resync_limits(context);
-            self.throttle.adjust_rate(context, limits);
             self.admit_resyncs(context);
             self.advance_scrub(context);
         }
@@ -334,7 +338,7 @@ impl<S: Storage> ReplicaSet<S> {
         match action {
             AfterSync::Ack { address, stamp, indexes } => {
                 if !indexes.is_empty() {
-                    context.record_guest_latency(started_at);
+                    context.record_guest_latency(LatencyKind::Sync, started_at);
                 } else if !replica.has_served && address.epoch == replica.record.promised {
                     // The takeover is still under way, and has waited for this disk.
                     let max_expiry = context.now + context.settings.failure_timeout;
@@ -374,8 +378,8 @@ impl<S: Storage> ReplicaSet<S> {
                 corrupt.map(|run| run.block_count).sum::<u64>();
         }
         match self.disk.queries.remove(&token) {
-            Some(QueryOwner::Peer { node, address, token, is_complete, is_scan }) => {
-                self.needs_admission |= is_scan;
+            Some(QueryOwner::Peer { node, address, token, is_complete, scan_bytes }) => {
+                self.needs_admission |= scan_bytes.is_some();
                 let replica =
                     self.replicas.get(&address.replica).filter(|replica| replica.is_intact());
                 let (Some(replica), Ok(result)) = (replica, result) else { return };
@@ -383,7 +387,13 @@ impl<S: Storage> ReplicaSet<S> {
                     replica.report_corrupt_blocks(context, runs);
                     let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
                     context.counters.resync_bytes_sent += bytes;
-                    self.throttle.charge_outbound(context.now, bytes);
+                    let reserved_bytes = scan_bytes.unwrap_or_default();
+                    self.throttle.settle_chunk(
+                        Direction::Outbound,
+                        context.now,
+                        reserved_bytes,
+                        bytes,
+                    );
                 }
                 let reply = ReplicaReply::QueryResult { token, is_complete, result };
                 context.send(node, Message::FromReplica(address, reply));

@@ -6,15 +6,13 @@ use super::{
     acceptor::Replica,
     disk::{AfterSync, Disk},
     records::ResyncCursor,
+    throttle::{Direction, Throttle},
 };
 use crate::{
     BLOCK_BYTES, BlockRun, Lease, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
     ResyncOrder, ResyncStatus, Storage, context::Context, timing::from_millis,
 };
 
-/// A guest's write can wait for one chunk on the event loop and one on the disk. At 1 MiB that
-/// doubles its p99, and the throttle backs off (`journal/fleet-simulation.md`).
-pub(super) const CHUNK_BYTES: u32 = 256 << 10;
 /// A chunk can wait behind others at a source that is throttled to its minimum rate.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = from_millis(100);
@@ -26,6 +24,7 @@ const REPAIR_WAIT: Duration = Duration::from_secs(60);
 struct Chunk {
     token: u64,
     started_at: Duration,
+    max_bytes: u32,
     unanswered: Vec<ReplicaId>,
     is_quorum: bool,
     /// Every source that has answered has scanned at least this far.
@@ -53,8 +52,9 @@ impl Resync {
         !self.is_running(now) && now >= self.retry_at
     }
 
-    pub fn is_waiting_for(&self, token: u64) -> bool {
-        self.chunk.as_ref().is_some_and(|chunk| chunk.token == token)
+    /// Returns the size limit of the chunk in flight, if it has `token`.
+    pub fn get_requested_bytes(&self, token: u64) -> Option<u32> {
+        self.chunk.as_ref().filter(|chunk| chunk.token == token).map(|chunk| chunk.max_bytes)
     }
 
     pub fn get_priority(&self) -> impl Ord + use<> {
@@ -121,7 +121,12 @@ impl Replica {
         }
     }
 
-    pub fn request_chunk(&mut self, context: &mut Context, disk: &Disk<impl Storage>) {
+    pub fn request_chunk(
+        &mut self,
+        context: &mut Context,
+        disk: &Disk<impl Storage>,
+        throttle: &mut Throttle,
+    ) {
         let (Some(resync), Some(progress)) = (&mut self.resync, disk.storage.get_progress(self.id))
         else {
             return;
@@ -129,9 +134,13 @@ impl Replica {
         // The scan ignores the size in this replica's config, which may predate a resize.
         let blocks = resync.cursor.next_block..crate::MAX_VOLUME_BLOCKS;
         let token = context.allocate_token();
+        let source_count = resync.order.sources.len() as u64;
+        let max_bytes =
+            throttle.reserve_chunk(Direction::Inbound, context.now, u32::MAX, source_count);
         resync.chunk = Some(Chunk {
             token,
             started_at: context.now,
+            max_bytes,
             unanswered: resync.order.sources.iter().map(|source| source.replica).collect(),
             is_quorum: resync.order.is_quorum,
             next_block: blocks.end,
@@ -142,7 +151,7 @@ impl Replica {
         let request = ReplicaRequest::Scan {
             token,
             commit_index: resync.cursor.commit_index,
-            query: Query::Changes { blocks, excluded_versions, max_bytes: CHUNK_BYTES },
+            query: Query::Changes { blocks, excluded_versions, max_bytes },
             complete_copies: resync.order.complete_copies,
         };
         for source in &resync.order.sources {

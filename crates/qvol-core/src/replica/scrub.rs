@@ -11,6 +11,8 @@ use crate::{
 
 /// The background scrub reads at most one chunk in each slow tick.
 const CHUNK_BYTES: u32 = 1 << 20;
+/// An idle scrubber saves up at most this much of its rate.
+const MAX_BURST: Duration = Duration::from_millis(20);
 /// The pause before each pass. It keeps the scrubber out of a boot storm, and small hosts idle.
 const PASS_DELAY: Duration = Duration::from_secs(300);
 /// The time that repairs get before their chunk is scanned again.
@@ -114,7 +116,8 @@ impl<S: Storage> ReplicaSet<S> {
             true => self.get_resync_limits(context).max_rate,
             false => context.settings.scrub_rate,
         };
-        self.scrubber.budget.charge(context.now, bytes.max(BLOCK_BYTES), rate.as_u64());
+        self.scrubber.budget.postpone(context.now.saturating_sub(MAX_BURST));
+        self.scrubber.budget.charge(bytes.max(BLOCK_BYTES), rate.as_u64());
         self.needs_admission |= job.is_requested;
         context.needs_fast_tick |= job.is_requested;
         // A busy controller or a full WAL drops repairs, so a chunk is scanned until it stops improving.

@@ -9,6 +9,7 @@ mod disk;
 mod fencing;
 mod fleet;
 mod history;
+mod input;
 mod ledger;
 mod linearizability;
 mod network;

@@ -11,10 +11,10 @@ use qvol_core::{
 
 use super::{
     VOLUMES_PER_HOST,
-    cluster::{Fleet, HostIndex, Input, OWN_CALL_BIT},
+    cluster::{Delivery, Fleet, HostIndex, OWN_CALL_BIT},
     guests::{FIRST_GUEST_BLOCK, Guest, VOLUME_BYTES, get_write_data},
 };
-use crate::from_millis;
+use crate::{from_millis, input::Input};
 
 /// The hosts that each placement chooses from, so that 6,000 hosts take no quadratic time.
 const CANDIDATE_COUNT: usize = 32;
@@ -39,7 +39,11 @@ impl Fleet {
     fn run_calls(&mut self, calls: Vec<(HostIndex, Call)>) -> Vec<Reply> {
         let call_count = calls.len();
         for (token, (host, call)) in (OWN_CALL_BIT..).zip(calls) {
-            self.schedule_input(self.get_time(), host, Input::Call(token, call));
+            self.schedule_input(
+                self.get_time(),
+                host,
+                Input::Call(token, call, Duration::from_secs(60)),
+            );
         }
         let timeout = Duration::from_secs(60);
         self.wait_until(from_millis(1), timeout, |fleet| fleet.call_results.len() == call_count);
@@ -60,7 +64,11 @@ impl Fleet {
             nodes: Vec::new(),
         };
         let specs = (0..self.hosts.len() * VOLUMES_PER_HOST).map(build_spec).collect();
-        self.schedule_input(self.get_time(), 0, Input::Operation(Operation::CreateVolumes(specs)));
+        self.schedule_input(
+            self.get_time(),
+            0,
+            Delivery::Operation(Operation::CreateVolumes(specs)),
+        );
         let duration = self.wait_until(from_millis(100), Duration::from_secs(700), |fleet| {
             fleet.operation_result.is_some()
         });

@@ -15,7 +15,7 @@ use super::{
     guests::{Guest, Latencies},
     store::{FleetStore, StoreCondition},
 };
-use crate::{from_micros, from_millis, queue::EventQueue, random::Draw};
+use crate::{from_micros, from_millis, input::Input, queue::EventQueue, random::Draw};
 
 pub(super) type HostIndex = usize;
 
@@ -35,22 +35,24 @@ const KIB_CPU_TIME: Duration = Duration::from_nanos(400);
 /// Set in the tokens of the simulator's own calls, and clear in the agent's.
 pub(super) const OWN_CALL_BIT: u64 = 1 << 63;
 
-pub(super) enum Input {
-    Message(NodeId, Message),
-    LinkUp(NodeId, Channel),
-    LinkDown(NodeId, Channel),
-    Open(ConnectionId, String, ClientId),
-    Request(ConnectionId, u64, IoRequest),
-    Call(u64, Call),
+/// An input of a host's node, or of its catalog agent.
+pub(super) enum Delivery {
+    Node(Input),
     StoreResult(u64, StoreResult),
     Operation(qvol_catalog::Operation),
+}
+
+impl From<Input> for Delivery {
+    fn from(input: Input) -> Self {
+        Self::Node(input)
+    }
 }
 
 pub(super) enum Task {
     Boot(HostIndex),
     Poll(HostIndex),
     /// With the host's boot count, so that nothing reaches a later process.
-    Deliver(HostIndex, u32, Input),
+    Deliver(HostIndex, u32, Delivery),
     Commit {
         host: HostIndex,
         boot_count: u32,
@@ -71,7 +73,7 @@ struct Process {
     node: Node<FleetDisk>,
     agent: Agent,
     agent_deadline: Duration,
-    inbox: Vec<Input>,
+    inbox: Vec<Delivery>,
     links: BTreeMap<(HostIndex, Channel), Link>,
     booted_at: Duration,
     poll_at: Option<Duration>,
@@ -253,15 +255,15 @@ impl Fleet {
                     }
                 }
                 Task::Commit { host, boot_count, token, request } => {
-                    let input = Input::StoreResult(token, self.store.memory.execute(request));
+                    let input = Delivery::StoreResult(token, self.store.memory.execute(request));
                     self.queue.schedule(now + LINK_LATENCY, Task::Deliver(host, boot_count, input));
                 }
             }
         }
     }
 
-    pub fn schedule_input(&mut self, time: Duration, host: HostIndex, input: Input) {
-        self.queue.schedule(time, Task::Deliver(host, self.hosts[host].boot_count, input));
+    pub fn schedule_input(&mut self, time: Duration, host: HostIndex, input: impl Into<Delivery>) {
+        self.queue.schedule(time, Task::Deliver(host, self.hosts[host].boot_count, input.into()));
     }
 
     fn schedule_poll(&mut self, host: HostIndex, time: Duration) {
@@ -287,25 +289,19 @@ impl Fleet {
         let mut end_time = now + POLL_CPU_TIME;
         for input in inbox.drain(..) {
             match input {
-                Input::Message(from, message) => {
-                    end_time += get_cpu_time(message.estimate_bytes());
-                    node.handle_message(from, message);
+                Delivery::Node(input) => {
+                    end_time += match &input {
+                        Input::Message(_, message) => get_cpu_time(message.estimate_bytes()),
+                        Input::Request(..) => get_cpu_time(BLOCK_SIZE),
+                        _ => Duration::ZERO,
+                    };
+                    input.deliver_to(node);
                 }
-                Input::LinkUp(peer, channel) => node.handle_link_up(peer, channel),
-                Input::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
-                Input::Open(connection, name, client) => {
-                    node.open_connection(connection, &name, client)
-                }
-                Input::Request(connection, cookie, request) => {
-                    end_time += get_cpu_time(BLOCK_SIZE);
-                    node.submit_request(connection, cookie, request);
-                }
-                Input::Call(token, call) => node.start_call(token, call, Duration::from_secs(60)),
-                Input::StoreResult(token, result) => {
+                Delivery::StoreResult(token, result) => {
                     agent.handle_store_result(token, result);
                     *agent_deadline = now;
                 }
-                Input::Operation(operation) => {
+                Delivery::Operation(operation) => {
                     agent.start_operation(0, operation, Duration::from_secs(600));
                     *agent_deadline = now;
                 }
@@ -372,7 +368,7 @@ impl Fleet {
                 self.queue.schedule(time, Task::Commit { host, boot_count, token, request });
             }
         } else if let Some((time, result)) = self.store.read(now, request) {
-            self.schedule_input(time, host, Input::StoreResult(token, result));
+            self.schedule_input(time, host, Delivery::StoreResult(token, result));
         }
     }
 

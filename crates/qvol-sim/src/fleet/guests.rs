@@ -6,7 +6,8 @@ use bytes::Bytes;
 use hdrhistogram::Histogram;
 use qvol_core::*;
 
-use super::cluster::{Fleet, HostIndex, Input, Task};
+use super::cluster::{Fleet, HostIndex, Task};
+use crate::input::Input;
 
 pub(super) const VOLUME_BYTES: u64 = 201 * GB;
 pub(super) const GB: u64 = 1_000_000_000;

@@ -8,8 +8,8 @@ use qvol_core::{
     VolumeConfig, VolumeId, VolumeLocation, VolumeStatus,
 };
 
-use super::{NodeIndex, World, machine::Input};
-use crate::from_millis;
+use super::{NodeIndex, World};
+use crate::{from_millis, input::Input};
 
 const CALL_TIMEOUT: Duration = from_millis(10_000);
 

@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use qvol_core::{ClientId, ConnectionId, IoError, IoReply, MAX_ENTRY_BLOCKS, OpenError};
 
-use super::{NodeIndex, Task, VolumeIndex, World, machine::Input};
+use super::{NodeIndex, Task, VolumeIndex, World};
 use crate::{
     Access, Outcome, Request, RequestIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, from_millis,
-    random::Draw,
+    input::Input, random::Draw,
 };
 
 const MAX_RECONNECT_DELAY: Duration = from_millis(100);

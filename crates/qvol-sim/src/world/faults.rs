@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use qvol_core::{CatalogSnapshot, Member, Role};
 
-use super::{
-    NodeIndex, World,
-    machine::{DEFAULT_POLL_TIME, Input},
-};
-use crate::{DiskConditions, disk::Image, from_millis};
+use super::{NodeIndex, World, machine::DEFAULT_POLL_TIME};
+use crate::{DiskConditions, disk::Image, from_millis, input::Input};
 
 /// How long the event loop keeps polling after it has asked the node to stop.
 const SHUTDOWN_TIMEOUT: Duration = from_millis(2000);

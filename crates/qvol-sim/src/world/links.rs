@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use qvol_core::{Channel, Message};
 
-use super::{NodeIndex, Task, World, machine::Input};
-use crate::{Action, Envelope, RuleId, from_millis, random::Draw};
+use super::{NodeIndex, Task, World};
+use crate::{Action, Envelope, RuleId, from_millis, input::Input, random::Draw};
 
 const MIN_REDIAL_DELAY: Duration = from_millis(20);
 const MAX_REDIAL_DELAY: Duration = from_millis(1000);

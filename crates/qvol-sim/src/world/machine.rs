@@ -3,8 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use qvol_core::{
-    Call, CatalogSnapshot, Channel, ClientId, ConnectionId, Event, IoRequest, Message, Node,
-    NodeId, NodeOptions, ReplicaReply, Role,
+    CatalogSnapshot, Channel, Event, Message, Node, NodeId, NodeOptions, ReplicaReply, Role,
 };
 
 use super::{ClientIndex, NodeIndex, Task, World, links::Link};
@@ -12,6 +11,7 @@ use crate::{
     DiskConditions,
     disk::{Image, ObservedStorage},
     from_micros,
+    input::Input,
 };
 
 /// The wall clock at the start of every run, since 1970.
@@ -19,19 +19,6 @@ const UNIX_START_TIME: Duration = Duration::from_secs(1_800_000_000);
 /// Polls at one instant beyond which a node is taken to be spinning.
 const MAX_IDLE_POLL_COUNT: u32 = 1000;
 pub(super) const DEFAULT_POLL_TIME: Duration = from_micros(5);
-
-/// What waits in a node's sockets and queues until its next iteration.
-#[derive(Debug)]
-pub(super) enum Input {
-    Message(NodeId, Message),
-    LinkUp(NodeId, Channel),
-    LinkDown(NodeId, Channel),
-    Open(ConnectionId, String, ClientId),
-    Request(ConnectionId, u64, IoRequest),
-    Close(ConnectionId),
-    Call(u64, Call, Duration),
-    Shutdown,
-}
 
 pub(super) struct Process {
     pub node: Node<ObservedStorage>,
@@ -159,22 +146,7 @@ impl World {
         node.get_storage_mut().world_time = now;
         node.set_time(now - process.started_at);
         let has_input = !process.inbox.is_empty();
-        for input in process.inbox.drain(..) {
-            match input {
-                Input::Message(from, message) => node.handle_message(from, message),
-                Input::LinkUp(peer, channel) => node.handle_link_up(peer, channel),
-                Input::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
-                Input::Open(connection, name, client) => {
-                    node.open_connection(connection, &name, client)
-                }
-                Input::Request(connection, cookie, request) => {
-                    node.submit_request(connection, cookie, request)
-                }
-                Input::Close(connection) => node.close_connection(connection),
-                Input::Call(token, call, timeout) => node.start_call(token, call, timeout),
-                Input::Shutdown => node.start_shutdown(),
-            }
-        }
+        process.inbox.drain(..).for_each(|input| input.deliver_to(node));
         node.poll();
         for (replica, observation) in node.get_storage_mut().observations.drain(..) {
             self.ledger.record(replica, observation);

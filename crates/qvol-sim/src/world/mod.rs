@@ -13,13 +13,10 @@ pub use clients::{ClientIndex, Workload};
 pub use faults::DiskSnapshot;
 use qvol_core::{CallResult, CatalogSnapshot, HostInfo, NodeId, Role, Settings};
 
-use self::{
-    clients::Client,
-    machine::{Input, Machine},
-};
+use self::{clients::Client, machine::Machine};
 use crate::{
-    Envelope, LinkConditions, StorageKind, history::History, ledger::Ledger, network::Rules,
-    queue::EventQueue,
+    Envelope, LinkConditions, StorageKind, history::History, input::Input, ledger::Ledger,
+    network::Rules, queue::EventQueue,
 };
 
 /// Hosts come first, then standalone frontends.

@@ -1,0 +1,34 @@
+//! What waits in a node's sockets and queues until its next iteration.
+
+use std::time::Duration;
+
+use qvol_core::{Call, Channel, ClientId, ConnectionId, IoRequest, Message, Node, NodeId, Storage};
+
+#[derive(Debug)]
+pub(crate) enum Input {
+    Message(NodeId, Message),
+    LinkUp(NodeId, Channel),
+    LinkDown(NodeId, Channel),
+    Open(ConnectionId, String, ClientId),
+    Request(ConnectionId, u64, IoRequest),
+    Close(ConnectionId),
+    Call(u64, Call, Duration),
+    Shutdown,
+}
+
+impl Input {
+    pub fn deliver_to(self, node: &mut Node<impl Storage>) {
+        match self {
+            Self::Message(from, message) => node.handle_message(from, message),
+            Self::LinkUp(peer, channel) => node.handle_link_up(peer, channel),
+            Self::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
+            Self::Open(connection, name, client) => node.open_connection(connection, &name, client),
+            Self::Request(connection, cookie, request) => {
+                node.submit_request(connection, cookie, request)
+            }
+            Self::Close(connection) => node.close_connection(connection),
+            Self::Call(token, call, timeout) => node.start_call(token, call, timeout),
+            Self::Shutdown => node.start_shutdown(),
+        }
+    }
+}

@@ -8,6 +8,7 @@ direction. Rounds with default admission alternate with rounds without it. Needs
 import argparse
 import os
 import re
+import subprocess
 import sys
 import threading
 import time
@@ -121,7 +122,9 @@ class Herd:
         for host in ADDRESSES:
             invitation = self.cluster.run("invite", host)
             join = (self.qvol, "join", "--dir", directory / host)
-            run_command(*join, input_text=invitation)
+            subprocess.run(
+                join, input=invitation, text=True, check=True, stdout=subprocess.DEVNULL
+            )
 
     def start_hosts(self, hosts: list[str], stack: ExitStack) -> dict[str, int]:
         """Return the pids of the nodes, which `stack` kills."""

@@ -5,38 +5,58 @@
 set -euo pipefail
 
 readonly VOLUMES_PER_HOST=15
+readonly PAUSED_HOST_INDEX=3 KILLED_HOST_INDEX=4 KILLED_RACK_INDEX=5 QUERYING_HOST_INDEX=6
 
 print_usage() {
     cat >&2 <<'USAGE'
 usage: fleet.sh prepare BUNDLE DIRECTORY RACK_COUNT STORE_HOST,... HOST...
-       fleet.sh store   DIRECTORY STORE_HOST STORE_HOST,...
-       fleet.sh start   BUNDLE DIRECTORY HOST
-       fleet.sh create  BUNDLE HOST_COUNT
-       fleet.sh load    DIRECTORY HOST_INDEX RESULT MEAN_RATE [BENCH_OPTION...]
-       fleet.sh boot    DIRECTORY HOST_INDEX RESULT
-       fleet.sh verify  RESULT
-DIRECTORY is on the disk under test. RESULT is a path prefix on a disk that keeps its data.
+       fleet.sh store   BUNDLE STORE_HOST
+       fleet.sh start   BUNDLE HOST RESULTS
+       fleet.sh create  BUNDLE HOST RESULTS
+       fleet.sh query   BUNDLE HOST RESULTS LABEL
+       fleet.sh load    BUNDLE HOST RESULTS LABEL MEAN_RATE [BENCH_OPTION...]
+       fleet.sh faults  BUNDLE HOST RESULTS UNIX_TIME
+       fleet.sh restart BUNDLE HOST RESULTS UNIX_TIME
+DIRECTORY is on the disk under test. RESULTS is a directory on a disk that keeps its data.
 USAGE
     exit 2
 }
 
 prepare_bundle() {
-    local bundle=$1 directory=$2 rack_count=$3 store_hosts=$4
-    shift 4
-    local seeds index=0
+    local directory=$1 rack_count=$2 store_hosts=$3 index=0
+    shift 3
+    local hosts=("$@") seeds
     seeds=$(IFS=,; echo "${*:1:3}")
     qvol init --dir "$bundle" --seeds "$seeds" --etcd "http://${store_hosts//,/:2379,http://}:2379" >&2
     sed -i "s|^\[node\]$|&\ndata_directory = \"$directory/data\"\nnbd_socket = \"$directory/nbd.sock\"|" \
         "$bundle/qvol.toml"
-    for host in "$@"; do
+    for host in "${hosts[@]}"; do
         qvol --config "$bundle/qvol.toml" invite "$host" --rack "rack$((index++ % rack_count))" \
             >"$bundle/$host.invitation"
     done
+    echo "${directory@A} ${rack_count@A} ${store_hosts@A} hosts=(${hosts[*]@Q})" >"$bundle/layout"
+}
+
+load_layout() {
+    # shellcheck source=/dev/null
+    source "$bundle/layout"
+    for host_index in "${!hosts[@]}"; do
+        [[ ${hosts[host_index]} != "$host" ]] || break
+    done
+}
+
+sleep_until() {
+    local milliseconds=$(($1 * 1000 - ${EPOCHREALTIME/./} / 1000))
+    ((milliseconds <= 0)) || sleep "${milliseconds}e-3"
+}
+
+log_event() {
+    echo "$EPOCHREALTIME $*" >>"$results/events"
 }
 
 run_store() {
-    local directory=$1 host=$2 members=
-    for member in ${3//,/ }; do
+    local members=
+    for member in ${store_hosts//,/ }; do
         members+="$member=http://$member:2380,"
     done
     exec etcd --name "$host" --data-dir "$directory/etcd" --initial-cluster "${members%,}" \
@@ -44,52 +64,128 @@ run_store() {
         --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://$host:2380"
 }
 
-run_node() {
-    local bundle=$1 directory=$2 host=$3
+start_node() {
     if [[ ! -e $directory/qvol.toml ]]; then
-        qvol join --dir "$directory" <"$bundle/$host.invitation"
+        qvol join --dir "$directory" <"$bundle/$host.invitation" >/dev/null
     fi
-    echo "node started at $EPOCHREALTIME"
-    exec qvol --config "$directory/qvol.toml" node
+    log_event start
+    qvol --config "$directory/qvol.toml" node >>"$results/node.log" 2>&1 &
+    echo $! >"$results/node.pid"
+}
+
+signal_node() {
+    log_event "$1"
+    kill "-$1" "$(<"$results/node.pid")"
+}
+
+# Keeps the command's output as $1.txt, and logs its exit code and duration.
+time_command() {
+    local label=$1 start=${EPOCHREALTIME/./} code=0
+    shift
+    qvol --config "$bundle/qvol.toml" "$@" >"$results/$label.txt" 2>&1 || code=$?
+    log_event "$label: exit code $code after $(((${EPOCHREALTIME/./} - start) / 1000)) ms"
 }
 
 create_volumes() {
-    time qvol --config "$1/qvol.toml" volume create vm --size 200GB --count $(($2 * VOLUMES_PER_HOST)) >/dev/null
+    time_command create volume create vm --size 200GB --count $((${#hosts[@]} * VOLUMES_PER_HOST))
+}
+
+query_cluster() {
+    time_command "status-$1" status
+    time_command "list-$1" volume list --json
 }
 
 run_bench() {
-    local directory=$1 host_index=$2 result=$3 uris=()
-    shift 3
+    local label=$1 uris=() index
+    shift
     for ((index = 1; index <= VOLUMES_PER_HOST; index++)); do
         uris+=("nbd+unix:///vm-$((host_index * VOLUMES_PER_HOST + index))?socket=$directory/nbd.sock")
     done
-    exec qvol bench "${uris[@]}" --span 32MiB --threads 1 --reconnect fast --json "$@" >"$result.json"
+    qvol bench "${uris[@]}" --span 32MiB --threads 1 --reconnect fast --json "$@" \
+        >"$results/$label.json" || log_event "$label failed"
 }
 
-# A host offers 0.5 to 1.5 times MEAN_RATE, divided over its volumes by zipf 1.
+# A host offers 0.5 to 1.5 times MEAN_RATE, divided over its volumes by zipf 1. The busiest volume then
+# gets 0.45 times MEAN_RATE, which the depth must cover at the network's latency. With a MEAN_RATE of 0,
+# each reply triggers the next request.
 run_load() {
-    local rate=$(($4 * (50 + $2 * 7 % 11 * 10) / 100))
-    run_bench "${@:1:3}" --rate "$rate" --volume-skew 1 --save "$3.writes" "${@:5}"
+    local options=(--depth 64 --volume-skew 1)
+    (($2 == 0)) || options+=(--rate $(($2 * (50 + host_index * 7 % 11 * 10) / 100)))
+    run_bench "$1" "${options[@]}" "${@:3}"
 }
 
-# Every volume reads and writes as fast as it can, away from the blocks that `verify` reads meanwhile.
-run_boot_load() {
-    run_bench "$@" --offset 1GiB --depth 1 --read-percent 80 --duration 15s
+save_peers() {
+    ss --no-header --tcp --numeric state established '( dport = 7400 or sport = 7400 )' |
+        awk '{ sub(/:[0-9]+$/, "", $4); print $4 }' | sort --unique --random-sort >"$results/peers"
 }
 
-verify_load() {
-    exec qvol bench --verify "$1.writes" --threads 1 --reconnect fast --json >"$1.verify.json"
+start_probe() {
+    local peers
+    mapfile -t peers <"$results/peers"
+    "$(dirname "$0")/probe.py" "$directory" "${peers[@]}" --seconds "$1" >>"$results/stalls" &
 }
 
-step=${1-}
-shift || print_usage
+inject_faults() {
+    local start=$1
+    if ((host_index == PAUSED_HOST_INDEX)); then
+        sleep_until $((start + 2)); signal_node STOP
+        sleep_until $((start + 6)); signal_node CONT
+    elif ((host_index == KILLED_HOST_INDEX)); then
+        sleep_until $((start + 8)); signal_node KILL
+        sleep_until $((start + 10)); start_node
+    elif ((host_index % rack_count == KILLED_RACK_INDEX)); then
+        sleep_until $((start + 13)); signal_node KILL
+        sleep_until $((start + 18)); start_node
+    elif ((host_index == QUERYING_HOST_INDEX)); then
+        sleep_until $((start + 14)); query_cluster rack-down
+    fi
+}
+
+# The same schedule on every host. Cut the power of all hosts 100 to 180 s after its start.
+run_faults() {
+    local start=$1
+    sleep_until "$start"; run_load first 500 --duration 4s
+    save_peers
+    start_probe 200
+    sleep_until $((start + 8)); run_load rate-1000 1000 --duration 8s
+    sleep_until $((start + 20)); run_load rate-2000 2000 --duration 12s
+    sleep_until $((start + 40)); run_load control 500 --duration 22s --read-percent 30
+    inject_faults $((start + 65)) &
+    sleep_until $((start + 65)); run_load faults 500 --duration 22s --read-percent 30
+    sleep_until $((start + 90)); run_load power 2000 --duration 90s --save "$results/power.writes"
+}
+
+# Every volume reads and writes as fast as it can, away from the blocks that are verified meanwhile.
+# The probe starts first, which opens the paths to the peers on a network that does so on demand.
+run_restart() {
+    start_probe 60
+    sleep_until "$1"
+    start_node
+    qvol bench --verify "$results/power.writes" --threads 1 --reconnect fast --json \
+        >"$results/verify.json" &
+    run_bench boot --offset 1GiB --depth 1 --read-percent 80 --duration 10s
+    wait $!
+    log_event "verified; $(grep VmHWM "/proc/$(<"$results/node.pid")/status")"
+}
+
+(($# >= 3)) || print_usage
+step=$1 bundle=$2
+if [[ $step == prepare ]]; then
+    prepare_bundle "${@:3}"
+    exit
+fi
+host=$3
+load_layout
+[[ $step != store ]] || run_store
+(($# >= 4)) || print_usage
+results=$4
+shift 4
 case $step in
-    prepare) prepare_bundle "$@" ;;
-    store) run_store "$@" ;;
-    start) run_node "$@" ;;
-    create) create_volumes "$@" ;;
+    start) start_node ;;
+    create) create_volumes ;;
+    query) query_cluster "$@" ;;
     load) run_load "$@" ;;
-    boot) run_boot_load "$@" ;;
-    verify) verify_load "$@" ;;
+    faults) run_faults "$@" ;;
+    restart) run_restart "$@" ;;
     *) print_usage ;;
 esac

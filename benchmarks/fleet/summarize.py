@@ -1,14 +1,44 @@
 #!/usr/bin/env python3
-"""Sums up the `qvol bench --json` reports of many machines. Fails unless every one passed."""
+"""Sum up one step's results from every host of fleet.sh. Fails unless every host passed."""
 
 import argparse
 import json
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlparse
 
 Report = dict[str, Any]
+
+MAX_STALL_MS = 100
+# The clocks of two machines may differ by this many seconds.
+CLOCK_TOLERANCE = 0.05
+
+
+@dataclass(frozen=True)
+class Host:
+    """One host's RESULTS directory, which is named after it."""
+
+    directory: Path
+
+    def read_lines(self, name: str) -> list[str]:
+        path = self.directory / name
+        return path.read_text().splitlines() if path.exists() else []
+
+    def load_report(self, label: str) -> Report | None:
+        return next(map(json.loads, self.read_lines(f"{label}.json")), None)
+
+    def list_event_times(self, *names: str) -> list[float]:
+        events = (line.split(maxsplit=1) for line in self.read_lines("events"))
+        return [float(time) for time, name in events if name in names]
+
+    def list_stalls(self, start: float, end: float) -> list[Report]:
+        """Return the probe's stalls that overlap the period."""
+        stalls = map(json.loads, self.read_lines("stalls"))
+        start, end = start - CLOCK_TOLERANCE, end + CLOCK_TOLERANCE
+        return [it for it in stalls if it["start"] < end and it["end"] > start]
 
 
 def format_distribution(values: list[float]) -> str:
@@ -19,6 +49,10 @@ def format_distribution(values: list[float]) -> str:
         ordered[int(fraction * (len(ordered) - 1))] for fraction in (0.5, 0.99)
     )
     return f"min {ordered[0]:.2f}, median {median:.2f}, p99 {p99:.2f}, max {ordered[-1]:.2f}"
+
+
+def get_volume_name(volume: Report) -> str:
+    return str(urlparse(volume["uri"]).path.lstrip("/"))
 
 
 def print_timeline(reports: list[Report]) -> None:
@@ -35,18 +69,12 @@ def print_timeline(reports: list[Report]) -> None:
             sum(entry[key] for entry in entries)
             for key in ("write_count", "read_count")
         )
-        print(
-            unix_time,
-            writes,
-            reads,
-            round(max(stalls)),
-            sum(stall > 100 for stall in stalls),
-        )
+        slow_count = sum(stall > MAX_STALL_MS for stall in stalls)
+        print(unix_time, writes, reads, round(max(stalls)), slow_count)
 
 
-def print_summary(reports: list[Report], since: float | None) -> None:
-    volumes = [volume for report in reports for volume in report["volumes"]]
-    print(f"hosts: {len(reports)}, volumes: {len(volumes)}")
+def print_totals(reports: list[Report]) -> None:
+    print(f"hosts: {len(reports)}")
     for key in (
         "writes_per_second",
         "reads_per_second",
@@ -62,36 +90,97 @@ def print_summary(reports: list[Report], since: float | None) -> None:
             if report["write_count"]
         ]
         print(f"write latency {percentile} by host: {format_distribution(latencies)}")
-    stalls = [volume["longest_stall_ms"] for volume in volumes]
-    print(f"longest stall in ms by volume: {format_distribution(stalls)}")
-    if since is not None:
-        times = [volume["first_write_unix_time"] for volume in volumes]
-        delays = [time - since for time in times if time is not None]
-        print(
-            f"seconds to the first write, {len(delays)} volumes: {format_distribution(delays)}"
-        )
+
+
+def print_stalls(reports: dict[Host, Report], replicas: dict[str, list[Host]]) -> None:
+    """Leave out the volumes whose own host, with frontend and controller, had a fault."""
+    stalls: list[float] = []
+    causes: dict[str, list[float]] = defaultdict(list)
+    for host, report in reports.items():
+        start = report["start_unix_time"]
+        times = host.list_event_times("STOP", "KILL")
+        if any(start < time < start + report["duration_s"] for time in times):
+            continue
+        for volume in report["volumes"]:
+            stall, end = (
+                volume["longest_stall_ms"],
+                volume["longest_stall_end_unix_time"],
+            )
+            stalls.append(stall)
+            if stall > MAX_STALL_MS and replicas:
+                hosts = [host, *replicas[get_volume_name(volume)]]
+                causes[find_cause(hosts, end - stall / 1000, end)].append(stall)
+    print(f"longest stall in ms, {len(stalls)} volumes: {format_distribution(stalls)}")
+    for cause, values in sorted(causes.items()):
+        print(f"  {len(values)} over 100 ms, {cause}: {format_distribution(values)}")
+
+
+def find_cause(hosts: list[Host], start: float, end: float) -> str:
+    """Name the kind of probe that was stalled on one of `hosts` for half of the period."""
+    seconds: Counter[tuple[Host, str]] = Counter()
+    for host in set(hosts):
+        for stall in host.list_stalls(start, end):
+            # A lost echo says only that one datagram was dropped.
+            if stall["kind"] != "loss":
+                seconds[host, stall["kind"]] += stall["end"] - stall["start"]
+    kinds = {kind for (_, kind), total in seconds.items() if total >= (end - start) / 2}
+    # A late wake-up also delays the other probes.
+    for kind in ("scheduler", "disk", "network"):
+        if kind in kinds:
+            return f"beside a {kind} stall"
+    return "unexplained"
+
+
+def print_time_to_writable(
+    reports: dict[Host, Report], replicas: dict[str, list[Host]]
+) -> None:
+    """Count from the later start of the guest's node and of the second replica's."""
+    starts = {host: host.list_event_times("start")[-1] for host in reports}
+    delays = []
+    for host, report in reports.items():
+        for volume in report["volumes"]:
+            members = replicas[get_volume_name(volume)]
+            majority_start = sorted(starts[it] for it in members if it in starts)[1]
+            if time := volume["first_write_unix_time"]:
+                delays.append(time - max(starts[host], majority_start))
+    print(f"seconds to writable, {len(delays)} volumes: {format_distribution(delays)}")
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("paths", nargs="+", type=Path, metavar="REPORT")
+    parser.add_argument("label", help="such as rate-2000, faults, boot or verify")
+    parser.add_argument("directories", nargs="+", type=Path, metavar="RESULTS")
+    parser.add_argument("--timeline", action="store_true", help="print each second")
     parser.add_argument(
-        "--timeline", action="store_true", help="also print each second"
-    )
-    parser.add_argument(
-        "--since", type=float, metavar="UNIX_TIME", help="when the nodes were started"
+        "--volumes",
+        type=Path,
+        help="the output of `volume list --json`, to explain stalls and time the boot",
     )
     arguments = parser.parse_args()
-    texts = {path: path.read_text() for path in arguments.paths}
-    reports = {path: json.loads(text) for path, text in texts.items() if text}
-    print_summary(list(reports.values()), arguments.since)
+    hosts = {directory.name: Host(directory) for directory in arguments.directories}
+    volumes = json.loads(arguments.volumes.read_text()) if arguments.volumes else []
+    replicas = {
+        volume["name"]: [
+            hosts[replica["node"]]
+            for replica in volume["replicas"]
+            if replica["node"] in hosts
+        ]
+        for volume in volumes
+    }
+    reports = {
+        host: report
+        for host in hosts.values()
+        if (report := host.load_report(arguments.label))
+    }
+    print_totals(list(reports.values()))
+    print_stalls(reports, replicas)
+    if arguments.label == "boot" and replicas:
+        print_time_to_writable(reports, replicas)
     if arguments.timeline:
         print_timeline(list(reports.values()))
-    failed = [
-        path for path in texts if path not in reports or not reports[path]["passed"]
-    ]
-    for path in failed:
-        print(f"failed or unfinished: {path}", file=sys.stderr)
+    failed = [it for it in hosts.values() if not reports.get(it, {}).get("passed")]
+    for host in failed:
+        print(f"failed or unfinished: {host.directory}", file=sys.stderr)
     return 1 if failed else 0
 
 

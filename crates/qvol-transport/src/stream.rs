@@ -252,6 +252,11 @@ impl Session {
 
 fn configure_socket(socket: &Socket) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
+    // BBR paces packets with timers, which take an eighth of a controller's CPU in large writes. Any
+    // other choice of the host stays. Reno needs no privilege. See `journal/storage-large-writes.md`.
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    }
     socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
     // A side that waits for the peer's next handshake flight has nothing to retransmit, and would
     // not notice that the peer gave up during a partition.

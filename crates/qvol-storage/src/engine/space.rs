@@ -123,7 +123,10 @@ impl<D: Disk> Engine<D> {
 
     fn can_allocate_ballast(&self) -> bool {
         let required_bytes = self.get_ballast_bytes() + self.wal.get_capacity() / 2;
-        self.space.ballast == Ballast::Missing && self.estimate_space().free_bytes >= required_bytes
+        // A removal in flight may be that of the old ballast file, and would unlink the new one.
+        self.space.ballast == Ballast::Missing
+            && self.removal_count == 0
+            && self.estimate_space().free_bytes >= required_bytes
     }
 
     fn build_ballast_request(&self) -> Request {

@@ -1,6 +1,6 @@
 //! The asynchronous file interface below the engine.
 
-use std::{fmt, path::PathBuf, str::FromStr, time::Duration};
+use std::{fmt, ops::Range, path::PathBuf, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::ReplicaId;
@@ -92,6 +92,9 @@ pub enum Request {
     Punch { file: FileId, offset: u64, length: u64 },
     /// Creates the file and reserves `length` bytes for it.
     Allocate { file: FileId, length: u64 },
+    /// Asks for these byte ranges to be allocated compactly, because they are about to be written.
+    /// It may create the files, changes no content, and leaves errors to the writes.
+    AllocateRanges { ranges: Vec<(FileId, Range<u64>)> },
     /// Succeeds if the file is missing.
     Remove { file: FileId },
     /// Returns [`Response::Space`].

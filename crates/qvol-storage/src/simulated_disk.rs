@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    ops::Range,
     time::Duration,
 };
 
@@ -271,6 +272,7 @@ impl SimulatedDisk {
                 let file = self.files.entry(file).or_default();
                 (file.length, file.reserved_bytes) = (length, length);
             }
+            Request::AllocateRanges { ranges } => self.allocate_ranges(ranges),
             Request::Remove { file } => _ = self.files.remove(&file),
             Request::MeasureSpace => {
                 let capacity_bytes = self.options.capacity_bytes;
@@ -279,6 +281,18 @@ impl SimulatedDisk {
             Request::Sleep { .. } => {}
         }
         Ok(Response::Done)
+    }
+
+    fn allocate_ranges(&mut self, ranges: Vec<(FileId, Range<u64>)>) {
+        let free_page_count = (self.get_free_bytes() / BLOCK_BYTES) as usize;
+        let pages = ranges.into_iter().flat_map(|(id, bytes)| {
+            (bytes.start / BLOCK_BYTES..bytes.end / BLOCK_BYTES).map(move |index| (id, index))
+        });
+        for (id, index) in pages.take(free_page_count) {
+            let file = self.files.entry(id).or_default();
+            file.pages.entry(index).or_default();
+            file.length = file.length.max((index + 1) * BLOCK_BYTES);
+        }
     }
 
     fn write(

@@ -250,6 +250,7 @@ impl<D: Disk> Engine<D> {
         self.wal.release(self.wal.get_point(closed.end_sequence, closed.end_position));
         self.checkpointer.checkpointed_weight = closed.end_weight;
         self.space.request_measurement();
+        self.count_unused_bytes();
         for replica in self.state.replicas.values_mut() {
             replica.overlays.retain(|(generation, _)| *generation > closed.generation);
         }

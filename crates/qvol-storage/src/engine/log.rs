@@ -58,6 +58,7 @@ impl<D: Disk> Engine<D> {
                 Ok(side) => payload.side = side,
                 Err(MissingPage(page)) => self.prefetch_table(replica, page),
             }
+            self.reclaimer.record_bypass(self.now);
         }
         change
     }

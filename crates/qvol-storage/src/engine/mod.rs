@@ -6,6 +6,7 @@ mod query;
 mod reclaim;
 mod recovery;
 mod space;
+mod sparse;
 mod sweep;
 mod sweep_plan;
 
@@ -54,6 +55,9 @@ pub struct EngineOptions {
     pub block_cache_bytes: u64,
     /// Writes of at least this many blocks bypass the WAL if they can, and so are written once.
     pub min_bypass_blocks: u64,
+    /// Up to this much unused space, and an eighth of the free space, waits for a stream of large
+    /// writes to end before it is punched.
+    pub max_deferred_punch_bytes: u64,
 }
 
 impl Default for EngineOptions {
@@ -63,6 +67,7 @@ impl Default for EngineOptions {
             table_cache_bytes: 128 << 20,
             block_cache_bytes: 256 << 20,
             min_bypass_blocks: 32,
+            max_deferred_punch_bytes: 4 << 30,
         }
     }
 }
@@ -75,6 +80,7 @@ impl EngineOptions {
             table_cache_bytes: 0,
             block_cache_bytes: 64 << 10,
             min_bypass_blocks: 8,
+            max_deferred_punch_bytes: 256 << 10,
         }
     }
 }

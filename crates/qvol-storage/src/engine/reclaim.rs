@@ -13,19 +13,31 @@ use crate::{Disk, DiskError, DiskResult, FileId, Request, Side};
 
 /// Bounds how long a read of the same file waits (8 MiB).
 const MAX_PUNCH_BLOCKS: u64 = 2048;
+/// Large writes count as a stream until none has come for this long.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Reclaimer {
     /// The replicas that may have unused blocks.
     pub replicas: BTreeSet<ReplicaId>,
+    /// The files that were punched since a sweep last synced them.
+    pub unsynced_files: BTreeSet<FileId>,
     running_punch: Option<(ReplicaId, Side, Range<u64>)>,
     /// Replicas take turns.
     last_replica: ReplicaId,
     retry_time: Duration,
+    /// Punches may be deferred until this time.
+    stream_end_time: Duration,
+    /// The unused blocks at the last checkpoint, less those punched since then.
+    unused_bytes: u64,
 }
 
 impl Reclaimer {
+    pub fn record_bypass(&mut self, now: Duration) {
+        self.stream_end_time = now + STREAM_TIMEOUT;
+    }
+
     /// Whether the running punch could destroy a write to `blocks` of `file`.
     pub fn conflicts_with(&self, file: FileId, blocks: Range<u64>) -> bool {
         self.running_punch.as_ref().is_some_and(|(replica, side, punched)| {
@@ -37,7 +49,33 @@ impl Reclaimer {
 }
 
 impl<D: Disk> Engine<D> {
+    pub(super) fn count_unused_bytes(&mut self) {
+        let replicas = self.reclaimer.replicas.iter().filter_map(|&id| self.state.get_replica(id));
+        let ranges = replicas.flat_map(|replica| &replica.unused_blocks).flat_map(RangeSet::iter);
+        let block_count: u64 = ranges.map(|blocks| blocks.end - blocks.start).sum();
+        self.reclaimer.unused_bytes = block_count.saturating_mul(BLOCK_BYTES);
+    }
+
+    /// Punches slow a stream of large writes, which may also reuse the blocks. So they wait for its
+    /// end, while the unused space is small and no sweep needs them.
+    fn may_defer_punches(&self) -> bool {
+        let Reclaimer { replicas, stream_end_time, unused_bytes, .. } = &self.reclaimer;
+        if self.now >= *stream_end_time {
+            return false;
+        }
+        let space = self.estimate_space();
+        *unused_bytes < self.options.max_deferred_punch_bytes.min(space.free_bytes / 8)
+            && !space.is_full
+            && !replicas.iter().any(|&id| self.must_wait_for_punches(id))
+    }
+
     pub(super) fn advance_reclaim(&mut self) {
+        // Each further punch would make the sweep sync again.
+        let is_syncing =
+            self.checkpointer.running.as_ref().is_some_and(|running| running.sweep.is_syncing());
+        if is_syncing || self.may_defer_punches() {
+            return;
+        }
         let reclaimer = &mut self.reclaimer;
         while reclaimer.running_punch.is_none()
             && self.now >= reclaimer.retry_time
@@ -67,6 +105,9 @@ impl<D: Disk> Engine<D> {
         if let Err(DiskError::NoSpace | DiskError::Exhausted(_)) = result {
             self.reclaimer.retry_time = self.now + RETRY_DELAY;
         } else if let Some(replica) = self.state.replicas.get_mut(&id) {
+            self.reclaimer.unsynced_files.insert(FileId::Blocks(id, side));
+            let unused_bytes = &mut self.reclaimer.unused_bytes;
+            *unused_bytes = unused_bytes.saturating_sub((blocks.end - blocks.start) * BLOCK_BYTES);
             replica.unused_blocks[side as usize].remove(blocks);
             if replica.unused_blocks.iter().all(RangeSet::is_empty) {
                 self.space.request_measurement();

@@ -14,10 +14,11 @@ use slab::Slab;
 
 use super::{
     Engine, Purpose,
+    sparse::list_sparse_ranges,
     sweep_plan::{ExtentPlan, get_swept_overlay},
 };
 use crate::{
-    Buffer, Disk, DiskError, DiskResult, FileId, Request,
+    Buffer, Disk, DiskError, DiskResult, FileId, Request, Side,
     replica::Generation,
     state::State,
     table::{EXTENT_BLOCKS, ExtentSummary},
@@ -26,15 +27,17 @@ use crate::{
 /// WAL writes and guest reads queue behind the sweep's requests in the device, so the sweep keeps
 /// few in flight unless it falls behind the writers.
 const MIN_QUEUE_DEPTH: f64 = 8.0;
-const MAX_QUEUE_DEPTH: f64 = 64.0;
+const MAX_QUEUE_DEPTH: f64 = 96.0;
 /// Bounds the time that one call of `submit` spends planning.
 const MAX_JOBS_PER_STEP: usize = 64;
 /// A replica's sweep waits while this many of its ranges are still to be punched.
 const MAX_UNUSED_RANGE_COUNT: usize = 8192;
+/// Concurrent allocations contend for the file system's locks.
+const MAX_ALLOCATION_COUNT: usize = 4;
 
 pub struct SweepIo {
     replica: ReplicaId,
-    /// Absent for the final syncs.
+    /// Absent for allocations and for the final syncs.
     job_key: Option<usize>,
     /// The first page and the page count of a read, or the first block and block count of a write.
     first_index: u64,
@@ -62,10 +65,22 @@ struct Job {
     is_abandoned: bool,
 }
 
+/// A replica with extents left to plan.
+#[derive(Clone, Copy)]
+struct Cursor {
+    replica: ReplicaId,
+    next_block: u64,
+    /// The sparse extents before this block are allocated.
+    allocated_end_block: u64,
+    /// Whether that allocated anything.
+    is_sparse: bool,
+}
+
 pub struct Sweep {
-    /// Each replica with extents left to plan, and its first such block. They take turns, because
-    /// a file system serializes the allocations within one file.
-    cursors: VecDeque<(ReplicaId, u64)>,
+    /// They take turns, because a file system serializes the allocations within one file.
+    cursors: VecDeque<Cursor>,
+    /// The cursors that wait for a [`Request::AllocateRanges`].
+    allocating_cursors: BTreeMap<ReplicaId, Cursor>,
     jobs: Slab<Job>,
     queue: VecDeque<(SweepIo, Request)>,
     in_flight_count: usize,
@@ -80,12 +95,18 @@ impl Sweep {
         let (mut cursors, mut change_count) = (VecDeque::new(), 0);
         for (&id, replica) in &mut state.replicas {
             if let Some(overlay) = replica.merge_overlays(generation) {
-                cursors.push_back((id, 0));
+                cursors.push_back(Cursor {
+                    replica: id,
+                    next_block: 0,
+                    allocated_end_block: 0,
+                    is_sparse: false,
+                });
                 change_count += overlay.get_change_count();
             }
         }
         Self {
             cursors,
+            allocating_cursors: BTreeMap::new(),
             jobs: Slab::new(),
             queue: VecDeque::new(),
             in_flight_count: 0,
@@ -98,6 +119,14 @@ impl Sweep {
 
     pub fn get_unswept_fraction(&self) -> f64 {
         self.unswept_count as f64 / self.change_count.max(1) as f64
+    }
+
+    /// Whether only the final syncs are left.
+    pub fn is_syncing(&self) -> bool {
+        !self.is_finished
+            && self.cursors.is_empty()
+            && self.allocating_cursors.is_empty()
+            && self.jobs.is_empty()
     }
 
     /// Queues a request of the job at `job_key`.
@@ -147,20 +176,23 @@ impl<D: Disk> Engine<D> {
             return;
         }
         let queue_depth = self.get_sweep_queue_depth();
+        // Requests that are submitted together share one dispatch and one notification of the device.
+        if self.get_sweep().in_flight_count > queue_depth / 2 {
+            return;
+        }
         for _ in 0..MAX_JOBS_PER_STEP {
             let sweep = self.get_sweep();
             if sweep.queue.len() + sweep.in_flight_count >= queue_depth {
                 break;
             }
-            let Some((replica, block)) = sweep.cursors.pop_front() else { break };
-            if self.must_wait_for_punches(replica) {
-                self.get_sweep().cursors.push_back((replica, block));
-            } else {
-                self.start_job(replica, block);
-            }
+            let Some(cursor) = sweep.cursors.pop_front() else { break };
+            self.advance_cursor(cursor);
         }
-        let sweep = self.get_sweep();
-        if sweep.cursors.is_empty() && sweep.jobs.is_empty() {
+        if self.get_sweep().is_syncing() {
+            // The checkpoint no longer lists the punched ranges, so a crash must not restore them.
+            let punched_files = mem::take(&mut self.reclaimer.unsynced_files);
+            let sweep = self.get_sweep();
+            sweep.unsynced_files.extend(punched_files);
             sweep.queue.extend(mem::take(&mut sweep.unsynced_files).into_iter().map(|file| {
                 let replica = file.get_replica().expect("a sweep writes only files of replicas");
                 (
@@ -182,7 +214,7 @@ impl<D: Disk> Engine<D> {
         let sweep = self.get_sweep();
         if sweep.in_flight_count == 0 && sweep.queue.is_empty() {
             match sweep.cursors.front().copied() {
-                Some((replica, _)) if self.must_wait_for_punches(replica) => {}
+                Some(cursor) if self.must_wait_for_punches(cursor.replica) => {}
                 Some(_) => self.start_timer(self.now),
                 None => {
                     self.get_sweep().is_finished = true;
@@ -192,7 +224,7 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    fn must_wait_for_punches(&self, id: ReplicaId) -> bool {
+    pub(super) fn must_wait_for_punches(&self, id: ReplicaId) -> bool {
         self.state.get_replica(id).is_some_and(|replica| {
             replica.unused_blocks.iter().any(|blocks| blocks.len() >= MAX_UNUSED_RANGE_COUNT)
         })
@@ -205,11 +237,42 @@ impl<D: Disk> Engine<D> {
         })
     }
 
-    /// Starts on the replica's first changed extent at or after `first_block`.
-    fn start_job(&mut self, id: ReplicaId, first_block: u64) {
-        let Some(replica) = self.state.replicas.get(&id) else { return };
+    /// Starts on the replica's next changed extent, or on what has to precede that.
+    fn advance_cursor(&mut self, mut cursor: Cursor) {
+        let must_wait = self.must_wait_for_punches(cursor.replica);
+        let Some(replica) = self.state.replicas.get_mut(&cursor.replica) else { return };
         let overlay = get_swept_overlay(replica);
-        let Some(block) = overlay.find_first_block(first_block..u64::MAX) else { return };
+        let Some(block) = overlay.find_first_block(cursor.next_block..u64::MAX) else { return };
+        let sweep = &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep;
+        let is_allocated = block < cursor.allocated_end_block;
+        if must_wait || (!is_allocated && sweep.allocating_cursors.len() >= MAX_ALLOCATION_COUNT) {
+            return sweep.cursors.push_back(cursor);
+        }
+        if !is_allocated {
+            let ranges;
+            (ranges, cursor.allocated_end_block) = list_sparse_ranges(replica, block);
+            cursor.is_sparse = !ranges.is_empty();
+            if !ranges.is_empty() {
+                replica.may_have_block_file[Side::A as usize] = true;
+                sweep.allocating_cursors.insert(replica.id, cursor);
+                let io = SweepIo { replica: replica.id, job_key: None, first_index: 0, count: 0 };
+                return sweep.queue.push_back((io, Request::AllocateRanges { ranges }));
+            }
+        }
+        cursor.next_block = (block / EXTENT_BLOCKS + 1) * EXTENT_BLOCKS;
+        // Blocks that were allocated together are adjacent, so the device gets their writes merged.
+        if cursor.is_sparse && cursor.next_block < cursor.allocated_end_block {
+            sweep.cursors.push_front(cursor);
+        } else {
+            sweep.cursors.push_back(cursor);
+        }
+        self.start_job(cursor.replica, block);
+    }
+
+    /// Starts on the extent of `block`.
+    fn start_job(&mut self, id: ReplicaId, block: u64) {
+        let replica = &self.state.replicas[&id];
+        let overlay = get_swept_overlay(replica);
         let plan = ExtentPlan::new(replica, block / EXTENT_BLOCKS);
         let blocks = plan.get_blocks();
         let zeroes = overlay.zeroes.overlapping(&blocks);
@@ -227,7 +290,6 @@ impl<D: Disk> Engine<D> {
             }
         }
         let sweep = self.get_sweep();
-        sweep.cursors.push_back((id, blocks.end));
         let job_key = sweep.jobs.insert(Job {
             replica: id,
             plan,
@@ -261,8 +323,10 @@ impl<D: Disk> Engine<D> {
         } else if let Err(error) = result {
             self.handle_replica_failure(io.replica, error);
         }
-        let Some(job_key) = io.job_key else { return };
         let sweep = self.get_sweep();
+        let Some(job_key) = io.job_key else {
+            return sweep.cursors.extend(sweep.allocating_cursors.remove(&io.replica));
+        };
         if stage == Some(Stage::WritingBlocks) {
             sweep.credit_changes(job_key, io.count);
         }

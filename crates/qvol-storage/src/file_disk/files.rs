@@ -4,6 +4,7 @@ use std::{
     collections::HashMap,
     fs::{self, File, Metadata},
     io::{self, ErrorKind, IoSlice},
+    ops::Range,
     os::unix::fs::MetadataExt,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
@@ -16,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use qvol_core::BLOCK_SIZE;
 use rustix::{
-    fs::{FallocateFlags, fallocate, fstatvfs},
+    fs::{FallocateFlags, fallocate, fstatfs, fstatvfs},
     io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
 };
 
@@ -28,6 +29,9 @@ use crate::{DiskResult, FileId, Request, Response};
 
 /// Linux's `IOV_MAX`.
 pub const MAX_IOVEC_COUNT: usize = 1024;
+const MAX_WRITE_ATTEMPT_COUNT: u32 = 100;
+/// Below this much free space, `ENOSPC` is final.
+const MIN_RETRY_FREE_BYTES: u64 = 64 << 20;
 
 /// No holder of these locks leaves its data inconsistent, so poisoning is ignored.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -121,13 +125,18 @@ impl Files {
                 return Ok(Response::Data(buffer));
             }
             Request::Write { file, offset, buffers, is_durable } => {
-                (file, self.retry_allocation(|| self.write(file, offset, &buffers, is_durable)))
+                let write = || self.write(file, offset, &buffers, is_durable);
+                (file, retry_allocation(write, || self.get_free_bytes()))
             }
             Request::Sync { file } => (file, self.run_if_present(file, File::sync_data)),
             Request::Punch { file, offset, length } => {
                 (file, self.run_if_present(file, |handle| punch_hole(handle, offset, length)))
             }
             Request::Allocate { file, length } => (file, self.allocate(file, length)),
+            Request::AllocateRanges { ranges } => {
+                _ = self.allocate_ranges(&ranges);
+                return Ok(Response::Done);
+            }
             Request::Remove { file } => (file, self.remove(file)),
             Request::MeasureSpace => {
                 return self.measure_space().map_err(|error| convert_error("statvfs", error));
@@ -170,37 +179,40 @@ impl Files {
         buffers: &[Bytes],
         is_durable: bool,
     ) -> io::Result<()> {
-        let open_file = self.open(file, true)?;
         let end = offset + buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
+        self.open_for_write(file, end)?.write(offset, buffers, is_durable)
+    }
+
+    /// Returns the file, at least `end` bytes long.
+    fn open_for_write(&self, file: FileId, end: u64) -> io::Result<Arc<OpenFile>> {
+        let open_file = self.open(file, true)?;
         // A direct write past the end of a file excludes all other I/O on it, so the files of
         // replicas grow ahead of their writes, by up to a quarter.
         let step = if file.get_replica().is_some() { end.next_power_of_two() / 8 } else { 1 };
         if end > open_file.get_length() {
             open_file.grow(end.next_multiple_of(step.max(BLOCK_SIZE as u64)))?;
         }
-        open_file.write(offset, buffers, is_durable)
+        Ok(open_file)
     }
 
-    /// Repeats `write` while it reports `ENOSPC` although the file system has room.
-    ///
-    /// ext4 sets aside up to 8 MiB around each write into a hole of a large file, and `statvfs`
-    /// counts that as free. Random writes to thin volumes set aside all free space that way. ext4
-    /// then takes some back, but gives up if concurrent writes get it first.
-    fn retry_allocation(&self, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        const MAX_ATTEMPT_COUNT: u32 = 100;
-        const MIN_FREE_BYTES: u64 = 64 << 20;
-        for _ in 1..MAX_ATTEMPT_COUNT {
-            let result = write();
-            if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::StorageFull) {
-                return result;
-            }
-            let statistics = fstatvfs(&self.directory.handle)?;
-            if statistics.f_bavail * statistics.f_frsize < MIN_FREE_BYTES {
-                return result;
-            }
-            thread::sleep(Duration::from_millis(1));
+    /// Only ext4 is known to gain from this.
+    fn allocate_ranges(&self, ranges: &[(FileId, Range<u64>)]) -> io::Result<()> {
+        if fstatfs(&self.directory.handle)?.f_type != libc::EXT4_SUPER_MAGIC {
+            return Ok(());
         }
-        write()
+        for (file, bytes) in ranges {
+            let (open_file, flags) =
+                (self.open_for_write(*file, bytes.end)?, FallocateFlags::empty());
+            retry_on_intr(|| {
+                fallocate(&open_file.handle, flags, bytes.start, bytes.end - bytes.start)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = fstatvfs(&self.directory.handle)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
     }
 
     fn allocate(&self, file: FileId, length: u64) -> io::Result<()> {
@@ -235,9 +247,62 @@ impl Files {
     }
 }
 
+/// Repeats `write` while it reports `ENOSPC` although the file system has room.
+///
+/// ext4 sets aside up to 8 MiB around each write into a hole of a large file, and `statvfs` counts
+/// that as free. Writes to thin volumes can set aside all free space that way. ext4 then takes some
+/// back, but gives up if concurrent writes get it first.
+fn retry_allocation(
+    mut write: impl FnMut() -> io::Result<()>,
+    get_free_bytes: impl Fn() -> io::Result<u64>,
+) -> io::Result<()> {
+    for _ in 1..MAX_WRITE_ATTEMPT_COUNT {
+        let result = write();
+        if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::StorageFull)
+            || get_free_bytes()? < MIN_RETRY_FREE_BYTES
+        {
+            return result;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    write()
+}
+
 fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    /// Returns the result and the attempt count of a write that fails `failure_count` times.
+    fn run_write(error: Errno, failure_count: u32, free_bytes: u64) -> (Option<Errno>, u32) {
+        let mut attempt_count = 0;
+        let write = || {
+            attempt_count += 1;
+            if attempt_count <= failure_count { Err(error.into()) } else { Ok(()) }
+        };
+        let result = retry_allocation(write, || Ok(free_bytes));
+        (result.err().as_ref().and_then(Errno::from_io_error), attempt_count)
+    }
+
+    #[test]
+    fn enospc_with_free_space_is_retried_a_bounded_number_of_times() {
+        assert_eq!(run_write(Errno::NOSPC, 3, MIN_RETRY_FREE_BYTES), (None, 4));
+        let expected = (Some(Errno::NOSPC), MAX_WRITE_ATTEMPT_COUNT);
+        assert_eq!(run_write(Errno::NOSPC, u32::MAX, MIN_RETRY_FREE_BYTES), expected);
+    }
+
+    #[test]
+    fn full_disk_and_other_errors_are_not_retried() {
+        assert_eq!(run_write(Errno::NOSPC, 1, MIN_RETRY_FREE_BYTES - 1), (Some(Errno::NOSPC), 1));
+        assert_eq!(run_write(Errno::DQUOT, 1, u64::MAX), (Some(Errno::DQUOT), 1));
+        assert_eq!(run_write(Errno::IO, 1, u64::MAX), (Some(Errno::IO), 1));
     }
 }

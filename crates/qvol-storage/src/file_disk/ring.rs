@@ -163,9 +163,14 @@ impl Operation {
             }
             Request::Write { offset, buffers, is_durable, .. } => {
                 self.expected_length = buffers.iter().map(Bytes::len).sum();
-                self.iovecs = build_iovecs(buffers);
                 let is_inside = *offset + self.expected_length as u64 <= file.get_length();
                 let flags = if *is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
+                if let [bytes] = &buffers[..] {
+                    let length = u32::try_from(bytes.len()).ok().filter(|_| is_inside)?;
+                    let write = opcode::Write::new(fd, bytes.as_ptr(), length).offset(*offset);
+                    return Some(write.rw_flags(flags.cast_signed()).build());
+                }
+                self.iovecs = build_iovecs(buffers);
                 (is_inside && self.iovecs.len() <= MAX_IOVEC_COUNT).then(|| {
                     opcode::Writev::new(fd, self.iovecs.as_ptr(), self.iovecs.len() as u32)
                         .offset(*offset)

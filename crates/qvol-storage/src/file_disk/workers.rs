@@ -12,7 +12,7 @@ use super::files::{Files, lock};
 use crate::{DiskResult, Request};
 
 /// Exceeds the sweep's queue depth, so that a slow sweep leaves threads for the WAL and for reads.
-const MAX_THREAD_COUNT: usize = 96;
+const MAX_THREAD_COUNT: usize = 128;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const STACK_BYTES: usize = 128 << 10;
 

@@ -242,3 +242,69 @@ fn many_small_discards_are_all_punched() {
     assert!(full_bytes - harness.get_disk().get_used_bytes() > 63 * MIB);
     harness.assert_data(FIRST, 32_767..32_768, 1);
 }
+
+#[test]
+fn sweep_that_runs_out_of_space_is_repeated_once_space_is_freed() {
+    let mut harness = create_harness();
+    (0..40).for_each(|index| harness.write(FIRST, index << 12..(index << 12) + 1, index));
+    harness.get_disk_mut().set_capacity(0);
+    harness.run_for(Duration::from_secs(10));
+    assert!(harness.get_space().is_full && harness.get_backlog_bytes() > 0);
+    assert_eq!(harness.apply(FIRST, build_write(1..2, 0)), Err(StorageError::NoSpace));
+
+    harness.get_disk_mut().set_capacity(64 * MIB);
+    harness.checkpoint();
+    harness.run_until(|harness| !harness.get_space().is_full);
+    assert_eq!(harness.damaged, []);
+    let mut harness = harness.restart(|_| {});
+    (0..40).for_each(|index| harness.assert_data(FIRST, index << 12..(index << 12) + 1, index));
+}
+
+#[test]
+fn scattered_writes_allocate_only_their_blocks_and_table_pages() {
+    let mut harness = create_harness();
+    let empty_bytes = harness.get_disk().get_used_bytes();
+    let list_blocks = || (0..600).map(|index| index * 9000..index * 9000 + 1);
+    for seed in 0..2 {
+        list_blocks().for_each(|blocks| harness.write(FIRST, blocks, seed));
+        harness.checkpoint();
+        let used_bytes = harness.get_disk().get_used_bytes() - empty_bytes;
+        assert!(used_bytes < 600 * (8 << 10) + (32 << 10), "{used_bytes} bytes are used");
+    }
+    let mut harness = harness.restart(|_| {});
+    list_blocks().for_each(|blocks| harness.assert_data(FIRST, blocks, 1));
+}
+
+#[test]
+fn stream_of_large_writes_defers_a_bounded_amount_of_punching() {
+    let (wal_bytes, max_deferred_punch_bytes) = (4 * MIB, 8 * MIB);
+    let mut harness =
+        Harness::create(EngineOptions { wal_bytes, max_deferred_punch_bytes, ..<_>::default() });
+    let mut max_used_bytes = 0;
+    for seed in 0..2 {
+        for index in 0..128 {
+            harness.write(FIRST, index * 64..(index + 1) * 64, seed);
+            max_used_bytes = harness.get_disk().get_used_bytes().max(max_used_bytes);
+        }
+    }
+    harness.checkpoint();
+    let excess_bytes = max_used_bytes - harness.get_disk().get_used_bytes();
+    assert!((8 * MIB..=12 * MIB).contains(&excess_bytes), "{excess_bytes} bytes were unused");
+}
+
+#[test]
+fn power_loss_restores_no_punched_space_that_a_checkpoint_has_dropped() {
+    let mut harness = create_harness();
+    let replicas: Vec<_> = (10..18).map(ReplicaId).collect();
+    for &replica in &replicas {
+        harness.create_replica(replica).unwrap();
+        harness.write(replica, 0..64, 1);
+    }
+    harness.checkpoint();
+    replicas.iter().for_each(|&replica| harness.apply(replica, build_zero(0..64)).unwrap());
+    harness.checkpoint();
+    harness.write(FIRST, 0..1, 1);
+    harness.checkpoint();
+    let used_bytes = harness.get_disk().get_used_bytes();
+    assert_eq!(harness.restart(|_| {}).get_disk().get_used_bytes(), used_bytes);
+}

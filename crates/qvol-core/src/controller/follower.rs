@@ -12,6 +12,10 @@ use crate::{
 
 /// Twice what can be uncommitted, so only a member that lags behind the quorum fills its window.
 const WINDOW_BYTES: usize = 2 * super::replication::MAX_UNCOMMITTED_BYTES;
+/// The window of a member that has kept the quorum waiting. It absorbs a pause of a healthy member.
+const MAX_WINDOW_BYTES: usize = 3 * WINDOW_BYTES;
+/// The longest that an idle quorum waits for one member's window. See journal/backpressure.md.
+const MAX_BLOCKING_TIME: Duration = from_millis(50);
 /// What an entry costs besides its data. It bounds the number of discards in a window.
 pub(super) const ENTRY_OVERHEAD_BYTES: usize = 512;
 /// A skipped member rests at least this long, so that a slow one rarely holds up a guest.
@@ -44,7 +48,7 @@ pub(super) struct Follower {
     /// The member is stale until it reports being complete through this index.
     pub missed_index: LogIndex,
     /// Time that an idle quorum has recently waited for this member's window.
-    pub blocking_time: Duration,
+    blocking_time: Duration,
     pub confirmed_round: u64,
     /// When a read last had to be hedged because of this member.
     pub slow_at: Option<Duration>,
@@ -52,6 +56,8 @@ pub(super) struct Follower {
     pub trouble: Option<Range<Duration>>,
     in_flight: BTreeMap<LogIndex, SentEntry>,
     in_flight_bytes: usize,
+    /// From [`WINDOW_BYTES`] to [`MAX_WINDOW_BYTES`].
+    window_bytes: usize,
 }
 
 impl Follower {
@@ -74,6 +80,7 @@ impl Follower {
             trouble: None,
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
+            window_bytes: WINDOW_BYTES,
         }
     }
 
@@ -127,7 +134,27 @@ impl Follower {
     }
 
     pub fn is_window_full(&self) -> bool {
-        self.in_flight_bytes >= WINDOW_BYTES
+        self.in_flight_bytes >= self.window_bytes
+    }
+
+    /// Whether the member lags by its largest window, and so has to be skipped.
+    pub fn is_window_exhausted(&self) -> bool {
+        self.in_flight_bytes >= MAX_WINDOW_BYTES
+    }
+
+    /// Opens the window fully, until the next tick, if the member has kept an idle quorum waiting
+    /// for too long. After that, acknowledgements shrink it again.
+    pub fn tick_window(&mut self, elapsed: Duration, is_quorum_idle: bool) {
+        if self.is_following() && self.is_window_full() && is_quorum_idle {
+            self.blocking_time += elapsed;
+        } else {
+            // Mild backpressure may take up to three quarters of the time.
+            self.blocking_time = self.blocking_time.saturating_sub(elapsed * 3);
+        }
+        if self.blocking_time >= MAX_BLOCKING_TIME {
+            self.blocking_time = MAX_BLOCKING_TIME;
+            self.window_bytes = MAX_WINDOW_BYTES;
+        }
     }
 
     pub fn get_sent_at(&self, index: LogIndex) -> Option<Duration> {
@@ -169,6 +196,11 @@ impl Follower {
 
     fn forget_in_flight(&mut self, indexes: Range<LogIndex>) {
         for (_, sent) in self.in_flight.extract_if(indexes, |_, _| true) {
+            // Writes go on at three quarters of the member's rate until it has caught up.
+            if self.blocking_time < MAX_BLOCKING_TIME {
+                let window_bytes = self.window_bytes.min(self.in_flight_bytes) - sent.bytes / 4;
+                self.window_bytes = window_bytes.max(WINDOW_BYTES);
+            }
             self.in_flight_bytes -= sent.bytes;
         }
     }

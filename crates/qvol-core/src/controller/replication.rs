@@ -14,8 +14,6 @@ use crate::{
 
 /// Bounds the tails, and with them the work of a takeover.
 pub(super) const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
-/// The longest that an idle quorum waits for one member's window. See journal/backpressure.md.
-const MAX_BLOCKING_TIME: Duration = from_millis(50);
 /// The longest that an entry waits for a quorum before skipped members get it too.
 const MAX_COMMIT_DELAY: Duration = from_millis(25);
 
@@ -247,18 +245,13 @@ impl Controller {
         let is_quorum_idle = self.log.is_empty() && self.writes.has_queued();
         for index in 0..self.followers.len() {
             let follower = &mut self.followers[index];
-            if follower.is_following() && follower.is_window_full() && is_quorum_idle {
-                follower.blocking_time += elapsed;
-            } else {
-                // Mild backpressure may take up to half of the time.
-                follower.blocking_time = follower.blocking_time.saturating_sub(elapsed);
-            }
+            follower.tick_window(elapsed, is_quorum_idle);
             let is_overdue =
                 follower.get_first_in_flight().is_some_and(|(first_index, sent_at)| {
                     first_index <= self.commit_index
                         && context.get_elapsed(sent_at) > context.settings.failure_timeout
                 });
-            if is_overdue || follower.blocking_time > MAX_BLOCKING_TIME {
+            if is_overdue || follower.is_window_exhausted() {
                 self.skip_follower(context, index);
             } else if is_stuck && follower.is_reachable(context) {
                 // The quorum may need this member, even if it is skipped or full.

@@ -74,3 +74,34 @@ fn a_slightly_slower_member_slows_the_writes_and_is_not_skipped() {
         "{result:?}, {healthy:?}"
     );
 }
+
+/// Stalls a member's disk under about 300 MiB/s of writes, and returns how often it was skipped.
+fn count_skips_under_large_writes(cluster: &mut Cluster, stall_duration: Duration) -> u64 {
+    let client = cluster.attach_writer(A);
+    let workload = Workload {
+        queue_depth: 8,
+        write_percent: 100,
+        sparse_percent: 0,
+        unaligned_percent: 0,
+        large_percent: 100,
+        ..Workload::default()
+    };
+    cluster.set_workload(client, Some(workload));
+    cluster.set_disk_stalled(C, true);
+    cluster.run_for(stall_duration);
+    cluster.set_disk_stalled(C, false);
+    cluster.run_for(from_millis(50));
+    cluster.stop_workload(client);
+    cluster.check_no_request_failed();
+    assert!(cluster.get_longest_stall() <= from_millis(100), "{:?}", cluster.get_longest_stall());
+    cluster.get_counters(A).members_skipped
+}
+
+#[test]
+fn a_member_is_skipped_after_a_long_pause_but_not_after_a_short_one() {
+    for (stall_millis, expected_count) in [(105, 0), (250, 1)] {
+        let mut cluster = Cluster::new(build_options(), 1 << 20);
+        let count = count_skips_under_large_writes(&mut cluster, from_millis(stall_millis));
+        assert_eq!(count, expected_count, "a stall of {stall_millis} ms");
+    }
+}

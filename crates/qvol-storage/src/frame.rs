@@ -38,6 +38,11 @@ pub fn peek_salt(bytes: &[u8]) -> Option<u64> {
     (prefix.magic == MAGIC && prefix.format_version == FORMAT_VERSION).then(|| prefix.salt.get())
 }
 
+/// Returns the header of the frame that `bytes` may start with, without verifying the frame.
+pub fn peek_header<H: DeserializeOwned>(bytes: &[u8]) -> Option<H> {
+    postcard::from_bytes(bytes.get(PREFIX_BYTES..)?).ok()
+}
+
 fn append_value(bytes: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, bytes).expect("writing to a vector cannot fail");
 }

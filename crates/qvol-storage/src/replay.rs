@@ -6,7 +6,8 @@ use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, MAX_COUNTER, ReplicaId};
 
 use crate::{
-    frame::{Frame, has_damaged_payload, peek_salt},
+    Buffer,
+    frame::{Frame, has_damaged_payload, peek_header, peek_salt},
     mutation::{Mutation, ReplicaMutation},
     state::State,
     wal::{BatchHeader, Wal},
@@ -72,6 +73,67 @@ pub fn replay_frames(bytes: &Bytes, state: &mut State, wal: &mut Wal) -> Vec<u64
         wal.skip_batch(&header, length as u64, replicas);
     }
     discarded_offsets
+}
+
+/// Collects the content of a WAL for [`replay_frames`], but leaves the frames that the checkpoint
+/// covers zero. Those take no page faults, which would be most of a restart's time.
+pub struct WalImage<'a> {
+    wal: &'a Wal,
+    bytes: Buffer,
+    length: usize,
+    section: Section,
+}
+
+/// What the last frame header says about the blocks after it.
+#[derive(Clone, Copy, PartialEq)]
+enum Section {
+    Obsolete,
+    /// Starts at this offset.
+    Live(usize),
+    /// A live frame is torn, or its data resembles a header, so its end is unknown.
+    Unknown,
+}
+
+impl<'a> WalImage<'a> {
+    pub fn new(wal: &'a Wal) -> Self {
+        let bytes = Buffer::new(wal.get_capacity() as usize);
+        Self { wal, bytes, length: 0, section: Section::Obsolete }
+    }
+
+    /// Takes the next blocks of the file.
+    pub fn append(&mut self, blocks: &[u8]) {
+        for block in blocks.chunks(BLOCK_SIZE) {
+            if peek_salt(block) == Some(self.wal.get_salt()) {
+                self.section = self.classify_header(peek_header(block));
+            }
+            if self.section != Section::Obsolete && block != [0; BLOCK_SIZE] {
+                self.bytes[self.length..][..block.len()].copy_from_slice(block);
+            }
+            self.length += block.len();
+        }
+    }
+
+    pub fn freeze(self) -> Bytes {
+        self.bytes.freeze()
+    }
+
+    fn classify_header(&self, header: Option<BatchHeader>) -> Section {
+        let Some(header) =
+            header.filter(|header| header.offset % self.wal.get_capacity() == self.length as u64)
+        else {
+            return Section::Unknown;
+        };
+        let is_complete = |start: usize| {
+            let bytes = Bytes::copy_from_slice(&self.bytes[start..self.length]);
+            Frame::<BatchHeader>::decode(&bytes).is_some()
+        };
+        match self.section {
+            _ if header.sequence >= self.wal.get_durable_sequence() => Section::Live(self.length),
+            Section::Live(start) if is_complete(start) => Section::Obsolete,
+            Section::Obsolete => Section::Obsolete,
+            Section::Live(_) | Section::Unknown => Section::Unknown,
+        }
+    }
 }
 
 /// Returns by sequence every frame with intact metadata that the checkpoint does not cover.

@@ -9,7 +9,7 @@ use super::{Engine, EngineOptions, MIN_WAL_BYTES, checkpoint::CheckpointHeader, 
 use crate::{
     Buffer, Disk, DiskError, FileId, OpenError, Request, Response, Side,
     frame::{Frame, has_damaged_payload, peek_salt},
-    replay::{self, damage_all_replicas, damage_replica},
+    replay::{self, WalImage, damage_all_replicas, damage_replica},
     state::State,
     wal::Wal,
 };
@@ -177,6 +177,20 @@ fn read_durably(disk: &mut impl Disk, file: FileId, length: u64) -> Result<Bytes
     Ok(take_data(Ok(response), 0).freeze())
 }
 
+/// Like [`read_durably`], through one small buffer.
+fn read_wal(disk: &mut impl Disk, wal: &Wal) -> Result<Bytes, DiskError> {
+    let (file, capacity) = (FileId::Wal, wal.get_capacity());
+    disk.run_blocking(Request::Sync { file })?;
+    let step = (capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
+    let (mut image, mut window) = (WalImage::new(wal), Buffer::new(step as usize));
+    for offset in (0..capacity).step_by(step as usize) {
+        let buffer = window.split_to(step.min(capacity - offset) as usize);
+        window = take_data(Ok(disk.run_blocking(Request::Read { file, offset, buffer })?), 0);
+        image.append(&window);
+    }
+    Ok(image.freeze())
+}
+
 /// Returns `None` for a missing or damaged copy. A lack of resources is an error, not damage.
 fn read_checkpoint(
     disk: &mut impl Disk,
@@ -201,7 +215,7 @@ fn replay_wal(
     wal: &mut Wal,
 ) -> Result<bool, DiskError> {
     let result = if files.get(&FileId::Wal).is_some_and(|&length| length >= wal.get_capacity()) {
-        read_durably(disk, FileId::Wal, wal.get_capacity())
+        read_wal(disk, wal)
     } else {
         Err(DiskError::Failed("the WAL is missing or truncated".into()))
     };

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
 use qvol_core::{BLOCK_SIZE, BlockData, Epoch, RecordKey, ReplicaId, compute_checksum};
 
-use super::replay_frames;
+use super::{WalImage, replay_frames};
 use crate::{
     buffer::Arena,
     frame::{Frame, FrameBuilder, has_damaged_payload},
@@ -82,6 +82,40 @@ fn gap_of_any_length_is_damage_and_takes_no_memory() {
     assert_eq!(replay_bytes(bytes), (sequence, true));
 }
 
+fn build_image(bytes: &[u8], sequence: u64) -> Bytes {
+    let wal = Wal::new(bytes.len() as u64, SALT, WalPoint { sequence, ..WalPoint::default() });
+    let mut image = WalImage::new(&wal);
+    image.append(bytes);
+    image.freeze()
+}
+
+#[test]
+fn image_omits_an_obsolete_frame_after_a_live_one_but_not_inside_it() {
+    let encode_frame = |sequence: u64, block_index: u64, data: Option<Vec<u8>>| {
+        let mut builder = FrameBuilder::default();
+        if let Some(data) = data {
+            let content = BlockData::new(data.into()).into();
+            let change = Change { first_block: 0, version: 1, content };
+            builder.push(&Mutation::Replica(REPLICA, ReplicaMutation::Repair(change)));
+        }
+        let header = BatchHeader {
+            sequence,
+            offset: block_index * BLOCK_SIZE as u64,
+            durable_sequence: sequence,
+            position: sequence,
+            previous_replicas: Vec::new(),
+        };
+        builder.encode(SALT, &header, &mut Arena::new(0)).concat()
+    };
+    let (live, obsolete) = (encode_frame(5, 0, None), encode_frame(1, 1, None));
+    let expected = [live.clone(), vec![0; BLOCK_SIZE]].concat();
+    assert!(build_image(&[live, obsolete.clone()].concat(), 5) == expected);
+
+    // A guest stores a copy of the WAL.
+    let live = encode_frame(5, 0, Some(obsolete));
+    assert!(build_image(&live, 5) == live);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -130,6 +164,16 @@ proptest! {
         bytes[encode_wal(&batches[..batch_index], SALT).len() + 25] ^= 1;
         let is_last = batch_index + 1 == batches.len();
         prop_assert_eq!(replay_bytes(bytes), (batch_count - u64::from(is_last), !is_last));
+    }
+
+    #[test]
+    fn image_keeps_exactly_the_frames_after_the_checkpoint(
+        batches in vec(generate_mutations(), 1..6), index: Index,
+    ) {
+        let (bytes, sequence) = (encode_wal(&batches, SALT), index.index(batches.len() + 1));
+        let mut expected = bytes.clone();
+        expected[..encode_wal(&batches[..sequence], SALT).len()].fill(0);
+        prop_assert!(build_image(&bytes, sequence as u64) == expected);
     }
 
     #[test]

@@ -3,24 +3,31 @@
 use std::{
     alloc::{self, Layout},
     collections::VecDeque,
-    fmt,
+    ffi::c_void,
+    fmt, mem,
     ops::{Deref, DerefMut},
     ptr::{self, NonNull},
     slice,
     sync::Arc,
+    thread::{self, JoinHandle},
 };
 
 use bytes::Bytes;
 use qvol_core::BLOCK_SIZE;
-use rustix::mm;
+use rustix::mm::{self, MapFlags, ProtFlags};
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// An arena that grows keeps up to this many chunks prefaulted, or being prefaulted.
+const MAX_SPARE_COUNT: usize = 4;
+const PREFAULT_STACK_BYTES: usize = 64 << 10;
 
 /// One zero-initialized allocation. Large ones are mapped: huge pages make direct I/O cheaper to
 /// set up, and unmapping returns the memory to the system, which the heap does not guarantee.
 struct Allocation {
     pointer: NonNull<u8>,
     layout: Layout,
+    /// The start of the mapping that contains the allocation. Null if it is on the heap.
+    mapping: *mut c_void,
 }
 
 // SAFETY: The allocation is plain memory, and `Buffer` gives each byte of it a single owner.
@@ -29,56 +36,93 @@ unsafe impl Send for Allocation {}
 unsafe impl Sync for Allocation {}
 
 impl Allocation {
+    /// Leaves room to align the allocation to a huge page, with unused pages on both sides. Those
+    /// keep the kernel from merging two mappings, which would wait for a page fault in either.
+    const PADDING_BYTES: usize = HUGE_PAGE_BYTES + BLOCK_SIZE;
+
     fn new(length: usize) -> Self {
         let layout = Layout::from_size_align(length.max(BLOCK_SIZE), BLOCK_SIZE)
             .expect("buffer lengths are far below isize::MAX");
-        let pointer = if length < HUGE_PAGE_BYTES {
+        let (pointer, mapping) = if length < HUGE_PAGE_BYTES {
             // SAFETY: The layout's size is not zero.
-            unsafe { alloc::alloc_zeroed(layout) }
+            (unsafe { alloc::alloc_zeroed(layout) }, ptr::null_mut())
         } else {
-            let protection = mm::ProtFlags::READ | mm::ProtFlags::WRITE;
-            // SAFETY: The mapping is new, so neither call affects memory in use.
-            unsafe {
-                mm::mmap_anonymous(ptr::null_mut(), length, protection, mm::MapFlags::PRIVATE)
-                    .inspect(|&pointer| _ = mm::madvise(pointer, length, mm::Advice::LinuxHugepage))
-                    .map_or(ptr::null_mut(), <*mut _>::cast)
-            }
+            Self::map_huge_pages(length).unwrap_or_else(|_| alloc::handle_alloc_error(layout))
         };
         let pointer = NonNull::new(pointer).unwrap_or_else(|| alloc::handle_alloc_error(layout));
-        Self { pointer, layout }
+        Self { pointer, layout, mapping }
+    }
+
+    /// Returns the address of `length` mapped bytes, and that of their mapping.
+    fn map_huge_pages(length: usize) -> rustix::io::Result<(*mut u8, *mut c_void)> {
+        let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE);
+        // SAFETY: The mapping is new, so neither call affects memory in use.
+        unsafe {
+            let mapping = mm::mmap_anonymous(
+                ptr::null_mut(),
+                length + Self::PADDING_BYTES,
+                protection,
+                flags,
+            )?;
+            let start = mapping.map_addr(|address| (address + 1).next_multiple_of(HUGE_PAGE_BYTES));
+            _ = mm::madvise(start, length, mm::Advice::LinuxHugepage);
+            Ok((start.cast(), mapping))
+        }
+    }
+
+    /// Also takes all page faults. `MADV_POPULATE_WRITE` would block other threads' `mmap` meanwhile.
+    fn new_prefaulted(length: usize) -> Self {
+        let allocation = Self::new(length);
+        for offset in (0..length).step_by(BLOCK_SIZE) {
+            // SAFETY: `offset` is inside the allocation, to which nothing else refers yet.
+            unsafe { allocation.pointer.add(offset).write_volatile(0) }
+        }
+        allocation
     }
 }
 
 impl Drop for Allocation {
     fn drop(&mut self) {
-        if self.layout.size() < HUGE_PAGE_BYTES {
+        if self.mapping.is_null() {
             // SAFETY: `new` allocated the pointer with this layout, and no buffer refers to it.
             unsafe { alloc::dealloc(self.pointer.as_ptr(), self.layout) }
         } else {
             // SAFETY: `new` mapped exactly this range, and no buffer refers to it.
-            _ = unsafe { mm::munmap(self.pointer.as_ptr().cast(), self.layout.size()) };
+            _ = unsafe { mm::munmap(self.mapping, self.layout.size() + Self::PADDING_BYTES) };
         }
     }
 }
 
 /// Exclusively owned bytes at an address that is a multiple of 4 KiB.
 pub struct Buffer {
+    /// Owns the memory at `start`.
     allocation: Arc<Allocation>,
-    offset: usize,
+    start: NonNull<u8>,
     length: usize,
 }
+
+// SAFETY: `start` points into `allocation`, at bytes that no other buffer refers to.
+unsafe impl Send for Buffer {}
+// SAFETY: As above.
+unsafe impl Sync for Buffer {}
 
 impl Buffer {
     /// Allocates `length` zero bytes.
     pub fn new(length: usize) -> Self {
-        Self { allocation: Arc::new(Allocation::new(length)), offset: 0, length }
+        Self::from_allocation(Arc::new(Allocation::new(length)), length)
+    }
+
+    /// No other buffer may refer to `allocation`.
+    fn from_allocation(allocation: Arc<Allocation>, length: usize) -> Self {
+        Self { start: allocation.pointer, allocation, length }
     }
 
     /// Removes and returns the first `length` bytes, a multiple of 4 KiB.
     pub fn split_to(&mut self, length: usize) -> Self {
         assert!(length <= self.length && length.is_multiple_of(BLOCK_SIZE));
-        let front = Self { allocation: self.allocation.clone(), offset: self.offset, length };
-        self.offset += length;
+        let front = Self { allocation: self.allocation.clone(), start: self.start, length };
+        // SAFETY: `length` is at most the buffer's length.
+        self.start = unsafe { self.start.add(length) };
         self.length -= length;
         front
     }
@@ -93,19 +137,14 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         // SAFETY: The range is initialized, lies in the allocation and overlaps no other buffer.
-        unsafe {
-            slice::from_raw_parts(self.allocation.pointer.add(self.offset).as_ptr(), self.length)
-        }
+        unsafe { slice::from_raw_parts(self.start.as_ptr(), self.length) }
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: As in `deref`.
-        unsafe {
-            let start = self.allocation.pointer.add(self.offset);
-            slice::from_raw_parts_mut(start.as_ptr(), self.length)
-        }
+        unsafe { slice::from_raw_parts_mut(self.start.as_ptr(), self.length) }
     }
 }
 
@@ -123,15 +162,27 @@ impl fmt::Debug for Buffer {
 
 /// Carves buffers out of chunks, and reuses a chunk once all of its buffers are dropped.
 /// It suits buffers that are dropped in roughly the order of their allocation.
+///
+/// In a virtual machine the first access to a huge page can take 10 ms, so an arena that grows has
+/// threads prefault its next chunks. See `journal/read-path.md`.
 pub struct Arena {
     chunk_bytes: usize,
     remainder: Option<Buffer>,
     chunks: VecDeque<Arc<Allocation>>,
+    spares: VecDeque<JoinHandle<Allocation>>,
+    /// Since the last [`Self::trim`].
+    taken_chunk_count: usize,
 }
 
 impl Arena {
     pub fn new(chunk_bytes: usize) -> Self {
-        Self { chunk_bytes, remainder: None, chunks: VecDeque::new() }
+        Self {
+            chunk_bytes,
+            remainder: None,
+            chunks: VecDeque::new(),
+            spares: VecDeque::new(),
+            taken_chunk_count: 0,
+        }
     }
 
     /// Returns `length` bytes, a multiple of 4 KiB, with arbitrary content.
@@ -154,6 +205,29 @@ impl Arena {
         buffer
     }
 
+    /// Whether allocating a block might have to wait for a chunk that is being prefaulted.
+    pub fn is_prefaulting(&self) -> bool {
+        self.remainder.as_ref().is_none_or(|remainder| remainder.is_empty())
+            && self.spares.front().is_some_and(|spare| !spare.is_finished())
+    }
+
+    /// Returns the size of all chunks, whether they are in use or not.
+    pub fn get_size_bytes(&self) -> usize {
+        (self.chunks.len() + self.spares.len()) * self.chunk_bytes
+    }
+
+    /// Keeps at most as many unused chunks as were taken since the last call.
+    pub fn trim(&mut self) {
+        let mut kept_count = mem::take(&mut self.taken_chunk_count);
+        if kept_count == 0 {
+            self.spares.clear();
+        }
+        self.chunks.retain_mut(|chunk| {
+            Arc::get_mut(chunk).is_none()
+                || kept_count.checked_sub(1).map(|count| kept_count = count).is_some()
+        });
+    }
+
     /// Returns each chunk to the system as soon as its buffers are dropped.
     pub fn release(&mut self) {
         *self = Self::new(self.chunk_bytes);
@@ -163,8 +237,55 @@ impl Arena {
         let free_index = self.chunks.iter_mut().position(|chunk| Arc::get_mut(chunk).is_some());
         let allocation = free_index
             .and_then(|index| self.chunks.remove(index))
-            .unwrap_or_else(|| Arc::new(Allocation::new(self.chunk_bytes)));
+            .unwrap_or_else(|| Arc::new(self.create_chunk()));
         self.chunks.push_back(allocation.clone());
-        Buffer { allocation, offset: 0, length: self.chunk_bytes }
+        self.taken_chunk_count += 1;
+        Buffer::from_allocation(allocation, self.chunk_bytes)
+    }
+
+    fn create_chunk(&mut self) -> Allocation {
+        let (spare, length) = (self.spares.pop_front(), self.chunk_bytes);
+        // The two chunks that a scrub needs get no spare.
+        let spare_count = self.chunks.len().saturating_sub(1).min(MAX_SPARE_COUNT);
+        while length >= HUGE_PAGE_BYTES
+            && self.spares.len() < spare_count
+            && let Ok(thread) = thread::Builder::new()
+                .name("qvol-prefault".into())
+                .stack_size(PREFAULT_STACK_BYTES)
+                .spawn(move || Allocation::new_prefaulted(length))
+        {
+            self.spares.push_back(thread);
+        }
+        spare.and_then(|thread| thread.join().ok()).unwrap_or_else(|| Allocation::new(length))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefaulted_chunks_are_aligned_and_distinct() {
+        let mut arena = Arena::new(HUGE_PAGE_BYTES);
+        let buffers: Vec<_> =
+            (1..=8).map(|value| arena.copy(&vec![value; HUGE_PAGE_BYTES])).collect();
+        assert_eq!(arena.get_size_bytes(), (8 + MAX_SPARE_COUNT) * HUGE_PAGE_BYTES);
+        for (buffer, value) in buffers.iter().zip(1..) {
+            assert!(buffer.as_ptr().addr().is_multiple_of(HUGE_PAGE_BYTES));
+            assert!(buffer.iter().all(|byte| *byte == value));
+        }
+    }
+
+    #[test]
+    fn trimming_keeps_the_chunks_in_use_and_as_many_as_were_recently_taken() {
+        let mut arena = Arena::new(BLOCK_SIZE);
+        let mut burst: Vec<_> = (0..100).map(|_| arena.allocate(BLOCK_SIZE)).collect();
+        burst.truncate(3);
+        arena.trim();
+        assert_eq!(arena.get_size_bytes(), 100 * BLOCK_SIZE);
+        (0..5).for_each(|_| drop(arena.allocate(BLOCK_SIZE)));
+        arena.trim();
+        // The arena itself refers to its current chunk.
+        assert_eq!(arena.get_size_bytes(), (3 + 5 + 1) * BLOCK_SIZE);
     }
 }

@@ -1,7 +1,9 @@
 //! A bounded cache of 4 KiB pages with CLOCK eviction.
 
+use std::{hash::BuildHasher, mem};
+
 use qvol_core::{BLOCK_SIZE, ReplicaId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::buffer::{Arena, Buffer};
 
@@ -25,6 +27,8 @@ pub struct PageCache<T> {
     indexes: FxHashMap<CacheKey, usize>,
     slots: Vec<Slot<T>>,
     hand: usize,
+    /// Fingerprints of the keys that [`Self::offer`] last declined, indexed by their hash.
+    declined: Vec<u16>,
 }
 
 impl<T: PartialEq> PageCache<T> {
@@ -37,6 +41,7 @@ impl<T: PartialEq> PageCache<T> {
             indexes: FxHashMap::default(),
             slots: Vec::new(),
             hand: 0,
+            declined: Vec::new(),
         }
     }
 
@@ -46,10 +51,25 @@ impl<T: PartialEq> PageCache<T> {
         (slot.tag == tag).then_some(&slot.page)
     }
 
+    /// Inserts the page, but evicts another only for a key that was offered recently. So pages that
+    /// are read once neither flush the cache nor cost a copy.
+    pub fn offer(&mut self, key: CacheKey, tag: T, page: &[u8]) {
+        if !self.can_grow() && !self.slots.is_empty() && !self.indexes.contains_key(&key) {
+            self.declined.resize(self.page_limit, 0);
+            let hash = FxBuildHasher.hash_one(key);
+            let fingerprint = (hash >> 48) as u16 | 1;
+            let entry = &mut self.declined[hash as usize % self.page_limit];
+            if mem::replace(entry, fingerprint) != fingerprint {
+                return;
+            }
+        }
+        self.insert(key, tag, page);
+    }
+
     pub fn insert(&mut self, key: CacheKey, tag: T, page: &[u8]) {
         let index = if let Some(&index) = self.indexes.get(&key) {
             index
-        } else if self.slots.len() < self.page_limit {
+        } else if self.can_grow() {
             self.indexes.insert(key, self.slots.len());
             self.slots.push(Slot { key, tag, page: self.arena.copy(page), is_referenced: false });
             return;
@@ -75,17 +95,57 @@ impl<T: PartialEq> PageCache<T> {
         *self = Self::new(self.page_limit, self.chunk_bytes);
     }
 
+    /// Frees the memory that was prepared for growth, if there has been none since the last call.
+    pub fn trim(&mut self) {
+        self.arena.trim();
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.arena.get_size_bytes()
+    }
+
+    /// Growing is optional, so it never waits for page faults.
+    fn can_grow(&self) -> bool {
+        self.slots.len() < self.page_limit && !self.arena.is_prefaulting()
+    }
+
     fn evict_slot(&mut self) -> usize {
         loop {
             let index = self.hand;
             self.hand = (index + 1) % self.slots.len();
             let slot = &mut self.slots[index];
-            if !std::mem::take(&mut slot.is_referenced) {
+            if !mem::take(&mut slot.is_referenced) {
                 if self.indexes.get(&slot.key) == Some(&index) {
                     self.indexes.remove(&slot.key);
                 }
                 return index;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_LIMIT: u64 = 64;
+
+    #[test]
+    fn a_full_cache_takes_a_page_only_when_it_is_offered_again() {
+        let mut cache = PageCache::new(PAGE_LIMIT as usize, BLOCK_SIZE);
+        let build_key = |index| (ReplicaId(1), index);
+        for index in 0..10 * PAGE_LIMIT {
+            cache.offer(build_key(index), 1, &[index as u8; BLOCK_SIZE]);
+        }
+        for index in 0..10 * PAGE_LIMIT {
+            let expected = (index < PAGE_LIMIT).then_some(index as u8);
+            assert_eq!(cache.get(build_key(index), 1).map(|page| page[0]), expected);
+        }
+
+        cache.offer(build_key(0), 2, &[200; BLOCK_SIZE]);
+        assert_eq!(cache.get(build_key(0), 1), None);
+        assert_eq!(cache.get(build_key(0), 2).map(|page| page[0]), Some(200));
+        (0..2).for_each(|_| cache.offer(build_key(1000), 1, &[201; BLOCK_SIZE]));
+        assert_eq!(cache.get(build_key(1000), 1).map(|page| page[0]), Some(201));
     }
 }

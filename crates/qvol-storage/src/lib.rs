@@ -1,7 +1,7 @@
 //! qvol's storage engine: one write-ahead log (WAL) per disk in front of sparse block files.
 //!
-//! [`Engine`] implements [`qvol_core::Storage`] over a [`Disk`]. It has no clock, thread or
-//! randomness of its own, so it runs unchanged on real files and in the simulator.
+//! [`Engine`] implements [`qvol_core::Storage`] over a [`Disk`]. It has no clock or randomness of
+//! its own, and threads only to prefault huge pages, so it runs unchanged in the simulator.
 //! `docs/storage.md` describes the on-disk format.
 
 mod buffer;

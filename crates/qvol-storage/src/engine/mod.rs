@@ -142,6 +142,7 @@ pub struct Engine<D> {
     /// Holds short-lived I/O buffers.
     io_arena: Arena,
     last_use_time: Duration,
+    last_trim_time: Duration,
     events: VecDeque<StorageEvent>,
 }
 
@@ -176,6 +177,7 @@ impl<D: Disk> Engine<D> {
             write_arena: Arena::new(chunk_bytes),
             io_arena: Arena::new(chunk_bytes),
             last_use_time: Duration::ZERO,
+            last_trim_time: Duration::ZERO,
             events: VecDeque::new(),
         }
     }
@@ -206,6 +208,14 @@ impl<D: Disk> Engine<D> {
     /// Returns about how many bytes of mutations no checkpoint covers yet.
     pub fn get_backlog_bytes(&self) -> u64 {
         self.wal.appended_weight - self.checkpointer.checkpointed_weight
+    }
+
+    /// Returns the size of the caches and of the buffer arenas.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.table_cache.get_size_bytes()
+            + self.block_cache.get_size_bytes()
+            + self.write_arena.get_size_bytes()
+            + self.io_arena.get_size_bytes()
     }
 
     /// Logs `mutation` if the replica exists.
@@ -267,6 +277,14 @@ impl<D: Disk> Engine<D> {
             self.block_cache.clear();
             self.write_arena.release();
             self.io_arena.release();
+        }
+        // Guests that are nearly idle still write every few seconds.
+        if self.now >= self.last_trim_time + IDLE_TIMEOUT {
+            self.last_trim_time = self.now;
+            self.table_cache.trim();
+            self.block_cache.trim();
+            self.write_arena.trim();
+            self.io_arena.trim();
         }
     }
 }

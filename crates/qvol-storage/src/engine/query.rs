@@ -23,6 +23,8 @@ const MAX_READ_BYTES: usize = 128 << 20;
 const MAX_CACHED_READ_BLOCKS: u64 = 8;
 /// Smaller results are copied, so that one that is kept for long does not pin a chunk of an arena.
 const MAX_COPIED_BYTES: usize = 32 << 10;
+/// All results are copied while the arena is larger: a client that does not read pins its chunks.
+const MAX_PINNED_BYTES: usize = 64 << 20;
 
 pub struct PendingQuery {
     /// Absent if the query only loads the table.
@@ -128,6 +130,7 @@ impl<D: Disk> Engine<D> {
     fn collect_data(&mut self, query_key: usize, mut pieces: Vec<Piece>) {
         let pending = &self.queries[query_key];
         let replica = pending.replica;
+        let mut copied_count = 0;
         if pending.uses_block_cache() {
             for Piece { blocks, block } in &mut pieces {
                 if let Content::Data { checksum, bytes, .. } = &mut block.content
@@ -136,9 +139,15 @@ impl<D: Disk> Engine<D> {
                         self.block_cache.get((replica, blocks.start), (block.version, *checksum))
                 {
                     *bytes = Bytes::copy_from_slice(cached);
+                    copied_count += 1;
                 }
             }
         }
+        let is_single_copy = copied_count == 1 && pieces.len() == 1;
+        let get_data = |run: &[Piece]| match &run[0].block.content {
+            Content::Data { bytes, .. } if is_single_copy => bytes.clone(),
+            _ => concatenate_data(run),
+        };
         for group in pieces.chunk_by(|left, right| {
             left.blocks.end == right.blocks.start
                 && get_side_to_read(left) == get_side_to_read(right)
@@ -149,7 +158,7 @@ impl<D: Disk> Engine<D> {
                 let read = QueryRead::Blocks { query_key, pieces: group.to_vec() };
                 self.start_read(read, FileId::Blocks(replica, side), blocks);
             } else {
-                append_runs(&mut self.queries[query_key].runs, group, concatenate_data);
+                append_runs(&mut self.queries[query_key].runs, group, get_data);
             }
         }
         self.finish_query_if_read(query_key);
@@ -256,11 +265,12 @@ impl<D: Disk> Engine<D> {
                     block.content = Content::Corrupt;
                 } else if pending.uses_block_cache() {
                     let key = (pending.replica, blocks.start);
-                    self.block_cache.insert(key, (block.version, checksum), bytes);
+                    self.block_cache.offer(key, (block.version, checksum), bytes);
                 }
             }
-            let is_small = data.len() <= MAX_COPIED_BYTES;
-            let data = if is_small { Bytes::copy_from_slice(&data) } else { data.freeze() };
+            let must_copy =
+                data.len() <= MAX_COPIED_BYTES || self.io_arena.get_size_bytes() > MAX_PINNED_BYTES;
+            let data = if must_copy { Bytes::copy_from_slice(&data) } else { data.freeze() };
             append_runs(&mut pending.runs, &pieces, |run| {
                 let start = (run[0].blocks.start - pieces[0].blocks.start) as usize * BLOCK_SIZE;
                 data.slice(start..start + run.len() * BLOCK_SIZE)

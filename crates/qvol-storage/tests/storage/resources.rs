@@ -308,3 +308,26 @@ fn power_loss_restores_no_punched_space_that_a_checkpoint_has_dropped() {
     let used_bytes = harness.get_disk().get_used_bytes();
     assert_eq!(harness.restart(|_| {}).get_disk().get_used_bytes(), used_bytes);
 }
+
+#[test]
+fn memory_of_a_burst_shrinks_under_light_load_and_is_freed_when_idle() {
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 64 * MIB, ..<_>::default() });
+    for first_block in (0..8192).step_by(16) {
+        harness.write(FIRST, first_block..first_block + 16, 1);
+    }
+    harness.checkpoint();
+    harness.assert_data(FIRST, 0..1, 1);
+    let peak_bytes = harness.get_memory_bytes() as u64;
+    assert!(peak_bytes >= 24 * MIB, "the burst took only {peak_bytes} bytes");
+
+    for _ in 0..6 {
+        harness.write(SECOND, 0..1, 1);
+        harness.run_for(Duration::from_secs(5));
+    }
+    let light_bytes = harness.get_memory_bytes() as u64;
+    assert!(light_bytes <= 12 * MIB, "{light_bytes} of {peak_bytes} bytes remain");
+
+    harness.run_for(Duration::from_secs(6));
+    assert_eq!(harness.get_memory_bytes(), 0);
+    harness.assert_data(FIRST, 0..64, 1);
+}

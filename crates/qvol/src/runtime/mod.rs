@@ -1,6 +1,7 @@
 //! What `qvol node` and `qvol attach` share: process limits, logs, sockets and supervision.
 
 pub mod disk;
+mod heap;
 pub mod listeners;
 pub mod logging;
 mod supervisor;

@@ -20,6 +20,7 @@ mod metrics;
 #[cfg(test)]
 mod model_check;
 mod node;
+mod patch;
 mod peers;
 mod placement;
 mod replica;
@@ -41,6 +42,7 @@ pub use memory_storage::*;
 pub use message::*;
 pub use metrics::*;
 pub use node::*;
+pub use patch::Patch;
 pub use placement::*;
 pub use settings::*;
 pub use status::*;

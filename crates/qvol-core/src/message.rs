@@ -2,13 +2,12 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AttachmentId, BlockRun, CallResult, CatalogSnapshot, ClientId, DiskHistory, DiskPosition,
     Entry, Epoch, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
-    Operation, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, StoredName, VolumeCall,
+    Operation, Patch, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, StoredName, VolumeCall,
     VolumeConfig, VolumeId,
 };
 
@@ -287,11 +286,7 @@ pub enum ReadKind {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Write {
     Blocks(Operation),
-    /// Changes part of one block.
-    Patch {
-        offset: u64,
-        bytes: Bytes,
-    },
+    Patch(Patch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -420,16 +415,14 @@ impl Write {
     pub fn get_blocks(&self) -> Range<u64> {
         match self {
             Self::Blocks(operation) => operation.get_blocks(),
-            Self::Patch { offset, bytes } => {
-                crate::get_covering_blocks(*offset, bytes.len() as u64)
-            }
+            Self::Patch(patch) => patch.get_blocks(),
         }
     }
 
     pub fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Blocks(operation) => operation.get_payload_bytes(),
-            Self::Patch { bytes, .. } => bytes.len(),
+            Self::Patch(patch) => patch.get_payload_bytes(),
         }
     }
 

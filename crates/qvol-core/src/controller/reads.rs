@@ -2,8 +2,6 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bytes::Bytes;
-
 use super::{
     Controller,
     follower::Follower,
@@ -11,7 +9,7 @@ use super::{
 };
 use crate::{
     AttachmentId, BlockRun, IoError, IoReply, LogIndex, MAX_ENTRY_BLOCKS, Member, MemberState,
-    Query, QueryResult, ReadKind, ReplicaReply, ReplicaRequest, VolumeConfig, Write,
+    Patch, Query, QueryResult, ReadKind, ReplicaReply, ReplicaRequest, VolumeConfig, Write,
     context::Context,
     get_covering_blocks, is_overlapping,
     timing::{RETRANSMIT_INTERVAL, from_millis},
@@ -33,7 +31,7 @@ pub(super) enum Purpose {
     /// The reply also waits until a quorum has confirmed the epoch in `round`.
     Client { attachment: AttachmentId, number: u64, bytes: Range<u64>, round: u64 },
     /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
-    Patch { number: u64, offset: u64, bytes: Bytes },
+    Patch { number: u64, patch: Patch },
     /// Goes on until the member that reported corruption has answered.
     Repair { reporter: Member, started_at: Duration },
 }
@@ -84,10 +82,11 @@ impl Read {
 }
 
 impl Follower {
-    /// Lower is the better member to ask: responsive, then local.
+    /// Lower is the better member to ask: responsive, then local. The distance between ids is
+    /// symmetric, so the volumes of a pair of nodes choose each other and share packets.
     pub(super) fn get_response_rank(&self, context: &Context) -> impl Ord + use<> {
         let slow_at = self.slow_at.filter(|at| context.get_elapsed(*at) < SLOW_PENALTY);
-        (!self.is_reachable(context), slow_at, self.member.node != context.id)
+        (!self.is_reachable(context), slow_at, self.member.node.0 ^ context.id.0)
     }
 }
 
@@ -179,8 +178,8 @@ impl Controller {
                 && is_overlapping(&read.get_blocks(), blocks)
         };
         for (_, read) in self.reads.extract_if(.., is_affected) {
-            if let Purpose::Patch { number, offset, bytes } = read.purpose {
-                self.writes.requeue(number, Write::Patch { offset, bytes });
+            if let Purpose::Patch { number, patch } = read.purpose {
+                self.writes.requeue(number, Write::Patch(patch));
             }
         }
     }
@@ -329,8 +328,8 @@ impl Controller {
                 let segments = cut_segments(runs, bytes.clone());
                 self.finish_client_read(purpose, Ok(IoReply::Data(segments)));
             }
-            Purpose::Patch { number, offset, bytes } => {
-                self.finish_patch(context, *number, *offset, bytes, &runs[0]);
+            Purpose::Patch { number, patch } => {
+                self.finish_patch(context, *number, patch, &runs[0]);
             }
             Purpose::Repair { .. } => {}
         }

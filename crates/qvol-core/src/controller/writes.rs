@@ -5,13 +5,10 @@ use std::{
     ops::Range,
 };
 
-use bytes::{Bytes, BytesMut};
-
 use super::{Controller, reads::Purpose};
 use crate::{
-    AttachmentId, BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, ControllerMessage,
-    IoError, IoReply, Operation, Query, Write, context::Context, frontend::MAX_WRITE_NUMBER_SPAN,
-    is_overlapping,
+    AttachmentId, BlockContent, BlockRun, ControllerMessage, IoError, IoReply, Patch, Query, Write,
+    context::Context, frontend::MAX_WRITE_NUMBER_SPAN, is_overlapping,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -95,7 +92,7 @@ impl Controller {
         blocks.end <= self.config.get_block_count()
             && match write {
                 Write::Blocks(operation) => operation.is_well_formed(),
-                Write::Patch { bytes, .. } => !bytes.is_empty() && blocks.end - blocks.start == 1,
+                Write::Patch(patch) => patch.is_well_formed(),
             }
     }
 
@@ -127,11 +124,11 @@ impl Controller {
                     Write::Blocks(operation) => self.append_operation(context, number, operation),
                     // The base of a patch is read from the committed blocks, so none may be pending.
                     patch if self.has_uncommitted_write(&blocks) => waiting.push((number, patch)),
-                    Write::Patch { offset, bytes } => {
+                    Write::Patch(patch) => {
                         self.start_read(
                             context,
                             Query::Blocks(blocks),
-                            Purpose::Patch { number, offset, bytes },
+                            Purpose::Patch { number, patch },
                         );
                     }
                 }
@@ -144,31 +141,24 @@ impl Controller {
         self.log.iter().any(|pending| is_overlapping(&pending.entry.operation.get_blocks(), blocks))
     }
 
-    /// Appends the block `base` with `bytes` written at `offset`. An entry appended to that block
+    /// Appends the block `base` with `patch` applied. An entry appended to that block
     /// since the read began would have restarted the patch.
     pub(super) fn finish_patch(
         &mut self,
         context: &mut Context,
         number: u64,
-        offset: u64,
-        bytes: &Bytes,
+        patch: &Patch,
         base: &BlockRun,
     ) {
         if number < self.writes.watermark || self.get_admitted_writer().is_none() {
             context.counters.stale_requests_rejected += 1;
             return;
         }
-        let mut block = match &base.content {
-            BlockContent::Data(data) => BytesMut::from(&data.bytes[..]),
-            BlockContent::Zero | BlockContent::Corrupt => BytesMut::zeroed(BLOCK_SIZE),
+        let base = match &base.content {
+            BlockContent::Data(data) => Some(data),
+            BlockContent::Zero | BlockContent::Corrupt => None,
         };
-        block[(offset % BLOCK_BYTES) as usize..][..bytes.len()].copy_from_slice(bytes);
-        let data = BlockData::new(block.freeze());
-        self.append_operation(
-            context,
-            number,
-            Operation::Write { first_block: base.first_block, data },
-        );
+        self.append_operation(context, number, patch.apply_to(base));
     }
 
     /// Drops the old writer's requests. None of them has an index that is not committed.

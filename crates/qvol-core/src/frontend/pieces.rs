@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     BLOCK_BYTES, BLOCK_SIZE, BlockData, ConnectionId, IoError, IoReply, IoRequest,
-    MAX_ENTRY_BLOCKS, Operation, ReadKind, Segment, Write,
+    MAX_ENTRY_BLOCKS, Operation, Patch, ReadKind, Segment, Write,
 };
 
 const MAX_PIECE_BYTES: u64 = MAX_ENTRY_BLOCKS * BLOCK_BYTES;
@@ -24,7 +24,7 @@ pub(super) struct ReadPiece {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct WritePiece {
     pub request: u64,
-    /// Earlier requests for the same blocks, which this piece replaced before they were started.
+    /// Earlier requests for the same blocks, which were merged into this piece before it started.
     pub superseded: Vec<u64>,
     pub connection: ConnectionId,
     pub blocks: Range<u64>,
@@ -117,9 +117,9 @@ pub(super) fn split_write(bytes: Range<u64>, data: Option<Bytes>) -> impl Iterat
         let slice = data.as_ref().map(|data| data.slice(start..start + length as usize));
         let first_block = offset / BLOCK_BYTES;
         Some(match (is_partial, slice) {
-            (true, Some(bytes)) => Write::Patch { offset, bytes },
+            (true, Some(bytes)) => Write::Patch(Patch::new(offset, bytes)),
             (true, None) => {
-                Write::Patch { offset, bytes: Bytes::from_static(&ZERO_BLOCK[..length as usize]) }
+                Write::Patch(Patch::new(offset, Bytes::from_static(&ZERO_BLOCK[..length as usize])))
             }
             (false, Some(bytes)) => {
                 Write::Blocks(Operation::Write { first_block, data: BlockData::new(bytes) })

@@ -95,19 +95,18 @@ impl RequestQueue {
         self.requests.insert(id, request);
     }
 
-    /// A write replaces a queued one to the same blocks, which is then answered with it and counts as
-    /// ordered just before it. Otherwise a hot block would take one round trip for each write.
+    /// A write merges with a queued one to the same blocks, which is then answered with it and counts
+    /// as ordered just before it. Otherwise a hot block would take one round trip for each write.
     fn queue_write(&mut self, request: u64, connection: ConnectionId, write: Write) {
         let blocks = write.get_blocks();
         let mut recent = self.queued_writes.iter_mut().rev().take(WINDOW_COUNT);
         match recent.find(|queued| is_overlapping(&queued.blocks, &blocks)) {
             Some(queued)
-                if queued.blocks == blocks
-                    && queued.connection == connection
-                    && matches!(write, Write::Blocks(_)) =>
+                if queued.connection == connection
+                    && let Some(merged) = queued.write.merge(&write) =>
             {
                 queued.superseded.push(std::mem::replace(&mut queued.request, request));
-                queued.write = write;
+                queued.write = merged;
             }
             _ => self.queued_writes.push_back(WritePiece {
                 request,

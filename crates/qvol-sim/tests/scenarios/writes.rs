@@ -73,6 +73,30 @@ fn t02_a_sector_write_builds_on_an_uncommitted_write() {
 }
 
 #[test]
+fn sector_writes_that_wait_for_one_block_share_an_entry() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let acks = cluster.intercept(Action::Hold, ANY, &[E], match_reply!(Ack { .. }));
+        let whole = cluster.start_write(client, X);
+        cluster.wait_for_match(acks);
+        let sectors = [1..2, 4..7, 5..6];
+        let writes = sectors.clone().map(|sectors| cluster.submit(client, Access::Write, sectors));
+        cluster.check_blocked(whole, from_millis(10));
+        let appends = cluster.intercept(Action::Watch, &[E], &[A], match_request!(Append { .. }));
+        cluster.remove_rules(&[acks]);
+
+        let mut expected = vec![Some(cluster.finish_write(whole)); 8];
+        for (sectors, write) in sectors.into_iter().zip(writes) {
+            let value = Some(cluster.finish_write(write));
+            expected[sectors.start as usize..sectors.end as usize].fill(value);
+        }
+        let read = cluster.start_read(client, X);
+        assert_eq!(cluster.wait_for_outcome(read), Outcome::Read(expected));
+        assert_eq!(cluster.get_matches(appends).len(), 1);
+    });
+}
+
+#[test]
 fn t14_the_writer_changes_only_after_its_entries_are_committed() {
     run_scenario(|cluster| {
         let old_client = cluster.attach_writer(F);

@@ -51,10 +51,15 @@ impl<T: PartialEq> PageCache<T> {
         (slot.tag == tag).then_some(&slot.page)
     }
 
+    /// Whether `key` is cached with any tag. This does not count as a use.
+    pub fn contains(&self, key: CacheKey) -> bool {
+        self.indexes.contains_key(&key)
+    }
+
     /// Inserts the page, but evicts another only for a key that was offered recently. So pages that
     /// are read once neither flush the cache nor cost a copy.
     pub fn offer(&mut self, key: CacheKey, tag: T, page: &[u8]) {
-        if !self.can_grow() && !self.slots.is_empty() && !self.indexes.contains_key(&key) {
+        if !self.can_grow() && !self.slots.is_empty() && !self.contains(key) {
             self.declined.resize(self.page_limit, 0);
             let hash = FxBuildHasher.hash_one(key);
             let fingerprint = (hash >> 48) as u16 | 1;

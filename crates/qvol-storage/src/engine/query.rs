@@ -21,6 +21,8 @@ const MAX_QUERY_COUNT: usize = 16_384;
 const MAX_READ_BYTES: usize = 128 << 20;
 /// Larger reads are streams, which would only flush the block cache.
 const MAX_CACHED_READ_BLOCKS: u64 = 8;
+/// Twice what a frontend reads at once.
+const READAHEAD_PAGES: u64 = 8;
 /// Smaller results are copied, so that one that is kept for long does not pin a chunk of an arena.
 const MAX_COPIED_BYTES: usize = 32 << 10;
 /// All results are copied while the arena is larger: a client that does not read pins its chunks.
@@ -58,10 +60,26 @@ impl<D: Disk> Engine<D> {
             let result = Err(StorageError::Busy);
             return self.events.push_back(StorageEvent::QueryCompleted { token, result });
         }
-        if matches!(query, Query::Blocks(_)) {
+        if let Query::Blocks(blocks) = &query {
             self.last_use_time = self.now;
+            if blocks.end - blocks.start > MAX_CACHED_READ_BLOCKS {
+                self.read_table_ahead(replica, blocks.start / PAGE_BLOCKS);
+            }
         }
         self.insert_query(Some(token), replica, query);
+    }
+
+    /// Keeps the table loaded ahead of a large read at `page`, if the cache shows it to be sequential.
+    fn read_table_ahead(&mut self, id: ReplicaId, page: u64) {
+        let is_cached = |page| self.table_cache.contains((id, page));
+        let later_page = page + READAHEAD_PAGES;
+        if is_cached(page.wrapping_sub(1))
+            && !is_cached(later_page)
+            && (self.state.get_replica(id))
+                .is_some_and(|replica| replica.summary.get_stored_extent(later_page).is_some())
+        {
+            self.prefetch_table(id, later_page);
+        }
     }
 
     /// Loads the table from `page` to the end of its extent, unless that is under way.

@@ -331,3 +331,22 @@ fn memory_of_a_burst_shrinks_under_light_load_and_is_freed_when_idle() {
     assert_eq!(harness.get_memory_bytes(), 0);
     harness.assert_data(FIRST, 0..64, 1);
 }
+
+#[test]
+fn sequential_reads_load_the_table_ahead() {
+    const PAGE_BLOCKS: u64 = 256;
+    let mut harness = create_harness();
+    (0..100).for_each(|page| harness.write(FIRST, page * PAGE_BLOCKS..page * PAGE_BLOCKS + 1, 1));
+    harness.checkpoint();
+    let mut harness = harness.restart(|_| {});
+    harness.run_for(Duration::from_secs(1));
+    let mut waiting_read_count = 0;
+    for page in 0..100 {
+        // These blocks are holes, so a read waits only for the table.
+        let start_time = harness.now;
+        harness.read(FIRST, page * PAGE_BLOCKS + 64..page * PAGE_BLOCKS + 128);
+        waiting_read_count += u32::from(harness.now > start_time);
+        harness.run_for(Duration::from_millis(10));
+    }
+    assert!((1..=10).contains(&waiting_read_count), "{waiting_read_count} reads waited");
+}

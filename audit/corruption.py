@@ -7,7 +7,7 @@ from pathlib import Path
 BLOCK_BYTES = 4096
 MARKER = b"corrupted by the audit"
 CORRUPT_FRACTION = 0.02
-MIN_ALLOCATED_BYTES = 4 << 20
+MIN_BLOCK_COUNT = 1000
 
 
 def select_block_files(files: list[Path]) -> list[Path]:
@@ -17,9 +17,18 @@ def select_block_files(files: list[Path]) -> list[Path]:
 def has_enough_blocks(files: list[Path]) -> bool:
     """A new volume's blocks are only in the WAL."""
     with suppress(FileNotFoundError):
-        sizes = (path.stat().st_blocks * 512 for path in select_block_files(files))
-        return sum(sizes) >= MIN_ALLOCATED_BYTES
+        counts = (len(list_live_blocks(path)) for path in select_block_files(files))
+        return sum(counts) >= MIN_BLOCK_COUNT
     return False
+
+
+def list_live_blocks(path: Path) -> list[int]:
+    """Returns the blocks that the replica's table, as docs/storage.md defines it, has in this file."""
+    kind = {".blocks-a": 1, ".blocks-b": 2}[path.suffix]
+    table_path = path.with_suffix(".table")
+    table = table_path.read_bytes() if table_path.exists() else b""
+    blocks = range(len(table) // 512 * 32)
+    return [b for b in blocks if table[b // 32 * 512 + b % 32 * 15 + 12] == kind]
 
 
 def corrupt_blocks(files: list[Path], generator: random.Random) -> int:
@@ -28,7 +37,8 @@ def corrupt_blocks(files: list[Path], generator: random.Random) -> int:
     for path in select_block_files(files):
         data = path.read_bytes()
         with path.open("r+b") as file:
-            for offset in range(0, len(data), BLOCK_BYTES):
+            # A crash can leave data that no block refers to, and no scrub reads.
+            for offset in (block * BLOCK_BYTES for block in list_live_blocks(path)):
                 is_selected = generator.random() < CORRUPT_FRACTION
                 if is_selected and any(data[offset : offset + BLOCK_BYTES]):
                     file.seek(offset + generator.randrange(BLOCK_BYTES - len(MARKER)))

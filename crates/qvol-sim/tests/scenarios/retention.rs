@@ -61,7 +61,7 @@ fn a_replaced_voter_repairs_the_volume_without_a_read_after_further_changes() {
         cluster.start_move(incoming, spare);
         cluster.run_for(REPAIR_TIMEOUT);
         assert_eq!(cluster.list_voters(), [A, B, spare]);
-        [A, B, spare, C].into_iter().for_each(|node| cluster.restart(node));
+        [B, spare, C].into_iter().for_each(|node| cluster.restart(node));
         wait_for_release(cluster);
         cluster.cut_power(C);
         assert_eq!(cluster.read(client, X), value);
@@ -69,7 +69,7 @@ fn a_replaced_voter_repairs_the_volume_without_a_read_after_further_changes() {
 }
 
 #[test]
-fn a_replaced_voter_is_kept_until_the_repair_is_durable() {
+fn a_replaced_voter_is_kept_while_its_successor_cannot_store_the_repair() {
     run_after_replacement(from_millis(500), |cluster, client, value| {
         let incoming = cluster.list_voters()[2];
         let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair(_)));

@@ -178,8 +178,8 @@ fn a_second_writer_waits_then_fails_and_succeeds_after_a_handover() {
 fn a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_majority() {
     run_scenario(|cluster| {
         cluster.attach_writer(F);
-        [F, A, B].into_iter().for_each(|node| cluster.cut_power(node));
-        let to = Some(cluster.get_node_id(F));
+        [F, A, B, D].into_iter().for_each(|node| cluster.cut_power(node));
+        let to = Some(cluster.get_node_id(D));
         let handover = cluster.start_volume_call(C, VOLUME, VolumeCall::Handover { to });
         cluster.run_for(from_millis(3000));
         cluster.start_node(B);

@@ -10,7 +10,6 @@ import os
 import re
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -30,7 +29,6 @@ ADDRESSES = {
 HUB_ADDRESS = "192.0.2.254"
 METRICS_PORT = 7402
 BYSTANDER_RATE = 1000
-QUIET_SECONDS = 5
 LIMIT_OPTIONS = {
     "default admission": ["--reset"],
     "admission off": ["--concurrency=1000", "--min-rate=100GiB", "--max-rate=100GiB"],
@@ -80,11 +78,12 @@ def create_network(link_megabits: int) -> Iterator[None]:
         yield
 
 
-def print_bystanders(phase: str, reports: list[Report]) -> None:
-    p99s = [report["write_latency"]["p99_ms"] for report in reports]
-    stall = max(report["longest_stall_ms"] for report in reports)
-    print(f"  {phase}: longest stall {stall:.0f} ms")
-    print(f"    p99 in ms of {len(p99s)} 1 s windows: {format_distribution(p99s)}")
+def print_bystanders(phase: str, report: Report) -> None:
+    latency = report["write_latency"]
+    print(
+        f"  {phase}: {report['write_count']} writes, p99 {latency['p99_ms']:.2f} ms, "
+        f"longest stall {report['longest_stall_ms']:.0f} ms"
+    )
 
 
 class Herd:
@@ -163,11 +162,11 @@ class Herd:
             *("--depth=1", "--duration=1s", "--no-read-back"),
         )
 
-    def measure_bystanders(self) -> Report:
+    def measure_bystanders(self, *options: object) -> Report:
         sockets = ((f"bystander-{host}", self.get_socket(host)) for host in SOURCES)
         return self.cluster.run_bench(
             *("--uri-file", self.cluster.write_uri_file("bystanders", sockets)),
-            *("--rate", BYSTANDER_RATE, "--span=256KiB", "--duration=1s"),
+            *("--rate", BYSTANDER_RATE, "--span=256KiB", *options),
         )
 
     def count_resync_bytes(self) -> float:
@@ -179,21 +178,16 @@ class Herd:
 
     def restart_stale_hosts(self, stack: ExitStack, log_path: Path) -> None:
         """Resync while a guest on each stale host writes, then verify through it."""
-        is_finished = threading.Event()
-
-        def measure_until_finished() -> list[Report]:
-            reports = [self.measure_bystanders()]
-            while not is_finished.is_set():
-                reports.append(self.measure_bystanders())
-            return reports
-
+        stop_path = log_path.with_suffix(".stop")
         hosts = {name: host for name, (_, host) in self.stale_volumes.items()}
         uri_path = self.cluster.write_uri_file(
             "stale", ((name, self.get_socket(host)) for name, host in hosts.items())
         )
         bytes_before = self.count_resync_bytes()
         with ThreadPoolExecutor() as executor:
-            bystanders = executor.submit(measure_until_finished)
+            bystanders = executor.submit(
+                self.measure_bystanders, "--duration=1h", "--stop-file", stop_path
+            )
             try:
                 pids = self.start_hosts(STALE_HOSTS, stack)
                 boot = self.cluster.run_bench(
@@ -203,7 +197,7 @@ class Herd:
                 wait_until("every replica is complete", self.cluster.is_healthy)
                 end_time = time.time()
             finally:
-                is_finished.set()
+                stop_path.touch()
             print_bystanders("during the resync", bystanders.result())
         starts = {host: read_start_time(pid) for host, pid in pids.items()}
         sent_bytes = self.count_resync_bytes() - bytes_before
@@ -242,8 +236,7 @@ def run_herd(directory: Path, arguments: argparse.Namespace) -> None:
             stale_hosts.close()
             log_path = directory / f"round{index}.writes"
             herd.write_missed_data(log_path)
-            quiet_reports = [herd.measure_bystanders() for _ in range(QUIET_SECONDS)]
-            print_bystanders("quiet", quiet_reports)
+            print_bystanders("quiet", herd.measure_bystanders("--duration=5s"))
             herd.restart_stale_hosts(stale_hosts, log_path)
 
 

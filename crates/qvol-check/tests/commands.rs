@@ -224,3 +224,13 @@ fn bad_input_is_refused_before_any_write() {
     }
     assert_eq!(server.lock_state().write_count, 0);
 }
+
+#[test]
+fn stop_file_ends_the_load_before_its_duration() {
+    let nbdkit = Nbdkit::start();
+    let stop_file = tempfile::NamedTempFile::new().unwrap();
+    let stop_path = stop_file.path().to_str().unwrap();
+    let words = ["qvol", &nbdkit.uri, "--duration=1h", "--stop-file", stop_path];
+    let report = Cli::<BenchArgs>::parse_from(words).args.create_report().unwrap();
+    assert!(report.passed && report.duration_s < 3600.0, "{report}");
+}

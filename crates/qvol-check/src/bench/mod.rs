@@ -41,6 +41,9 @@ pub struct BenchArgs {
     uris: UriArgs,
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// End the load before --duration once this file exists
+    #[arg(long, value_name = "FILE")]
+    stop_file: Option<PathBuf>,
     /// The most requests in flight on each volume
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..=1024))]
     depth: u16,
@@ -150,6 +153,10 @@ impl BenchArgs {
         report
     }
 
+    fn is_stopped(&self) -> bool {
+        self.stop_file.as_ref().is_some_and(|path| path.exists())
+    }
+
     fn get_volume_weight(&self, index: usize) -> f64 {
         (index as f64 + 1.0).powf(-self.volume_skew)
     }
@@ -193,7 +200,8 @@ impl BenchArgs {
             let total_weight = (0..volume_count).map(|index| self.get_volume_weight(index)).sum();
             let start = Instant::now();
             run_stage(Stage::Load { start, total_weight })?;
-            load_period = Some((start, start.elapsed().max(self.duration)));
+            let min_duration = if self.is_stopped() { Duration::ZERO } else { self.duration };
+            load_period = Some((start, start.elapsed().max(min_duration)));
         }
         if !self.no_read_back {
             run_stage(Stage::ReadBack)?;

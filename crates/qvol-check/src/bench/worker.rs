@@ -19,7 +19,7 @@ use crate::{
     client::{Client, Event, Reconnect, RequestError},
 };
 
-/// How often a worker looks for volumes that have exceeded the timeout.
+/// How often a worker looks for volumes that have exceeded the timeout, and for `--stop-file`.
 const TIMEOUT_INTERVAL: Duration = Duration::from_millis(250);
 /// Prefill divides this many requests in flight among all volumes, down to one each.
 const PREFILL_DEPTH: usize = 64;
@@ -143,6 +143,9 @@ impl<'a> Worker<'a> {
             if now >= timeout_check {
                 timeout_check = now + TIMEOUT_INTERVAL;
                 self.expire_volumes(stage, now);
+                if matches!(stage, Stage::Load { .. }) && self.args.is_stopped() {
+                    self.volumes.iter_mut().for_each(|volume| volume.workload = None);
+                }
             }
             first_busy +=
                 self.volumes[first_busy..].iter().take_while(|volume| !volume.is_busy()).count();

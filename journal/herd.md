@@ -1,0 +1,60 @@
+# Resync beside guests on slow links
+
+`docs/scale.md` has the current figures.
+
+## Problem
+
+Other volumes must keep a p99 of at most twice the quiet value during a herd, and no stall over 100 ms. On
+500 Mbit/s links the p99 was 7 times the quiet value, with stalls of 208 to 660 ms.
+
+Those stalls were the shared machine's. On an idle 8-core VM the same build stalled for 21 to 27 ms. Its p99
+was worse than it had seemed: 11 to 16 ms against a quiet 0.6 to 1.0 ms.
+
+- A chunk of 256 KiB holds such a link for 4 ms, and four started together whenever the budget allowed one.
+  The rate was an average over 20 ms, and the quiet p99 is 1 ms.
+- The throttle compared a mean over 100 ms, in which three disk latencies diluted each commit latency.
+
+The transport needed no change: resync has its own connection, and the queue that matters is the link's.
+`SO_MAX_PACING_RATE` was not tried. It paces each socket and not their sum, and the simulator cannot run it.
+
+## Design
+
+Each end reserves a chunk's bytes from a token bucket before the chunk starts, and the event loop wakes up for the
+next one. The size follows the rate, so one rule fits every link. A write above a threshold cuts the rate at once, and
+writes below it raise the rate, which controls a quantile directly.
+
+## What was tried
+
+Simulated figures are one run each, on 24 hosts: the p99 over the quiet p99 at 2,000 and at 500 Mbit/s. Real ones are
+`herd.py` on the idle VM: the p99 of the median 1 s window, in ms, with the quiet value in parentheses.
+
+| Step | Simulated | Real |
+|---|---|---|
+| Before | 3.0, 7.7 | 15.8 (1.0), 13.7 (0.8), 11.1 (0.6) |
+| Pacing. The quiet p99 moves up by a step or down by 1/99 of one. Slow growth after the first cut | 1.9, 1.9 | 4.7 (1.4), beside a build |
+| The quiet p99 is the median of 5 windows of 200 writes. Full growth after 300 timely writes | 2.9, 2.3 | 1.4 (1.2), 1.5 (1.3) |
+| Growth accelerates with the timely writes. 8 settings of growth, threshold, chunk time and burst | 2.4 to 2.9, 2.0 to 2.4 | |
+| A cut starts from the measured rate. One threshold for commits and syncs. 8 more settings | 2.5 to 2.9, 1.9 to 2.2 | |
+| The quiet p99 is the lower tercile of 10 windows of 100 writes | 1.9, 1.9 | |
+| The highest window applies after 10 s near the minimum rate | 1.8, 1.9 | 2.2 (1.4), 1.2 (1.2), 1.2 (1.0) |
+
+- The first estimate forgot the large writes that make the replicas stale too slowly. Its slow growth also made a
+  herd on 10 Gb links take 14 s instead of 5 s.
+- The wrong guess behind both sweeps was that the controller overshot. No setting mattered, because the *quiet*
+  estimate was 1.0 to 1.3 ms where the true value was 0.49 ms: a host's only complete window held its first
+  connections. Printing the throttle's state showed that in one run.
+- A low estimate has the opposite risk. With a Pareto tail that copying does not cause, a unit test stayed at
+  20 MiB/s, so a rebuild would take hours. The last row fixes that.
+- The median of 1 s windows hides the worst one, which had a p99 of 6 to 9 ms in every run. `herd.py` now
+  measures one p99 over the whole resync, through `bench --stop-file`.
+
+## Costs
+
+A host with few writes recovers slowly from a cut. At the simulator's sampled 40 writes a second, the herd on 600
+hosts takes 15 s instead of 7.5 s, and the rebuild of a host 15 minutes instead of 14.
+
+## The control
+
+The test again requires 4 times the quiet p99 without admission, and gets 4.5. That is partly by construction: without
+a rate limit a chunk grows to 1 MiB, the size at which that limit was first set. On 600 hosts at the sampled load the
+control gives 3.6, so the command itself, which runs at any size, requires only 2.

@@ -241,6 +241,7 @@ fn write_counters(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Resu
         ("entries_stored", "Entries that replicas here stored.", totals.entries_stored),
         ("members_skipped", "Times that a controller here skipped a slow or full member.", totals.members_skipped),
         ("reads_hedged", "Slow reads that were repeated on another replica.", totals.reads_hedged),
+        ("writes_hedged", "Late commits for which the third copy was sent early.", totals.writes_hedged),
         ("resyncs_completed", "Resyncs that finished.", totals.resyncs_completed),
         ("resync_sent_bytes", "Bytes sent for resyncs.", totals.resync_bytes_sent),
         ("resync_received_bytes", "Bytes received for resyncs.", totals.resync_bytes_received),

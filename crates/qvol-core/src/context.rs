@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Counters, Epoch, Event, Incarnation, Member, Message, NodeId, ReplicaAddress, ReplicaRequest,
-    Settings, VolumeId, directory::Directory, peers::Peers, routes::Routes,
+    Channel, Counters, Epoch, Event, Incarnation, Member, Message, NodeId, ReplicaAddress,
+    ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages, directory::Directory,
+    peers::Peers, routes::Routes,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +45,7 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     /// Messages to this node, which are handled within the same poll.
     pub loopback: VecDeque<Message>,
+    pub deferred: DeferredMessages,
     last_token: u64,
     last_epoch_number: u64,
 }
@@ -69,6 +71,7 @@ impl Context {
             needs_fast_tick: false,
             events: VecDeque::new(),
             loopback: VecDeque::new(),
+            deferred: DeferredMessages::default(),
             last_epoch_number: 0,
         }
     }
@@ -77,8 +80,23 @@ impl Context {
         if to == self.id {
             self.loopback.push_back(message);
         } else {
+            if message.get_channel() == Channel::Data {
+                self.send_deferred(to);
+            }
             self.events.push_back(Event::Send { to, message });
         }
+    }
+
+    /// Sends `message` to another node with the next one on [`Channel::Data`], or after a delay.
+    pub fn defer(&mut self, to: NodeId, message: Message) {
+        if self.deferred.push(to, message, self.now + self.settings.third_copy_delay) {
+            self.send_deferred(to);
+        }
+    }
+
+    pub fn send_deferred(&mut self, to: NodeId) {
+        let messages = self.deferred.take_batch(to).into_iter();
+        self.events.extend(messages.map(|message| Event::Send { to, message }));
     }
 
     pub fn send_to_replica(

@@ -10,6 +10,7 @@ mod client;
 mod config;
 mod context;
 mod controller;
+mod deferred;
 mod directory;
 mod frontend;
 mod ids;

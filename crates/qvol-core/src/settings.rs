@@ -17,6 +17,9 @@ pub struct Settings {
     pub writer_wait: Duration,
     /// A member that is unreachable, full or skipped for this long is replaced.
     pub replace_delay: Duration,
+    /// The copy of a write that the quorum does not need waits this long for others to the same
+    /// host. Zero sends it at once, which costs CPU. See `journal/third-copy.md`.
+    pub third_copy_delay: Duration,
     /// Bytes a second that the scrubber verifies on each host. 0 turns it off.
     pub scrub_rate: ByteSize,
     pub resync: ResyncLimits,
@@ -29,6 +32,7 @@ impl Default for Settings {
             writer_timeout: Duration::from_secs(3),
             writer_wait: Duration::from_secs(20),
             replace_delay: Duration::from_secs(600),
+            third_copy_delay: Duration::from_millis(50),
             scrub_rate: ByteSize::mib(4),
             resync: ResyncLimits::default(),
         }

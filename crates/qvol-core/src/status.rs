@@ -134,6 +134,7 @@ pub struct Counters {
     pub entries_stored: u64,
     pub members_skipped: u64,
     pub reads_hedged: u64,
+    pub writes_hedged: u64,
     pub resyncs_completed: u64,
     pub resync_bytes_sent: u64,
     pub resync_bytes_received: u64,

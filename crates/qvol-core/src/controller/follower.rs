@@ -49,6 +49,8 @@ pub(super) struct Follower {
     pub missed_index: LogIndex,
     /// Time that an idle quorum has recently waited for this member's window.
     blocking_time: Duration,
+    /// Its entries go in batches, because the other members are faster and make a quorum.
+    pub is_deferred: bool,
     pub confirmed_round: u64,
     /// When a read last had to be hedged because of this member.
     pub slow_at: Option<Duration>,
@@ -75,6 +77,7 @@ impl Follower {
             skipped_until: None,
             missed_index: commit_index,
             blocking_time: Duration::ZERO,
+            is_deferred: false,
             confirmed_round: 0,
             slow_at: None,
             trouble: None,

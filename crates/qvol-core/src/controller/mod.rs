@@ -2,6 +2,7 @@
 
 mod calls;
 mod confirmations;
+mod deferral;
 mod follower;
 mod idle;
 mod leases;
@@ -22,6 +23,7 @@ pub(crate) use self::sessions::MAX_CLIENT_COUNT;
 use self::{
     calls::PendingCall,
     confirmations::Confirmations,
+    deferral::Deferral,
     follower::Follower,
     membership::Membership,
     reads::Read,
@@ -55,6 +57,7 @@ pub(crate) struct Controller {
     /// The entries above `commit_index`.
     log: VecDeque<PendingEntry>,
     log_bytes: usize,
+    deferral: Deferral,
 
     writes: WriteQueue,
     reads: BTreeMap<u64, Read>,
@@ -91,6 +94,7 @@ impl Controller {
             committed_at: now,
             log: VecDeque::new(),
             log_bytes: 0,
+            deferral: Deferral::default(),
             writes: WriteQueue::default(),
             reads: BTreeMap::new(),
             confirmations: Confirmations::default(),
@@ -308,6 +312,7 @@ impl Controller {
     pub fn flush(&mut self, context: &mut Context) {
         self.advance_commit(context);
         self.admit_writes(context);
+        self.hedge_commit(context);
         self.flush_confirmations(context);
         if self.is_changing_members() || !self.calls.is_empty() {
             self.advance_membership(context);

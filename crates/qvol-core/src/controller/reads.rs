@@ -82,11 +82,11 @@ impl Read {
 }
 
 impl Follower {
-    /// Lower is the better member to ask: responsive, then local. The distance between ids is
-    /// symmetric, so the volumes of a pair of nodes choose each other and share packets.
+    /// Lower is the better member to ask: responsive, not deferred, then local. The distance between
+    /// ids is symmetric, so the volumes of a pair of nodes choose each other and share packets.
     pub(super) fn get_response_rank(&self, context: &Context) -> impl Ord + use<> {
         let slow_at = self.slow_at.filter(|at| context.get_elapsed(*at) < SLOW_PENALTY);
-        (!self.is_reachable(context), slow_at, self.member.node.0 ^ context.id.0)
+        (!self.is_reachable(context), slow_at, self.is_deferred, self.member.node.0 ^ context.id.0)
     }
 }
 

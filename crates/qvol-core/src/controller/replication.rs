@@ -7,7 +7,8 @@ use super::{
     follower::{ENTRY_OVERHEAD_BYTES, Follower},
 };
 use crate::{
-    Entry, IoReply, LogIndex, Operation, ReplicaReport, ReplicaRequest, Stamp, VolumeConfig,
+    Entry, IoReply, LogIndex, Member, Message, Operation, ReplicaAddress, ReplicaReport,
+    ReplicaRequest, Stamp, VolumeConfig,
     context::{Context, LatencyKind},
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
@@ -40,7 +41,10 @@ fn send_entry(
 ) {
     follower.record_sent(entry, context.now);
     let request = ReplicaRequest::Append { entry: entry.clone(), commit_index };
-    context.send_to_replica(config.volume, config.stamp.epoch, follower.member, request);
+    let Member { node, replica } = follower.member;
+    let address = ReplicaAddress { volume: config.volume, replica, epoch: config.stamp.epoch };
+    let send = if follower.is_deferred { Context::defer } else { Context::send };
+    send(context, node, Message::ToReplica(address, request));
 }
 
 impl Controller {
@@ -69,6 +73,7 @@ impl Controller {
     }
 
     pub(super) fn push_entry(&mut self, context: &mut Context, entry: Entry, number: Option<u64>) {
+        self.plan_deferral(context, entry.index);
         let is_allocating = entry.operation.get_payload_bytes() > 0;
         for follower in &mut self.followers {
             if follower.is_following() && !(is_allocating && follower.is_full()) {
@@ -84,6 +89,7 @@ impl Controller {
 
     /// Sends the uncommitted entries that the member lacks and that are not on their way.
     pub(super) fn send_missing_entries(&mut self, context: &mut Context, follower_index: usize) {
+        self.stop_deferring(context);
         let follower = &mut self.followers[follower_index];
         for PendingEntry { entry, .. } in &self.log {
             let sent_at = follower.get_sent_at(entry.index);
@@ -224,6 +230,7 @@ impl Controller {
         }
         if self.commit_index > old_commit_index {
             self.committed_at = context.now;
+            self.finish_probe(context);
             for follower in &mut self.followers {
                 follower.acknowledged.remove(0..self.commit_index + 1);
             }

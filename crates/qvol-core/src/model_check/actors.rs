@@ -24,7 +24,9 @@ pub type Request = (ReplicaAddress, ReplicaRequest);
 fn create_context(node: u64) -> Context {
     let unlimited = ByteSize(u64::MAX);
     let resync = ResyncLimits { concurrency: 4, max_rate: unlimited, min_rate: unlimited };
-    let settings = Settings { resync, ..Settings::default() };
+    // The search delays messages in every way by itself.
+    let settings =
+        Settings { resync, third_copy_delay: std::time::Duration::ZERO, ..Settings::default() };
     Context::new(NodeId(node), settings, node, Directory::new(CatalogSnapshot::default()))
 }
 

@@ -136,7 +136,9 @@ impl<S: Storage> Node<S> {
 
     pub fn get_deadline(&self) -> Duration {
         let admission_at = self.replicas.next_admission_at.unwrap_or(Duration::MAX);
-        self.external_now + self.get_next_tick().min(admission_at).saturating_sub(self.context.now)
+        let deadline =
+            self.get_next_tick().min(admission_at).min(self.context.deferred.get_deadline());
+        self.external_now + deadline.saturating_sub(self.context.now)
     }
 
     /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.
@@ -151,6 +153,7 @@ impl<S: Storage> Node<S> {
         self.replicas.get_storage_mut().complete(self.external_now);
         self.replicas.process_completions(&mut self.context);
         self.run_timers();
+        self.run_deferral_timers();
         self.run_until_idle();
     }
 

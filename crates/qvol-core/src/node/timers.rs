@@ -72,6 +72,17 @@ impl<S: Storage> Node<S> {
         }
     }
 
+    pub(super) fn run_deferral_timers(&mut self) {
+        let context = &mut self.context;
+        let horizon = if context.is_stopping { Duration::MAX } else { context.now };
+        while let Some(node) = context.deferred.find_due_peer(horizon) {
+            context.send_deferred(node);
+        }
+        while let Some(volume) = context.deferred.pop_due_hedge(context.now) {
+            self.dirty_controllers.insert(volume);
+        }
+    }
+
     fn run_lease_round(&mut self, round: u64) {
         for controller in self.controllers.values_mut() {
             controller

@@ -54,6 +54,7 @@ pub fn get_sectors(block: u64) -> Range<u64> {
 
 pub struct Cluster {
     world: World,
+    pub third_copy_delay: Duration,
 }
 
 impl Deref for Cluster {
@@ -77,16 +78,20 @@ pub fn run_scenario(scenario: impl Fn(&mut Cluster)) {
     }
 }
 
-/// Runs `scenario` under several seeds. Each run must end, once all faults are over, with identical
-/// replicas and a linearizable history.
+/// Runs `scenario` under several seeds, with the third copy sent at once and deferred. Each run must
+/// end, once all faults are over, with identical replicas and a linearizable history.
 pub fn run_scenario_with(options: WorldOptions, scenario: impl Fn(&mut Cluster)) {
-    for seed in 0..4 {
-        println!("seed {seed} on {:?}", options.storage);
-        let mut cluster = Cluster::new(WorldOptions { seed, ..options.clone() }, 16 * 4096);
-        scenario(&mut cluster);
-        cluster.restore_all();
-        cluster.check_replicas_are_identical(VOLUME);
-        cluster.check_history();
+    for third_copy_delay in [Duration::ZERO, options.settings.third_copy_delay] {
+        for seed in 0..4 {
+            println!("seed {seed} on {:?}, third_copy_delay {third_copy_delay:?}", options.storage);
+            let mut options = WorldOptions { seed, ..options.clone() };
+            options.settings.third_copy_delay = third_copy_delay;
+            let mut cluster = Cluster::new(options, 16 * 4096);
+            scenario(&mut cluster);
+            cluster.restore_all();
+            cluster.check_replicas_are_identical(VOLUME);
+            cluster.check_history();
+        }
     }
 }
 
@@ -98,11 +103,12 @@ pub fn build_options() -> WorldOptions {
 impl Cluster {
     /// The controller starts on A.
     pub fn new(options: WorldOptions, size_bytes: u64) -> Self {
+        let third_copy_delay = options.settings.third_copy_delay;
         let mut world = World::new(options);
         world.create_volumes(size_bytes, &[vec![A, B, C]]);
         world.wait_until_healthy(VOLUME);
         assert_eq!(world.get_controller(VOLUME), A);
-        Self { world }
+        Self { world, third_copy_delay }
     }
 
     pub fn restore_all(&mut self) {
@@ -217,9 +223,13 @@ impl Cluster {
         access: Access,
         block: u64,
     ) -> Value {
+        self.wait_for_third_copies();
         let rule = self.intercept(Action::Drop, ANY, missing, match_request!(Append { .. }));
         let request = self.submit(client, access, get_sectors(block));
         let value = self.finish_write(request);
+        if self.get_matches(rule).len() < missing.len() {
+            self.wait_for_third_copies();
+        }
         assert!(self.get_matches(rule).len() >= missing.len());
         self.remove_rules(&[rule]);
         value
@@ -238,6 +248,13 @@ impl Cluster {
     /// Keeps the replicas on `targets` stale.
     pub fn block_resync(&mut self, targets: &[NodeIndex]) -> RuleId {
         self.intercept(Action::Drop, targets, ANY, match_request!(Scan { .. }))
+    }
+
+    pub fn wait_for_third_copies(&mut self) {
+        if !self.third_copy_delay.is_zero() {
+            let duration = self.third_copy_delay + from_millis(1);
+            self.run_for(duration);
+        }
     }
 
     #[track_caller]

@@ -13,5 +13,6 @@ mod reads;
 mod retention;
 mod stalls;
 mod takeover;
+mod third_copy;
 mod writes;
 mod zombies;

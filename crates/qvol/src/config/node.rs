@@ -48,6 +48,8 @@ pub struct NodeConfig {
     pub writer_wait: Duration,
     #[serde(with = "super::duration")]
     pub replace_delay: Duration,
+    #[serde(with = "super::duration")]
+    pub third_copy_delay: Duration,
     pub scrub_rate: Size,
     pub resync_concurrency: u32,
     pub resync_max_rate: Size,
@@ -104,6 +106,7 @@ impl Default for NodeConfig {
             writer_timeout: settings.writer_timeout,
             writer_wait: settings.writer_wait,
             replace_delay: settings.replace_delay,
+            third_copy_delay: settings.third_copy_delay,
             scrub_rate: Size(settings.scrub_rate.0),
             resync_concurrency: settings.resync.concurrency,
             resync_max_rate: Size(settings.resync.max_rate.0),
@@ -138,6 +141,13 @@ impl NodeConfig {
                 "`{key}` is {value:?}; it must be between 100ms and 3650days"
             );
         }
+        // A member whose entries wait for `failure_timeout` is skipped.
+        let max_delay = (self.failure_timeout / 2).min(Duration::from_millis(100));
+        ensure!(
+            self.third_copy_delay <= max_delay,
+            "`third_copy_delay` is {:?}; it must be at most 100ms and half of `failure_timeout`",
+            self.third_copy_delay
+        );
         for (key, path) in
             [("data_directory", &self.data_directory), ("nbd_socket", &self.nbd_socket)]
         {
@@ -182,6 +192,7 @@ impl NodeConfig {
             writer_timeout: self.writer_timeout,
             writer_wait: self.writer_wait,
             replace_delay: self.replace_delay,
+            third_copy_delay: self.third_copy_delay,
             scrub_rate: ByteSize(self.scrub_rate.0),
             resync: ResyncLimits {
                 concurrency: self.resync_concurrency,

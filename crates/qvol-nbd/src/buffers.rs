@@ -78,6 +78,8 @@ pub struct Output {
     chunk_bytes: usize,
     /// Follows the chunks.
     pub(crate) tail: BytesMut,
+    /// How many bytes of the next reply's magic number are queued or sent already.
+    pub(crate) early_magic_bytes: usize,
 }
 
 impl Output {

@@ -159,15 +159,12 @@ impl<S: Storage> EventLoop<S> {
         self.node.finish_poll();
         self.handle_node_events(now);
         self.links.flush(instant);
-        let has_more_work = self.clients.flush(&mut self.node);
+        let client_timeout = self.clients.flush(&mut self.node);
         self.handle.0.count_iteration();
 
-        if has_more_work {
-            return Duration::ZERO;
-        }
         let deadline = self.node.get_deadline().min(self.next_housekeeping_time);
         let deadline = self.links.get_deadline().min(self.start_time + deadline);
-        deadline.saturating_duration_since(Instant::now())
+        deadline.saturating_duration_since(Instant::now()).min(client_timeout)
     }
 
     /// Records what became ready, and returns the number of events.

@@ -3,7 +3,7 @@
 //! One thread joins the protocol, the disk, the peer links and the NBD clients, and takes each input
 //! as far as it can go before it sleeps. This crate does not depend on the catalog's store, so I/O
 //! cannot come to depend on it.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod catalog_cache;
 mod clients;

@@ -212,6 +212,10 @@ fn tcp_outside_the_allowed_networks_needs_a_client_certificate() {
 
     fs::remove_file(directory.join("client-cert.pem")).unwrap();
     fs::remove_file(directory.join("client-key.pem")).unwrap();
-    let error = run_failing_tool(&[&qemu_io[..], &["read 0 4k"]].concat());
-    assert_contains(&error, "TLS");
+    // QEMU reports the TLS alert or a broken pipe, whichever it meets first.
+    assert_contains(&run_failing_tool(&[&qemu_io[..], &["read 0 4k"]].concat()), "can't open");
+    let log_file = cluster.get_node("node1").log_file;
+    common::wait_until("the node logs the cause", || {
+        fs::read_to_string(&log_file).unwrap().contains("peer sent no certificates")
+    });
 }

@@ -27,6 +27,8 @@ pub enum CloseReason {
     Disconnected,
     #[error("the client did not finish the handshake within {CLIENT_TIMEOUT_SECONDS} s")]
     Timeout,
+    #[error("the client has probably replaced this connection, so its writes were dropped")]
+    Replaced,
     #[error(transparent)]
     Protocol(#[from] ProtocolError),
     #[error(transparent)]
@@ -52,6 +54,8 @@ pub enum Readiness {
     Runnable,
     /// No event of its own will say when it can go on, so it is checked in each iteration.
     Blocked,
+    /// As `Blocked`, and nothing else need wake the loop.
+    Probing,
     Idle,
 }
 
@@ -128,6 +132,7 @@ impl Connection {
                 self.output.is_empty() && (is_readable || self.has_undecoded_input)
             }
             Phase::OpenRequested => return Readiness::Blocked,
+            Phase::Serving(requests) if requests.probe.is_running() => return Readiness::Probing,
             Phase::Serving(requests) => match requests.wait {
                 Wait::Input => is_readable || self.has_undecoded_input,
                 Wait::Budget(bytes) if !requests.can_admit(bytes) => return Readiness::Blocked,
@@ -148,6 +153,7 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         let mut received_bytes = 0;
         loop {
+            self.advance_probe(node)?;
             self.check_hangup()?;
             let needs_input = self.decode_input(node, policy, now)?;
             let has_turn = received_bytes < RECEIVE_QUANTUM_BYTES;
@@ -156,6 +162,22 @@ impl Connection {
             }
             received_bytes += self.stream.receive(self.input.get_receive_buffer())?;
         }
+    }
+
+    fn advance_probe(&mut self, node: &mut Node<impl Storage>) -> Result<(), CloseReason> {
+        if let Phase::Serving(requests) = &mut self.phase
+            && requests.probe.is_running()
+            && self.stream.is_output_acknowledged().map_err(|_| CloseReason::Replaced)?
+            && self.output.is_empty()
+        {
+            let writes = requests.probe.advance(&requests.session, &mut self.output);
+            for (cookie, request) in
+                writes.filter(|_| !self.is_output_discarded).ok_or(CloseReason::Replaced)?
+            {
+                requests.submit_request(cookie, request, node);
+            }
+        }
+        Ok(())
     }
 
     /// Ends a connection that the client closed without NBD_CMD_DISC, before any more of its

@@ -4,6 +4,7 @@ mod budget;
 mod connection;
 mod identity;
 mod listener;
+mod probe;
 mod requests;
 mod stream;
 
@@ -15,7 +16,7 @@ use std::{
 };
 
 use mio::{Registry, Token, event::Event};
-use qvol_core::{ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage};
+use qvol_core::{ClientId, ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage};
 use slab::Slab;
 
 use self::{
@@ -23,6 +24,7 @@ use self::{
     connection::{CloseReason, Connection, Phase, Readiness},
     identity::ProcessTable,
     listener::{Accepted, Listener, ListenerSocket},
+    probe::PROBE_POLL_INTERVAL,
 };
 use crate::NbdOptions;
 
@@ -171,13 +173,13 @@ impl Clients {
             && let Some(request) =
                 requests.complete_request(cookie, result, output, &mut self.metrics, now)
         {
-            node.submit_request(id, cookie, request);
+            requests.submit_request(cookie, request, node);
             self.needs_poll = true;
         }
     }
 
-    /// Sends the replies, and returns whether the loop has more to do without waiting.
-    pub fn flush(&mut self, node: &mut Node<impl Storage>) -> bool {
+    /// Sends the replies, and returns how long the loop may sleep for the clients' sake.
+    pub fn flush(&mut self, node: &mut Node<impl Storage>) -> Duration {
         for position in (0..self.scheduled.len()).rev() {
             let index = self.scheduled[position];
             if let Err(reason) = self.connections[index].flush(&self.registry) {
@@ -186,14 +188,18 @@ impl Clients {
         }
         let mut is_runnable =
             self.is_accepting && self.listeners.iter().any(|listener| listener.is_readable);
+        let mut timeout = Duration::MAX;
         self.scheduled.retain(|index| {
             let connection = &mut self.connections[*index];
             let readiness = connection.get_readiness();
             is_runnable |= readiness == Readiness::Runnable;
+            if readiness == Readiness::Probing {
+                timeout = PROBE_POLL_INTERVAL;
+            }
             connection.is_scheduled = readiness != Readiness::Idle;
             connection.is_scheduled
         });
-        self.needs_poll || is_runnable
+        if self.needs_poll || is_runnable { Duration::ZERO } else { timeout }
     }
 
     /// Called once a second: applies timeouts, retries failed accepts and unfences dead clients.
@@ -271,7 +277,16 @@ impl Clients {
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
         node.open_connection(id, &connection.volume_name, connection.client.clone());
         let account = Account::new(self.usage.clone(), volume_usage);
+        let (client, volume_name) = (connection.client.clone(), connection.volume_name.clone());
         self.connections[index].phase = Phase::Opening(id, account);
+        // The close of a Unix socket is never late.
+        for (_, other) in &mut self.connections {
+            if let (ClientId::Remote { .. }, Phase::Serving(requests)) = (&client, &mut other.phase)
+                && (&other.client, &other.volume_name) == (&client, &volume_name)
+            {
+                requests.probe.require();
+            }
+        }
     }
 
     fn find_connection(&self, id: ConnectionId) -> Option<usize> {

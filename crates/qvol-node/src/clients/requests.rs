@@ -11,7 +11,7 @@ use qvol_nbd::{
 };
 use slab::Slab;
 
-use super::budget::Account;
+use super::{budget::Account, probe::Probe};
 
 /// Charged on top of a request's data, for its state here and in the protocol.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
@@ -41,6 +41,7 @@ pub struct Requests {
     pub session: Session,
     pub account: Account,
     pub wait: Wait,
+    pub probe: Probe,
     /// Keyed by the cookie given to the node, because a client may reuse its own.
     pending: Slab<PendingRequest>,
     /// The charges of the pending requests and of the one being received.
@@ -49,15 +50,21 @@ pub struct Requests {
 
 impl Requests {
     pub fn new(id: ConnectionId, session: Session, account: Account) -> Self {
-        Self { id, session, account, wait: Wait::Input, pending: Slab::new(), charged_bytes: 0 }
+        let (wait, probe) = (Wait::Input, Probe::default());
+        Self { id, session, account, wait, probe, pending: Slab::new(), charged_bytes: 0 }
     }
 
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
     }
 
+    /// A probe ends only when the output is empty, so it stops all new requests.
+    fn has_room(&self) -> bool {
+        self.pending.len() < MAX_PENDING_COUNT && !self.probe.is_running()
+    }
+
     pub fn can_admit(&self, bytes: usize) -> bool {
-        self.pending.len() < MAX_PENDING_COUNT && self.account.can_admit(bytes)
+        self.has_room() && self.account.can_admit(bytes)
     }
 
     pub fn update_account(&mut self, output: &Output) {
@@ -73,10 +80,10 @@ impl Requests {
         now: Duration,
     ) -> Result<(), ProtocolError> {
         self.wait = loop {
-            let mut charge = 0;
+            let (mut charge, has_room) = (0, self.has_room());
             let decoded = self.session.decode_request(input, |data_bytes| {
                 charge = data_bytes + REQUEST_OVERHEAD_BYTES;
-                self.pending.len() < MAX_PENDING_COUNT && self.account.can_admit(charge)
+                has_room && self.account.can_admit(charge)
             })?;
             if decoded == Decoded::Blocked {
                 break Wait::Budget(charge);
@@ -124,7 +131,19 @@ impl Requests {
                 return self.session.put_error(&header, errno, message, output);
             }
         };
-        node.submit_request(self.id, self.pending.insert(pending) as u64, request);
+        let cookie = self.pending.insert(pending) as u64;
+        self.submit_request(cookie, request, node);
+    }
+
+    pub fn submit_request(
+        &mut self,
+        cookie: u64,
+        request: IoRequest,
+        node: &mut Node<impl Storage>,
+    ) {
+        if let Some(request) = self.probe.admit(cookie, request) {
+            node.submit_request(self.id, cookie, request);
+        }
     }
 
     /// Queues the reply, or returns the next part of the request, to submit under the same cookie.

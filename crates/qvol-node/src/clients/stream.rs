@@ -11,6 +11,7 @@ use qvol_nbd::Output;
 use rustix::{
     buffer::spare_capacity,
     event::{PollFd, PollFlags, Timespec},
+    ioctl::{Getter, Opcode, ioctl},
     net::{RecvFlags, SendAncillaryBuffer, SendFlags},
 };
 use rustls::{ServerConfig, ServerConnection};
@@ -109,6 +110,19 @@ impl Stream {
         let mut descriptors = [PollFd::new(&self.reader.get_ref().0, PollFlags::RDHUP)];
         self.has_hung_up |=
             rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(1);
+    }
+
+    /// Returns whether the client's kernel has acknowledged all that was sent, on a TCP socket.
+    /// An error means that it has reset the connection.
+    #[expect(unsafe_code)]
+    pub fn is_output_acknowledged(&self) -> io::Result<bool> {
+        let socket = &self.reader.get_ref().0;
+        // SAFETY: TIOCOUTQ, which is SIOCOUTQ on a socket, writes one int.
+        let unacknowledged_bytes =
+            unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
+        // This fails after a reset, and succeeds after a FIN.
+        rustix::net::getpeername(socket)?;
+        Ok(unacknowledged_bytes == 0 && !self.is_send_blocked)
     }
 
     /// Appends received bytes within the spare capacity of `buffer`, and returns their count.

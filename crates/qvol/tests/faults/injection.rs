@@ -130,6 +130,11 @@ impl Network {
         self.drop_packets(&pairs.collect::<Vec<_>>());
     }
 
+    /// Drops the packets from `port` that match the nftables expression `filter`.
+    pub fn drop_from_port(&self, port: u16, filter: &str) {
+        self.set_rules(&format!("tcp sport {port} {filter} drop\n"));
+    }
+
     pub fn heal(&self) {
         self.set_rules("");
     }

@@ -12,6 +12,10 @@ mod failover;
 mod injection;
 mod membership;
 mod partitions;
+#[allow(dead_code, reason = "other tests use the rest")]
+#[path = "../nbd_raw/client.rs"]
+mod raw_client;
+mod reconnection;
 mod scenario;
 mod store;
 mod writers;

@@ -132,6 +132,29 @@ fn write_held_back_by_backpressure_takes_effect_only_after_an_orderly_close() {
 }
 
 #[test]
+fn older_tcp_connections_write_after_their_probes() {
+    let (cluster, node) = start_cluster();
+    let mut clients = Vec::new();
+    for value in 1..=6 {
+        clients.push(RawClient::open(&node, Transport::Tcp, "disk"));
+        for client in &mut clients {
+            client.write_block(0, value);
+            assert_eq!(client.read_block(0), value);
+        }
+    }
+
+    // QEMU negotiates structured replies, whose magic number differs.
+    let uri = cluster.get_tcp_uri("node1", "disk");
+    let mut command = Command::new("qemu-io");
+    command.args(["-f", "raw", &uri, "-c", "write -P 7 0 4k", "-c", "sleep 2000"]);
+    let mut qemu = command.args(["-c", "write -P 8 0 4k", "-c", "read -P 8 0 4k"]).spawn().unwrap();
+    wait_until("QEMU has written", || clients[0].read_block(0) == 7);
+    RawClient::open(&node, Transport::Tcp, "disk");
+    assert!(qemu.wait().unwrap().success());
+    assert_eq!(clients[0].read_block(0), 8);
+}
+
+#[test]
 fn stuck_clients_hold_bounded_memory_and_starve_nobody() {
     let cluster = TestCluster::start(&[]);
     cluster.create_volume("healthy", "64MiB", &["node1", "node2", "node3"]);

@@ -80,7 +80,8 @@ def parse_arguments() -> argparse.Namespace:
         "--wraps",
         type=int,
         default=0,
-        help="extend qvol's zipf and uniform writes until its WALs wrap this often",
+        help="extend the zipf and uniform writes until qvol's WALs wrap this often, "
+        "and run the replicated peers as long",
     )
     add("--volume-mib", type=int, default=256, help="of 8 volumes (default: 256)")
     add("--holes", action="store_true", help="run each write row on empty volumes")
@@ -150,9 +151,22 @@ def log_progress(text: str) -> None:
     print(f"[{time.monotonic() - START_TIME:3.0f} s] {text}", file=sys.stderr)
 
 
+def get_seconds(
+    system: System, workload: Workload, results: Results, arguments: argparse.Namespace
+) -> int:
+    """Return a row's duration. Peers get that of qvol's last run, if it was extended."""
+    durations = [arguments.seconds]
+    if arguments.wraps and workload.is_sustained and system.role == "peer":
+        values = results.list_values(workload.name, "seconds")
+        for subject in results.list_systems("qvol")[:1]:
+            durations += values.get(subject, [])[-1:]
+    return round(float(max(durations)))
+
+
 def run_turn(
     system: System,
     workloads: list[Workload],
+    earlier_results: Results,
     parent_directory: Path,
     arguments: argparse.Namespace,
 ) -> dict[str, dict[str, float]]:
@@ -181,7 +195,7 @@ def run_turn(
                 system,
                 workload,
                 arguments.volume_mib,
-                arguments.seconds,
+                get_seconds(system, workload, earlier_results, arguments),
                 arguments.wraps,
                 arguments.holes,
             )
@@ -218,7 +232,9 @@ def prepare_disk(
 ) -> Path:
     """Return the directory in which to run the turns."""
     directory: Path = arguments.data_directory.resolve()
-    turn_mib = REPLICA_COUNT * get_device_mib(volumes) + SPARE_MIB
+    devices_mib = REPLICA_COUNT * get_device_mib(volumes)
+    turn_mib = devices_mib + SPARE_MIB
+    both_mib = devices_mib + turn_mib
     free_mib = shutil.disk_usage(directory).free // MIB
     if free_mib < turn_mib:
         raise BenchmarkError(
@@ -228,9 +244,12 @@ def prepare_disk(
     # Writing the OSDs' device files takes as long as filling the volumes. Keeping them
     # between turns saves that, but needs room for qvol's turn beside them.
     peers = [system for system in systems if system.role == "peer"]
-    keeps_devices = len(peers) * arguments.rounds > 1 and free_mib >= 2 * turn_mib
+    keeps_devices = len(peers) * arguments.rounds > 1
+    if keeps_devices and free_mib < both_mib:
+        log_progress(f"turns would be shorter with {both_mib} MiB free, not {free_mib}")
+        keeps_devices = False
     if arguments.loop:
-        size_mib = 2 * turn_mib if keeps_devices else turn_mib
+        size_mib = both_mib if keeps_devices else turn_mib
         file_system = mount_loop_file_system(directory, arguments.loop, size_mib)
         directory = cleanup.enter_context(file_system)
     if keeps_devices:
@@ -277,14 +296,14 @@ def run_rounds(results: Results, arguments: argparse.Namespace) -> None:
         directory = prepare_disk(cleanup, systems, volumes, arguments)
         setup = describe_setup(directory, arguments)
         for system in systems * arguments.rounds:
-            runs = results.select_setup(setup).runs
-            rounds = (run.round for run in runs if run.system == system.name)
+            earlier = results.select_setup(setup)
+            rounds = (run.round for run in earlier.runs if run.system == system.name)
             number = max(rounds, default=0) + 1
             for turn in list_turns(system, workloads, arguments.holes):
                 title = f"{system.name}, round {number}"
                 log_progress(title)
                 try:
-                    figures = run_turn(system, turn, directory, arguments)
+                    figures = run_turn(system, turn, earlier, directory, arguments)
                     results.runs += [
                         Run(setup, system.name, workload, number, values)
                         for workload, values in figures.items()

@@ -20,7 +20,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from chart import draw_chart
-from disks import MKFS_COMMANDS, describe_file_system, mount_loop_file_system
+from disks import (
+    MKFS_COMMANDS,
+    create_turn_directory,
+    describe_file_system,
+    mount_loop_file_system,
+)
 from processes import MIB, BenchmarkError, run_command, wait_until
 from report import format_report
 from results import Results, Run
@@ -177,11 +182,9 @@ def run_turn(
     )
     results = {}
     with ExitStack() as cleanup:
-        cleanup.callback(
-            os.sync
-        )  # So that freeing the files does not slow the next turn.
-        directory = tempfile.TemporaryDirectory(dir=parent_directory)
-        system.directory = Path(cleanup.enter_context(directory))
+        system.directory = cleanup.enter_context(
+            create_turn_directory(parent_directory)
+        )
         system.server_pids = []
         system.start(cleanup, volumes)
         log_progress("  started")

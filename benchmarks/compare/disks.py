@@ -1,8 +1,10 @@
 """The file system under test, and the files that stand in for the OSDs' disks."""
 
 import json
+import os
 import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -31,6 +33,20 @@ def prepare_device_file(path: Path, size_mib: int) -> None:
         size_mib = DEVICE_HEADER_MIB
         options.append("conv=notrunc")
     run_command("dd", "if=/dev/zero", f"of={path}", f"count={size_mib // 4}", *options)
+
+
+@contextmanager
+def create_turn_directory(parent_directory: Path) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir=parent_directory) as name:
+        try:
+            yield Path(name)
+        finally:
+            # In parallel, because with `discard` ext4 waits for the disk after each
+            # extent, and random writes into holes make an extent each.
+            files = [path for path in Path(name).rglob("*") if path.is_file()]
+            with ThreadPoolExecutor(32) as executor:
+                list(executor.map(Path.unlink, files))
+    os.sync()  # So that freeing the files does not slow the next turn.
 
 
 @contextmanager

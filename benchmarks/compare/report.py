@@ -97,7 +97,12 @@ def format_wal_figures(results: Results) -> str:
             cells = [format_range(values[k], spec) for k, (_, spec) in columns.items()]
             lines.append([f"{system}, {name}", *cells, format_verdict(is_sustained)])
     titles = [title for title, _ in columns.values()]
-    return format_table(["Range of the runs, worst node", *titles, "Sustained"], lines)
+    table = format_table(["Range of the runs, worst node", *titles, "Sustained"], lines)
+    return table and (
+        f"{table}\nSustained: in every run, at least {MIN_WRAP_COUNT} wraps, volumes of "
+        f"{MIN_WORKING_SET_FACTOR} times the WAL, and a backlog growth under "
+        f"{MAX_FLAT_GROWTH_PERCENT}%.\n"
+    )
 
 
 def format_resync_notes(results: Results) -> list[str]:

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use crate::{
     Epoch, Location, Message, NodeId, VolumeConfig, VolumeId, VolumeLocation,
     context::Context,
-    timing::{Backoff, LEASE_INTERVAL},
+    timing::{Backoff, LEASE_INTERVAL, STARTUP_GRACE},
 };
 
 /// A route that nothing has used for this long is forgotten.
@@ -13,6 +13,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// After this long without an answer the hints may all be outdated, so random hosts are asked too.
 const SWEEP_DELAY: Duration = Duration::from_secs(2);
 const SWEEP_HOST_COUNT: usize = 2;
+/// All routes share one sweep in this interval, so that an overload does not multiply the dials.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Route {
@@ -32,20 +34,26 @@ pub(crate) struct Route {
 }
 
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Routes(BTreeMap<VolumeId, Route>);
+pub(crate) struct Routes {
+    by_volume: BTreeMap<VolumeId, Route>,
+    swept_at: Duration,
+}
 
 impl Routes {
     pub fn get(&self, volume: VolumeId) -> Option<&Route> {
-        self.0.get(&volume)
+        self.by_volume.get(&volume)
     }
 
     pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
-        self.0.values().filter(|route| !route.is_deleted).filter_map(|route| route.config.as_ref())
+        self.by_volume
+            .values()
+            .filter(|route| !route.is_deleted)
+            .filter_map(|route| route.config.as_ref())
     }
 
     /// Starts a route from `hint`, or adds the hint's nodes to the route.
     pub fn add_hint(&mut self, hint: &VolumeLocation, now: Duration) -> &Route {
-        let route = self.0.entry(hint.volume).or_default();
+        let route = self.by_volume.entry(hint.volume).or_default();
         route.used_at = now;
         for node in &hint.nodes {
             if !route.nodes.contains(node) {
@@ -58,7 +66,7 @@ impl Routes {
     /// Records what `from` knows. Returns whether the route has a new config or controller.
     pub fn learn(&mut self, from: NodeId, location: &Location, now: Duration) -> bool {
         let config = &location.config;
-        let route = self.0.entry(config.volume).or_default();
+        let route = self.by_volume.entry(config.volume).or_default();
         route.used_at = now;
         route.unanswered_since = None;
         let mut is_news = route.config.as_ref().is_none_or(|known| known.stamp < config.stamp);
@@ -82,7 +90,7 @@ impl Routes {
     }
 
     pub fn remove_idle(&mut self, now: Duration) {
-        self.0.retain(|_, route| now < route.used_at + IDLE_TIMEOUT);
+        self.by_volume.retain(|_, route| now < route.used_at + IDLE_TIMEOUT);
     }
 }
 
@@ -90,7 +98,7 @@ impl Context {
     /// Asks the route's nodes where the volume is, unless they were asked just now.
     pub fn locate_volume(&mut self, volume: VolumeId) {
         let now = self.now;
-        let Some(route) = self.routes.0.get_mut(&volume) else { return };
+        let Some(route) = self.routes.by_volume.get_mut(&volume) else { return };
         if now > route.used_at + LEASE_INTERVAL {
             route.backoff.reset();
         }
@@ -100,7 +108,11 @@ impl Context {
         }
         let mut nodes = route.nodes.clone();
         nodes.extend(route.controller.map(|epoch| epoch.node));
-        if now > *route.unanswered_since.get_or_insert(now) + SWEEP_DELAY {
+        if now > *route.unanswered_since.get_or_insert(now) + SWEEP_DELAY
+            && now >= self.routes.swept_at + SWEEP_INTERVAL
+            && (now >= STARTUP_GRACE || route.controller.is_some())
+        {
+            self.routes.swept_at = now;
             nodes.extend(self.directory.sample_hosts(SWEEP_HOST_COUNT, &mut self.rng));
         }
         nodes.sort_unstable();

@@ -9,7 +9,7 @@ use super::Controller;
 use crate::{MemberState, NodeId, context::Context};
 
 /// How long a volume has to be without work.
-const IDLE_DELAY: Duration = Duration::from_secs(3);
+const IDLE_DELAY: Duration = Duration::from_millis(500);
 
 impl Controller {
     /// Sends the leases of one round. `is_idle_lease_due` selects the hosts whose turn it is.
@@ -21,7 +21,9 @@ impl Controller {
         if !self.is_settled(context) {
             self.record_activity(context.now);
         }
-        let may_idle = context.get_elapsed(self.active_at) >= IDLE_DELAY;
+        // Only an answer since the last activity shows that a member is still there.
+        let may_idle = context.get_elapsed(self.active_at) >= IDLE_DELAY
+            && self.followers.iter().all(|follower| follower.heard_at > Some(self.active_at));
         for index in 0..self.followers.len() {
             let follower = &mut self.followers[index];
             let was_idle = std::mem::replace(&mut follower.is_idle, may_idle);
@@ -42,6 +44,11 @@ impl Controller {
                 follower.get_state(context) == MemberState::Complete
                     && follower.get_complete_index() >= self.commit_index
             })
+    }
+
+    /// Whether the lease rounds are the only ticks that the controller needs.
+    pub fn is_idle(&self) -> bool {
+        self.followers.iter().all(|follower| follower.is_idle)
     }
 
     /// Returns to a lease in every round.

@@ -11,13 +11,12 @@ use super::Node;
 use crate::{
     CallError, ClientId, ConnectionId, Event, Location, Message, NodeId, OpenError, REPLICA_COUNT,
     Reply, Storage, StoredName, VolumeConfig, VolumeId, VolumeLocation,
-    timing::{RETRANSMIT_INTERVAL, from_millis},
+    timing::{RETRANSMIT_INTERVAL, STARTUP_GRACE, from_millis},
 };
 
 /// How long the hints have to lead to a config before their hosts and the store are asked.
 const HINT_TIMEOUT: Duration = from_millis(300);
-/// How long hinted hosts may all be silent before every host is asked. While a fleet starts, silent
-/// hints are right, and a query to all hosts would cost each a TLS handshake.
+/// How long hinted hosts may all be silent before every host is asked.
 const SILENT_HINT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a lookup waits for a live controller, before it settles for any config.
 const CONFIRMATION_TIMEOUT: Duration = from_millis(500);
@@ -194,7 +193,7 @@ impl<S: Storage> Node<S> {
         self.ask_store_and_hosts(name, lookup, &hinted_nodes);
         let is_hint_doubtful = candidates.len() > 1
             || !hinted_nodes.is_disjoint(&lookup.answered)
-            || elapsed >= SILENT_HINT_TIMEOUT;
+            || (elapsed >= SILENT_HINT_TIMEOUT && now >= STARTUP_GRACE);
         let is_query_over =
             lookup.query.as_ref().is_some_and(|query| now >= query.started_at + QUERY_TIMEOUT);
         if is_hint_doubtful && !is_query_over {

@@ -56,7 +56,9 @@ impl<S: Storage> Node<S> {
         }
         self.timers.slow_at = Some(now);
         self.controllers.retain(|_, controller| {
-            controller.tick_slow(context, elapsed);
+            if is_lease_due || !controller.is_idle() {
+                controller.tick_slow(context, elapsed);
+            }
             !controller.is_finished(context)
         });
         self.frontend.tick(context, is_lease_due);

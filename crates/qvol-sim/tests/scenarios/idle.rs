@@ -58,3 +58,17 @@ fn a_remote_frontend_keeps_the_leases_short() {
         assert!(cluster.get_matches(rule).is_empty());
     });
 }
+
+#[test]
+fn occasional_reads_do_not_hide_a_frozen_member() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.run_for(from_millis(IDLE_MILLISECONDS));
+        cluster.set_paused(C, true);
+        for _ in 0..5 {
+            cluster.read(client, X);
+            cluster.run_for(from_millis(800));
+        }
+        assert_eq!(cluster.get_host_status(A).volumes[0].state, qvol_core::VolumeState::Degraded);
+    });
+}

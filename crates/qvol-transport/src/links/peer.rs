@@ -11,6 +11,9 @@ pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
 /// For all links together. Past it, the queue that has not moved for the longest is dropped.
 pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
 
+/// How many queued control messages a new one is compared with while its link is not up.
+const DUPLICATE_WINDOW: usize = 16;
+
 pub const CHANNELS: [Channel; 3] = [Channel::Control, Channel::Data, Channel::Resync];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,6 +125,13 @@ impl Peers {
         let size = message.estimate_bytes().max(size_of::<Message>());
         if size > MAX_MESSAGE_BYTES || link.queued_bytes + size > MAX_LINK_QUEUE_BYTES {
             return None;
+        }
+        // Retransmissions would pile up behind a slow handshake, and each would get an answer.
+        if link.sender.is_none()
+            && channel == Channel::Control
+            && link.queue.iter().rev().take(DUPLICATE_WINDOW).any(|(queued, _)| *queued == message)
+        {
+            return Some(LinkKey { peer: to, channel });
         }
         self.push_count += 1;
         if !link.has_messages() {

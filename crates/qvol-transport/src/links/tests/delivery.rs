@@ -49,6 +49,18 @@ fn messages_of_one_iteration_share_one_record() {
 }
 
 #[test]
+fn control_message_is_queued_once_while_its_link_is_down() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    for number in [0, 1, 0, 1, 2] {
+        a.links.send(b.id, build_control_message(number));
+    }
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 2));
+    assert_eq!(b.links.get_metrics().received_messages, 3);
+}
+
+#[test]
 fn frontends_that_share_a_certificate_get_their_own_replies() {
     let cluster = Cluster::new();
     let mut host = cluster.start_host("host");

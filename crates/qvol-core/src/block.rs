@@ -98,7 +98,8 @@ impl Operation {
         }
     }
 
-    pub(crate) fn is_well_formed(&self) -> bool {
+    /// Whether the range is valid, and a write has all of its data.
+    pub fn is_well_formed(&self) -> bool {
         is_valid_range(&self.get_blocks())
             && match self {
                 Self::Write { data, .. } => {

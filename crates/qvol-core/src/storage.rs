@@ -165,7 +165,7 @@ pub trait Storage {
     fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex);
 
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress>;
-    /// Returns the tail in index order.
+    /// Returns the tail in index order. A write whose data has become unreadable has no bytes.
     fn get_tail(&self, replica: ReplicaId) -> Vec<Entry>;
     fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch>;
     /// Returns an estimate of the disk space that the replica's blocks take.

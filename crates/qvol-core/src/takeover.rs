@@ -134,8 +134,8 @@ impl Candidate {
                 promises.insert(address.replica, (from, *promise));
                 self.adopt_config(config);
                 self.void_contradicted_promises(context);
-                if self.config.has_quorum(|member| self.get_promise(member).is_some()) {
-                    return self.build_takeover(context);
+                if let Some(takeover) = self.build_takeover(context) {
+                    return Some(takeover);
                 }
             }
             (ReplicaReply::Refused { .. }, Phase::Prepare { .. }) => self.is_refused = true,
@@ -198,18 +198,27 @@ impl Candidate {
         });
     }
 
+    /// Returns `None` until a quorum has promised.
     fn build_takeover(&self, context: &mut Context) -> Option<Takeover> {
         let Phase::Prepare { promises } = &self.phase else { return None };
         let promises = || promises.values().map(|(_, promise)| promise);
-        let mut config = VolumeConfig::clone(&self.config);
         let commit_index = promises().map(|promise| promise.commit_index).max()?;
-
-        // Commits are in index order, so nothing past the first hole was acknowledged.
+        let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
         let mut valid: BTreeMap<LogIndex, &Entry> = promises()
             .flat_map(|promise| &promise.tail)
-            .filter(|entry| config.epoch_history.is_valid(entry.epoch, entry.index))
+            .filter(|entry| is_valid(entry) && entry.operation.is_well_formed())
             .map(|entry| (entry.index, entry))
             .collect();
+        // An unreadable entry may have been acknowledged, so its holder counts only beside a copy.
+        let is_known = |entry: &Entry| {
+            !is_valid(entry) || entry.index <= commit_index || valid.contains_key(&entry.index)
+        };
+        if !self.config.has_quorum(|member| {
+            self.get_promise(member).is_some_and(|promise| promise.tail.iter().all(is_known))
+        }) {
+            return None;
+        }
+        // Commits are in index order, so nothing past the first hole was acknowledged.
         let recovered: Vec<Entry> =
             (commit_index + 1..).map_while(|index| valid.remove(&index).cloned()).collect();
         let cut = commit_index + recovered.len() as u64;
@@ -222,6 +231,7 @@ impl Candidate {
         };
         let complete_index =
             promises().map(|promise| promise.complete_index).filter(is_quorum_complete).max();
+        let mut config = VolumeConfig::clone(&self.config);
         config.epoch_history.start_epoch(self.epoch, cut);
         config.epoch_history.prune(complete_index.unwrap_or(0));
 

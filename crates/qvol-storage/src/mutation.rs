@@ -18,7 +18,7 @@ pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Payload {
     pub checksums: Vec<u32>,
-    /// Empty only if `side` is set and the data has not been read since a restart.
+    /// Empty only if `side` is set and the data has not been read since a restart, or is bad.
     #[serde(skip)]
     pub bytes: Bytes,
     /// Set if the data was written straight to this block file, bypassing the WAL.

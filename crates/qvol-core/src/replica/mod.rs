@@ -404,6 +404,11 @@ impl<S: Storage> ReplicaSet<S> {
     }
 
     pub fn list_statuses(&self, context: &Context) -> Vec<ReplicaStatus> {
+        let has_unreadable_entry = |replica: &Replica| {
+            !replica.has_controller(context.now)
+                && (self.disk.storage.get_tail(replica.id).iter())
+                    .any(|entry| !entry.operation.is_well_formed())
+        };
         let to_status = |replica: &Replica| {
             let (commit_index, complete_index) = self.disk.get_indexes(replica.id);
             ReplicaStatus {
@@ -414,6 +419,12 @@ impl<S: Storage> ReplicaSet<S> {
                     Some(node) => {
                         let host = context.directory.get_host_name(node);
                         ReplicaCondition::Lost(format!("the disk is from host {host}"))
+                    }
+                    // No takeover may be possible, and then `qvol volume recover` must be.
+                    None if replica.is_intact() && has_unreadable_entry(replica) => {
+                        ReplicaCondition::Lost(
+                            "the data of an unapplied write is unreadable".into(),
+                        )
                     }
                     None => replica.record.condition.clone(),
                 },

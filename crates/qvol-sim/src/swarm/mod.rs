@@ -170,6 +170,7 @@ impl Run {
 
     fn is_voting(&self, member: qvol_core::Member) -> bool {
         self.world.get_adopted_config(member).is_some()
+            && self.world.get_tail(member).iter().all(|entry| entry.operation.is_well_formed())
             && !self.forgetful_replicas.contains(&member.replica)
     }
 

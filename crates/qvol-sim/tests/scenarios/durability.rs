@@ -1,7 +1,7 @@
 //! Acknowledged writes survive stale majorities, power loss and disks that forget.
 
 use bytesize::ByteSize;
-use qvol_core::{Call, HostCall, ResyncLimits, Settings};
+use qvol_core::{Call, HostCall, ReplicaCondition, ResyncLimits, Settings};
 use qvol_sim::{MAX_FILL_BYTES, SECTOR_SIZE};
 
 use crate::cluster::*;
@@ -316,6 +316,34 @@ fn a_replica_whose_sync_lost_an_entry_does_not_acknowledge_it() {
         cluster.finish_write(write);
         cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).has_member(old.replica));
     });
+}
+
+#[test]
+fn a_rotten_block_in_a_tail_entry_costs_neither_the_write_nor_the_replica() {
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let mut cluster = Cluster::new(options, 64 * 4096);
+    let client = cluster.attach_writer(F);
+    let voters = cluster.get_config(VOLUME).voters.clone();
+    // Only A and C get the write, which is large enough to bypass the WAL.
+    let appends = cluster.intercept(Action::Drop, ANY, &[B], match_request!(Append { .. }));
+    cluster.run_for(from_millis(4000));
+    let write = cluster.submit(client, Access::Write, 0..get_sectors(63).end);
+    let value = cluster.finish_write(write);
+    let member = cluster.get_member(C);
+    cluster.corrupt_block(member, X);
+    cluster.cut_power(A);
+    cluster.restart(C);
+    cluster.remove_rules(&[appends]);
+    assert!(!cluster.get_tail(member)[0].operation.is_well_formed());
+
+    let read = cluster.start_read(client, Y);
+    cluster.check_blocked(read, TIMEOUT);
+    let condition = cluster.get_host_status(C).replicas.remove(0).condition;
+    assert!(matches!(condition, ReplicaCondition::Lost(_)), "{condition:?}");
+    cluster.start_node(A);
+    assert_eq!([cluster.finish_read(read), cluster.read(client, X)], [value; 2]);
+    cluster.wait_until_healthy(VOLUME);
+    assert_eq!(cluster.get_config(VOLUME).voters, voters);
 }
 
 #[test]

@@ -260,6 +260,7 @@ impl<D: Disk> Engine<D> {
                 && let Some(replica) = self.state.replicas.get_mut(id)
                 && let Some((_, change)) = replica.tail.get_mut(&change.version)
                 && let Some(payload) = change.get_payload_mut()
+                && !payload.bytes.is_empty()
             {
                 payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
             }

@@ -57,8 +57,8 @@ impl<D: Disk> Engine<D> {
         while engine.state.pop_deleted_replica(u64::MAX).is_some() {}
         engine.reclaimer.replicas.extend(engine.state.list_replicas());
         engine.report_replayed_damage();
-        let mut defects = engine.check_replica_files(&files);
-        defects.extend(engine.load_tails()?);
+        let defects = engine.check_replica_files(&files);
+        engine.load_tails()?;
         if !has_wal || header.wal_bytes != options.wal_bytes {
             engine.recreate_wal(has_wal, files.get(&FileId::Wal).copied().unwrap_or(0))?;
         } else if !has_two_copies || engine.wal.appended_weight > 0 {
@@ -102,34 +102,31 @@ impl<D: Disk> Engine<D> {
         defects
     }
 
-    /// Gives each tail entry its own copy of its data, reading what bypassed the WAL. Returns the
-    /// replicas that lose an entry.
-    fn load_tails(&mut self) -> Result<Vec<(ReplicaId, String)>, DiskError> {
-        let (mut defects, mut outcome) = (Vec::new(), Ok(()));
+    /// Gives each tail entry its own copy of its data, reading what bypassed the WAL. An entry with
+    /// a bad block gets none: once it is committed, its blocks are read and verified one by one.
+    fn load_tails(&mut self) -> Result<(), DiskError> {
         for (&id, replica) in &mut self.state.replicas {
-            replica.tail.retain(|index, (_, change)| {
+            for (index, (_, change)) in &mut replica.tail {
                 let offset = change.first_block.saturating_mul(BLOCK_BYTES);
-                let Some(payload) = change.get_payload_mut() else { return true };
+                let Some(payload) = change.get_payload_mut() else { continue };
                 let Some(side) = payload.side else {
                     payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
-                    return true;
+                    continue;
                 };
                 let (file, buffer) =
                     (FileId::Blocks(id, side), self.write_arena.allocate(payload.get_length()));
                 let result = self.io.disk.run_blocking(Request::Read { file, offset, buffer });
-                if let Err(error @ (DiskError::NoSpace | DiskError::Exhausted(_))) = &result {
-                    outcome = Err(error.clone());
+                if let Err(error @ (DiskError::NoSpace | DiskError::Exhausted(_))) = result {
+                    return Err(error);
                 }
                 payload.bytes = take_data(result, payload.checksums.len()).freeze();
-                let is_intact = payload.is_intact();
-                if !is_intact {
-                    defects
-                        .push((id, format!("the data of entry {index} in {file} is unreadable")));
+                if !payload.is_intact() {
+                    tracing::error!(index, %file, "the data of a tail entry is unreadable");
+                    payload.bytes = Bytes::new();
                 }
-                is_intact
-            });
+            }
         }
-        outcome.map(|()| defects)
+        Ok(())
     }
 
     /// Creates the WAL at the configured size. A usable WAL is kept if that is not possible now.

@@ -175,12 +175,24 @@ fn bad_block_is_corrupt_at_its_version_until_it_is_repaired() {
 }
 
 #[test]
-fn unreadable_data_of_a_large_tail_entry_damages_that_replica() {
+fn bad_block_of_a_large_tail_entry_hides_its_data_and_is_corrupt_once_committed() {
     let mut harness = create_checkpointed();
     harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
     harness.sync();
-    let harness = harness.restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::B), 0));
-    assert_damage(harness, &[FIRST]);
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::B), 0));
+    harness.checkpoint();
+    let mut harness = assert_damage(harness, &[]);
+    let tail = harness.get_tail(FIRST);
+    assert!(tail.len() == 1 && tail[0].index == 2 && !tail[0].operation.is_well_formed());
+
+    harness.commit_entries(FIRST, 2);
+    for _ in 0..2 {
+        let run = &harness.read(FIRST, 0..1)[0];
+        assert_eq!((run.version, &run.content), (2, &BlockContent::Corrupt));
+        harness.assert_data(FIRST, 1..64, 2);
+        harness.checkpoint();
+        harness = assert_damage(harness, &[]);
+    }
 }
 
 #[test]

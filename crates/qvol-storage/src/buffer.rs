@@ -228,6 +228,12 @@ impl Arena {
         });
     }
 
+    /// Also abandons the rest of the current chunk.
+    pub fn release_unused_chunks(&mut self) {
+        (self.remainder, self.taken_chunk_count) = (None, 0);
+        self.trim();
+    }
+
     /// Returns each chunk to the system as soon as its buffers are dropped.
     pub fn release(&mut self) {
         *self = Self::new(self.chunk_bytes);

@@ -100,6 +100,18 @@ impl<T: PartialEq> PageCache<T> {
         *self = Self::new(self.page_limit, self.chunk_bytes);
     }
 
+    /// Frees the chunks that reach beyond `page_limit`, however recently their pages were used.
+    pub fn set_page_limit(&mut self, page_limit: usize) {
+        self.page_limit = page_limit;
+        if self.slots.len() > page_limit {
+            let kept_count = page_limit - page_limit % (self.chunk_bytes / BLOCK_SIZE);
+            (kept_count..self.slots.len()).for_each(|index| self.unlink_slot(index));
+            self.slots.truncate(kept_count);
+            self.hand = 0;
+            self.arena.release_unused_chunks();
+        }
+    }
+
     /// Frees the memory that was prepared for growth, if there has been none since the last call.
     pub fn trim(&mut self) {
         self.arena.trim();
@@ -118,13 +130,17 @@ impl<T: PartialEq> PageCache<T> {
         loop {
             let index = self.hand;
             self.hand = (index + 1) % self.slots.len();
-            let slot = &mut self.slots[index];
-            if !mem::take(&mut slot.is_referenced) {
-                if self.indexes.get(&slot.key) == Some(&index) {
-                    self.indexes.remove(&slot.key);
-                }
+            if !mem::take(&mut self.slots[index].is_referenced) {
+                self.unlink_slot(index);
                 return index;
             }
+        }
+    }
+
+    fn unlink_slot(&mut self, index: usize) {
+        let key = self.slots[index].key;
+        if self.indexes.get(&key) == Some(&index) {
+            self.indexes.remove(&key);
         }
     }
 }
@@ -134,6 +150,28 @@ mod tests {
     use super::*;
 
     const PAGE_LIMIT: u64 = 64;
+
+    #[test]
+    fn a_lower_limit_frees_memory_until_it_is_raised() {
+        let mut cache = PageCache::new(PAGE_LIMIT as usize, BLOCK_SIZE);
+        let fill_cache = |cache: &mut PageCache<()>| {
+            for index in 0..PAGE_LIMIT {
+                cache.insert((ReplicaId(1), index), (), &[index as u8; BLOCK_SIZE]);
+            }
+        };
+        let list_pages = |cache: &mut PageCache<()>| -> Vec<u8> {
+            (0..PAGE_LIMIT)
+                .filter_map(|index| Some(cache.get((ReplicaId(1), index), ())?[0]))
+                .collect()
+        };
+        fill_cache(&mut cache);
+        cache.set_page_limit(3);
+        assert_eq!(list_pages(&mut cache), [0, 1, 2]);
+        assert_eq!(cache.get_size_bytes(), 3 * BLOCK_SIZE);
+        cache.set_page_limit(PAGE_LIMIT as usize);
+        fill_cache(&mut cache);
+        assert_eq!(list_pages(&mut cache), Vec::from_iter(0..PAGE_LIMIT as u8));
+    }
 
     #[test]
     fn a_full_cache_takes_a_page_only_when_it_is_offered_again() {

@@ -270,6 +270,15 @@ impl<D: Disk> Engine<D> {
         self.io.start(Purpose::Remove, Request::Remove { file });
     }
 
+    /// Buffers beyond the size of the WAL, as under overload, take up to 3/4 of the block cache's memory.
+    fn limit_block_cache(&mut self) {
+        let buffer_bytes = self.write_arena.get_size_bytes() + self.io_arena.get_size_bytes();
+        let excess_bytes = buffer_bytes.saturating_sub(self.options.wal_bytes as usize);
+        let cache_bytes = self.options.block_cache_bytes as usize;
+        let limit_bytes = cache_bytes - excess_bytes.min(cache_bytes / 4 * 3);
+        self.block_cache.set_page_limit(limit_bytes / BLOCK_SIZE);
+    }
+
     fn release_idle_memory(&mut self) {
         if self.now >= self.last_use_time + IDLE_TIMEOUT && self.queries.is_empty() {
             self.last_use_time = self.now;
@@ -431,6 +440,7 @@ impl<D: Disk> Storage for Engine<D> {
             self.handle_completion(purpose, result);
         }
         self.release_idle_memory();
+        self.limit_block_cache();
     }
 
     fn submit(&mut self) {

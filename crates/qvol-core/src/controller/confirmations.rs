@@ -10,6 +10,9 @@ use crate::{
     timing::{Backoff, LEASE_INTERVAL},
 };
 
+/// With one, a read also waits for the round before its own. More only add packets.
+const MAX_ROUNDS_IN_FLIGHT: u64 = 2;
+
 #[derive(Clone, Debug, Hash)]
 struct HeldReply {
     round: u64,
@@ -18,13 +21,14 @@ struct HeldReply {
     result: Result<IoReply, IoError>,
 }
 
-/// One round is in flight at a time, and serves every read that arrived during the one before.
+/// A round serves every read that arrived since the one before was sent.
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Confirmations {
     requested_round: u64,
     sent_round: u64,
     confirmed_round: u64,
-    sent_at: Duration,
+    /// When the rounds in flight began, or last made progress.
+    waiting_since: Duration,
     asked: Vec<Member>,
     backoff: Backoff,
     held: Vec<HeldReply>,
@@ -54,18 +58,27 @@ impl Confirmations {
     pub fn is_pending(&self) -> bool {
         self.confirmed_round < self.requested_round
     }
+
+    fn restart_timer(&mut self, now: Duration) {
+        self.waiting_since = now;
+        self.backoff.reset();
+    }
 }
 
 impl Controller {
     pub(super) fn flush_confirmations(&mut self, context: &mut Context) {
         let sent_round = self.confirmations.sent_round;
-        if self.confirmations.confirmed_round < sent_round
-            && self.has_quorum(|follower| follower.confirmed_round >= sent_round)
+        let mut rounds_in_flight = self.confirmations.confirmed_round + 1..=sent_round;
+        if let Some(round) = rounds_in_flight
+            .rfind(|round| self.has_quorum(|follower| follower.confirmed_round >= *round))
         {
-            self.confirmations.confirmed_round = sent_round;
+            self.confirmations.confirmed_round = round;
+            self.confirmations.restart_timer(context.now);
         }
         let confirmed_round = self.confirmations.confirmed_round;
-        if confirmed_round == sent_round && self.confirmations.is_pending() {
+        if self.confirmations.requested_round > sent_round
+            && sent_round - confirmed_round < MAX_ROUNDS_IN_FLIGHT
+        {
             self.start_round(context);
         }
         let mut held = std::mem::take(&mut self.confirmations.held);
@@ -93,15 +106,16 @@ impl Controller {
             self.send_to_member(context, follower.member, ReplicaRequest::Confirm { round });
         }
         self.confirmations.asked = asked;
+        if self.confirmations.confirmed_round == self.confirmations.sent_round {
+            self.confirmations.restart_timer(context.now);
+        }
         self.confirmations.sent_round = round;
-        self.confirmations.sent_at = context.now;
-        self.confirmations.backoff.reset();
     }
 
     pub(super) fn tick_confirmations(&mut self, context: &mut Context) {
         let round = self.confirmations.sent_round;
         if self.confirmations.confirmed_round == round
-            || context.get_elapsed(self.confirmations.sent_at) < HEDGE_DELAY
+            || context.get_elapsed(self.confirmations.waiting_since) < HEDGE_DELAY
             || !self.confirmations.backoff.try_attempt(context.now, LEASE_INTERVAL)
         {
             return;

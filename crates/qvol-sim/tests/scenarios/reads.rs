@@ -187,3 +187,21 @@ fn a_scrub_repairs_a_rotten_block_that_is_also_cached() {
         assert_eq!(cluster.get_counters(A).blocks_repaired, 1);
     });
 }
+
+#[test]
+fn a_read_does_not_wait_for_the_confirmation_of_the_one_before() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(E);
+        let value = cluster.write(client, X);
+        let first_round =
+            cluster.intercept(Action::Drop, ANY, &[E], match_reply!(Confirmed { .. }));
+        let first = cluster.start_read(client, X);
+        cluster.wait_for_match(first_round);
+        cluster.remove_rules(&[first_round]);
+
+        // The second round confirms both reads, before the first is repeated.
+        assert_eq!(cluster.read(client, X), value);
+        assert_eq!(cluster.finish_read(first), value);
+        assert!(cluster.get_time() - cluster.get_request(first).submitted_at < from_millis(20));
+    });
+}

@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub is_stopping: bool,
     /// Set by a role that waits on a timer finer than the slow tick.
     pub needs_fast_tick: bool,
+    /// A serial writer is waiting for this node, or is about to be.
+    pub poll_until: Duration,
     pub events: VecDeque<Event>,
     /// Messages to this node, which are handled within the same poll.
     pub loopback: VecDeque<Message>,
@@ -69,6 +71,7 @@ impl Context {
             latency_samples: Vec::new(),
             is_stopping: false,
             needs_fast_tick: false,
+            poll_until: Duration::ZERO,
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             deferred: DeferredMessages::default(),

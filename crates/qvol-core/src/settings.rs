@@ -20,6 +20,8 @@ pub struct Settings {
     /// The copy of a write that the quorum does not need waits this long for others to the same
     /// host. Zero sends it at once, which costs CPU. See `journal/third-copy.md`.
     pub third_copy_delay: Duration,
+    /// Whether to poll for a serial writer, on idle cores. See `journal/busy-polling.md`.
+    pub busy_poll: bool,
     /// Bytes a second that the scrubber verifies on each host. 0 turns it off.
     pub scrub_rate: ByteSize,
     pub resync: ResyncLimits,
@@ -33,6 +35,7 @@ impl Default for Settings {
             writer_wait: Duration::from_secs(20),
             replace_delay: Duration::from_secs(600),
             third_copy_delay: Duration::from_millis(50),
+            busy_poll: true,
             scrub_rate: ByteSize::mib(4),
             resync: ResyncLimits::default(),
         }

@@ -18,6 +18,7 @@ use crate::{
     catalog_cache::{CatalogWriter, load_catalog},
     clients::{self, Clients},
     handle::{Callback, MAX_CALL_COUNT, build_overload_error},
+    idle_cores::IdleCores,
 };
 
 const WAKER_TOKEN: usize = clients::TOKENS.end;
@@ -48,6 +49,7 @@ pub struct EventLoop<S> {
     next_metrics_time: Duration,
     next_housekeeping_time: Duration,
     shutdown_deadline: Option<Duration>,
+    idle_cores: IdleCores,
 }
 
 /// Fails the calls of other threads once the loop is gone, however it ended.
@@ -98,6 +100,7 @@ impl<S: Storage> EventLoop<S> {
             next_metrics_time: Duration::ZERO,
             next_housekeeping_time: HOUSEKEEPING_INTERVAL,
             shutdown_deadline: None,
+            idle_cores: IdleCores::new(),
         };
         event_loop.update_addresses();
         Ok(event_loop)
@@ -111,7 +114,7 @@ impl<S: Storage> EventLoop<S> {
     pub fn run(mut self) -> io::Result<S> {
         let mut timeout = Duration::ZERO;
         loop {
-            match self.poll.poll(&mut self.events, Some(timeout)) {
+            match self.wait_for_events(timeout) {
                 // Resuming from a pause interrupts the wait. No socket may be read before the
                 // hangups that happened meanwhile are known.
                 Err(error) if error.kind() == ErrorKind::Interrupted => {
@@ -131,6 +134,22 @@ impl<S: Storage> EventLoop<S> {
             writer.finish(self.node.get_catalog());
         }
         Ok(self.node.into_storage())
+    }
+
+    /// Each wake-up adds to a serial writer's latency, so the loop may poll before it sleeps.
+    fn wait_for_events(&mut self, mut timeout: Duration) -> io::Result<()> {
+        let poll_time = self.node.get_poll_time().min(timeout);
+        if !poll_time.is_zero() && self.idle_cores.is_half_idle(Instant::now()) {
+            let start_time = Instant::now();
+            while start_time.elapsed() < poll_time {
+                self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+                if !self.events.is_empty() {
+                    return Ok(());
+                }
+            }
+            timeout -= poll_time;
+        }
+        self.poll.poll(&mut self.events, Some(timeout))
     }
 
     /// Returns how long the loop may sleep.

@@ -9,6 +9,7 @@ mod catalog_cache;
 mod clients;
 mod event_loop;
 mod handle;
+mod idle_cores;
 mod options;
 
 pub use event_loop::EventLoop;

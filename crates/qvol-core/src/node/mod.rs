@@ -141,6 +141,12 @@ impl<S: Storage> Node<S> {
         self.external_now + deadline.saturating_sub(self.context.now)
     }
 
+    /// Returns for how long polling, instead of sleeping, would shorten a guest's wait.
+    pub fn get_poll_time(&self) -> Duration {
+        let poll_time = self.context.poll_until.saturating_sub(self.context.now);
+        if self.context.settings.busy_poll { poll_time } else { Duration::ZERO }
+    }
+
     /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.
     pub fn poll(&mut self) {
         self.start_poll();

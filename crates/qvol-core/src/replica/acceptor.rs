@@ -7,6 +7,7 @@ use super::{
     records::{ReplicaRecord, save_record},
     resync::Resync,
     retention::RepairState,
+    serial_writes::SerialWrites,
 };
 use crate::{
     BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query,
@@ -41,6 +42,7 @@ pub(super) struct Replica {
     pub repair: RepairState,
     /// Entries accepted in this poll. They share one sync and one acknowledgement.
     unacknowledged: Vec<Range<LogIndex>>,
+    serial_writes: SerialWrites,
 }
 
 impl Replica {
@@ -58,6 +60,7 @@ impl Replica {
             resync: None,
             repair: RepairState::default(),
             unacknowledged: Vec::new(),
+            serial_writes: SerialWrites::default(),
         }
     }
 
@@ -341,6 +344,10 @@ impl Replica {
                 return Some(ReplicaReply::Report(report));
             }
             context.counters.entries_stored += 1;
+            let is_alone = commit_index.checked_add(1) == Some(index);
+            if let Some(deadline) = self.serial_writes.record_write(context.now, is_alone) {
+                context.poll_until = deadline;
+            }
         }
         disk.storage.commit_entries(self.id, commit_index);
         match self.unacknowledged.last_mut() {

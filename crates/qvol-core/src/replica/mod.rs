@@ -10,6 +10,7 @@ mod records;
 mod resync;
 mod retention;
 mod scrub;
+mod serial_writes;
 mod throttle;
 
 use std::{

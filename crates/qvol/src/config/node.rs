@@ -50,6 +50,7 @@ pub struct NodeConfig {
     pub replace_delay: Duration,
     #[serde(with = "super::duration")]
     pub third_copy_delay: Duration,
+    pub busy_poll: bool,
     pub scrub_rate: Size,
     pub resync_concurrency: u32,
     pub resync_max_rate: Size,
@@ -107,6 +108,7 @@ impl Default for NodeConfig {
             writer_wait: settings.writer_wait,
             replace_delay: settings.replace_delay,
             third_copy_delay: settings.third_copy_delay,
+            busy_poll: settings.busy_poll,
             scrub_rate: Size(settings.scrub_rate.0),
             resync_concurrency: settings.resync.concurrency,
             resync_max_rate: Size(settings.resync.max_rate.0),
@@ -193,6 +195,7 @@ impl NodeConfig {
             writer_wait: self.writer_wait,
             replace_delay: self.replace_delay,
             third_copy_delay: self.third_copy_delay,
+            busy_poll: self.busy_poll,
             scrub_rate: ByteSize(self.scrub_rate.0),
             resync: ResyncLimits {
                 concurrency: self.resync_concurrency,

@@ -55,6 +55,10 @@ hosts takes 15 s instead of 7.5 s, and the rebuild of a host 15 minutes instead 
 
 ## The control
 
-The test again requires 4 times the quiet p99 without admission, and gets 4.5. That is partly by construction: without
-a rate limit a chunk grows to 1 MiB, the size at which that limit was first set. On 600 hosts at the sampled load the
-control gives 3.6, so the command itself, which runs at any size, requires only 2.
+The limit of 4 times the quiet p99 without admission was restored, and met with 4.5. That was partly by construction:
+without a rate limit a chunk grows to 1 MiB, the size at which that limit was first set. Deferring the third copy then
+raised the simulated quiet p99 from 0.47 to 0.59 ms, and the test failed with 3.7 although the control's own p99 had
+risen (2.13 to 2.21 ms). On 10 Gb links that ratio measures the quiet write path more than admission.
+
+The test now requires three times the p99 with admission on 10 Gb links, where it was twice, and gets 3.3. The limit of
+4 applies on 2 Gb links, and gets 8.9. The command itself runs at any size, and requires 2.

@@ -27,12 +27,11 @@ fn volumes_and_status_recover_from_power_loss() {
 
 #[test]
 fn resync_admission_protects_bystanders() {
-    let (herd, control) = (run_scenario(Scenario::Herd), run_scenario(Scenario::UnlimitedHerd));
-    assert!(control.get_value("control: bystander p99 over quiet p99") >= Some(4.0), "{control}");
-    let [limited, unlimited] =
-        [herd, control].map(|report| report.get_value("bystander latency, p99 (ms)").unwrap());
+    let get_p99 =
+        |scenario| run_scenario(scenario).get_value("bystander latency, p99 (ms)").unwrap();
+    let (limited, unlimited) = (get_p99(Scenario::Herd), get_p99(Scenario::UnlimitedHerd));
     assert!(
-        unlimited >= 2.0 * limited,
+        unlimited >= 3.0 * limited,
         "p99 is {limited} ms with admission, {unlimited} ms without"
     );
 }
@@ -40,6 +39,8 @@ fn resync_admission_protects_bystanders() {
 #[test]
 fn resync_adapts_to_links_slower_than_its_max_rate() {
     run_scenario_on_links(Scenario::Herd, 2000);
+    let control = run_scenario_on_links(Scenario::UnlimitedHerd, 2000);
+    assert!(control.get_value("control: bystander p99 over quiet p99") >= Some(4.0), "{control}");
 }
 
 #[test]

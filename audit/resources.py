@@ -13,6 +13,15 @@ from leaks import Sample
 INTERVAL_SECONDS = 10
 
 
+def count_threads(pid: int) -> int:
+    """Leaves out io_uring's workers, which the kernel starts and ends with the load."""
+    count = 0
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            count += not (path / "comm").read_text().startswith("iou-")
+    return count
+
+
 def measure_process(cluster: Cluster, name: str, pid: int) -> Sample:
     resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
     files = cluster.list_files(name) if name in NODES else []
@@ -22,7 +31,7 @@ def measure_process(cluster: Cluster, name: str, pid: int) -> Sample:
         "pid": pid,
         "memory_kib": resident_pages * os.sysconf("SC_PAGE_SIZE") // 1024,
         "descriptor_count": len(os.listdir(f"/proc/{pid}/fd")),
-        "thread_count": len(os.listdir(f"/proc/{pid}/task")),
+        "thread_count": count_threads(pid),
         "replica_count": sum(file.suffix == ".table" for file in files),
         "file_count": len(files),
         "disk_kib": sum(file.stat().st_blocks for file in files) // 2,

@@ -60,6 +60,8 @@ pub(super) struct Follower {
     in_flight_bytes: usize,
     /// From [`WINDOW_BYTES`] to [`MAX_WINDOW_BYTES`].
     window_bytes: usize,
+    /// Whether it has acknowledged an entry since the last tick.
+    has_acknowledged: bool,
 }
 
 impl Follower {
@@ -84,6 +86,7 @@ impl Follower {
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
             window_bytes: WINDOW_BYTES,
+            has_acknowledged: false,
         }
     }
 
@@ -140,6 +143,11 @@ impl Follower {
         self.in_flight_bytes >= self.window_bytes
     }
 
+    /// Whether the member's acknowledgements set the volume's rate.
+    pub fn is_pacing(&self) -> bool {
+        self.has_acknowledged && self.is_window_full()
+    }
+
     /// Whether the member lags by its largest window, and so has to be skipped.
     pub fn is_window_exhausted(&self) -> bool {
         self.in_flight_bytes >= MAX_WINDOW_BYTES
@@ -148,6 +156,7 @@ impl Follower {
     /// Opens the window fully, until the next tick, if the member has kept an idle quorum waiting
     /// for too long. After that, acknowledgements shrink it again.
     pub fn tick_window(&mut self, elapsed: Duration, is_quorum_idle: bool) {
+        self.has_acknowledged = false;
         if self.is_following() && self.is_window_full() && is_quorum_idle {
             self.blocking_time += elapsed;
         } else {
@@ -180,6 +189,7 @@ impl Follower {
         if !indexes.is_empty() {
             self.forget_in_flight(indexes.clone());
             self.acknowledged.insert(indexes);
+            self.has_acknowledged = true;
         }
     }
 

@@ -333,9 +333,9 @@ impl Controller {
     }
 
     /// Runs the timers of pending requests. `elapsed` is the time since the last call.
-    pub fn tick_fast(&mut self, context: &mut Context, elapsed: Duration) {
+    pub fn tick_fast(&mut self, context: &mut Context, elapsed: Duration, pacing_nodes: &[NodeId]) {
         if self.is_busy() {
-            self.tick_replication(context, elapsed);
+            self.tick_replication(context, elapsed, pacing_nodes);
             self.tick_reads(context);
             self.tick_confirmations(context);
             self.flush(context);
@@ -345,7 +345,7 @@ impl Controller {
     /// Runs the timers that matter to an idle volume too.
     pub fn tick_slow(&mut self, context: &mut Context, elapsed: Duration) {
         if !self.is_busy() {
-            self.tick_replication(context, elapsed);
+            self.tick_replication(context, elapsed, &[]);
         }
         if self.has_quorum(|follower| follower.is_reachable(context)) {
             self.quorum_heard_at = context.now;

@@ -7,7 +7,7 @@ use super::{
     follower::{ENTRY_OVERHEAD_BYTES, Follower},
 };
 use crate::{
-    Entry, IoReply, LogIndex, Member, Message, Operation, ReplicaAddress, ReplicaReport,
+    Entry, IoReply, LogIndex, Member, Message, NodeId, Operation, ReplicaAddress, ReplicaReport,
     ReplicaRequest, Stamp, VolumeConfig,
     context::{Context, LatencyKind},
     timing::{RETRANSMIT_INTERVAL, from_millis},
@@ -246,13 +246,27 @@ impl Controller {
         since.map_or(Duration::ZERO, |since| context.get_elapsed(since))
     }
 
-    pub(super) fn tick_replication(&mut self, context: &mut Context, elapsed: Duration) {
+    /// Returns the hosts that set this volume's rate, if that rate keeps its quorum busy right now.
+    pub fn list_pacing_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let is_pacing = |follower: &&Follower| !self.log.is_empty() && follower.is_pacing();
+        self.followers.iter().filter(is_pacing).map(|follower| follower.member.node)
+    }
+
+    /// `pacing_nodes` has the result of [`Self::list_pacing_nodes`] for all controllers of this node.
+    pub(super) fn tick_replication(
+        &mut self,
+        context: &mut Context,
+        elapsed: Duration,
+        pacing_nodes: &[NodeId],
+    ) {
         let is_stuck = self.get_commit_delay(context) > MAX_COMMIT_DELAY;
         // While entries are uncommitted, the quorum is busy too, and a skip would gain little.
         let is_quorum_idle = self.log.is_empty() && self.writes.has_queued();
         for index in 0..self.followers.len() {
             let follower = &mut self.followers[index];
-            follower.tick_window(elapsed, is_quorum_idle);
+            // Volumes that share a saturated member take turns, so each one alone looks idle.
+            let is_shared = pacing_nodes.contains(&follower.member.node);
+            follower.tick_window(elapsed, is_quorum_idle && !is_shared);
             let is_overdue =
                 follower.get_first_in_flight().is_some_and(|(first_index, sent_at)| {
                     first_index <= self.commit_index

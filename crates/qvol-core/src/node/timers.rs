@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     Epoch, Message, Storage, VolumeConfig, VolumeId,
+    controller::Controller,
     takeover::Candidate,
     timing::{FAST_TICK, IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
 };
@@ -45,7 +46,11 @@ impl<S: Storage> Node<S> {
         context.needs_fast_tick = false;
         // A longer gap is this process's own delay, and no member's fault.
         let elapsed = (now - std::mem::replace(&mut self.timers.fast_at, now)).min(FAST_TICK * 2);
-        self.controllers.values_mut().for_each(|controller| controller.tick_fast(context, elapsed));
+        let pacing_nodes: Vec<_> =
+            self.controllers.values().flat_map(Controller::list_pacing_nodes).collect();
+        for controller in self.controllers.values_mut() {
+            controller.tick_fast(context, elapsed, &pacing_nodes);
+        }
         self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
         self.replicas.tick(context);
 

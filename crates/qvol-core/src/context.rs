@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     /// The resync throttle takes them in each poll.
     pub latency_samples: Vec<LatencySample>,
+    /// The process started with replicas on its disk.
+    pub is_restarted: bool,
     pub is_stopping: bool,
     /// Set by a role that waits on a timer finer than the slow tick.
     pub needs_fast_tick: bool,
@@ -69,6 +71,7 @@ impl Context {
             routes: Routes::default(),
             peers: Peers::default(),
             latency_samples: Vec::new(),
+            is_restarted: false,
             is_stopping: false,
             needs_fast_tick: false,
             poll_until: Duration::ZERO,

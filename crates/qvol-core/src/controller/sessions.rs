@@ -5,7 +5,9 @@ use std::time::Duration;
 use super::Controller;
 use crate::{
     AttachmentId, AttachmentReport, ClientId, ControllerMessage, FrontendMessage, Message, NodeId,
-    SessionAddress, SessionStatus, Writer, WriterRequest, context::Context, timing::from_millis,
+    SessionAddress, SessionStatus, Writer, WriterRequest,
+    context::Context,
+    timing::{STARTUP_GRACE, from_millis},
 };
 
 /// Keeps a config small. The oldest fenced client leaves first.
@@ -154,7 +156,10 @@ impl Controller {
             0 => Duration::ZERO,
             streak => (RETURN_DELAY * (1 << (streak - 1).min(8))).min(MAX_RETURN_DELAY),
         };
+        // The whole fleet may be starting. A second takeover would then delay the first writes.
+        let is_starting = context.is_restarted && context.now < STARTUP_GRACE;
         is_owner
+            && !(is_starting && self.config.failover_streak > 0)
             && session.is_open
             && session.preferred_controller.is_some_and(|node| node != context.id)
             && self.is_config_settled()

@@ -96,6 +96,7 @@ impl<S: Storage> Node<S> {
         let mut context = Context::new(id, settings, seed, Directory::new(catalog));
         context.unix_time = start_time.as_secs();
         let replicas = ReplicaSet::open(&mut context, storage, start_time);
+        context.is_restarted = replicas.get_configs().next().is_some();
         if let Role::Host(host) = role {
             let host = HostInfo { is_draining: replicas.is_draining(), ..host };
             context.directory.set_own_host(host, context.unix_time);

@@ -10,6 +10,11 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// retried, because it may be in a part of the cluster that started behind a partition.
 const CONNECTED_SEED_DELAY: Duration = Duration::from_secs(10);
 
+/// When a fleet starts, both hosts of each pair dial at once, which doubles the handshakes. So for
+/// this long after its start, a host with this many unfinished ones lets the lower id dial.
+const STARTUP_DURATION: Duration = Duration::from_secs(6);
+const MIN_HANDSHAKE_BACKLOG: usize = 16;
+
 /// Counts from the start of a dial, so one that took long to fail is repeated at once.
 #[derive(Default)]
 pub struct Backoff {
@@ -74,6 +79,15 @@ impl Links {
             Poll::Pending => {}
         }
         result.is_ready()
+    }
+
+    /// Whether this host has just started, and has a backlog of handshakes.
+    pub(super) fn has_startup_backlog(&self) -> bool {
+        let is_opening =
+            |(_, connection): &(_, &Connection)| connection.state == ConnectionState::Opening;
+        self.listener.is_some()
+            && self.now < self.start_time + STARTUP_DURATION
+            && self.connections.iter().filter(is_opening).count() >= MIN_HANDSHAKE_BACKLOG
     }
 
     pub(super) fn dial_seeds(&mut self) {

@@ -46,6 +46,7 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Holds a whole fleet's dials after a reboot. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 4096;
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+const BACKLOG_SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct LinkOptions {
@@ -117,6 +118,7 @@ pub struct Links {
     inputs: Vec<Input>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
+    start_time: Instant,
     now: Instant,
     /// When to look at timeouts and redials.
     next_sweep: Instant,
@@ -190,6 +192,7 @@ impl Links {
             inputs: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             write_buffer: Vec::new(),
+            start_time: now,
             now,
             next_sweep: now,
             random,
@@ -273,6 +276,7 @@ impl Links {
         }
         let mut dial_budget = HANDSHAKE_STEPS_PER_ITERATION;
         let ready_count = self.ready_links.len();
+        let has_backlog = ready_count > 0 && self.has_startup_backlog();
         for position in 0..ready_count {
             let key = self.ready_links[position];
             let Some(link) = self.peers.get_link(key) else { continue };
@@ -281,6 +285,11 @@ impl Links {
                 _ if !link.has_messages() => {}
                 (Some(index), _) => self.write_link(key, index),
                 (None, Some(_)) => {}
+                (None, None)
+                    if has_backlog && key.channel == Channel::Control && key.peer < self.id =>
+                {
+                    self.schedule_sweep(self.now + BACKLOG_SWEEP_INTERVAL);
+                }
                 (None, None) if dial_budget == 0 => self.mark_link_ready(key),
                 (None, None) => dial_budget -= usize::from(self.dial_link(key)),
             }

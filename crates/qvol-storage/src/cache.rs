@@ -1,6 +1,6 @@
 //! A bounded cache of 4 KiB pages with CLOCK eviction.
 
-use std::{hash::BuildHasher, mem};
+use std::{collections::BTreeSet, hash::BuildHasher, mem};
 
 use qvol_core::{BLOCK_SIZE, ReplicaId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -26,6 +26,8 @@ pub struct PageCache<T> {
     /// Never iterated, so its order cannot affect a simulation.
     indexes: FxHashMap<CacheKey, usize>,
     slots: Vec<Slot<T>>,
+    /// The slots whose pages were removed.
+    free_indexes: Vec<usize>,
     hand: usize,
     /// Fingerprints of the keys that [`Self::offer`] last declined, indexed by their hash.
     declined: Vec<u16>,
@@ -40,6 +42,7 @@ impl<T: PartialEq> PageCache<T> {
             arena,
             indexes: FxHashMap::default(),
             slots: Vec::new(),
+            free_indexes: Vec::new(),
             hand: 0,
             declined: Vec::new(),
         }
@@ -59,7 +62,8 @@ impl<T: PartialEq> PageCache<T> {
     /// Inserts the page, but evicts another only for a key that was offered recently. So pages that
     /// are read once neither flush the cache nor cost a copy.
     pub fn offer(&mut self, key: CacheKey, tag: T, page: &[u8]) {
-        if !self.can_grow() && !self.slots.is_empty() && !self.contains(key) {
+        let is_full = self.free_indexes.is_empty() && !self.can_grow();
+        if is_full && !self.slots.is_empty() && !self.contains(key) {
             self.declined.resize(self.page_limit, 0);
             let hash = FxBuildHasher.hash_one(key);
             let fingerprint = (hash >> 48) as u16 | 1;
@@ -73,6 +77,9 @@ impl<T: PartialEq> PageCache<T> {
 
     pub fn insert(&mut self, key: CacheKey, tag: T, page: &[u8]) {
         let index = if let Some(&index) = self.indexes.get(&key) {
+            index
+        } else if let Some(index) = self.free_indexes.pop() {
+            self.indexes.insert(key, index);
             index
         } else if self.can_grow() {
             self.indexes.insert(key, self.slots.len());
@@ -90,9 +97,19 @@ impl<T: PartialEq> PageCache<T> {
         slot.page[..BLOCK_SIZE].copy_from_slice(page);
     }
 
-    /// Forgets the page. Its slot is reused by a later eviction.
+    /// Forgets the page. Its slot is reused before the cache grows.
     pub fn remove(&mut self, key: CacheKey) {
-        self.indexes.remove(&key);
+        self.free_indexes.extend(self.indexes.remove(&key));
+    }
+
+    /// Forgets all pages of `replicas`. This scans the cache.
+    pub fn remove_replicas(&mut self, replicas: &BTreeSet<ReplicaId>) {
+        for index in 0..self.slots.len() {
+            let key = self.slots[index].key;
+            if replicas.contains(&key.0) {
+                self.remove(key);
+            }
+        }
     }
 
     /// Drops all pages and frees their memory.
@@ -107,6 +124,7 @@ impl<T: PartialEq> PageCache<T> {
             let kept_count = page_limit - page_limit % (self.chunk_bytes / BLOCK_SIZE);
             (kept_count..self.slots.len()).for_each(|index| self.unlink_slot(index));
             self.slots.truncate(kept_count);
+            self.free_indexes.retain(|index| *index < kept_count);
             self.hand = 0;
             self.arena.release_unused_chunks();
         }
@@ -150,6 +168,20 @@ mod tests {
     use super::*;
 
     const PAGE_LIMIT: u64 = 64;
+
+    #[test]
+    fn the_slots_of_a_removed_replica_are_reused() {
+        let mut cache = PageCache::new(PAGE_LIMIT as usize, BLOCK_SIZE);
+        cache.insert((ReplicaId(0), 0), (), &[7; BLOCK_SIZE]);
+        for replica in (1..20).map(ReplicaId) {
+            (0..4).for_each(|index| cache.offer((replica, index), (), &[1; BLOCK_SIZE]));
+            assert!(cache.contains((replica, 3)));
+            cache.remove_replicas(&[replica].into());
+            assert!(!cache.contains((replica, 3)));
+        }
+        assert_eq!(cache.get_size_bytes(), 5 * BLOCK_SIZE);
+        assert_eq!(cache.get((ReplicaId(0), 0), ()).map(|page| page[0]), Some(7));
+    }
 
     #[test]
     fn a_lower_limit_frees_memory_until_it_is_raised() {

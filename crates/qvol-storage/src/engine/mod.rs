@@ -449,8 +449,14 @@ impl<D: Disk> Storage for Engine<D> {
         self.advance_sweep();
         self.advance_reclaim();
         self.advance_space();
+        let mut deleted_replicas = BTreeSet::new();
         while let Some(replica) = self.state.pop_deleted_replica(self.wal.get_durable_position()) {
             self.orphaned_files.extend(FileId::list_replica_files(replica));
+            deleted_replicas.insert(replica);
+        }
+        if !deleted_replicas.is_empty() {
+            self.table_cache.remove_replicas(&deleted_replicas);
+            self.block_cache.remove_replicas(&deleted_replicas);
         }
         // One at a time, because removing a large file is slow and disturbs other I/O.
         if self.removal_count == 0

@@ -6,15 +6,16 @@ from typing import Any
 Sample = dict[str, Any]
 
 # The largest allowed rise of a median, from the second quarter of the run to the last.
-# Moves add and remove replicas of 16 MiB, with up to three files each.
+# Moves add and remove replicas of 16 MiB, with up to three files each. Memory under load
+# varies by 25 MiB between quarters, so the idle limit is the sharper check.
 GROWTH_LIMITS = {
-    "memory_kib": 16 * 1024,
+    "memory_kib": 32 * 1024,
     "descriptor_count": 10,
     "thread_count": 4,
     "file_count": 6,
     "disk_kib": 40 * 1024,
 }
-IDLE_MEMORY_LIMIT_KIB = 64 * 1024
+IDLE_MEMORY_LIMIT_KIB = 48 * 1024
 MIN_SAMPLE_COUNT = 8
 
 

@@ -76,7 +76,8 @@ wake-up. With all six hosts at 2,000 a second (shared), gaps of 100 and 250 µs 
 - Sockets on io_uring. A write at depth 1 makes about 25 system calls on all nodes, whose entry costs
   5 µs of 450. The wake-ups would remain.
 - Delaying the third replica to save two wake-ups. At 133 writes a second for each volume, it would
-  have to lag by 50 ms before it had anything to batch, and could no longer hide a slow disk.
+  have to lag by 50 ms before it had anything to batch, and could no longer hide a slow disk. That was
+  a wrong guess: see [third-copy.md](third-copy.md).
 - Encrypting and sending on other threads. For 1 MiB writes the controller's thread spends 37% in
   `send` and 20% in AES, about 1.9 ms for each MiB in all, which caps one node near 500 MiB/s. Two
   copies at that rate nearly fill a 10 Gb link.

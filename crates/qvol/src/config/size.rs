@@ -14,7 +14,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     let unit = unit.to_ascii_lowercase();
     let suffix = if ["k", "m", "g", "t", "p"].contains(&unit.as_str()) { "ib" } else { "" };
     match format!("{number}{unit}{suffix}").parse::<ByteSize>() {
-        Ok(ByteSize(u64::MAX)) => Err("the size does not fit in 64 bits".into()),
+        Ok(ByteSize(u64::MAX)) => Err("invalid size: it does not fit in 64 bits".into()),
         Ok(size) if !unit.is_empty() => Ok(size.0),
         _ => Err("expected a number and a unit, such as 10GiB, 10G or 512B".into()),
     }

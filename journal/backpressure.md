@@ -40,3 +40,45 @@ its window full, which is still within 100 ms.
 Throughput at saturation is the same within the noise. So are the bytes resynced during the run, which
 the resync throttle probably bounds; the bytes that members missed were not counted. Healthy members are
 still skipped one to three times a second in this workload.
+
+## A window that opens before the skip
+
+The rule above was replaced. A log of the skips under saturation showed members that had acknowledged
+nothing of that volume for 20 to 100 ms, with entries in flight for 100 to 300 ms. The slowest member's
+window is always full at saturation, so it had no slack, and any pause was enough. Punches caused many of
+the pauses ([storage-large-writes.md](storage-large-writes.md)).
+
+Saturated here is fio on 8 volumes of 128 or 256 MiB, 1 MiB at depth 8, for 3 s.
+All rows but the first also have deferred punches and CUBIC.
+
+| Rule | Skips in each run | MiB/s |
+|---|---|---|
+| Skip after 50 ms, or half of the time | 34, 73, 68 | 373, 375, 352 |
+| Open the window to 16 MiB instead, and skip when that is full | 4 | 501 |
+| To 24 MiB, and tolerate three quarters of the time | 0, 10, 0, 7 | 470, 442, 440, 424 |
+| To 40 MiB | 9, 0, 0 | 456, 424, 428 |
+| To 24 MiB, and stay open for a whole tick | 1, 8, 1 | 478, 524, 435 |
+| **The same, and count the node's other volumes** | 0, 0, 0, 0 | 495, 516, 512, 467 |
+
+The first and fifth rows alternated, as did the last three runs of the third with the fourth.
+
+- More slack alone was the wrong guess. The members that were still skipped had often acknowledged an
+  entry 2 to 20 ms earlier. The quorum commits an entry in about a millisecond, and a volume that shares
+  the member with seven others gets its next acknowledgement 4 ms later. Seen from one volume, that member
+  is eight times slower than the quorum, so the window opened again and again.
+- So a tick does not count against a member if another controller of this node is busy with an entry that
+  the member's acknowledgement has just admitted. A frozen member acknowledges nothing, so it is never
+  excused. A controller sees only its own node's volumes: a host that others saturate still looks slow, and
+  for this volume's guest it is.
+- With 24 MiB the simulator's slow member set the rate for too long (459 ms for a fill whose limit is 418),
+  because its first acknowledgement shrank the window again. Hence the whole tick.
+
+The longest request with one member disturbed, in ms (one run of the old rule, two of the new):
+
+| Fault | Before | After |
+|---|---|---|
+| Frozen, 64 KiB at depth 16 | 60 | 52, 54 |
+| Stopped for 40 ms of every 44, the same load | 39 | 56, 41 |
+| Frozen, 1 MiB at depth 8 | 95 | 69, 60 |
+
+A frozen member now pins up to 24 MiB for each volume instead of 8, within its link's queue of 64 MiB.

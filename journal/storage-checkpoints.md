@@ -57,3 +57,39 @@ simulated reads always saw the newest data. Now every other read sees the oldest
 Bugs found on the way: a generation whose only change was a commit was never checkpointed while idle;
 repeating a read after every sweep could starve it on a small WAL; and the block cache hid a corrupt block
 from the read that repairs it (found by the simulator).
+
+## Sustained small writes, end to end
+
+fio over NBD to three nodes on one disk, 8 filled volumes at depth 32. The same build gave 46k and 65k zipf
+writes a second within 20 minutes, so only adjacent runs compare, and differences under 10% show nothing.
+
+The sweep submitted a request whenever one completed. Now it waits until half of its queue is free, and
+the queue holds up to 96. A write of one buffer needs no iovec (0.7% of the profile). Links also changed
+from BBR to CUBIC ([storage-large-writes.md](storage-large-writes.md)); these were not measured apart.
+
+| Run, one pair each | Before: writes/s, CPU in µs, p99.9 in ms | After |
+|---|---|---|
+| Uniform, 256 MiB volumes, 3 s, a queue of 128 | 31.8k, 73, 66 | 33.5k, 63, 34 |
+| Zipf, 512 MiB, 4 s, a queue of 128 | 64.7k, 39, 16 | 68.6k, 36, 20 |
+| Uniform, 512 MiB, 12 s, 4.6 times the WAL | 24.8k, 81, 27 | 25.4k, 68, 27 |
+| Zipf, 512 MiB, 8 s, 6 times the WAL | 46.1k, 51, 20 | 50.0k, 47, 17 |
+
+The last two rows compare whole builds, with the other changes of that day. The targets of 60 µs for a
+uniform write and 52k zipf writes a second are missed. The limits:
+
+- **Uniform rate.** A write costs 2.87 device writes, so 25.4k a second are 73k. fio reaches 75k to 87k.
+- **Uniform CPU.** fio itself needs 10 µs of system time for each batched direct write, and 14 µs unbatched.
+  So about 28 µs of the 68 are the kernel's block path. Of the rest, only the allocator (10%) and copying
+  (5%) stand out. With three nodes on one disk, 4% is contention for the scheduler's lock.
+- **Zipf rate.** A write costs 1.3 device writes, so 50k a second are 65k, and the event loops are about
+  80% busy. Both bounds are near.
+
+Not kept:
+
+| Idea | Result |
+|---|---|
+| Merging writes across small gaps | Not built: a generation's 24,000 writes lie 43 blocks apart on 4 GiB, and the gaps would have to be read |
+| Less table I/O, fewer WAL reads | Nothing to gain: 0.02 reads per write, and a dense extent's table is one request. The sweep never reads the WAL |
+| A WAL of 512 MiB | Zipf: 1.06 device writes per write instead of 1.18, but 484 MiB of memory instead of 261, and no higher rate (50k in one run) |
+| tcmalloc | The allocator's share of the profile fell from 10% to about 3%, but its one zipf run (55k, 41 µs) was worse than its neighbours' |
+| A queue of 256 | Uniform p99 35 ms instead of 23, at the same rate |

@@ -41,3 +41,35 @@ of it was freed, and with the WAL full, every volume of the node. Now a checkpoi
 ranges is punched in the background, 8 MiB at a time. With that and the changes in
 [storage-checkpoints.md](storage-checkpoints.md), sequential writes fell from 543, 564 and 537 MiB/s to 521, 439
 and 473. The changes were not measured apart. A bounded stall is worth more than that rate.
+
+## The bound of one stream, end to end
+
+fio over NBD to three nodes on one disk: one volume of 512 MiB, 1 MiB at depth 8, 2 s a run. The device's
+counters show 3.06 to 3.15 MiB written for each MiB of the guest, so the three copies are written once
+(6.3 MiB with the bypass off). The guess in [data-path.md](data-path.md), that the disk is the bound, was
+wrong: in the same minute three fio jobs wrote 1,571 MiB/s durably into holes, and 1,588 to 2,597 over old
+data. The controller's thread was 81% busy, and its followers' 33%.
+
+| Variant, alternating | MiB/s | p99, ms | One earlier run: MiB/s, p99 |
+|---|---|---|---|
+| Before | 318, 314, 309 | 93, 84, 75 | 360, 70 |
+| CUBIC instead of BBR | 360, 358, 308 | 82, 72, 90 | 450, 73 |
+| **CUBIC, and punches deferred** | 438, 446, 429 | 32, 34, 32 | 520, 32 |
+| CUBIC, through the WAL | | | 412, 62 |
+| CUBIC, batches overlap only from 1 MiB | | | 422, 55 |
+
+In all but the first two of the nine alternating runs, the device also served discards of another process.
+
+- **BBR** is this machine's default. Without the `fq` scheduler it paces each packet with a
+  high-resolution timer, and setting one is an exit from the VM: an eighth of the controller's thread. Links
+  now choose CUBIC, or Reno without the privilege, and only if the host's default is BBR.
+- **Punches** lock the file, and on a file system that is mounted with `discard` they wait for the device.
+  They now wait until no large write has come for 1 s, unless 4 GiB or an eighth of the free space is
+  unused. A stream that rewrites less than that reuses both sides and allocates nothing, as in this
+  benchmark. A longer one pays as before. The punches are postponed, not saved: small writes that followed
+  6 GiB of them at once ran at 24k/s, against 29k to 34k in other runs.
+
+What remains is the controller's thread. Before these changes it took about 2 ms for each MiB: 20% to
+encrypt two copies, 40% in `send`, which on loopback includes the receiver's TCP processing, and the rest
+to receive, copy, checksum and submit. That caps one stream near 550 MiB/s, at which its two copies nearly
+fill a 10 Gb link. It reaches 80% of a third of the disk only while the disk gives less than about 1.7 GiB/s.

@@ -190,6 +190,7 @@ impl<D: Disk> Engine<D> {
         for mut mutation in snapshot {
             let replica = mutation.get_replica().and_then(|id| self.state.replicas.get(&id));
             if let Some(payload) = mutation.get_payload_mut()
+                && !payload.bytes.is_empty()
                 && replica.is_some_and(|replica| replica.has_failed_bypass)
             {
                 payload.side = None;

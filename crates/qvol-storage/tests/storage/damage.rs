@@ -258,3 +258,18 @@ fn random_bit_rot_never_gives_wrong_data() {
     }
     assert!(defect_count > 50, "only {defect_count} defects were hit");
 }
+
+#[test]
+fn failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable() {
+    let mut harness = create_checkpointed();
+    harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
+    harness.sync();
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::B), 0));
+    harness.checkpoint();
+    // The first write of this entry's batch is the one that bypasses the WAL.
+    harness.append_entry(FIRST, build_entry(3, build_write(1024..1088, 3))).unwrap();
+    harness.get_disk_mut().fail_next_writes(1);
+    harness.sync();
+    harness.checkpoint();
+    assert_damage(harness.restart(|_| {}), &[FIRST]);
+}

@@ -116,6 +116,10 @@ class Client:
         uri = urlparse(self.uri)
         if uri.scheme != "nbd+unix":
             self.handle.aio_connect_uri(self.uri)
+            # A node that dies during the TCP handshake can leave the connection half-open.
+            with self.duplicate_socket() as connection:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
             return
         # On a Unix socket a client is the process that connected, so each needs its own.
         with socket.socket(socket.AF_UNIX) as connection:
@@ -137,8 +141,11 @@ class Client:
             self.handle.set_export_name(unquote(uri.path[1:]))
             self.handle.aio_connect_socket(connection.detach())
 
+    def duplicate_socket(self) -> socket.socket:
+        return socket.socket(fileno=os.dup(self.handle.aio_get_fd()))
+
     def get_local_port(self) -> int:
-        with socket.socket(fileno=os.dup(self.handle.aio_get_fd())) as connection:
+        with self.duplicate_socket() as connection:
             return int(connection.getsockname()[1])
 
     def has_timed_out(self, now: float) -> bool:

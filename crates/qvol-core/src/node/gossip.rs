@@ -8,24 +8,24 @@ use crate::{
     timing::{IDLE_LEASE_INTERVAL, IDLE_LEASE_ROUNDS, LEASE_INTERVAL},
 };
 
-/// Each peer gets a heartbeat in one of this many lease rounds, so once a second. A host with no
-/// news sends one only with the idle leases.
+/// Each peer gets a heartbeat in one of this many lease rounds, so once a second. A host whose state is
+/// unchanged sends one only with the idle leases.
 pub(super) const HEARTBEAT_ROUNDS: u32 = 4;
-/// A node with fewer peers than this may not hear of changes through them, so it also asks strangers.
+/// A node with fewer peers than this may not hear of changes through them, so it also asks random hosts.
 const MIN_PEER_COUNT: usize = 4;
-const STRANGER_INTERVAL: Duration = Duration::from_secs(2);
+const RANDOM_HOST_INTERVAL: Duration = Duration::from_secs(2);
 /// Each stranger costs a TLS handshake, so a large fleet of empty hosts asks less often.
-const STRANGER_INTERVAL_PER_HOST: Duration = Duration::from_millis(50);
+const RANDOM_HOST_INTERVAL_PER_HOST: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Gossip {
     pulled_at: Option<Duration>,
     /// The last host table pulled. Its owner may simply be behind, so it is not pulled again.
     pulled_digest: u64,
-    stranger_asked_at: Duration,
+    random_host_asked_at: Duration,
     /// The disk position and host digest that heartbeats carry, and when either last changed.
-    news: (Option<DiskPosition>, u64),
-    news_at: Duration,
+    state: (Option<DiskPosition>, u64),
+    state_changed_at: Duration,
 }
 
 /// Spreads the peers over `round_count` rounds. Messages of one round to one peer share a packet.
@@ -36,8 +36,8 @@ pub(super) fn is_turn_of(node: NodeId, round: u64, round_count: u32) -> bool {
 impl<S: Storage> Node<S> {
     pub(super) fn send_heartbeats(&mut self, round: u64) {
         let host_count = self.context.directory.get_catalog().hosts.len() as u32;
-        let stranger_interval = STRANGER_INTERVAL
-            .max(STRANGER_INTERVAL_PER_HOST * if self.is_host() { host_count } else { 0 });
+        let stranger_interval = RANDOM_HOST_INTERVAL
+            .max(RANDOM_HOST_INTERVAL_PER_HOST * if self.is_host() { host_count } else { 0 });
         let context = &mut self.context;
         let members =
             self.controllers.values().flat_map(|controller| controller.get_config().get_members());
@@ -45,27 +45,27 @@ impl<S: Storage> Node<S> {
             members.map(|member| member.node).chain(self.replicas.list_peers()).collect();
         peers.remove(&context.id);
         context.peers.set_nodes(&peers, context.now);
-        let news = (self.replicas.get_published_position(), context.directory.get_host_digest());
-        if std::mem::replace(&mut self.gossip.news, news) != news {
-            self.gossip.news_at = context.now;
+        let state = (self.replicas.get_published_position(), context.directory.get_host_digest());
+        if std::mem::replace(&mut self.gossip.state, state) != state {
+            self.gossip.state_changed_at = context.now;
         }
-        let has_news = context.get_elapsed(self.gossip.news_at) < IDLE_LEASE_INTERVAL;
-        let round_count = if has_news { HEARTBEAT_ROUNDS } else { IDLE_LEASE_ROUNDS };
+        let has_changed = context.get_elapsed(self.gossip.state_changed_at) < IDLE_LEASE_INTERVAL;
+        let round_count = if has_changed { HEARTBEAT_ROUNDS } else { IDLE_LEASE_ROUNDS };
         for node in peers.iter().filter(|node| is_turn_of(**node, round, round_count)) {
             self.replicas.send_heartbeat(context, *node);
         }
         if peers.len() < MIN_PEER_COUNT
-            && context.get_elapsed(self.gossip.stranger_asked_at) >= stranger_interval
+            && context.get_elapsed(self.gossip.random_host_asked_at) >= stranger_interval
         {
-            self.gossip.stranger_asked_at = context.now;
+            self.gossip.random_host_asked_at = context.now;
             for node in context.directory.sample_hosts(1, &mut context.rng) {
-                self.greet_node(node);
+                self.introduce_host(node);
             }
         }
     }
 
     /// Introduces this host to `node`, and pulls its catalog if that differs.
-    pub(super) fn greet_node(&mut self, node: NodeId) {
+    pub(super) fn introduce_host(&mut self, node: NodeId) {
         if node == self.context.id {
             return;
         }

@@ -220,7 +220,7 @@ impl<S: Storage> Node<S> {
     /// A connection to `peer` was established, by either side; a seed is introduced this way.
     pub fn handle_link_up(&mut self, peer: NodeId, channel: Channel) {
         if channel == Channel::Control {
-            self.greet_node(peer);
+            self.introduce_host(peer);
         }
         for controller in self.controllers.values_mut() {
             controller.handle_link_change(&mut self.context, peer, channel, true);

@@ -45,7 +45,7 @@ impl<S: Storage> ReplicaSet<S> {
             HostCall::RecoverReplica { replica, new_volume } => {
                 self.recover_replica(context, replica, new_volume)?;
             }
-            HostCall::TombstoneVolume(volume) => self.tombstone_volume(volume),
+            HostCall::TombstoneVolume(volume) => self.record_volume_deletion(volume),
             HostCall::SetDraining(is_draining) => {
                 self.disk.record.is_draining = is_draining;
                 self.disk.save_node_record();
@@ -162,12 +162,12 @@ impl<S: Storage> ReplicaSet<S> {
         *replica = Replica::new(id, record, context.now);
         replica.is_new = true;
         replica.save(&mut self.disk);
-        self.tombstone_volume(old.volume);
+        self.record_volume_deletion(old.volume);
         self.needs_election = true;
         Ok(())
     }
 
-    fn tombstone_volume(&mut self, volume: VolumeId) {
+    fn record_volume_deletion(&mut self, volume: VolumeId) {
         self.save_tombstone(&VolumeConfig { volume, is_deleted: true, ..VolumeConfig::default() });
         self.delete_replicas(|replica| replica.record.volume == volume);
     }

@@ -25,8 +25,8 @@ impl Run {
         self.world.trace(format_args!("FAULT {fault:?}"));
         let disk = DiskConditions::default();
         match fault {
-            Fault::Crash => self.disturb_node(node, |world| world.crash(node)),
-            Fault::PowerLoss => self.disturb_node(node, |world| world.cut_power(node)),
+            Fault::Crash => self.apply_node_fault(node, |world| world.crash(node)),
+            Fault::PowerLoss => self.apply_node_fault(node, |world| world.cut_power(node)),
             Fault::MassPowerLoss => {
                 let hosts = if self.rng.bool() {
                     self.world.list_hosts().collect()
@@ -35,22 +35,24 @@ impl Run {
                 };
                 hosts
                     .into_iter()
-                    .for_each(|host| self.disturb_node(host, |world| world.cut_power(host)));
+                    .for_each(|host| self.apply_node_fault(host, |world| world.cut_power(host)));
             }
-            Fault::Shutdown => self.disturb_node(node, |world| world.shut_down(node)),
-            Fault::Pause => self.disturb_node(node, |world| world.set_paused(node, true)),
+            Fault::Shutdown => self.apply_node_fault(node, |world| world.shut_down(node)),
+            Fault::Pause => self.apply_node_fault(node, |world| world.set_paused(node, true)),
             Fault::CpuStarvation => {
                 let poll_time = self.rng.draw_scale(from_millis(1), from_millis(1000));
-                self.disturb_node(node, |world| world.set_poll_time(node, Some(poll_time)));
+                self.apply_node_fault(node, |world| world.set_poll_time(node, Some(poll_time)));
             }
             Fault::SlowDisk => {
                 let latency = self.rng.draw_scale(from_millis(1), from_millis(1000));
-                self.disturb_disk(host, DiskConditions { latency, ..disk });
+                self.apply_disk_fault(host, DiskConditions { latency, ..disk });
             }
             Fault::StalledDisk => {
-                self.disturb_disk(host, DiskConditions { is_stalled: true, ..disk })
+                self.apply_disk_fault(host, DiskConditions { is_stalled: true, ..disk })
             }
-            Fault::FullDisk => self.disturb_disk(host, DiskConditions { is_full: true, ..disk }),
+            Fault::FullDisk => {
+                self.apply_disk_fault(host, DiskConditions { is_full: true, ..disk })
+            }
             Fault::Isolation => self.partition(&[node], ANY),
             Fault::Partition => {
                 let (left, right) = (self.draw_side(), self.draw_side());
@@ -93,13 +95,13 @@ impl Run {
         self.repairs.push((self.world.get_time() + outage, repair));
     }
 
-    fn disturb_node(&mut self, node: NodeIndex, disturb: impl FnOnce(&mut crate::World)) {
-        disturb(&mut self.world);
+    fn apply_node_fault(&mut self, node: NodeIndex, apply_fault: impl FnOnce(&mut crate::World)) {
+        apply_fault(&mut self.world);
         self.schedule_repair(Repair::Node(node));
     }
 
-    fn disturb_disk(&mut self, host: NodeIndex, conditions: DiskConditions) {
-        self.disturb_node(host, |world| world.set_disk_conditions(host, conditions));
+    fn apply_disk_fault(&mut self, host: NodeIndex, conditions: DiskConditions) {
+        self.apply_node_fault(host, |world| world.set_disk_conditions(host, conditions));
     }
 
     fn draw_side(&mut self) -> Vec<NodeIndex> {
@@ -233,11 +235,11 @@ impl Run {
         self.forgetful_disk_count += 1;
         self.mark_forgetful(host);
         match fault {
-            Fault::Wipe => self.disturb_node(host, |world| world.wipe_disk(host)),
-            Fault::MetadataRot => self.disturb_node(host, |world| world.corrupt_metadata(host)),
+            Fault::Wipe => self.apply_node_fault(host, |world| world.wipe_disk(host)),
+            Fault::MetadataRot => self.apply_node_fault(host, |world| world.corrupt_metadata(host)),
             Fault::Rollback => {
                 let snapshot = self.snapshot.take().expect("the snapshot was taken above");
-                self.disturb_node(host, |world| world.restore_snapshot(snapshot));
+                self.apply_node_fault(host, |world| world.restore_snapshot(snapshot));
             }
             _ => {
                 self.world.set_sync_failing(host, true);

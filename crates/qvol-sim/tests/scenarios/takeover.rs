@@ -16,7 +16,7 @@ fn list_epochs(cluster: &Cluster, rule: RuleId) -> BTreeSet<Epoch> {
 }
 
 /// Leaves a write to X in the tail of A alone, and ends its client.
-fn strand_write_on_a(cluster: &mut Cluster, client: ClientIndex) -> (RequestIndex, RuleId) {
+fn store_write_only_on_a(cluster: &mut Cluster, client: ClientIndex) -> (RequestIndex, RuleId) {
     let appends = cluster.intercept(Action::Drop, ANY, &[B, C], match_request!(Append { .. }));
     let write = cluster.start_write(client, X);
     cluster.run_for(from_millis(10));
@@ -29,7 +29,7 @@ fn strand_write_on_a(cluster: &mut Cluster, client: ClientIndex) -> (RequestInde
 fn t11_an_entry_below_the_pruned_history_is_never_applied() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
-        let (write, appends) = strand_write_on_a(cluster, client);
+        let (write, appends) = store_write_only_on_a(cluster, client);
         let index = cluster.get_tail(cluster.get_member(A))[0].index;
         cluster.cut_power(A);
         cluster.remove_rules(&[appends]);
@@ -95,7 +95,7 @@ fn t12_a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
         let client = cluster.attach_remote_writer();
         let old_epoch = cluster.get_config(VOLUME).stamp.epoch;
         let pre_votes = cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
-        let (write, appends) = strand_write_on_a(cluster, client);
+        let (write, appends) = store_write_only_on_a(cluster, client);
         cluster.crash(F);
         cluster.partition(&[E], &[A]);
         let isolation = cluster.partition(&[E], &[B, C]);
@@ -173,7 +173,7 @@ fn t13_removed_members_that_return_are_no_quorum() {
 fn t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
-        let (write, appends) = strand_write_on_a(cluster, client);
+        let (write, appends) = store_write_only_on_a(cluster, client);
         let rivals = cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(PreVote { .. }));
         let epoch_count = cluster.count_epochs(VOLUME);
         cluster.restart(A);
@@ -193,7 +193,7 @@ fn t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it() {
 fn a_takeover_recovers_no_entry_that_an_earlier_one_cut_off() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
-        let (write, appends) = strand_write_on_a(cluster, client);
+        let (write, appends) = store_write_only_on_a(cluster, client);
         cluster.cut_power(A);
         cluster.remove_rules(&[appends]);
         assert_eq!(cluster.read_via(F, X), 0);

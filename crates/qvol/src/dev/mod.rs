@@ -250,7 +250,7 @@ impl LocalCluster {
             }
             NodeAction::Wipe => names.iter().try_for_each(|name| {
                 let directory = &self.config.get_node(name).data_directory;
-                empty_directory(directory)
+                clear_directory(directory)
                     .with_context(|| format!("cannot wipe {}", directory.display()))
             }),
         }
@@ -291,7 +291,7 @@ fn lock_directory(directory: &Path) -> anyhow::Result<File> {
 }
 
 /// Keeps `directory` itself, which may be a mount point.
-fn empty_directory(directory: &Path) -> std::io::Result<()> {
+fn clear_directory(directory: &Path) -> std::io::Result<()> {
     let entries = match fs::read_dir(directory) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         entries => entries?,

@@ -34,7 +34,7 @@ impl Supervisor {
             runtime.spawn(reload_credentials(hangup, self.credentials));
         }
         if let Some(watchdog_timeout) = sd_notify::watchdog_enabled() {
-            runtime.spawn(feed_watchdog(self.node, watchdog_timeout));
+            runtime.spawn(notify_watchdog(self.node, watchdog_timeout));
         }
         runtime.spawn(trim_heap_when_idle());
         runtime.spawn(service);
@@ -63,7 +63,7 @@ async fn shut_down_on(mut signal: Signal, node: Handle) {
     node.request_shutdown();
 }
 
-async fn feed_watchdog(node: Handle, watchdog_timeout: Duration) {
+async fn notify_watchdog(node: Handle, watchdog_timeout: Duration) {
     let mut previous_count = 0;
     loop {
         sleep(watchdog_timeout / 8).await;

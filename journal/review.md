@@ -104,3 +104,10 @@ Values typed as people write them did worse. These were accepted, and are now re
 
 No source file exceeds 500 lines. Of the 40 largest duplicates, one was logic: the atomic file write,
 which is now `qvol_transport::durable_files`. The others are declarations and test setup.
+
+## Reading later changes
+
+Keeping a tail entry whose data is unreadable met an older rule: after a failed write that bypassed the
+WAL, the checkpoint embeds the replica's tail. That entry added no bytes, so neither copy of the checkpoint
+decoded, and the next start damaged every replica of the disk. A failing disk causes both conditions. The
+crash and rot tests had not combined them; `failed_write_beside_an_unreadable_tail_entry_…` now does.

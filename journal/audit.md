@@ -59,8 +59,8 @@ No run returned wrong data, lost an acknowledged write, or acknowledged one with
 | `an_attachment_finds_a_volume...`: a reader for a writer, a partition for a pause | Hides nothing: all four combinations pass |
 | `a_handshake_waits_for_the_committed_size` replaces a test of the handshake's timeout | The product no longer has that timeout. The new test covers a stale member's size; the old trace with an uncommitted size has no test |
 | The simulator's last scrub may miss a non-voting replica; counting takeovers starts 200 ms later | Corrections of the checks; no promise is relaxed |
-| The simulator allows 20 s more after a handover, and a wait for a corrupt block's intact copy | Looser than P4. Both are now stated limits |
-| The simulator allows a leftover replica after two forgetful disks | Looser: a leak of space after a double fault |
+| The simulator allows 20 s more after a handover, and a wait for a corrupt block's intact copy | Looser than P4. The 20 s are gone since ([known-limits.md](known-limits.md)); the wait is a stated limit |
+| The simulator allows a leftover replica after two forgetful disks | Looser: a leak of space after a double fault. Fixed since, and the exception removed |
 | The simulator allows EPERM after any change of writer | Too loose: it hid finding 1 |
 | The full-disk test's WAL went from 32 to 16 MiB | As strict: same capacities, writes and assertions |
 | The herd's control: "4 times the quiet p99" became "misses the target of 2, and twice the p99 with admission" | A looser number, but on the control alone. The product's limit is unchanged, and the test still fails if admission does nothing. The factor is 1.8 on 600 hosts, so it holds for the tested size only |

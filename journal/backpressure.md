@@ -82,3 +82,13 @@ The longest request with one member disturbed, in ms (one run of the old rule, t
 | Frozen, 1 MiB at depth 8 | 95 | 69, 60 |
 
 A frozen member now pins up to 24 MiB for each volume instead of 8, within its link's queue of 64 MiB.
+
+## Its tests
+
+`scenarios/backpressure.rs` fills a volume in virtual time with one member frozen, slow or slightly slower.
+
+| Edit to the rule | The scenario that fails |
+|---|---|
+| A full window never causes a skip | Frozen, and slow |
+| Time counts while the quorum is busy too | Slightly slower |
+| An acknowledgement resets the time | Slow |

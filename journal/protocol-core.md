@@ -38,7 +38,8 @@ calls, and a 250-line in-memory implementation serves as the engine's oracle.
   host pair. A packed heartbeat message would put the same bytes on the wire with a second dispatch path.
 - **A paused node's clock nearly stops.** A step between polls counts for at most 300 ms. Without this a
   resumed controller sees its writer as silent for 20 s and may displace it.
-- **Detecting a rollback takes a new disk id.** Marking the replicas alone is not enough: the witness
-  repeats its evidence, which would also disqualify the learners that replace them.
+- **Evidence of a rollback applies by boot.** The witness repeats its evidence, which must not disqualify
+  the learners that replace the lost replicas. A new disk id did that first; see
+  [known-limits.md](known-limits.md).
 - **Witnessed positions exclude the saving of witnesses.** Otherwise two idle peers keep advancing each
   other's WAL.

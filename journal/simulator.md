@@ -31,6 +31,7 @@ Each has a scenario. The seeds are in `tests/failed_seeds.txt`, but a seed's run
 | 41182 | Not writable with a majority | A removed replica started the host's candidacy, with a config that lacked its successor on that host | Only the newest replica starts one |
 | 15756, 43228 | I/O failed inside the volume | After 1 s without a controller, a handshake announced a member's size, which was uncommitted or outdated | The handshake waits. Marking the uncommitted part in the config, tried first, fixed only the first seed |
 | 58801 | EPERM for the only writer after a 20 s outage | A restarted frontend counted the time without a quorum as waiting for its predecessor | A gap in statuses restarts the wait |
+| 118788 | **Data loss** from two different rotten blocks | One, under a large tail entry, condemned its whole replica at a restart | The entry stays without its data |
 | `t19` | An extra takeover | The new epoch ignored the promise that had been refused | Remember its number |
 
 No seed has violated linearizability. The first version of the core passed 98% of the seeds.
@@ -58,15 +59,12 @@ at most 7.43 s. After the fix for seed 58801 only the fixed and the failed seeds
 
 Each of these first failed a seed, and is behavior that the design asks for.
 
-- A handover reserves the writer's role for its target, so the 10 s bound has 20 s added after one.
 - A partial write to a rotten block waits for the intact copy, and so does the next writer.
 - Any change of writer may explain an EPERM. This hid a fault in readers; see [audit.md](audit.md).
 - An invitation of a client that has just left may still move the controller; counting starts 200 ms later.
-- Two disks that forget can take both tombstones of a deleted volume, and a third replica then stays.
 
-Limits that remain: a block whose only intact copy is on a host that stays away through
-`replace_delay` and the learner's 60 s is lost with that replica. A replica created after a rollback is
-still lost if its node restarts before the evidence comes.
+Two more, 20 s added after a handover and a leftover replica after two disks that forget, were defects
+of the product. They are fixed and the checks restored; see [known-limits.md](known-limits.md).
 
 ## Breaking each rule
 

@@ -32,6 +32,7 @@ Each has a scenario. The seeds are in `tests/failed_seeds.txt`, but a seed's run
 | 15756, 43228 | I/O failed inside the volume | After 1 s without a controller, a handshake announced a member's size, which was uncommitted or outdated | The handshake waits. Marking the uncommitted part in the config, tried first, fixed only the first seed |
 | 58801 | EPERM for the only writer after a 20 s outage | A restarted frontend counted the time without a quorum as waiting for its predecessor | A gap in statuses restarts the wait |
 | 118788 | **Data loss** from two different rotten blocks | One, under a large tail entry, condemned its whole replica at a restart | The entry stays without its data |
+| 218102, 246858 | Not writable in 10 s | A restarted node asked no stranger for 10 s, to spare a large fleet handshakes, and its cached hosts were all down | The delay is 50 ms per host. It remains a limit above 100 hosts |
 | `t19` | An extra takeover | The new epoch ignored the promise that had been refused | Remember its number |
 
 No seed has violated linearizability. The first version of the core passed 98% of the seeds.

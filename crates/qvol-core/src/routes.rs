@@ -10,6 +10,8 @@ use crate::{
 
 /// A route that nothing has used for this long is forgotten.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The grace delays the search for a volume that has moved, so only a large fleet gets a long one.
+const STARTUP_GRACE_PER_HOST: Duration = Duration::from_millis(50);
 /// After this long without an answer the hints may all be outdated, so random hosts are asked too.
 const SWEEP_DELAY: Duration = Duration::from_secs(2);
 const SWEEP_HOST_COUNT: usize = 2;
@@ -95,9 +97,16 @@ impl Routes {
 }
 
 impl Context {
+    /// Whether this node is so new that it asks no other host about a volume whose hosts are silent.
+    /// After a power loss they are merely starting too, and each new peer costs a TLS handshake.
+    pub fn is_in_startup_grace(&self) -> bool {
+        let host_count = self.directory.get_catalog().hosts.len() as u32;
+        self.now < STARTUP_GRACE.min(STARTUP_GRACE_PER_HOST * host_count)
+    }
+
     /// Asks the route's nodes where the volume is, unless they were asked just now.
     pub fn locate_volume(&mut self, volume: VolumeId) {
-        let now = self.now;
+        let (now, is_in_grace) = (self.now, self.is_in_startup_grace());
         let Some(route) = self.routes.by_volume.get_mut(&volume) else { return };
         if now > route.used_at + LEASE_INTERVAL {
             route.backoff.reset();
@@ -110,7 +119,7 @@ impl Context {
         nodes.extend(route.controller.map(|epoch| epoch.node));
         if now > *route.unanswered_since.get_or_insert(now) + SWEEP_DELAY
             && now >= self.routes.swept_at + SWEEP_INTERVAL
-            && (now >= STARTUP_GRACE || route.controller.is_some())
+            && (!is_in_grace || route.controller.is_some())
         {
             self.routes.swept_at = now;
             nodes.extend(self.directory.sample_hosts(SWEEP_HOST_COUNT, &mut self.rng));

@@ -11,7 +11,7 @@ use super::Node;
 use crate::{
     CallError, ClientId, ConnectionId, Event, Location, Message, NodeId, OpenError, REPLICA_COUNT,
     Reply, Storage, StoredName, VolumeConfig, VolumeId, VolumeLocation,
-    timing::{RETRANSMIT_INTERVAL, STARTUP_GRACE, from_millis},
+    timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
 /// How long the hints have to lead to a config before their hosts and the store are asked.
@@ -193,7 +193,7 @@ impl<S: Storage> Node<S> {
         self.ask_store_and_hosts(name, lookup, &hinted_nodes);
         let is_hint_doubtful = candidates.len() > 1
             || !hinted_nodes.is_disjoint(&lookup.answered)
-            || (elapsed >= SILENT_HINT_TIMEOUT && now >= STARTUP_GRACE);
+            || (elapsed >= SILENT_HINT_TIMEOUT && !self.context.is_in_startup_grace());
         let is_query_over =
             lookup.query.as_ref().is_some_and(|query| now >= query.started_at + QUERY_TIMEOUT);
         if is_hint_doubtful && !is_query_over {

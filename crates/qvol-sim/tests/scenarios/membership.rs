@@ -383,3 +383,16 @@ fn a_removed_replica_is_deleted_although_every_host_that_it_knows_was_wiped() {
         cluster.wait_until_replica_count(VOLUME, if is_deleted { 0 } else { 3 });
     }
 }
+
+#[test]
+fn a_restarted_frontend_finds_a_volume_that_has_left_every_host_in_its_catalog() {
+    run_scenario(|cluster| {
+        cluster.cut_power(F);
+        run_moves(cluster, &[(B, D, [A, C, D]), (C, E, [A, D, E])]);
+        [A, B, C].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.start_node(F);
+        let client = cluster.add_client(F, VOLUME);
+        let stall = cluster.time_write(client, X);
+        assert!(stall < TIMEOUT, "{stall:?}");
+    });
+}

@@ -15,6 +15,9 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Far longer than an fsync in a reboot storm, because giving up costs a new epoch.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the other members have to form a quorum without the replica of a controller that has
+/// restarted. Nobody witnessed its last writes, and damage to them looks like a torn write.
+const UNWITNESSED_DELAY: Duration = Duration::from_millis(100);
 /// Failovers further apart than this, in seconds, are unrelated.
 const FAILOVER_STREAK_SECONDS: u64 = 120;
 
@@ -128,6 +131,14 @@ impl Candidate {
                     .any(|position| promise.disk_history.is_contradicted_by(position))
                 {
                     send_evidence(context, from, witnessed.to_vec());
+                    return None;
+                }
+                let previous = promise.config.stamp.epoch;
+                if previous.node == from
+                    && promise.disk_history.get_incarnation() != Some(previous.incarnation)
+                    && context.get_elapsed(self.phase_started_at) < UNWITNESSED_DELAY
+                {
+                    // The retransmitted prepare brings this promise again.
                     return None;
                 }
                 let config = promise.config.clone();

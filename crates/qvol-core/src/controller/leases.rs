@@ -61,11 +61,12 @@ impl Controller {
                 complete_copies,
             });
         }
-        let mut sources = Vec::new();
+        let (mut sources, unwitnessed) = (Vec::new(), self.find_unwitnessed_member(context));
         for voter in others().filter(|other| self.config.has_voter(other.member.replica)) {
             sources.push(voter.member);
             if self.has_quorum(|other| {
-                other.member == target.member || sources.contains(&other.member)
+                (other.member == target.member || sources.contains(&other.member))
+                    && Some(other.member) != unwitnessed
             }) {
                 return Some(ResyncOrder { sources, is_quorum: true, complete_copies });
             }

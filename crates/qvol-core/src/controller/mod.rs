@@ -179,6 +179,20 @@ impl Controller {
                     .is_none_or(|committed| committed.has_quorum(holds)))
     }
 
+    /// Returns a member that must not count when stale replicas are merged, while the others can do
+    /// without it. The last controller's own replica may have lost writes that nobody witnessed.
+    fn find_unwitnessed_member(&self, context: &Context) -> Option<Member> {
+        let follower = self.followers.iter().find(|follower| {
+            follower.member.node == self.previous_epoch.node
+                && follower.get_complete_index() < self.cut
+        })?;
+        let is_new = context.get_elapsed(self.started_at) < context.settings.failure_timeout / 2;
+        let may_answer =
+            |other: &Follower| other.is_reachable(context) || (is_new && !other.is_lost);
+        self.has_quorum(|other| other.member != follower.member && may_answer(other))
+            .then_some(follower.member)
+    }
+
     fn send_to_member(&self, context: &mut Context, member: Member, request: ReplicaRequest) {
         context.send_to_replica(self.config.volume, self.get_epoch(), member, request);
     }

@@ -347,6 +347,38 @@ fn a_rotten_block_in_a_tail_entry_costs_neither_the_write_nor_the_replica() {
 }
 
 #[test]
+fn a_write_survives_the_unwitnessed_loss_of_the_last_batch_on_the_controllers_disk() {
+    // B's promise comes last, or else the acknowledgement and the report that show it to be complete.
+    for is_promise_late in [true, false] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(A);
+            cluster.run_for(from_millis(1100));
+            let snapshot = cluster.take_snapshot(A).unwrap();
+            cluster.intercept(Action::Drop, &[A], ANY, |message| {
+                matches!(message, Message::Heartbeat(heartbeat) if heartbeat.introduction.is_none())
+            });
+            let appends = cluster.intercept(Action::Drop, ANY, &[C], match_request!(Append { .. }));
+            let value = cluster.write(client, X);
+            cluster.run_for(from_millis(if is_promise_late { 0 } else { 300 }));
+            cluster.restore_snapshot(snapshot);
+            cluster.remove_rules(&[appends]);
+            let is_late = move |message: &Message| match is_promise_late {
+                true => match_reply!(Promise(_))(message),
+                false => match_reply!(Ack { .. } | Report(_) | QueryResult { .. })(message),
+            };
+            let late = cluster.intercept(Action::Hold, &[B], &[A], is_late);
+            cluster.start_node(A);
+            let read = cluster.start_read(client, X);
+            cluster.wait_for_match(late);
+            cluster.run_for(from_millis(90));
+            cluster.remove_rules(&[late]);
+            assert_eq!(cluster.finish_read(read), value);
+            assert_eq!(cluster.get_counters(A).replicas_lost, 0, "the loss is undetected");
+        });
+    }
+}
+
+#[test]
 fn writes_fail_only_while_a_majority_is_full() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);

@@ -221,8 +221,8 @@ impl Links {
         if !has_dial_failed {
             return;
         }
-        // The peer may still be able to dial us, and does so to answer. Without this, heartbeats on a
-        // working control link would hide that no request arrives.
+        // The peer may still be able to dial us, and does so when this message arrives. Otherwise
+        // heartbeats on a working control link would hide that no request arrives.
         let control = LinkKey { channel: Channel::Control, ..key };
         let is_reachable = self.peers.get_link(control).is_some_and(|link| link.sender.is_some());
         let first_message = self.peers.drain_queue(key).take(is_reachable.into()).next();

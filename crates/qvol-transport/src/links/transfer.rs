@@ -57,6 +57,13 @@ impl Links {
                 "a frontend sent a message that only a host may",
             ));
         }
+        // A message on another channel than its own means that the peer cannot dial that one.
+        let key = LinkKey { peer: from, channel: message.get_channel() };
+        if self.connections[index].link.is_some_and(|link| link != key)
+            && self.peers.get_or_insert_link(key).dialed.is_none()
+        {
+            self.dial_link(key);
+        }
         self.metrics.received_messages += 1;
         self.events.push(LinkEvent::Message { from, message });
         Ok(())

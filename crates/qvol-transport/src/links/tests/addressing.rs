@@ -34,6 +34,22 @@ fn new_address_abandons_a_hung_dial_and_keeps_the_queue() {
 }
 
 #[test]
+fn peer_dials_back_for_a_message_that_needs_no_answer() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    b.learn_address(&a);
+    b.links.send(a.id, build_control_message(1));
+    run_until([&mut a, &mut b], |[a, b]| a.has_message(b.id, 1));
+
+    a.links.set_addresses([(b.id, "no-port")]);
+    a.links.send(b.id, build_data_message(2, 10));
+    let link_up = LinkEvent::Up { peer: b.id, channel: Channel::Data };
+    run_until([&mut a, &mut b], |[a, _]| a.events.contains(&link_up));
+    a.links.send(b.id, build_data_message(3, 10));
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 3));
+}
+
+#[test]
 fn restarted_peer_replaces_its_silent_connections() {
     let cluster = Cluster::new();
     let [mut a, mut dead, mut restarted] = ["a", "b", "b"].map(|name| cluster.start_host(name));

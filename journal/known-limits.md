@@ -1,6 +1,6 @@
 # Closing the known limits
 
-Four limits were documented and left. A fault run and a sweep of seeds then found two more defects.
+Four limits were documented and left. A fault run and sweeps of seeds then found three more defects.
 Each has a scenario in `crates/qvol-sim/tests/scenarios`, and the last section shows that it fails
 without its fix.
 
@@ -76,6 +76,26 @@ entry. The entry now stays in the tail without its data. A takeover counts that 
 copy of the entry, and after the commit it is one corrupt block. The simulator counts such a replica
 out of a majority, as it did when the replica was condemned.
 
+## The last batch on the controller's own disk
+
+Seed 260312 lost an acknowledged write. It was on the controller's replica and on one other, with the
+third copy deferred. The controller's host lost power, and its last WAL batch rotted, which looks like
+a torn write. Remote replicas are caught by the position in their acknowledgements, but a local one is
+witnessed only by heartbeats. It and the third replica then resynced from each other as a quorum,
+50 µs before the report of the replica that had the write.
+
+| Option | Verdict |
+|---|---|
+| A peer witnesses the local position before the client's reply | A second round trip for each write |
+| Leases and entries carry the position | It narrows the gap, but the last write is acknowledged before any of them |
+| Condemn a replica whose WAL ends in a torn batch | A plain power loss of all hosts would lose volumes |
+| **Prefer the other two replicas** | Chosen |
+
+The restarted controller's promise counts only after 100 ms, and its replica is left out of merged reads
+and resyncs until it is complete, while the others can answer. That costs a takeover about 140 ms if the
+third member is down. It is no proof: if the holder is unreachable at that moment too, the write is
+lost, and `docs/guarantees.md` says so.
+
 ## Breaking each rule
 
 | Edit | Scenarios that fail |
@@ -88,6 +108,8 @@ out of a majority, as it did when the replica was condemned.
 | The reservation is 10 s | `a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_majority` |
 | A slow disk always refuses, or never | Both `overloaded_disk` scenarios |
 | It refuses for as long as it hears its controller | `an_overloaded_disk_votes_against_a_controller_that_answers_but_never_commits` |
+| A promise with an unreadable entry counts | `a_rotten_block_in_a_tail_entry_costs_neither_the_write_nor_the_replica` |
+| The last controller's replica counts at once, in a takeover, a read or a resync | `a_write_survives_the_unwitnessed_loss_of_the_last_batch_on_the_controllers_disk`, for each |
 
 Two scenarios first passed without their fix. One handed the role to the writer itself, which reserves
 nothing, and one restarted the rotten replica, which replayed the block from its log.

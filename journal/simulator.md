@@ -33,9 +33,10 @@ Each has a scenario. The seeds are in `tests/failed_seeds.txt`, but a seed's run
 | 58801 | EPERM for the only writer after a 20 s outage | A restarted frontend counted the time without a quorum as waiting for its predecessor | A gap in statuses restarts the wait |
 | 118788 | **Data loss** from two different rotten blocks | One, under a large tail entry, condemned its whole replica at a restart | The entry stays without its data |
 | 218102, 246858 | Not writable in 10 s | A restarted node asked no stranger for 10 s, to spare a large fleet handshakes, and its cached hosts were all down | The delay is 50 ms per host. It remains a limit above 100 hosts |
+| 260312 | **A lost write** after rot in the last batch on the controller's disk | Nobody had witnessed that batch, and the replica formed a quorum with the one whose copy was deferred | The other two replicas are preferred |
 | `t19` | An extra takeover | The new epoch ignored the promise that had been refused | Remember its number |
 
-No seed has violated linearizability. The first version of the core passed 98% of the seeds.
+Only seed 260312 has violated linearizability. The first version of the core passed 98% of the seeds.
 
 Wrong guesses: three seeds with a write that hung looked like a lost patch in the controller, and were
 a link that the simulator had marked up at one end only. Seed 37115 was the simulator damaging a second

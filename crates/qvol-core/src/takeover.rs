@@ -144,7 +144,7 @@ impl Candidate {
                 let config = promise.config.clone();
                 promises.insert(address.replica, (from, *promise));
                 self.adopt_config(config);
-                self.void_contradicted_promises(context);
+                self.drop_contradicted_promises(context);
                 if let Some(takeover) = self.build_takeover(context) {
                     return Some(takeover);
                 }
@@ -188,7 +188,7 @@ impl Candidate {
 
     /// Drops each promise that comes from a disk which another member saw in a later state, or from a
     /// replica whose commits are not in the config's history.
-    fn void_contradicted_promises(&mut self, context: &mut Context) {
+    fn drop_contradicted_promises(&mut self, context: &mut Context) {
         let Phase::Prepare { promises } = &mut self.phase else { return };
         let witnessed: Vec<(NodeId, DiskPosition)> =
             promises.values().flat_map(|(_, promise)| promise.witnessed.iter().copied()).collect();

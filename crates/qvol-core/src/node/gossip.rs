@@ -14,7 +14,7 @@ pub(super) const HEARTBEAT_ROUNDS: u32 = 4;
 /// A node with fewer peers than this may not hear of changes through them, so it also asks random hosts.
 const MIN_PEER_COUNT: usize = 4;
 const RANDOM_HOST_INTERVAL: Duration = Duration::from_secs(2);
-/// Each stranger costs a TLS handshake, so a large fleet of empty hosts asks less often.
+/// Each such host costs a TLS handshake, so a large fleet of empty hosts asks less often.
 const RANDOM_HOST_INTERVAL_PER_HOST: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -36,7 +36,7 @@ pub(super) fn is_turn_of(node: NodeId, round: u64, round_count: u32) -> bool {
 impl<S: Storage> Node<S> {
     pub(super) fn send_heartbeats(&mut self, round: u64) {
         let host_count = self.context.directory.get_catalog().hosts.len() as u32;
-        let stranger_interval = RANDOM_HOST_INTERVAL
+        let random_host_interval = RANDOM_HOST_INTERVAL
             .max(RANDOM_HOST_INTERVAL_PER_HOST * if self.is_host() { host_count } else { 0 });
         let context = &mut self.context;
         let members =
@@ -55,7 +55,7 @@ impl<S: Storage> Node<S> {
             self.replicas.send_heartbeat(context, *node);
         }
         if peers.len() < MIN_PEER_COUNT
-            && context.get_elapsed(self.gossip.random_host_asked_at) >= stranger_interval
+            && context.get_elapsed(self.gossip.random_host_asked_at) >= random_host_interval
         {
             self.gossip.random_host_asked_at = context.now;
             for node in context.directory.sample_hosts(1, &mut context.rng) {

@@ -15,16 +15,41 @@ its misreadings. `audit/` was written from the promises and the manual, on libnb
 - **Faults outlast the bound.** A fault of fixed length would hide a volume that waits for the failed
   node. The nemesis holds it until each client that has a majority is served, up to 15 s, and the
   checker rejects a wait of over 10 s.
-- **A forgetful disk gets the chance to do harm.** The last writes are on the victim and one survivor.
-  The victim returns empty or old beside the stale member, and nothing may succeed until the survivor does.
+- **A forgetful disk gets the chance to do harm.** The last writes are on that disk and one survivor.
+  It returns empty or old beside the stale member, and nothing may succeed until the survivor does.
 - **Overwrites hide losses,** so every volume is read in full after each scenario.
 
-Not covered here: power loss, bit rot, full disks, one-way loss, TLS clients, resize, and the stall
-targets below 10 s.
+- **Leaks are checked twice.** Under load a node's memory varies by 25 MiB from one quarter of a soak to
+  the next, so growth must exceed 32 MiB to fail. The sharper check is 30 s after the last client: 48 MiB,
+  and exactly three replicas of each volume on the disks. A soak uses 4 MiB caches, which fill in a minute.
+
+## The promises, and what checks them
+
+| Promise | Stated in | Check |
+|---|---|---|
+| P1, P2, atomic blocks, discards read as zeroes | README, guarantees, NBD | Every read, and a full read after each scenario |
+| P3: I/O, failover, reconnection, resync, moves | README, guarantees | Every scenario, with the store down |
+| P3: replacement; the zombie that resumes after 20 s | guarantees, the brief | `resume_replaced_controller` (new) |
+| P4, and no reply without a majority | README, guarantees | `lose_majority`, `kill_all_nodes`, the limit of 10 s |
+| Wiped and rolled-back disks do not vote | guarantees, runbook | `wipe_replica`, `roll_back_replica`, `wipe_during_move` (new) |
+| Moves survive faults, and can be aborted | runbook | `interrupt_move`, `overlap_faults`, `abort_move` (new) |
+| A displaced writer is fenced; a live one is not displaced | attach-vms | `displace_writer`, `migrate_writer` (new) |
+| A closed connection's writes never follow a newer one's | NBD | `move_clients`, `delay_closed_connection` (new) |
+| A corrupt block is never served, and a scrub repairs it | architecture, CLI | `corrupt_replica` (new) |
+| A hole reads as zeroes | NBD | One read in 20 is a block status (new) |
+| `ok-to-stop` keeps a majority | runbook | `restart_two_members` (new) |
+| A resize reaches a member that missed it | catalog | `resize_volume` (new) |
+| An unreachable controller is reached through a member | architecture | `cut_one_link`, `block_one_direction` (new) |
+| Errors only for their causes | NBD | Every reply |
+| Idle memory is freed, removed replicas are deleted | storage, architecture | `--soak` (new) |
+| Power loss, a slow disk, one-way packet loss | runbook, the brief | `hosts.sh` on separate machines |
+
+Left to the product's own tests: full disks, TLS clients, certificates, create, delete, drain, `recover`,
+`handover`, a lost or restored store, and the NBD limits. Left to the benchmarks: every target below 10 s.
 
 ## Does it fail when it should?
 
-Besides 19 illegal histories in the unit tests, three mutants of the product:
+Besides 23 illegal histories in the unit tests, three mutants of the product:
 
 | Mutant | Scenario | Result |
 |---|---|---|
@@ -48,7 +73,34 @@ Besides 19 illegal histories in the unit tests, three mutants of the product:
    logs show the replacements, and service within 1.4 s of the majority's return. The nemesis now allows
    for replacements after a fault of over 5 s, when two more nodes are absent.
 
-No run returned wrong data, lost an acknowledged write, or acknowledged one without a majority.
+The second round, from `ea5ccb3` on:
+
+5. **Product: acknowledged writes were overwritten by older ones** (separate machines; 58 wrong reads). A
+   client was cut off from its node for 15 s, closed its socket with writes in flight, reconnected and went
+   on. 15 s after the heal its kernel retransmitted the closed socket's data, and the node applied it. The
+   first guess was entries past a takeover's cut. The delay of 30 s after the first transmission pointed to
+   TCP's backoff. `delay_closed_connection` failed both of its runs before
+   [the fix](late-tcp-writes.md), and passed 17 of 17 rounds after it.
+6. **Product: no takeover for 14.4 s** (the same run). The controller's host was paused, and a second
+   member's disk was capped at 100 operations a second, so it refused to vote. Fixed in `f5ec0a3`; the same
+   faults then cost 8.6 s.
+7. **Product: memory was not returned.** With 64 MiB of volumes, a node grew from 36 to 213 MiB in 15 minutes,
+   and stayed at 60 to 70 MiB with 4 MiB caches: the block cache kept the pages of deleted replicas, up to its
+   limit. It was no leak, since `malloc_stats` showed 2 MiB in use once the node was idle. But glibc kept
+   151 MiB resident then, and 44 MiB in `qvol attach`. With the idle trim (`fb715a5`) both fall to 13 to 31 MiB.
+8. **Product: a stall of up to 8.8 s behind a one-way firewall** (`block_one_direction`), in steps of the dial
+   timeout. The controller's node could dial but not be dialled. See the final runs below.
+9. **Product, space only:** a crash can leave a large write's data allocated in the unused side. It failed
+   two runs of `corrupt_replica`, which waited for a scrub to repair it. The table showed that no block
+   referred to it, and the scenario now corrupts only live blocks.
+10. **Audit: the recorder leaked 1 GB a minute.** libnbd 1.14's binding never frees an `nbd.Buffer`. The kernel
+    killed one soak at 16 GB, and the machine's stall of 14 s failed the soak beside it.
+11. **Audit: a client waited for ever for a greeting.** Its node was killed during the TCP handshake, and `ss`
+    showed the client's end alone. A second such wait ended before it could be inspected. Clients now use keepalive.
+12. **Audit: two limits of the new leak check were wrong.** The thread count included io_uring's workers, and
+    failed on them. The memory limit of 16 MiB was within the noise, although only a build with finding 7 failed it.
+    Its new value of 32 MiB is looser; the idle limit became stricter, from 64 to 48 MiB. A second reader accepted
+    the changes of findings 9, 11 and 12.
 
 ## Second reading of changed tests
 
@@ -66,7 +118,21 @@ No run returned wrong data, lost an acknowledged write, or acknowledged one with
 | The herd's control: "4 times the quiet p99" became "misses the target of 2, and twice the p99 with admission" | A looser number, but on the control alone. The product's limit is unchanged, and the test still fails if admission does nothing. The factor is 1.8 on 600 hosts, so it holds for the tested size only |
 | The storm in the test suite went from 3 to 2 volumes per node after failing | Not as strict: a failed test got a lighter workload. The cause was fixed since, so 3 was restored |
 
-## Runs
+The second round:
+
+| Change | Verdict |
+|---|---|
+| Shared set-up and renames in `faults/` and `scenarios/membership.rs`; the storm's `--log-directory` | As strict: the same steps and assertions |
+| The late-evidence scenario runs three variants | Stricter: the first is the old one |
+| The simulator no longer allows 20 s after a handover, or a leftover replica | Stricter. After two forgetful disks the test itself delivers the store's tombstone |
+| Each scenario runs with the third copy sent at once, and deferred | Stricter |
+| A replica with an unreadable tail entry does not count toward P4's majority | As strict: it was condemned before, and did not count either |
+| The TLS test accepts any of QEMU's errors, and requires the cause in the node's log | As strict |
+| Two new scenarios changed so that they fail without their fixes | Stricter, except that the retention scenario no longer restarts the controller's host |
+| The herd's control must be 3 times the p99 with admission | Stricter than 2 times. The limit of 4 times the quiet p99 was restored, failed at 3.74, and moved to 2 Gb links: looser than that interim version, on the control alone |
+| The herd reports one p99 for the resync, not one for each second | A report, with no assertion |
+
+## Runs of the first round
 
 All on one 32-core machine, beside other jobs (load average 45 to 220).
 
@@ -87,9 +153,8 @@ and never restarted node1, node2 or the `qvol attach` processes. Figures are max
 | Memory of `qvol attach`, MiB | At most 36 | At most 55 |
 | Descriptors and disk use of those nodes | 55 to 61; 89 to 94 MiB | 58 to 63; 89 to 95 MiB |
 
-**No soak has yet passed 30 minutes cleanly.** The second ended without its final read-back when a wiped
+Neither passed. The second ended without its final read-back when a wiped
 node could not format: "no space is left on the file system", on a disk shared with other jobs. Its
-memory was still rising. The 256 MiB block cache could explain that, since each replacement is a new
-replica, but this was not established.
+memory was still rising. Finding 7 explains that.
 
 The recorder's run on separate machines, with true power loss, is in [separate-machines.md](separate-machines.md).

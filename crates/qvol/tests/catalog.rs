@@ -144,3 +144,19 @@ fn creates_keep_names_unique_concurrently_and_in_a_batch() {
         reports.map(|report| report.replicas.len()).sum::<usize>() == 3 * names.len()
     });
 }
+
+#[test]
+fn unknown_name_needs_the_store_while_a_host_is_down() {
+    let cluster = TestCluster::start(&["--store", "etcd"]);
+    cluster.create_volume("disk", "1MiB", &[]);
+    let attach = cluster.start_attach("attach", &[]);
+    cluster.run_dev(&["node", "kill", "node3"]);
+    // A standalone frontend reads the store through a host.
+    for uri in [cluster.get_uri("node1", "typo"), attach.get_uri("typo")] {
+        let error = run_failing_command(Command::new("qemu-img").args(["info", &uri]));
+        assert_contains(&error, "no volume has this name");
+    }
+    assert_contains(&cluster.run_failing(&["volume", "show", "typo"]), "no volume \"typo\"");
+    cluster.run_dev(&["store", "kill"]);
+    assert_contains(&cluster.run_failing(&["volume", "show", "typo"]), "cannot determine");
+}

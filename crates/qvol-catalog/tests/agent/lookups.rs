@@ -52,11 +52,10 @@ fn silent_hosts_leave_a_name_undetermined_while_the_store_is_down() {
     assert_undetermined(find_volume(&mut cluster, 5, "disk"));
 }
 
-#[test]
-fn wiped_store_is_no_evidence_before_its_repair() {
-    let mut cluster = build_cluster_with_outdated_host();
-    cluster.store = MemoryStore::default();
-    (0..5).for_each(|index| cluster.kill_host(index));
+/// Starts a lookup on host 5, and the volume's hosts 20 s later.
+#[track_caller]
+fn assert_found_once_hosts_return(mut cluster: Cluster) {
+    (0..3).for_each(|index| cluster.kill_host(index));
     cluster.start_host(5);
     let lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
     cluster.run_for(seconds(20));
@@ -65,16 +64,19 @@ fn wiped_store_is_no_evidence_before_its_repair() {
 }
 
 #[test]
+fn wiped_store_is_no_evidence_before_its_repair() {
+    let mut cluster = build_cluster_with_outdated_host();
+    cluster.store = MemoryStore::default();
+    (3..5).for_each(|index| cluster.kill_host(index));
+    assert_found_once_hosts_return(cluster);
+}
+
+#[test]
 fn lookup_waits_for_hosts_that_answer_late() {
     for store_fault in [StoreFault::None, StoreFault::Down] {
         let mut cluster = build_cluster_with_outdated_host();
         cluster.store_fault = store_fault;
-        (0..3).for_each(|index| cluster.kill_host(index));
-        cluster.start_host(5);
-        let lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
-        cluster.run_for(seconds(20));
-        (0..3).for_each(|index| cluster.start_host(index));
-        assert!(matches!(cluster.wait_for_call(lookup), Ok(Reply::Location(_))));
+        assert_found_once_hosts_return(cluster);
     }
 }
 

@@ -71,6 +71,28 @@ end. The node logs were not kept, so the cause is not established. The code allo
 catalog lacks a name and no host reports it within `QUERY_TIMEOUT`, `node/lookup.rs` answers `UnknownVolume`,
 even though hosts have not answered yet. A guest that starts at that moment fails to open its disk.
 
+## Making 600 nodes pass
+
+600 nodes on 32 cores have 0.53 CPU seconds each for the promised 10 s. Each row ran on a fresh VM that ran nothing
+else, and has the changes of the rows above it, and whatever else had reached main.
+
+| Change | Connections made per node | CPU of the median node | Time to writable: median, maximum |
+|---|---|---|---|
+| [Lookups](name-lookups.md) and [idle leases](idle-leases.md) after 3 s, under `perf` | not counted | 0.91 s | 12.7, 17.1 s |
+| Fewer sweeps, no duplicates in a queue without a link, idle after 0.5 s, a faster start of the storage engine | 320 | 0.85 s | 10.6, 14.7 s |
+| The lower id dials, and no handover in the first 10 s. The VM's cores waited 1,006 s for its host | 168 | 2.24 s | 30.3, 32.9 s |
+| The same on a VM whose cores waited 1 to 4 s, three runs | not counted | 0.57, 0.55, 0.55 s | 5.9, 8.1 s; 5.8, 7.3 s; 6.9, 7.6 s |
+
+- The cluster had 158 connections for each node before the kill. In the second row a restart made twice as many, and TLS was 29% of
+  the samples in its first 8 s. Handshakes that timed out after 5 s were repeated.
+- The first guess was the sweep: each volume whose hosts were slow dialed two random hosts every 250 ms. Limiting it
+  left 320 connections. Halving them took the third row's two changes, which were not measured apart.
+- The first version of the sweep's startup grace also covered volumes that were already attached, and failed a scenario.
+  The second was 10 s in any cluster, and two simulator seeds broke P4 with it. It now grows with the number of hosts.
+- The third row is a real limit. With too little CPU and a slow disk, most volumes failed over twice or more, and each
+  node kept sending 1,400 TCP segments a second: retransmissions and leases do not back off under overload.
+- Not tried: naming the dialer in the ClientHello, which would remove every duplicate dial, and caching verified chains.
+
 ## Choices in the scripts
 
 - A restart changes no host's report, so a store that was true before would be true at once. The storm

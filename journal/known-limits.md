@@ -76,6 +76,9 @@ entry. The entry now stays in the tail without its data. A takeover counts that 
 copy of the entry, and after the commit it is one corrupt block. The simulator counts such a replica
 out of a majority, as it did when the replica was condemned.
 
+A second reader found that this fix had added a defect. After a failed bypass write, the checkpoint
+embedded the entry's missing data and became undecodable (fixed in d7d3f82).
+
 ## The last batch on the controller's own disk
 
 Seed 260312 lost an acknowledged write. It was on the controller's replica and on one other, with the

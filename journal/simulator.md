@@ -57,6 +57,18 @@ epochs and 150,796 changes of voters. In the 75,986 seeds with a majority and no
 was writable after a median of 3.00 s (mostly `writer_timeout`, for a writer whose node stayed down) and
 at most 7.43 s. After the fix for seed 58801 only the fixed and the failed seeds were run again.
 
+Later runs used fresh seeds, on 12 threads, without the exceptions for handovers and leftover replicas.
+
+| Seeds | Commit | Failed | Longest wait after a majority returned |
+|---|---|---|---|
+| 100,000 to 129,999 | 92fd203 | 118788 | 7.03 s |
+| 200,000 to 299,999 | 63a3f3d | 218102, 246858, 260312 | 7.79 s, in the seeds that passed |
+| 300,000 to 359,999 | cca296a | None | 6.83 s |
+| 400,000 to 499,999 | bba7c93 | None | 7.00 s |
+
+The last took 6 min 44 s (79 min of CPU), and covered 638 simulated hours, 4.0 million faults, 60 million
+writes, 94 million reads, 873,346 epochs and 152,427 changes of voters.
+
 ## Where a check was narrowed
 
 Each of these first failed a seed, and is behavior that the design asks for.

@@ -6,7 +6,7 @@
 
 `World` keeps every request and disk mutation for its checks, and its links are plain FIFO queues. At
 9,000 volumes the first does not fit, and with the second any 1 MiB chunk ahead of a write would decide
-the p99 whatever the throttle does. `fleet` therefore shares only the event queue. A parallel
+the p99 whatever the throttle does. `fleet` therefore shares only the event queue and a node's inputs. A parallel
 simulation was not tried: with 50 µs of lookahead it needs 20,000 barriers for each simulated second.
 One thread takes about 4 s of CPU for each simulated second of 600 lightly loaded hosts, and over 100 s
 at peak load, with a flat profile. So the load is sampled at 600 hosts, and real at 60.
@@ -56,7 +56,7 @@ from that measured rate, and holds for 1 s after the last completed write.
 The ramp costs each herd about 2 s, and a rebuild on 600 hosts nothing (16.0 and 16.5 s for 4 GB a volume).
 On the real capped links the longest stall was then 295 ms. That is one run on an overloaded machine, and
 includes the smaller chunk. The ratio of 2 is still missed on slow links: the floor of 16 MiB/s is a
-quarter of 500 Mbit/s, and the throttle watches the mean.
+quarter of 500 Mbit/s, and the throttle watches the mean. `herd.md` has the design that replaced it.
 
 ## Full catalog syncs after a restart
 

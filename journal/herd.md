@@ -46,12 +46,17 @@ Simulated figures are one run each, on 24 hosts: the p99 over the quiet p99 at 2
 - A low estimate has the opposite risk. With a Pareto tail that copying does not cause, a unit test stayed at
   20 MiB/s, so a rebuild would take hours. The last row fixes that.
 - The median of 1 s windows hides the worst one, which had a p99 of 6 to 9 ms in every run. `herd.py` now
-  measures one p99 over the whole resync, through `bench --stop-file`.
+  measures one p99 over the whole resync, through `bench --stop-file`: 1.8 (1.5), 1.6 (1.1) and 1.5 (1.4) ms, against
+  44 to 54 ms without admission.
 
 ## Costs
 
 A host with few writes recovers slowly from a cut. At the simulator's sampled 40 writes a second, the herd on 600
-hosts takes 15 s instead of 7.5 s, and the rebuild of a host 15 minutes instead of 14.
+hosts takes 15 s instead of 7.5 s, and the rebuild of a host 15 minutes instead of 14. On the real links a resync takes
+twice as long as without admission, as it did before.
+
+The next measurement, after the third copy was deferred and other commits, gave 17 s and 25 minutes. The target is 30.
+The likely cause is that a commit now waits for two given replicas, so more writes are slow. It was not confirmed.
 
 ## The control
 

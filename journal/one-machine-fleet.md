@@ -104,6 +104,8 @@ else, and has the changes of the rows above it, and whatever else had reached ma
 
 ## The herd
 
+`herd.md` continues this, on an idle machine and with one p99 over the whole resync.
+
 500 Mbit/s links with a 50 ms queue, 1,152 MiB missed, data on tmpfs. The p99 is the median window's.
 
 | Throttle | Admission | Quiet p99 | p99 during the resync | Longest stall | Resync |

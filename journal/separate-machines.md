@@ -35,8 +35,7 @@ In the second run the 15 volumes over 10 s were all on one machine, whose median
 
 9,000 creates took 21 and 19 s in the first two runs and 84 s in the third. In between, each wave of 256
 creates gained a survey of all hosts, which keeps names unique when the store is restored from a backup.
-That is the likely cause, not confirmed. Larger waves, or a survey that asks only for the new names, have
-not been tried.
+That is the likely cause, not confirmed. With a survey that asks only for the new names, the next run took 15 s.
 
 ## The independent recorder
 
@@ -46,9 +45,38 @@ passed the checker, and the longest wait outside the outages was 1.5 s. A first 
 four nodes did not start again. The test had edited their config without syncing it, and a second attempt
 with only the last fault showed that the power loss empties that file.
 
-## Open
+## Whose stalls they were
 
-- At the highest rate the busiest volume of a busy host falls behind for good. With 16 requests in flight
-  and 35 ms each, a volume does 460 a second, and is offered up to 900.
-- The stalls over 100 ms under faults were not traced. In the first two runs a few hosts had such stalls in
-  every second, also before the first fault.
+The third run left stalls of up to 571 ms under faults, 4.1 s at 30 hosts, and 4.1 s to writable unexplained.
+`probe.py` now records each machine's scheduler, disk and network stalls, and the schedule has a control without
+faults. The machines have three cores instead of two, so the runs are not comparable with the earlier ones.
+
+| Run | Volumes over 100 ms with faults, and the longest stall | The same in the control | Not beside a probe's stall |
+|---|---|---|---|
+| 30 hosts | 28 of 375, 254 ms | 32 of 450, 358 ms | 0 |
+| 30 other hosts | 2 of 375, 102 ms | 0, 91 ms | 0 |
+| 600 hosts | 144 of 8,520, 451 ms | 275 of 9,000, 737 ms | 0 |
+
+No stall of the product was found, and the faults add none that can be seen above the machines' own. In the first run
+a stall of 2.6 s at peak load hit all 15 volumes of one machine, whose probe had 990 slow echoes against about 55 on the
+others. The earlier 4.1 s was not reproduced, and looks the same. At the peak rate on 600 hosts, 63 of 454 long stalls
+(up to 301 ms) were beside no stall of a probe, and are not traced. The first load has no probe.
+
+Another run on 30 hosts passed its checks, but its figures are unusable: each host rounded the start time itself,
+and six started 20 s late.
+
+## Time to writable
+
+On 30 hosts the median was 1.5 s, of which the start of the process took 1.1 s. A profile put nearly all of that in
+the first touch of the 256 MiB buffer into which recovery read the WAL. With only the live frames copied, the start
+took 0.2 to 0.95 s and the median was 1.0 s.
+
+On 600 hosts the median fell from 4.1 to 1.2 s. That combines this change, fewer handshakes, a third core, and tunnels
+that the probe opened before the nodes started. Their shares were not measured. The two machines that missed 5 s took
+3.5 s to start the process, against a median of 0.55 s, and their write latency was 6 to 8 times the median before.
+
+## An attainable load
+
+With 16 requests in flight and 35 ms each, a volume does 460 a second, and the busiest is offered 900. A flatter
+distribution over the volumes would have been an easier workload, so the depth went to 64 instead. The fleet then did
+1,192,900 of 1,200,000 a second, against 1,123,000 on two cores.

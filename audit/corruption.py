@@ -50,9 +50,14 @@ def corrupt_blocks(files: list[Path], generator: random.Random) -> int:
 
 
 def count_corrupt_blocks(files: list[Path]) -> int:
+    """Counts live blocks only: a node may defer the punch of one that was discarded or moved."""
     count = 0
     for path in select_block_files(files):
         # The node deletes the files of a replica that has moved.
         with suppress(FileNotFoundError):
-            count += path.read_bytes().count(MARKER)
+            data = path.read_bytes()
+            count += sum(
+                MARKER in data[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES]
+                for block in list_live_blocks(path)
+            )
     return count

@@ -49,11 +49,15 @@ Simulated figures are one run each, on 24 hosts: the p99 over the quiet p99 at 2
   measures one p99 over the whole resync, through `bench --stop-file`: 1.8 (1.5), 1.6 (1.1) and 1.5 (1.4) ms, against
   44 to 54 ms without admission.
 
+With the third copy deferred, the same VM gave 2.1 (1.7), 1.5 (1.3) and 1.4 (1.4) ms. The last build ran on another VM,
+whose quiet p99 was twice as high and varied twofold between rounds: 7.9 (3.8), 3.8 (3.5) and 4.7 (2.4) ms. The first
+of those misses the target. Whether the VM or the build made the difference was not established.
+
 ## Costs
 
 A host with few writes recovers slowly from a cut. At the simulator's sampled 40 writes a second, the herd on 600
 hosts takes 15 s instead of 7.5 s, and the rebuild of a host 15 minutes instead of 14. On the real links a resync takes
-twice as long as without admission, as it did before.
+two to three times as long as without admission. Before, it was 1.8 to 2.7 times.
 
 The next measurement, after the third copy was deferred and other commits, gave 17 s and 25 minutes. The target is 30.
 The likely cause is that a commit now waits for two given replicas, so more writes are slow. It was not confirmed.

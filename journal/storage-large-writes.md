@@ -69,6 +69,20 @@ In all but the first two of the nine alternating runs, the device also served di
   benchmark. A longer one pays as before. The punches are postponed, not saved: small writes that followed
   6 GiB of them at once ran at 24k/s, against 29k to 34k in other runs.
 
+Postponed punches then hit the next load. In the full comparison, the row after the sequential one (one volume
+at depth 16 beside seven paced ones) had a neighbours' p99 of 8, 41 and 71 ms. So beside small writes a punch is
+now 1 MiB, and is followed by a pause of nine times its duration. Three alternating runs of those two rows, with
+volumes of 1 GiB:
+
+| | Back to back | Paced |
+|---|---|---|
+| Writes a second | 8,002, 6,795, 6,556 | 10,661, 9,796, 8,284 |
+| Neighbours' p99, ms | 16.5, 9.9, 13.6 | 4.9, 6.7, 7.0 |
+
+With volumes of 512 MiB the difference was within the noise. So the guess that the punches also explained the
+missed 16,000 writes a second was wrong. In four of these six runs, of both builds, the sequential row itself gave only
+about 175 MiB/s; the cause was not found.
+
 What remains is the controller's thread. Before these changes it took about 2 ms for each MiB: 20% to
 encrypt two copies, 40% in `send`, which on loopback includes the receiver's TCP processing, and the rest
 to receive, copy, checksum and submit. That caps one stream near 550 MiB/s, at which its two copies nearly

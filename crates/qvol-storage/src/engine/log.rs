@@ -45,6 +45,7 @@ impl<D: Disk> Engine<D> {
         let is_discard = matches!(change.content, ChangeContent::Zero { .. });
         self.checkpointer.record_change(self.now, if is_discard { block_count } else { 0 });
         let Some(payload) = change.get_payload_mut() else { return change };
+        self.reclaimer.record_write(self.now);
         payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
         if block_count >= self.options.min_bypass_blocks
             && block_count == payload.checksums.len() as u64

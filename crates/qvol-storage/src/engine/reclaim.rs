@@ -13,7 +13,11 @@ use crate::{Disk, DiskError, DiskResult, FileId, Request, Side};
 
 /// Bounds how long a read of the same file waits (8 MiB).
 const MAX_PUNCH_BLOCKS: u64 = 2048;
-/// Large writes count as a stream until none has come for this long.
+/// A punch can hold up the whole device. So beside writes it is smaller (1 MiB), and is followed by
+/// a pause of this many times its duration.
+const PACED_PUNCH_BLOCKS: u64 = 256;
+const PAUSE_FACTOR: u32 = 9;
+/// Writes count as a stream until none has come for this long.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -29,11 +33,19 @@ pub struct Reclaimer {
     retry_time: Duration,
     /// Punches may be deferred until this time.
     stream_end_time: Duration,
+    /// Punches may be paced until this time.
+    write_end_time: Duration,
+    punch_start_time: Duration,
+    pause_end_time: Duration,
     /// The unused blocks at the last checkpoint, less those punched since then.
     unused_bytes: u64,
 }
 
 impl Reclaimer {
+    pub fn record_write(&mut self, now: Duration) {
+        self.write_end_time = now + STREAM_TIMEOUT;
+    }
+
     pub fn record_bypass(&mut self, now: Duration) {
         self.stream_end_time = now + STREAM_TIMEOUT;
     }
@@ -56,13 +68,9 @@ impl<D: Disk> Engine<D> {
         self.reclaimer.unused_bytes = block_count.saturating_mul(BLOCK_BYTES);
     }
 
-    /// Punches slow a stream of large writes, which may also reuse the blocks. So they wait for its
-    /// end, while the unused space is small and no sweep needs them.
-    fn may_defer_punches(&self) -> bool {
-        let Reclaimer { replicas, stream_end_time, unused_bytes, .. } = &self.reclaimer;
-        if self.now >= *stream_end_time {
-            return false;
-        }
+    /// Whether the unused space is small, and no sweep needs the punches.
+    fn may_delay_punches(&self) -> bool {
+        let Reclaimer { replicas, unused_bytes, .. } = &self.reclaimer;
         let space = self.estimate_space();
         *unused_bytes < self.options.max_deferred_punch_bytes.min(space.free_bytes / 8)
             && !space.is_full
@@ -73,9 +81,16 @@ impl<D: Disk> Engine<D> {
         // Each further punch would make the sweep sync again.
         let is_syncing =
             self.checkpointer.running.as_ref().is_some_and(|running| running.sweep.is_syncing());
-        if is_syncing || self.may_defer_punches() {
+        if is_syncing || !self.is_reclaiming() {
             return;
         }
+        let Reclaimer { stream_end_time, write_end_time, pause_end_time, .. } = self.reclaimer;
+        let is_paced = self.now < write_end_time && self.may_delay_punches();
+        // Punches slow a stream of large writes, which may also reuse the blocks.
+        if is_paced && self.now < stream_end_time.max(pause_end_time) {
+            return;
+        }
+        let max_block_count = if is_paced { PACED_PUNCH_BLOCKS } else { MAX_PUNCH_BLOCKS };
         let reclaimer = &mut self.reclaimer;
         while reclaimer.running_punch.is_none()
             && self.now >= reclaimer.retry_time
@@ -92,7 +107,8 @@ impl<D: Disk> Engine<D> {
                 reclaimer.replicas.remove(&id);
                 continue;
             };
-            let block_count = (unused.end - unused.start).min(MAX_PUNCH_BLOCKS);
+            let block_count = (unused.end - unused.start).min(max_block_count);
+            reclaimer.punch_start_time = self.now;
             reclaimer.running_punch = Some((id, side, unused.start..unused.start + block_count));
             let (offset, length) = (unused.start * BLOCK_BYTES, block_count * BLOCK_BYTES);
             let request = Request::Punch { file: FileId::Blocks(id, side), offset, length };
@@ -102,6 +118,8 @@ impl<D: Disk> Engine<D> {
 
     pub(super) fn finish_punch(&mut self, result: DiskResult) {
         let Some((id, side, blocks)) = self.reclaimer.running_punch.take() else { return };
+        let duration = self.now.saturating_sub(self.reclaimer.punch_start_time);
+        self.reclaimer.pause_end_time = self.now + (duration * PAUSE_FACTOR).min(STREAM_TIMEOUT);
         if let Err(DiskError::NoSpace | DiskError::Exhausted(_)) = result {
             self.reclaimer.retry_time = self.now + RETRY_DELAY;
         } else if let Some(replica) = self.state.replicas.get_mut(&id) {

@@ -231,6 +231,24 @@ fn punching_holds_up_no_checkpoint_and_resumes_after_a_restart() {
 }
 
 #[test]
+fn punches_beside_small_writes_are_small() {
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 4 * MIB, ..<_>::default() });
+    (0..64).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
+    harness.checkpoint();
+    harness.apply(FIRST, build_zero(0..64 * 64)).unwrap();
+    let full_bytes = harness.get_disk().get_used_bytes();
+    let mut used_bytes = full_bytes;
+    for seed in 0..2000 {
+        harness.write(FIRST, 1 << 20..(1 << 20) + 1, seed);
+        harness.run_for(Duration::from_millis(1));
+        let previous_bytes =
+            std::mem::replace(&mut used_bytes, harness.get_disk().get_used_bytes());
+        assert!(previous_bytes < used_bytes + 4 * MIB, "from {previous_bytes} to {used_bytes}");
+    }
+    assert!(full_bytes - used_bytes > 12 * MIB);
+}
+
+#[test]
 fn many_small_discards_are_all_punched() {
     let mut harness = Harness::create(EngineOptions { wal_bytes: 128 * MIB, ..<_>::default() });
     (0..512).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));

@@ -15,7 +15,8 @@ GROWTH_LIMITS = {
     "file_count": 6,
     "disk_kib": 40 * 1024,
 }
-IDLE_MEMORY_LIMIT_KIB = 48 * 1024
+# The pool of disk workers follows the load, so only its idle size shows a leak.
+IDLE_LIMITS = {"memory_kib": 48 * 1024, "worker_count": 8}
 MIN_SAMPLE_COUNT = 8
 
 
@@ -62,9 +63,10 @@ def list_growth_violations(samples: list[Sample], names: list[str]) -> list[str]
 def list_idle_violations(samples: list[Sample], replica_count: int) -> list[str]:
     """Takes one sample of each process of a healthy cluster with no client."""
     violations = [
-        f"idle {sample['name']} has memory_kib {sample['memory_kib']}"
+        f"idle {sample['name']} has {key} {sample[key]}"
         for sample in samples
-        if sample["memory_kib"] > IDLE_MEMORY_LIMIT_KIB
+        for key, limit in IDLE_LIMITS.items()
+        if sample[key] > limit
     ]
     stored_count = sum(sample["replica_count"] for sample in samples)
     if stored_count != replica_count:

@@ -13,25 +13,28 @@ from leaks import Sample
 INTERVAL_SECONDS = 10
 
 
-def count_threads(pid: int) -> int:
+def list_thread_names(pid: int) -> list[str]:
     """Leaves out io_uring's workers, which the kernel starts and ends with the load."""
-    count = 0
+    names = []
     for path in Path(f"/proc/{pid}/task").iterdir():
         with suppress(FileNotFoundError, ProcessLookupError):
-            count += not (path / "comm").read_text().startswith("iou-")
-    return count
+            names.append((path / "comm").read_text().strip())
+    return [name for name in names if not name.startswith("iou-")]
 
 
 def measure_process(cluster: Cluster, name: str, pid: int) -> Sample:
     resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
     files = cluster.list_files(name) if name in NODES else []
+    thread_names = list_thread_names(pid)
+    worker_count = thread_names.count("qvol-disk")
     return {
         "time": round(time.time()),
         "name": name,
         "pid": pid,
         "memory_kib": resident_pages * os.sysconf("SC_PAGE_SIZE") // 1024,
         "descriptor_count": len(os.listdir(f"/proc/{pid}/fd")),
-        "thread_count": count_threads(pid),
+        "thread_count": len(thread_names) - worker_count,
+        "worker_count": worker_count,
         "replica_count": sum(file.suffix == ".table" for file in files),
         "file_count": len(files),
         "disk_kib": sum(file.stat().st_blocks for file in files) // 2,

@@ -4,7 +4,7 @@ import unittest
 
 from leaks import (
     GROWTH_LIMITS,
-    IDLE_MEMORY_LIMIT_KIB,
+    IDLE_LIMITS,
     list_growth_violations,
     list_idle_violations,
 )
@@ -30,14 +30,10 @@ class LeakTest(unittest.TestCase):
         self.assertEqual(len(check_series("pid", [1] * 6 + [2] * 6)), 1)
         self.assertEqual(len(check_series("pid", [])), 1)
 
-    def test_idle_memory_and_leftover_replicas_fail(self):
-        sample = {
-            "name": "node",
-            "memory_kib": IDLE_MEMORY_LIMIT_KIB,
-            "replica_count": 3,
-        }
+    def test_idle_resources_and_leftover_replicas_fail(self):
+        sample = {"name": "node", "replica_count": 3} | IDLE_LIMITS
         self.assertEqual(list_idle_violations([sample], 3), [])
-        for key in ("memory_kib", "replica_count"):
+        for key in (*IDLE_LIMITS, "replica_count"):
             with self.subTest(key):
                 leaked = sample | {key: sample[key] + 1}
                 self.assertEqual(len(list_idle_violations([leaked], 3)), 1)

@@ -92,3 +92,10 @@ A frozen member now pins up to 24 MiB for each volume instead of 8, within its l
 | A full window never causes a skip | Frozen, and slow |
 | Time counts while the quorum is busy too | Slightly slower |
 | An acknowledgement resets the time | Slow |
+
+## The stall table, repeated
+
+With a deferred third copy and the larger window, on an idle machine, the 20 cut-offs of a replica's host read 74, 117,
+51, and otherwise 31 to 37 ms. The control without a fault had outliers of 51 and 57 ms in the same run. So the miss may be
+one of those on top of a 34 ms stall, but it was not traced or rerun. Before these changes the worst was 54 ms, and
+64 ms for a frozen member at 30,000 requests a second, which was not repeated.

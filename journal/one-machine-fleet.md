@@ -118,3 +118,10 @@ else, and has the changes of the rows above it, and whatever else had reached ma
 The first two pairs of the later throttle ran beside storm runs, and show no gain. In the third, whose
 quiet values agree, admission cuts the p99 ninefold, but leaves it at 7 times the quiet value: the
 targets are missed on links this slow. Resync bytes were 1.000 to 1.019 times the distinct bytes missed.
+
+## Repeated after the takeover fix
+
+`fd59f6e` and `ea5ccb3` alternated on an idle VM. The old build failed all three runs at its first load, with 3, 8 and
+15 volumes refused as unknown. The new one passed all three, with a longest time to writable of 9.8, 9.3 and 8.0 s,
+against 7.3 to 8.1 s for `89d14bc` on another VM. In the first two, the VM waited 33 and 39 CPU seconds for its host,
+and in the third 5. The promise has little margin at 5% of a core for each node.

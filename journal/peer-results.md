@@ -11,3 +11,13 @@
   engine, and has not been profiled.
 - Latency at depth 1 read 730 µs here on three nodes, and 539 µs on six nodes of another machine at an earlier
   commit. It is 11% slower than at `baseline` ([baseline.md](baseline.md)). Neither difference is explained.
+
+## The sustained comparison of all systems
+
+Three rounds of `fd59f6e` with volumes of 1 GiB, and Ceph running as long as qvol. One earlier round of `ea5ccb3`
+with Ceph's rows at 4 s had shown 5.45x for zipf writes; the three rounds show 3.74x, with qvol's own runs 32.5k to
+46.5k apart. Single short runs had also shown 16k to 18k writes a second on one volume. Those used 128 MiB, on
+which the sweep merges neighbouring blocks. On 1 GiB it does not, and the rate is 9.5k, below `baseline`'s 10.9k.
+Paced punches recover part of that ([storage-large-writes.md](storage-large-writes.md)). The likely rest is the
+sweep's requests ahead of the WAL's in the one disk queue, more so since they are submitted in batches. That was
+not measured, so this row has not been pursued to its limit.

@@ -158,3 +158,13 @@ node could not format: "no space is left on the file system", on a disk shared w
 memory was still rising. Finding 7 explains that.
 
 The recorder's run on separate machines, with true power loss, is in [separate-machines.md](separate-machines.md).
+
+## The final builds
+
+- `fd59f6e`: two 30-minute soaks, seven seeds and two runs on separate machines passed.
+- Two further runs of it failed, on checks that were then replaced and checked by a second reader. Seed 313 waited for
+  the repair of blocks that were no longer live (`7089342`). A third soak counted the elastic pool of disk workers as a
+  thread leak (`255787a`). That soak's history, memory and disk use were clean.
+- `60b0112`, which adds paced punches: two 30-minute soaks, seeds 321 to 323 and a run on separate machines passed.
+- Open: with only the connections to the controller's node dropped, clients on other nodes still stalled for 7.1 s,
+  twice in one soak, despite the dial-back. That is within P4, and is not explained.

@@ -89,7 +89,8 @@ The second round, from `ea5ccb3` on:
    limit. It was no leak, since `malloc_stats` showed 2 MiB in use once the node was idle. But glibc kept
    151 MiB resident then, and 44 MiB in `qvol attach`. With the idle trim (`fb715a5`) both fall to 13 to 31 MiB.
 8. **Product: a stall of up to 8.8 s behind a one-way firewall** (`block_one_direction`), in steps of the dial
-   timeout. The controller's node could dial but not be dialled. See the final runs below.
+   timeout. The controller's node could dial but not be dialled. A request to dial back was added, but waits
+   of 6.9 to 7.1 s still occurred in it afterwards. Their cause is **not known**.
 9. **Product, space only:** a crash can leave a large write's data allocated in the unused side. It failed
    two runs of `corrupt_replica`, which waited for a scrub to repair it. The table showed that no block
    referred to it, and the scenario now corrupts only live blocks.
@@ -100,7 +101,11 @@ The second round, from `ea5ccb3` on:
 12. **Audit: two limits of the new leak check were wrong.** The thread count included io_uring's workers, and
     failed on them. The memory limit of 16 MiB was within the noise, although only a build with finding 7 failed it.
     Its new value of 32 MiB is looser; the idle limit became stricter, from 64 to 48 MiB. A second reader accepted
-    the changes of findings 9, 11 and 12.
+    the changes of findings 9 and 11 to 14.
+13. **Audit: `corrupt_replica` waited for deferred punches** (seed 313). The table showed the three remaining
+    blocks as discarded or moved. It now counts live blocks only, and the same seed passes.
+14. **Audit: the thread count included the pool of disk workers** (soak 303: a median of 13, then 22). The node had
+    7 to 47 threads under load, and 9 when idle. The pool now has an idle limit instead of a growth limit.
 
 ## Second reading of changed tests
 
@@ -130,7 +135,39 @@ The second round:
 | The TLS test accepts any of QEMU's errors, and requires the cause in the node's log | As strict |
 | Two new scenarios changed so that they fail without their fixes | Stricter, except that the retention scenario no longer restarts the controller's host |
 | The herd's control must be 3 times the p99 with admission | Stricter than 2 times. The limit of 4 times the quiet p99 was restored, failed at 3.74, and moved to 2 Gb links: looser than that interim version, on the control alone |
+| A bad block of a large tail entry no longer damages the replica | New behaviour, with stricter assertions on each block |
+| New: a vote by an overloaded disk, limit 12.65 s | Above P4's 10 s, with syncs of 1.4 s. The guarantees now assume disks that keep up |
+| Renames in `swarm/faults.rs` and `scenarios/takeover.rs` | As strict |
 | The herd reports one p99 for the resync, not one for each second | A report, with no assertion |
+
+## Final runs of the second round
+
+Release builds on otherwise unused VMs. None returned wrong data, lost a write or exceeded 10 s.
+
+| Build | Run | Result | Longest wait |
+|---|---|---|---|
+| `fd59f6e` | Soaks of 30 min, seeds 301 and 302 | Passed | 4.9 s |
+| | Soak of 30 min, seed 303 | **Failed**: finding 14 | 7.1 s |
+| | 10 min each, seeds 311, 312 and 314 to 317 (314 and 315 mostly `block_one_direction`) | Passed | 5.3 s |
+| | 10 min, seed 313 | **Failed**: finding 13, before its record was checked. Passed with the corrected check | 4.0 s |
+| | Separate machines, the fixed sequence | Passed | 7.2 s, in the final read-back |
+| | Separate machines, 8 min: 24 power losses of all hosts, 10 of one, 9 pauses | Passed | 7.3 s, in the final read-back |
+| `60b0112` | Soaks of 30 min, seeds 304 and 305, with the thread check from before finding 14 | Passed | 6.9 s |
+| | Two soaks of 12 min, with the corrected check | Passed | 5.0 s |
+| | 10 min each, seeds 321 to 323 | Passed | 4.3 s |
+| | Separate machines, the fixed sequence | Passed | 5.3 s |
+
+The fixed sequence of faults for `hosts.sh`, in seconds. etcd loses power at 0 and stays down.
+
+| Time | Fault |
+|---|---|
+| 3 | Host 3 loses power for 2 s |
+| 17 to 32 | Host 1 is cut off (`outage direct` from 15 to 57) |
+| 36 to 56 | Host 2's disk is capped at 100 operations a second; host 3 is paused from 39 to 54 |
+| 75 | Host 4 loses power, and is wiped |
+| 100 | Hosts 1 and 5 lose power for 3 s |
+| 120, 135, 165 | All hosts lose power for 1 s |
+| 150 to 155 | Host 2's packets to the other hosts are dropped |
 
 ## Runs of the first round
 
@@ -158,13 +195,3 @@ node could not format: "no space is left on the file system", on a disk shared w
 memory was still rising. Finding 7 explains that.
 
 The recorder's run on separate machines, with true power loss, is in [separate-machines.md](separate-machines.md).
-
-## The final builds
-
-- `fd59f6e`: two 30-minute soaks, seven seeds and two runs on separate machines passed.
-- Two further runs of it failed, on checks that were then replaced and checked by a second reader. Seed 313 waited for
-  the repair of blocks that were no longer live (`7089342`). A third soak counted the elastic pool of disk workers as a
-  thread leak (`255787a`). That soak's history, memory and disk use were clean.
-- `60b0112`, which adds paced punches: two 30-minute soaks, seeds 321 to 323 and a run on separate machines passed.
-- Open: with only the connections to the controller's node dropped, clients on other nodes still stalled for 7.1 s,
-  twice in one soak, despite the dial-back. That is within P4, and is not explained.

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use qvol_core::HostInfo;
+use qvol_core::{HostInfo, HostStatus};
 
 use super::{
     commit::commit,
@@ -43,7 +43,9 @@ impl Reporter {
             return Ok(());
         }
         self.next_check_time = now + CHECK_INTERVAL;
-        let (host, report) = build_report(context).await?;
+        let status = context.get_host_status(context.node).await?;
+        delete_leftovers(context, &status).await?;
+        let (report, host) = (build_report(context, &status).await?, status.host);
         let host_key = format!("{HOST_PREFIX}{}", host.name);
         let status_key = format!("{STATUS_PREFIX}{}", host.name);
         let history = context.sync.borrow().history;
@@ -90,10 +92,8 @@ impl Reporter {
     }
 }
 
-async fn build_report(context: &Context) -> Result<(HostInfo, HostReport), Failure> {
-    let status = context.get_host_status(context.node).await?;
-    delete_leftovers(context, &status).await?;
-    let mut report = HostReport::from(&*status);
+async fn build_report(context: &Context, status: &HostStatus) -> Result<HostReport, Failure> {
+    let mut report = HostReport::from(status);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
     if !report.deleted_volumes.is_empty() {
         let catalog = context.get_local_catalog().await?;
@@ -101,5 +101,5 @@ async fn build_report(context: &Context) -> Result<(HostInfo, HostReport), Failu
         let deleted = listed.filter(|volume| report.deleted_volumes.contains(volume));
         report.deleted_volumes = deleted.take(MAX_REPORTED_VOLUME_COUNT).collect();
     }
-    Ok((status.host, report))
+    Ok(report)
 }

@@ -16,6 +16,16 @@ fn create_checkpointed() -> Harness {
     harness
 }
 
+/// The first replica's tail holds entry 2, of blocks 0..64, whose first block is corrupt.
+fn create_with_unreadable_tail_entry() -> Harness {
+    let mut harness = create_checkpointed();
+    harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
+    harness.sync();
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::B), 0));
+    harness.checkpoint();
+    harness
+}
+
 /// Returns the file offsets of the WAL's frames. The WAL must not have wrapped.
 fn list_frame_offsets(disk: &mut SimulatedDisk) -> Vec<u64> {
     let request = Request::Read { file: FileId::Wal, offset: 0, buffer: Buffer::new(1 << 20) };
@@ -176,12 +186,7 @@ fn bad_block_is_corrupt_at_its_version_until_it_is_repaired() {
 
 #[test]
 fn bad_block_of_a_large_tail_entry_hides_its_data_and_is_corrupt_once_committed() {
-    let mut harness = create_checkpointed();
-    harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
-    harness.sync();
-    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::B), 0));
-    harness.checkpoint();
-    let mut harness = assert_damage(harness, &[]);
+    let mut harness = assert_damage(create_with_unreadable_tail_entry(), &[]);
     let tail = harness.get_tail(FIRST);
     assert!(tail.len() == 1 && tail[0].index == 2 && !tail[0].operation.is_well_formed());
 
@@ -261,11 +266,7 @@ fn random_bit_rot_never_gives_wrong_data() {
 
 #[test]
 fn failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable() {
-    let mut harness = create_checkpointed();
-    harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
-    harness.sync();
-    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::B), 0));
-    harness.checkpoint();
+    let mut harness = create_with_unreadable_tail_entry();
     // The first write of this entry's batch is the one that bypasses the WAL.
     harness.append_entry(FIRST, build_entry(3, build_write(1024..1088, 3))).unwrap();
     harness.get_disk_mut().fail_next_writes(1);

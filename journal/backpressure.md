@@ -92,6 +92,7 @@ A frozen member now pins up to 24 MiB for each volume instead of 8, within its l
 | A full window never causes a skip | Frozen, and slow |
 | Time counts while the quorum is busy too | Slightly slower |
 | An acknowledgement resets the time | Slow |
+| The node's other volumes are not counted | Twelve volumes that saturate one member's link: 24 skips in 1 s, against none |
 
 ## The stall table, repeated
 

@@ -105,7 +105,7 @@ lost, and `docs/guarantees.md` says so.
 |---|---|
 | No voter is retained | Three in `retention` |
 | A retained replica does not apply its tail | Two in `retention` |
-| The successor reports a repair before it is durable | **None.** A simulated disk that stalls its syncs stalls its reads too |
+| The successor reports a repair before it is durable | `a_replaced_voter_is_kept_until_its_successors_repair_is_durable`, which delays the syncs and not the reads |
 | Boots are numbered without the clock | `late_evidence_of_a_rollback_spares_a_replica_that_was_created_after_it` |
 | An orphan asks no random host | `a_removed_replica_is_deleted_although_every_host_that_it_knows_was_wiped` |
 | The reservation is 10 s | `a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_majority` |
@@ -115,4 +115,5 @@ lost, and `docs/guarantees.md` says so.
 | The last controller's replica counts at once, in a takeover, a read or a resync | `a_write_survives_the_unwitnessed_loss_of_the_last_batch_on_the_controllers_disk`, for each |
 
 Two scenarios first passed without their fix. One handed the role to the writer itself, which reserves
-nothing, and one restarted the rotten replica, which replayed the block from its log.
+nothing, and one restarted the rotten replica, which replayed the block from its log. The retention scenarios
+now wrap that log before the block rots, so that one restarts every host again.

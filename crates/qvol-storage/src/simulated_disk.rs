@@ -104,6 +104,7 @@ pub struct SimulatedDisk {
     files: BTreeMap<FileId, SimulatedFile>,
     now: Duration,
     stall_end: Duration,
+    sync_delay: Duration,
     /// By deadline, then in order of submission.
     pending: BTreeMap<(Duration, u64), (usize, PendingRequest)>,
     completions: VecDeque<(usize, DiskResult)>,
@@ -135,6 +136,7 @@ impl SimulatedDisk {
             files: BTreeMap::new(),
             now: Duration::ZERO,
             stall_end: Duration::ZERO,
+            sync_delay: Duration::ZERO,
             pending: BTreeMap::new(),
             completions: VecDeque::new(),
             started_count: 0,
@@ -153,6 +155,11 @@ impl SimulatedDisk {
 
     pub fn set_latency(&mut self, min_latency: Duration, max_latency: Duration) {
         (self.options.min_latency, self.options.max_latency) = (min_latency, max_latency);
+    }
+
+    /// Adds `delay` to each later sync and durable write.
+    pub fn set_sync_delay(&mut self, delay: Duration) {
+        self.sync_delay = delay;
     }
 
     /// Completes no request before `time`.
@@ -347,10 +354,13 @@ impl SimulatedDisk {
 impl Disk for SimulatedDisk {
     fn start(&mut self, tag: usize, request: Request) {
         let SimulatedDiskOptions { min_latency, max_latency, .. } = self.options;
-        let latency = match request {
+        let mut latency = match request {
             Request::Sleep { duration } => duration,
             _ => min_latency + max_latency.saturating_sub(min_latency).mul_f64(self.rng.f64()),
         };
+        if matches!(request, Request::Sync { .. } | Request::Write { is_durable: true, .. }) {
+            latency += self.sync_delay;
+        }
         self.started_count += 1;
         let pending =
             if matches!(request, Request::Read { .. }) && self.started_count.is_multiple_of(2) {

@@ -34,9 +34,11 @@ impl Backend for Engine<SimulatedDisk> {
         self.get_disk().get_next_deadline()
     }
 
-    fn set_conditions(&mut self, DiskConditions { latency, is_stalled, is_full }: DiskConditions) {
+    fn set_conditions(&mut self, conditions: DiskConditions) {
+        let DiskConditions { latency, sync_delay, is_stalled, is_full } = conditions;
         let disk = self.get_disk_mut();
         disk.set_latency(latency, latency * 2);
+        disk.set_sync_delay(sync_delay);
         disk.stall_until(if is_stalled { Duration::MAX } else { Duration::ZERO });
         disk.set_capacity(match is_full {
             true => disk.get_used_bytes(),

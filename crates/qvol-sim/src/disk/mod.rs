@@ -33,6 +33,8 @@ impl StorageKind {
 pub struct DiskConditions {
     /// An operation takes between this and twice this.
     pub latency: Duration,
+    /// Added to each sync, and not to reads.
+    pub sync_delay: Duration,
     /// No operation completes.
     pub is_stalled: bool,
     pub is_full: bool,
@@ -40,7 +42,12 @@ pub struct DiskConditions {
 
 impl Default for DiskConditions {
     fn default() -> Self {
-        Self { latency: from_micros(100), is_stalled: false, is_full: false }
+        Self {
+            latency: from_micros(100),
+            sync_delay: Duration::ZERO,
+            is_stalled: false,
+            is_full: false,
+        }
     }
 }
 

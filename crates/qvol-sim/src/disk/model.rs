@@ -336,7 +336,8 @@ impl Storage for ModelStorage {
 
     fn submit(&mut self) {
         if self.running_sync.is_none() && self.requested_position > self.image.durable_position {
-            self.running_sync = Some((self.draw_end_time(), self.requested_position));
+            let end_time = self.draw_end_time() + self.conditions.sync_delay;
+            self.running_sync = Some((end_time, self.requested_position));
         }
     }
 

@@ -49,6 +49,11 @@ impl World {
         [self.cut_one_way(Action::Drop, left, right), self.cut_one_way(Action::Drop, right, left)]
     }
 
+    /// Divides the rate at which `node` receives by `factor`. All its links share that rate.
+    pub fn set_receive_slowdown(&mut self, node: NodeIndex, factor: u32) {
+        self.machines[node].receive_slowdown = factor;
+    }
+
     pub fn get_matches(&self, rule: RuleId) -> &[Envelope] {
         self.rules.get_matches(rule)
     }
@@ -119,7 +124,8 @@ impl World {
         self.machines[from].send_end_time = send_time + transfer_time;
         // Only the receiver's own backlog is charged to it. A slow sender must not delay others.
         let receiver = &mut self.machines[to];
-        receiver.receive_end_time = receiver.receive_end_time.max(now) + transfer_time;
+        receiver.receive_end_time =
+            receiver.receive_end_time.max(now) + transfer_time * receiver.receive_slowdown;
         let mut arrival = receiver.receive_end_time.max(send_time + transfer_time)
             + conditions.latency[channel as usize]
             + self.rng.draw_duration(conditions.jitter);

@@ -49,6 +49,8 @@ pub(super) struct Machine {
     /// When the network interface has finished its backlog.
     pub send_end_time: Duration,
     pub receive_end_time: Duration,
+    /// The machine receives this many times slower than the links' rate.
+    pub receive_slowdown: u32,
 }
 
 impl Machine {
@@ -68,6 +70,7 @@ impl Machine {
             clients: Vec::new(),
             send_end_time: Duration::ZERO,
             receive_end_time: Duration::ZERO,
+            receive_slowdown: 1,
         }
     }
 }

@@ -75,18 +75,21 @@ fn a_slightly_slower_member_slows_the_writes_and_is_not_skipped() {
     );
 }
 
-/// Stalls a member's disk under about 300 MiB/s of writes, and returns how often it was skipped.
-fn count_skips_under_large_writes(cluster: &mut Cluster, stall_duration: Duration) -> u64 {
-    let client = cluster.attach_writer(A);
-    let workload = Workload {
+fn build_large_writes() -> Workload {
+    Workload {
         queue_depth: 8,
         write_percent: 100,
         sparse_percent: 0,
         unaligned_percent: 0,
         large_percent: 100,
         ..Workload::default()
-    };
-    cluster.set_workload(client, Some(workload));
+    }
+}
+
+/// Stalls a member's disk under about 300 MiB/s of writes, and returns how often it was skipped.
+fn count_skips_under_large_writes(cluster: &mut Cluster, stall_duration: Duration) -> u64 {
+    let client = cluster.attach_writer(A);
+    cluster.set_workload(client, Some(build_large_writes()));
     cluster.set_disk_stalled(C, true);
     cluster.run_for(stall_duration);
     cluster.set_disk_stalled(C, false);
@@ -104,4 +107,32 @@ fn a_member_is_skipped_after_a_long_pause_but_not_after_a_short_one() {
         let count = count_skips_under_large_writes(&mut cluster, from_millis(stall_millis));
         assert_eq!(count, expected_count, "a stall of {stall_millis} ms");
     }
+}
+
+/// Each volume gets one in twelve of C's acknowledgements, so its quorum is idle most of the time.
+#[test]
+fn a_member_that_many_volumes_saturate_together_is_not_skipped() {
+    let options = WorldOptions { skips_entry_checks: true, ..build_options() };
+    let mut cluster = Cluster::new(options, 16 << 20);
+    cluster.create_volumes(16 << 20, &vec![vec![A, B, C]; 11]);
+    cluster.link_conditions.bytes_per_second = 100 << 30;
+    [A, B, C].into_iter().for_each(|node| set_latency(&mut cluster, node, from_millis(1) / 2));
+    let clients =
+        Vec::from_iter(cluster.list_volumes().map(|volume| cluster.add_client(A, volume)));
+    for client in &clients {
+        cluster.write(*client, X);
+    }
+    // 400 MiB/s, or about one entry for each commit latency.
+    cluster.set_receive_slowdown(C, 256);
+    let workload =
+        Workload { max_think_time: Duration::ZERO, hot_block_count: 4000, ..build_large_writes() };
+    clients.iter().for_each(|client| cluster.set_workload(*client, Some(workload.clone())));
+    cluster.run_for(from_millis(1000));
+    let written_sectors = cluster.list_requests().iter().map(|request| &request.sectors);
+    let sector_count: u64 = written_sectors.map(|sectors| sectors.end - sectors.start).sum();
+    assert_eq!(cluster.get_counters(A).members_skipped, 0);
+    // C's rate, and what its windows and the clients' queues hold.
+    let written_mebibytes = (sector_count * SECTOR_SIZE) >> 20;
+    assert!((400..700).contains(&written_mebibytes), "{written_mebibytes} MiB were written");
+    cluster.check_no_request_failed();
 }

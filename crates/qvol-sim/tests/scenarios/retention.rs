@@ -6,6 +6,7 @@ use qvol_core::Settings;
 
 use crate::cluster::*;
 
+const REPLACE_DELAY: Duration = Duration::from_secs(30);
 /// Longer than a learner's wait for a repair, or the longest interval between two attempts at one.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -15,7 +16,7 @@ fn run_after_replacement(
     settle_time: Duration,
     scenario: impl Fn(&mut Cluster, ClientIndex, Value),
 ) {
-    let settings = Settings { replace_delay: Duration::from_secs(30), ..Settings::default() };
+    let settings = Settings { replace_delay: REPLACE_DELAY, ..Settings::default() };
     run_scenario_with(WorldOptions { settings, ..build_options() }, |cluster| {
         let client = cluster.attach_writer(A);
         let resync = cluster.block_resync(&[B]);
@@ -24,6 +25,10 @@ fn run_after_replacement(
         assert_eq!(cluster.get_tail(cluster.get_member(C)).is_empty(), !settle_time.is_zero());
         let outgoing = cluster.get_member(C);
         cluster.cut_power(C);
+        // While X is in A's WAL, a restart would repair it.
+        for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
+            cluster.write(client, Y);
+        }
         cluster.run_for(from_millis(500));
         let member = cluster.get_member(A);
         cluster.corrupt_block(member, X);
@@ -61,7 +66,10 @@ fn a_replaced_voter_repairs_the_volume_without_a_read_after_further_changes() {
         cluster.start_move(incoming, spare);
         cluster.run_for(REPAIR_TIMEOUT);
         assert_eq!(cluster.list_voters(), [A, B, spare]);
-        [B, spare, C].into_iter().for_each(|node| cluster.restart(node));
+        [A, B, spare].into_iter().for_each(|node| cluster.restart(node));
+        let read = cluster.start_read(client, X);
+        assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+        [A, B, spare, C].into_iter().for_each(|node| cluster.restart(node));
         wait_for_release(cluster);
         cluster.cut_power(C);
         assert_eq!(cluster.read(client, X), value);
@@ -80,6 +88,30 @@ fn a_replaced_voter_is_kept_while_its_successor_cannot_store_the_repair() {
         cluster.run_for(TIMEOUT);
         assert_eq!(cluster.list_replicas(VOLUME, C).len(), 1);
         cluster.restore_node(incoming);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn a_replaced_voter_is_kept_until_its_successors_repair_is_durable() {
+    run_after_replacement(from_millis(500), |cluster, client, value| {
+        let incoming = cluster.list_voters()[2];
+        let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair(_)));
+        cluster.start_node(C);
+        cluster.run_until(REPAIR_TIMEOUT, |world| !world.get_matches(repairs).is_empty());
+        let sync_delay = REPAIR_TIMEOUT * 2;
+        cluster.set_disk_conditions(incoming, DiskConditions { sync_delay, ..Default::default() });
+        cluster.remove_rules(&[repairs]);
+        let is_released = |world: &World| world.get_config(VOLUME).retained.is_empty();
+        // Shorter than `REPLACE_DELAY`, after which the slow disk would be replaced itself.
+        assert!(!cluster.try_run_until(REPLACE_DELAY / 2, is_released));
+        let successor = cluster.get_member(incoming);
+        assert!(!cluster.inspect_blocks(successor, X + 1)[X as usize].is_corrupt());
+
+        cluster.cut_power(incoming);
+        cluster.restore_node(incoming);
+        wait_for_release(cluster);
+        cluster.cut_power(C);
         assert_eq!(cluster.read(client, X), value);
     });
 }

@@ -349,3 +349,22 @@ fn a_removed_replica_does_not_hide_its_successor_on_the_same_host() {
         assert_eq!(cluster.read_via(F, X), value);
     });
 }
+
+#[test]
+fn a_restarted_host_keeps_a_controller_that_it_gained_by_failover_for_10_s() {
+    for (is_restarted, expected_millis) in [(false, 2000..5000), (true, 10_000..11_000)] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_remote_writer();
+            cluster.cut_power(E);
+            if is_restarted {
+                [A, B, C].into_iter().for_each(|node| cluster.restart(node));
+            }
+            let start_time = cluster.get_time();
+            cluster.write(client, X);
+            cluster.start_node(E);
+            cluster.run_until(TIMEOUT * 2, |world| world.get_controller(VOLUME) == E);
+            let return_millis = (cluster.get_time() - start_time).as_millis();
+            assert!(expected_millis.contains(&return_millis), "{return_millis} ms");
+        });
+    }
+}

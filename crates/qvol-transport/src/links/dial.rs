@@ -12,8 +12,8 @@ const CONNECTED_SEED_DELAY: Duration = Duration::from_secs(10);
 
 /// When a fleet starts, both hosts of each pair dial at once, which doubles the handshakes. So for
 /// this long after its start, a host with this many unfinished ones lets the lower id dial.
-const STARTUP_DURATION: Duration = Duration::from_secs(6);
-const MIN_HANDSHAKE_BACKLOG: usize = 16;
+pub(super) const STARTUP_DURATION: Duration = Duration::from_secs(6);
+pub(super) const MIN_HANDSHAKE_BACKLOG: usize = 16;
 
 /// Counts from the start of a dial, so one that took long to fail is repeated at once.
 #[derive(Default)]

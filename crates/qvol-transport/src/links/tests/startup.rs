@@ -1,0 +1,57 @@
+//! Which host of a pair dials while a fleet starts.
+
+use super::*;
+use crate::links::dial::{MIN_HANDSHAKE_BACKLOG, STARTUP_DURATION};
+
+/// A host whose peers accept TCP and never answer. Its clock moves only when a test says so.
+struct StartingHost {
+    links: Links,
+    listener: (TcpListener, String),
+    _cluster: Cluster,
+}
+
+impl StartingHost {
+    /// Starts `handshake_count` handshakes a second before the end of [`STARTUP_DURATION`].
+    fn new(handshake_count: usize) -> Self {
+        let cluster = Cluster::new();
+        let mut links = cluster.start_host("a").links;
+        links.flush(links.start_time + STARTUP_DURATION - Duration::from_secs(1));
+        let mut host = Self { links, listener: bind_port(), _cluster: cluster };
+        for offset in (10..).take(handshake_count) {
+            assert!(host.send_and_check_dial(offset, build_control_message(0)));
+        }
+        host
+    }
+
+    /// Sends `message` to the host whose id is `id_offset` above ours. Returns whether that dialed.
+    fn send_and_check_dial(&mut self, id_offset: i64, message: Message) -> bool {
+        let peer = NodeId(self.links.id.0.strict_add_signed(id_offset));
+        let old_count = self.links.connections.len();
+        self.links.set_addresses([(peer, self.listener.1.as_str())]);
+        self.links.send(peer, message);
+        self.links.flush(self.links.now);
+        self.links.connections.len() > old_count
+    }
+}
+
+#[test]
+fn backlog_leaves_control_links_to_the_lower_id_until_the_startup_ends() {
+    let mut host = StartingHost::new(MIN_HANDSHAKE_BACKLOG);
+    assert!(host.send_and_check_dial(1, build_control_message(0)));
+    assert!(host.send_and_check_dial(-1, build_data_message(0, 10)));
+    assert!(!host.send_and_check_dial(-1, build_control_message(0)));
+
+    let (links, old_count) = (&mut host.links, MIN_HANDSHAKE_BACKLOG + 2);
+    while links.connections.len() == old_count {
+        links.flush(links.get_deadline());
+    }
+    assert_eq!(links.connections.len(), old_count + 1);
+    let delay = links.now.checked_duration_since(links.start_time + STARTUP_DURATION);
+    assert!(delay.is_some_and(|delay| delay <= BACKLOG_SWEEP_INTERVAL), "{delay:?}");
+}
+
+#[test]
+fn host_without_a_backlog_dials_a_lower_id_at_once() {
+    let mut host = StartingHost::new(MIN_HANDSHAKE_BACKLOG - 1);
+    assert!(host.send_and_check_dial(-1, build_control_message(0)));
+}

@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Channel, Counters, Epoch, Event, Incarnation, Member, Message, NodeId, ReplicaAddress,
-    ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages, directory::Directory,
-    peers::Peers, routes::Routes,
+    Channel, Counters, Epoch, Event, Incarnation, Member, Message, NodeId, ReplicaRequest,
+    Settings, VolumeId, deferred::DeferredMessages, directory::Directory, peers::Peers,
+    routes::Routes,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -112,8 +112,7 @@ impl Context {
         member: Member,
         request: ReplicaRequest,
     ) {
-        let address = ReplicaAddress { volume, replica: member.replica, epoch };
-        self.send(member.node, Message::ToReplica(address, request));
+        self.send(member.node, Message::for_member(volume, epoch, member, request));
     }
 
     pub fn get_elapsed(&self, since: Duration) -> Duration {

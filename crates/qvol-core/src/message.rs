@@ -325,6 +325,15 @@ pub struct SessionStatus {
 }
 
 impl Message {
+    pub(crate) fn for_member(
+        volume: VolumeId,
+        epoch: Epoch,
+        member: Member,
+        request: ReplicaRequest,
+    ) -> Self {
+        Self::ToReplica(ReplicaAddress { volume, replica: member.replica, epoch }, request)
+    }
+
     pub fn get_channel(&self) -> Channel {
         use {ReplicaReply as Reply, ReplicaRequest as Request};
         match self {

@@ -33,10 +33,9 @@ impl Controller {
             return;
         }
         let is_deferring = self.followers.iter().any(|follower| follower.is_deferred);
-        if is_deferring
-            && context.get_elapsed(self.deferral.probed_at) < PROBE_INTERVAL
-            && self.may_defer(context)
-        {
+        if !self.may_defer(context) {
+            self.stop_deferring(context);
+        } else if is_deferring && context.get_elapsed(self.deferral.probed_at) < PROBE_INTERVAL {
             self.deferral.last_deferred_index = index;
         } else {
             self.stop_deferring(context);

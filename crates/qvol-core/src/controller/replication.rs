@@ -7,8 +7,8 @@ use super::{
     follower::{ENTRY_OVERHEAD_BYTES, Follower},
 };
 use crate::{
-    Entry, IoReply, LogIndex, Member, Message, NodeId, Operation, ReplicaAddress, ReplicaReport,
-    ReplicaRequest, Stamp, VolumeConfig,
+    Entry, IoReply, LogIndex, Message, NodeId, Operation, ReplicaReport, ReplicaRequest, Stamp,
+    VolumeConfig,
     context::{Context, LatencyKind},
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
@@ -41,10 +41,9 @@ fn send_entry(
 ) {
     follower.record_sent(entry, context.now);
     let request = ReplicaRequest::Append { entry: entry.clone(), commit_index };
-    let Member { node, replica } = follower.member;
-    let address = ReplicaAddress { volume: config.volume, replica, epoch: config.stamp.epoch };
+    let message = Message::for_member(config.volume, config.stamp.epoch, follower.member, request);
     let send = if follower.is_deferred { Context::defer } else { Context::send };
-    send(context, node, Message::ToReplica(address, request));
+    send(context, follower.member.node, message);
 }
 
 impl Controller {

@@ -10,6 +10,7 @@ use rustls::ServerConfig;
 use super::{
     ExportPolicy,
     budget::Account,
+    identity::Peer,
     listener::Accepted,
     requests::{Requests, Wait},
     stream::Stream,
@@ -63,8 +64,7 @@ pub struct Connection {
     pub stream: Stream,
     pub output: Output,
     pub phase: Phase,
-    /// What the socket tells of the client.
-    peer: ClientId,
+    peer: Peer,
     /// `peer`, with the `ID` of the export name last asked for.
     pub client: ClientId,
     /// The volume last asked for, without any `@ID`.
@@ -95,8 +95,8 @@ impl Connection {
             handshake: Handshake::new(accepted.tls_policy, &mut output),
             output,
             phase: Phase::Negotiating,
-            peer: accepted.client.clone(),
-            client: accepted.client,
+            client: accepted.peer.get_client(None),
+            peer: accepted.peer,
             volume_name: String::new(),
             listener_index,
             is_scheduled: false,
@@ -263,7 +263,7 @@ impl Connection {
             return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
         }
         self.volume_name = name.to_owned();
-        self.client = super::identity::apply_label(&self.peer, id);
+        self.client = self.peer.get_client(id);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! Identifies local client processes, so that a superseded VM stays fenced while it lives.
 
-use std::{fs, io, os::fd::AsFd, os::unix::fs::MetadataExt};
+use std::{fs, io, net::IpAddr, os::fd::AsFd, os::unix::fs::MetadataExt};
 
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use qvol_core::ClientId;
@@ -15,19 +15,20 @@ const UNKNOWN: u32 = 0;
 
 #[derive(Debug)]
 pub struct ProcessTable {
-    /// The kernel's boot id and this process's pid namespace: the scope in which a pid has meaning.
     boot_id: String,
+    /// `boot_id` and this process's pid namespace: the scope in which a pid has meaning.
+    pid_scope: String,
 }
 
 impl ProcessTable {
     pub fn open() -> io::Result<Self> {
-        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned();
         let namespace = fs::metadata("/proc/self/ns/pid")?.ino();
-        Ok(Self { boot_id: format!("{}/{namespace}", boot_id.trim()) })
+        Ok(Self { pid_scope: format!("{boot_id}/{namespace}"), boot_id })
     }
 
     /// Returns the process that connected the Unix socket `socket`.
-    pub fn identify_peer(&self, socket: impl AsFd) -> io::Result<ClientId> {
+    pub fn identify_peer(&self, socket: impl AsFd) -> io::Result<Peer> {
         let pid = getsockopt(&socket, PeerCredentials)?.pid() as u32;
         let start_time = match read_start_time(pid) {
             Ok(start_time) => start_time,
@@ -35,7 +36,8 @@ impl ProcessTable {
             // A transient error such as EMFILE must not give a fenced client a new identity.
             Err(error) => return Err(error),
         };
-        Ok(ClientId::Process { boot_id: self.boot_id.clone(), pid, start_time })
+        let process = ClientId::Process { boot_id: self.pid_scope.clone(), pid, start_time };
+        Ok(Peer::Local { process, boot_id: self.boot_id.clone() })
     }
 
     /// Whether `client` is a process of this machine that has certainly exited.
@@ -46,21 +48,28 @@ impl ProcessTable {
             *start_time != u64::from(UNKNOWN)
                 && read_start_time(*pid).is_ok_and(|current_time| current_time != *start_time)
         };
-        *boot_id == self.boot_id
+        *boot_id == self.pid_scope
             && (test_kill_process(process) == Err(Errno::SRCH) || is_pid_reused())
     }
 }
 
-/// Returns the identity of `peer` when its export name ends in `@label`.
-pub fn apply_label(peer: &ClientId, label: Option<&str>) -> ClientId {
-    match (peer, label.map(str::to_owned)) {
-        (&ClientId::Remote { address, .. }, label) => ClientId::Remote { address, label },
-        // Scoped to the machine, because a guest that is started elsewhere has the same label.
-        (ClientId::Process { boot_id, .. }, Some(label)) => {
-            let boot_id = boot_id.split_once('/').map_or(&**boot_id, |(kernel, _)| kernel).into();
-            ClientId::Labeled { boot_id, label }
+/// What a socket tells of its client.
+pub enum Peer {
+    Local { process: ClientId, boot_id: String },
+    Remote(IpAddr),
+}
+
+impl Peer {
+    /// Returns the client's identity. `label` is the `ID` of an export name `NAME@ID`.
+    pub fn get_client(&self, label: Option<&str>) -> ClientId {
+        match (self, label.map(str::to_owned)) {
+            (&Self::Remote(address), label) => ClientId::Remote { address, label },
+            // Scoped to the machine, because a guest that is started elsewhere has the same label.
+            (Self::Local { boot_id, .. }, Some(label)) => {
+                ClientId::Labeled { boot_id: boot_id.clone(), label }
+            }
+            (Self::Local { process, .. }, None) => process.clone(),
         }
-        _ => peer.clone(),
     }
 }
 
@@ -94,16 +103,16 @@ mod tests {
         let (socket, _peer) = UnixStream::pair().unwrap();
         let own_pid = std::process::id();
         let own_start_time = read_start_time(own_pid).unwrap();
-        let own_client = table.identify_peer(&socket).unwrap();
-        assert_eq!(own_client, build_client(&table.boot_id, own_pid, own_start_time));
+        let own_client = table.identify_peer(&socket).unwrap().get_client(None);
+        assert_eq!(own_client, build_client(&table.pid_scope, own_pid, own_start_time));
         assert!(!table.is_dead(&own_client));
-        assert!(table.is_dead(&build_client(&table.boot_id, own_pid, own_start_time + 1)));
-        assert!(!table.is_dead(&build_client(&table.boot_id, UNKNOWN, UNKNOWN.into())));
+        assert!(table.is_dead(&build_client(&table.pid_scope, own_pid, own_start_time + 1)));
+        assert!(!table.is_dead(&build_client(&table.pid_scope, UNKNOWN, UNKNOWN.into())));
 
         let mut child = Command::new("true").spawn().unwrap();
         let start_time = read_start_time(child.id()).unwrap();
         child.wait().unwrap();
-        assert!(table.is_dead(&build_client(&table.boot_id, child.id(), start_time)));
+        assert!(table.is_dead(&build_client(&table.pid_scope, child.id(), start_time)));
         assert!(!table.is_dead(&build_client("another machine", child.id(), start_time)));
     }
 }

@@ -13,12 +13,11 @@ use std::{
 
 use ipnet::IpNet;
 use mio::{Interest, Registry, Token, unix::SourceFd};
-use qvol_core::ClientId;
 use qvol_nbd::TlsPolicy;
 use rustix::{io::ioctl_fionbio, net::sockopt};
 use rustls::ServerConfig;
 
-use super::identity::ProcessTable;
+use super::identity::{Peer, ProcessTable};
 
 pub enum ListenerSocket {
     Unix(UnixListener),
@@ -33,7 +32,7 @@ pub struct Listener {
 
 pub struct Accepted {
     pub socket: OwnedFd,
-    pub client: ClientId,
+    pub peer: Peer,
     pub tls_policy: TlsPolicy,
     pub tls_config: Option<Arc<ServerConfig>>,
 }
@@ -56,9 +55,9 @@ impl Listener {
     pub fn accept(&mut self, processes: &ProcessTable) -> Option<io::Result<Accepted>> {
         let result = match &self.socket {
             ListenerSocket::Unix(listener) => listener.accept().map(|(socket, _)| {
-                let client = processes.identify_peer(&socket)?;
+                let peer = processes.identify_peer(&socket)?;
                 let tls_policy = TlsPolicy::Unavailable;
-                Ok(Accepted { socket: socket.into(), client, tls_policy, tls_config: None })
+                Ok(Accepted { socket: socket.into(), peer, tls_policy, tls_config: None })
             }),
             ListenerSocket::Tcp { socket, allowed_networks, tls } => {
                 socket.accept().map(|(socket, address)| {
@@ -70,10 +69,9 @@ impl Listener {
                         (false, _) => TlsPolicy::Required,
                     };
                     configure_tcp(&socket)?;
-                    let client = ClientId::Remote { address, label: None };
                     Ok(Accepted {
                         socket: socket.into(),
-                        client,
+                        peer: Peer::Remote(address),
                         tls_policy,
                         tls_config: tls.clone(),
                     })

@@ -277,11 +277,19 @@ impl Clients {
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
         node.open_connection(id, &connection.volume_name, connection.client.clone());
         let account = Account::new(self.usage.clone(), volume_usage);
-        let (client, volume_name) = (connection.client.clone(), connection.volume_name.clone());
-        self.connections[index].phase = Phase::Opening(id, account);
         // The close of a Unix socket is never late.
+        if matches!(connection.client, ClientId::Remote { .. }) {
+            self.probe_earlier_connections(index);
+        }
+        self.connections[index].phase = Phase::Opening(id, account);
+    }
+
+    /// Probes the connections that the one at `index` may replace.
+    fn probe_earlier_connections(&mut self, index: usize) {
+        let connection = &self.connections[index];
+        let (client, volume_name) = (connection.client.clone(), connection.volume_name.clone());
         for (_, other) in &mut self.connections {
-            if let (ClientId::Remote { .. }, Phase::Serving(requests)) = (&client, &mut other.phase)
+            if let Phase::Serving(requests) = &mut other.phase
                 && (&other.client, &other.volume_name) == (&client, &volume_name)
             {
                 requests.probe.require();

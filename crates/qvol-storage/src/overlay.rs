@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, LogIndex};
+use qvol_core::{BLOCK_SIZE, LogIndex, WalPosition};
 use rangemap::RangeMap;
 
 use crate::{
@@ -29,11 +29,17 @@ pub enum Content {
 pub struct Block {
     pub version: LogIndex,
     pub content: Content,
+    /// In an overlay, a restart rebuilds this value once the WAL is durable through this position.
+    pub position: WalPosition,
 }
 
 impl Block {
+    pub fn new(version: LogIndex, content: Content) -> Self {
+        Self { version, content, position: 0 }
+    }
+
     pub fn new_zero(version: LogIndex) -> Self {
-        Self { version, content: Content::Zero }
+        Self::new(version, Content::Zero)
     }
 
     /// Whether this value replaces `earlier`: by version, and at equal versions unless it is corrupt.
@@ -62,7 +68,7 @@ pub struct Overlay {
 }
 
 impl Overlay {
-    pub fn insert_change(&mut self, change: &Change) {
+    pub fn insert_change(&mut self, change: &Change, position: WalPosition) {
         let (blocks, version) = (change.get_blocks(), change.version);
         match &change.content {
             ChangeContent::Data(payload) => {
@@ -70,13 +76,16 @@ impl Overlay {
                 for (index, &checksum) in blocks.zip(&payload.checksums) {
                     let bytes = remainder.split_to(BLOCK_SIZE.min(remainder.len()));
                     let content = Content::Data { checksum, side: payload.side, bytes };
-                    self.insert_block(index, Block { version, content });
+                    self.insert_block(index, Block { version, content, position });
                 }
             }
             ChangeContent::Zero { .. } => self.insert_zeroes(blocks, version),
             ChangeContent::Corrupt { .. } => {
                 for index in blocks {
-                    self.insert_block(index, Block { version, content: Content::Corrupt });
+                    self.insert_block(
+                        index,
+                        Block { version, content: Content::Corrupt, position },
+                    );
                 }
             }
         }

@@ -49,7 +49,12 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn apply(&mut self, mutation: ReplicaMutation, generation: Generation) {
+    pub fn apply(
+        &mut self,
+        mutation: ReplicaMutation,
+        generation: Generation,
+        position: WalPosition,
+    ) {
         match mutation {
             // `State` handles these.
             ReplicaMutation::Create | ReplicaMutation::Delete => {}
@@ -66,10 +71,10 @@ impl Replica {
                 self.tail.insert(change.version, (epoch, change));
             }
             ReplicaMutation::DropEntry(index) => _ = self.tail.remove(&index),
-            ReplicaMutation::Commit(index) => self.commit_entries(index, generation),
+            ReplicaMutation::Commit(index) => self.commit_entries(index, generation, position),
             ReplicaMutation::Repair(change) => {
                 self.reserve_side(&change, generation);
-                self.get_overlay_mut(generation).insert_change(&change);
+                self.get_overlay_mut(generation).insert_change(&change, position);
             }
             ReplicaMutation::MarkComplete(index) => {
                 self.progress.insert_applied(1..index.saturating_add(1));
@@ -199,13 +204,13 @@ impl Replica {
         table_cache.get((self.id, page), ()).map(TablePage::view).ok_or(MissingPage(page))
     }
 
-    fn commit_entries(&mut self, index: LogIndex, generation: Generation) {
+    fn commit_entries(&mut self, index: LogIndex, generation: Generation, position: WalPosition) {
         self.progress.commit_index = self.progress.commit_index.max(index);
         while let Some(entry) = self.tail.first_entry()
             && *entry.key() <= self.progress.commit_index
         {
             let (_, change) = entry.remove();
-            self.get_overlay_mut(generation).insert_change(&change);
+            self.get_overlay_mut(generation).insert_change(&change, position);
             self.progress.insert_applied(change.version..change.version.saturating_add(1));
         }
     }

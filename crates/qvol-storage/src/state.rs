@@ -48,7 +48,7 @@ impl State {
                     replica.deletion_position = Some(position);
                     self.deletions.push_back((position, id));
                 }
-                replica.apply(mutation, self.generation);
+                replica.apply(mutation, self.generation, position);
             }
         }
     }

@@ -93,7 +93,7 @@ impl TablePage {
             KIND_SIDE_B => build_data(Side::B),
             _ => Content::Corrupt,
         };
-        Block { version: entry.version.get(), content }
+        Block::new(entry.version.get(), content)
     }
 
     pub fn set_block(&mut self, index: u64, block: &Block) {
@@ -124,7 +124,7 @@ impl TablePage {
                 || sector.replica != replica.0
                 || sector.sector_index != sector_index
             {
-                sector.entries.fill((&Block { version: 1, content: Content::Corrupt }).into());
+                sector.entries.fill((&Block::new(1, Content::Corrupt)).into());
                 is_intact = false;
             }
         }

@@ -273,7 +273,7 @@ impl<D: Disk> Engine<D> {
     fn start_job(&mut self, id: ReplicaId, block: u64) {
         let replica = &self.state.replicas[&id];
         let overlay = get_swept_overlay(replica);
-        let plan = ExtentPlan::new(replica, block / EXTENT_BLOCKS);
+        let plan = ExtentPlan::new(replica, block / EXTENT_BLOCKS, self.wal.get_durable_position());
         let blocks = plan.get_blocks();
         let zeroes = overlay.zeroes.overlapping(&blocks);
         let change_count = overlay.blocks.range(blocks.clone()).count()

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, LogIndex};
+use qvol_core::{BLOCK_BYTES, LogIndex, WalPosition};
 use rangemap::RangeSet;
 
 use crate::{
@@ -30,10 +30,12 @@ pub struct ExtentPlan {
     changed_pages: u64,
     /// By side: whether the plan puts a block there.
     pub uses_side: [bool; 2],
+    /// Of the WAL, when the plan was made.
+    durable_position: WalPosition,
 }
 
 impl ExtentPlan {
-    pub fn new(replica: &Replica, index: u64) -> Self {
+    pub fn new(replica: &Replica, index: u64, durable_position: WalPosition) -> Self {
         let overlay = get_swept_overlay(replica);
         let summary = replica.summary.extents.get(&index).cloned().unwrap_or_default();
         let mut plan = Self {
@@ -42,6 +44,7 @@ impl ExtentPlan {
             zeroed_pages: Vec::new(),
             changed_pages: 0,
             uses_side: [false; 2],
+            durable_position,
         };
         let blocks = plan.get_blocks();
         for (block, _) in overlay.blocks.range(blocks.clone()) {
@@ -165,9 +168,19 @@ impl ExtentPlan {
             .unwrap_or(Side::A);
         self.uses_side[side as usize] = true;
         let content = Content::Data { checksum: *checksum, side: Some(side), bytes: Bytes::new() };
-        page.set_block(index, &Block { version: block.version, content });
+        page.set_block(index, &Block::new(block.version, content));
         let is_written = bypass_side.is_some() && (bytes.is_empty() || !replica.has_failed_bypass);
-        (!is_written).then_some((side, bytes))
+        // The table still gets the new checksum, so if the WAL loses the later write to bit rot,
+        // the block is corrupt and not silently old. Its file exists if it is already on `side`.
+        let is_obsolete = old_block.get_side() == Some(side)
+            && self.is_overwritten(replica, index, block.version);
+        (!is_written && !is_obsolete).then_some((side, bytes))
+    }
+
+    /// Whether a later generation has durably replaced `version` of block `index`.
+    fn is_overwritten(&self, replica: &Replica, index: u64, version: LogIndex) -> bool {
+        (replica.overlays[1..].iter().filter_map(|(_, overlay)| overlay.blocks.get(&index)))
+            .any(|later| later.version > version && later.position <= self.durable_position)
     }
 
     fn find_unused_blocks(

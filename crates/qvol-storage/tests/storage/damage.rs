@@ -37,7 +37,7 @@ fn list_frame_offsets(disk: &mut SimulatedDisk) -> Vec<u64> {
 }
 
 /// Flips a bit at `offset` in the frame that has `later_count` frames after it.
-fn corrupt_frame(disk: &mut SimulatedDisk, later_count: usize, offset: u64) {
+pub fn corrupt_frame(disk: &mut SimulatedDisk, later_count: usize, offset: u64) {
     let frame_offset = *list_frame_offsets(disk).iter().nth_back(later_count).unwrap();
     disk.corrupt_byte(FileId::Wal, frame_offset + offset);
 }

@@ -6,4 +6,5 @@ mod files;
 mod format;
 mod harness;
 mod open;
+mod overwrites;
 mod resources;

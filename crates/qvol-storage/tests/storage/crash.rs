@@ -1,6 +1,6 @@
 //! Random mutations, queries and crashes, compared with [`MemoryStorage`].
 
-use std::{collections::BTreeMap, ops::Range, thread, time::Duration};
+use std::{collections::BTreeMap, ops::Range, panic::RefUnwindSafe, thread, time::Duration};
 
 use fastrand::Rng;
 use qvol_core::{
@@ -10,7 +10,7 @@ use qvol_core::{
 use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::{RangeMap, RangeSet};
 
-use crate::harness::{FIRST, Harness, build_data, build_entry, build_write, build_zero};
+use crate::harness::{FIRST, Harness, TestDisk, build_data, build_entry, build_write, build_zero};
 
 /// A little more than two extents of the table.
 const VOLUME_BLOCKS: u64 = 34_000;
@@ -80,9 +80,45 @@ struct PendingRead {
     history: Vec<Option<Values>>,
 }
 
-struct Scenario {
+/// The faults of a machine with one disk.
+pub trait Machine {
+    type Disk: TestDisk;
+
+    /// Ends the process that has `disk` open, and returns the disk for the next one.
+    fn crash(&self, disk: Self::Disk, is_power_loss: bool) -> Self::Disk;
+    fn stall_until(&self, disk: &mut Self::Disk, time: Duration);
+    /// With `None`, not even space that the engine frees becomes available.
+    fn set_free_bytes(&self, disk: &mut Self::Disk, free_bytes: Option<u64>);
+}
+
+struct SimulatedMachine;
+
+impl Machine for SimulatedMachine {
+    type Disk = SimulatedDisk;
+
+    fn crash(&self, mut disk: SimulatedDisk, is_power_loss: bool) -> SimulatedDisk {
+        if is_power_loss {
+            disk.lose_power()
+        } else {
+            disk.kill_process()
+        }
+        disk.stall_until(Duration::ZERO);
+        disk
+    }
+
+    fn stall_until(&self, disk: &mut SimulatedDisk, time: Duration) {
+        disk.stall_until(time);
+    }
+
+    fn set_free_bytes(&self, disk: &mut SimulatedDisk, free_bytes: Option<u64>) {
+        disk.set_capacity(free_bytes.map_or(0, |free_bytes| disk.get_used_bytes() + free_bytes));
+    }
+}
+
+pub struct Scenario<M: Machine> {
     rng: Rng,
-    harness: Harness,
+    machine: M,
+    harness: Harness<M::Disk>,
     model: MemoryStorage,
     /// The model at the last restart, and the calls since then.
     restart_model: MemoryStorage,
@@ -94,11 +130,15 @@ struct Scenario {
     commit_percent: u32,
 }
 
-impl Scenario {
-    fn new(seed: u64) -> Self {
-        let mut rng = Rng::with_seed(seed);
-        let max_latency = Duration::from_micros([200, 5000][rng.usize(..2)]);
-        let disk = SimulatedDisk::new(seed, SimulatedDiskOptions { max_latency, ..<_>::default() });
+fn build_simulated_scenario(seed: u64) -> Scenario<SimulatedMachine> {
+    let mut rng = Rng::with_seed(seed);
+    let max_latency = Duration::from_micros([200, 5000][rng.usize(..2)]);
+    let disk = SimulatedDisk::new(seed, SimulatedDiskOptions { max_latency, ..<_>::default() });
+    Scenario::new(rng, SimulatedMachine, disk)
+}
+
+impl<M: Machine> Scenario<M> {
+    pub fn new(mut rng: Rng, machine: M, disk: M::Disk) -> Self {
         let options = EngineOptions {
             wal_bytes: [1 << 20, 1 << 20, 4 << 20][rng.usize(..3)],
             min_bypass_blocks: [1, 8, u64::MAX][rng.usize(..3)],
@@ -108,6 +148,7 @@ impl Scenario {
             hot_block_count: [20, 600, 5000][rng.usize(..3)],
             commit_percent: [1, 10, 30][rng.usize(..3)],
             rng,
+            machine,
             harness: Harness::open(disk, options),
             model: MemoryStorage::default(),
             restart_model: MemoryStorage::default(),
@@ -264,13 +305,7 @@ impl Scenario {
     fn crash(mut self) -> Self {
         let durable_position = self.harness.get_durable_position();
         let options = self.harness.options;
-        let mut disk = self.harness.engine.into_disk();
-        if self.rng.u8(..3) == 0 {
-            disk.kill_process()
-        } else {
-            disk.lose_power()
-        }
-        disk.stall_until(Duration::ZERO);
+        let disk = self.machine.crash(self.harness.engine.into_disk(), self.rng.u8(..3) != 0);
         self.harness = Harness::open(disk, options);
         let position = self.harness.get_durable_position();
         assert!(position >= durable_position, "position {durable_position} fell to {position}");
@@ -285,7 +320,7 @@ impl Scenario {
         self
     }
 
-    fn run(mut self, varies_capacity: bool) {
+    pub fn run(mut self, varies_capacity: bool) {
         for _ in 0..STEP_COUNT {
             let replicas = self.model.list_replicas();
             let Some(&replica) = self.rng.choice(&replicas).filter(|_| replicas.len() >= 2) else {
@@ -299,13 +334,12 @@ impl Scenario {
                 14..17 => self.harness.run_for(Duration::from_millis(self.rng.u64(..15_000))),
                 17..20 => {
                     let time = self.harness.now + Duration::from_secs(2);
-                    self.harness.get_disk_mut().stall_until(time);
+                    self.machine.stall_until(self.harness.get_disk_mut(), time);
                 }
                 20..50 if varies_capacity => {
-                    let disk = self.harness.get_disk_mut();
                     let free_bytes = [0, 100 << 10, 1 << 40, 1 << 40][self.rng.usize(..4)];
-                    let capacity_bytes = disk.get_used_bytes() + free_bytes;
-                    disk.set_capacity(if self.rng.u8(..8) == 0 { 0 } else { capacity_bytes });
+                    let free_bytes = (self.rng.u8(..8) != 0).then_some(free_bytes);
+                    self.machine.set_free_bytes(self.harness.get_disk_mut(), free_bytes);
                 }
                 50..150 => _ = self.harness.request_sync(),
                 150..250 => self.start_read(replica),
@@ -317,23 +351,23 @@ impl Scenario {
             }
             self.check_reads();
         }
-        self.harness.get_disk_mut().set_capacity(1 << 40);
+        self.machine.set_free_bytes(self.harness.get_disk_mut(), Some(1 << 40));
         self.harness.sync();
         self.crash().check_state(true);
     }
 }
 
-/// `QVOL_STORAGE_SEEDS` sets the number of seeds.
-fn run_seeds(varies_capacity: bool) {
+/// `QVOL_STORAGE_SEEDS` overrides `default_count`.
+pub fn run_seeds(default_count: u64, run_seed: impl Fn(u64) + Sync + RefUnwindSafe) {
     let variable = std::env::var("QVOL_STORAGE_SEEDS");
-    let seed_count = variable.map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
+    let seed_count = variable.map_or(default_count, |text| text.parse().unwrap());
+    let run_seed = &run_seed;
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(8);
     thread::scope(|scope| {
         for first_seed in 0..thread_count as u64 {
             scope.spawn(move || {
                 for seed in (first_seed..seed_count).step_by(thread_count) {
-                    let result =
-                        std::panic::catch_unwind(|| Scenario::new(seed).run(varies_capacity));
+                    let result = std::panic::catch_unwind(|| run_seed(seed));
                     assert!(result.is_ok(), "seed {seed} failed");
                 }
             });
@@ -343,12 +377,12 @@ fn run_seeds(varies_capacity: bool) {
 
 #[test]
 fn state_after_a_crash_is_a_prefix_of_the_mutations() {
-    run_seeds(false);
+    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed).run(false));
 }
 
 #[test]
 fn running_out_of_space_loses_and_damages_nothing() {
-    run_seeds(true);
+    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed).run(true));
 }
 
 #[test]

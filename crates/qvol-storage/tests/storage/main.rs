@@ -2,6 +2,7 @@
 
 mod crash;
 mod damage;
+mod file_systems;
 mod files;
 mod format;
 mod harness;

@@ -1,0 +1,169 @@
+//! The random crashes and full disks of `crash.rs`, on real file systems in loop devices.
+//!
+//! A power loss is a shutdown that drops the journal's uncommitted transactions. So this checks the
+//! durability of allocations, sizes and names, but not the flushes of a device's cache.
+
+use std::{
+    env,
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    process::Command,
+    thread,
+    time::Duration,
+};
+
+use fastrand::Rng;
+use qvol_core::BLOCK_BYTES;
+use qvol_storage::{Backend, FileDisk, FileDiskOptions};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use tempfile::TempDir;
+
+use crate::{
+    crash::{Machine, Scenario, run_seeds},
+    files::{MAY_FORMAT, create_directory},
+};
+
+const NAMESPACE_VARIABLE: &str = "QVOL_TEST_IN_NAMESPACE";
+/// XFS needs 300 MiB.
+const IMAGE_BYTES: u64 = 320 << 20;
+/// One for each backend, with and without a full disk.
+const DEFAULT_SEED_COUNT: u64 = 4;
+
+struct LoopMachine {
+    directory: TempDir,
+    backend: Backend,
+}
+
+impl LoopMachine {
+    fn create(mkfs_command: &str, backend: Backend) -> Self {
+        let machine = Self { directory: create_directory(), backend };
+        File::create(machine.get_path("image")).unwrap().set_len(IMAGE_BYTES).unwrap();
+        machine.run_command(&format!("{mkfs_command} image"));
+        fs::create_dir(machine.get_path("mount")).unwrap();
+        machine.run_command("mount -o loop image mount");
+        fs::create_dir(machine.get_path("mount/data")).unwrap();
+        machine.run_command("sync --file-system mount");
+        machine
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn build_command(&self, command: &str) -> Command {
+        let mut words = command.split(' ');
+        let mut command = Command::new(words.next().unwrap());
+        command.args(words).current_dir(&self.directory);
+        command
+    }
+
+    fn run_command(&self, command: &str) {
+        let status = self.build_command(command).status();
+        assert!(status.is_ok_and(|status| status.success()), "`{command}` failed");
+    }
+
+    fn open_disk(&self) -> FileDisk {
+        let options = FileDiskOptions { backend: self.backend, ..MAY_FORMAT };
+        FileDisk::open(&self.get_path("mount/data"), options).unwrap()
+    }
+}
+
+impl Drop for LoopMachine {
+    fn drop(&mut self) {
+        _ = self.build_command("umount --lazy mount").status();
+    }
+}
+
+impl Machine for LoopMachine {
+    type Disk = FileDisk;
+
+    fn crash(&self, disk: FileDisk, is_power_loss: bool) -> FileDisk {
+        if is_power_loss {
+            let get_device = |name| fs::metadata(self.get_path(name)).unwrap().dev();
+            assert_ne!(get_device("mount"), get_device("image"), "the image is not mounted");
+            // ext4 has the same ioctl.
+            self.run_command("xfs_io -x -c shutdown mount");
+        }
+        drop(disk);
+        if is_power_loss {
+            // Worker threads, and processes that other threads start, hold files a little longer.
+            let is_unmounted = (0..1000).any(|_| {
+                thread::sleep(Duration::from_millis(10));
+                self.build_command("umount mount").output().unwrap().status.success()
+            });
+            assert!(is_unmounted, "the file system stays busy");
+            self.run_command("mount -o loop image mount");
+        }
+        self.open_disk()
+    }
+
+    fn stall_until(&self, _: &mut FileDisk, _: Duration) {}
+
+    /// Another program's file takes the rest.
+    fn set_free_bytes(&self, _: &mut FileDisk, free_bytes: Option<u64>) {
+        let file = File::options().create(true).append(true).open(self.get_path("mount/filler"));
+        let file = file.unwrap();
+        let free_bytes = free_bytes.unwrap_or(0);
+        if free_bytes >= IMAGE_BYTES {
+            return file.set_len(0).unwrap();
+        }
+        let mut step = IMAGE_BYTES.next_power_of_two();
+        while step >= BLOCK_BYTES {
+            let statistics = statvfs(self.get_path("mount")).unwrap();
+            let length = file.metadata().unwrap().len();
+            if statistics.f_bfree * statistics.f_frsize < free_bytes + step
+                || fallocate(&file, FallocateFlags::empty(), length, step).is_err()
+            {
+                step /= 2;
+            }
+        }
+    }
+}
+
+/// Runs the test again in a mount namespace, whose mounts end with the process. Returns true there.
+fn enter_mount_namespace() -> bool {
+    if env::var_os(NAMESPACE_VARIABLE).is_some() {
+        return true;
+    }
+    let path = format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap());
+    let build_command = || {
+        let mut command = Command::new("unshare");
+        command.arg("--mount").env("PATH", &path);
+        command
+    };
+    let probe = build_command().args(["sh", "-c", "losetup --find && xfs_io -V"]).output();
+    let has_xfs = fs::read_to_string("/proc/filesystems").unwrap().contains("\txfs");
+    if !has_xfs || !probe.is_ok_and(|output| output.status.success()) {
+        eprintln!("skipped: this test needs root, loop devices, XFS and xfsprogs");
+        return false;
+    }
+    let status = build_command()
+        .arg(env::current_exe().unwrap())
+        .args(["--exact", "--nocapture", thread::current().name().unwrap()])
+        .env(NAMESPACE_VARIABLE, "1")
+        .status();
+    assert!(status.unwrap().success());
+    false
+}
+
+fn check_file_system(mkfs_command: &str) {
+    if enter_mount_namespace() {
+        run_seeds(DEFAULT_SEED_COUNT, |seed| {
+            let backend = if seed & 2 == 0 { Backend::Auto } else { Backend::Threads };
+            let machine = LoopMachine::create(mkfs_command, backend);
+            let disk = machine.open_disk();
+            Scenario::new(Rng::with_seed(seed), machine, disk).run(seed & 1 == 1);
+        });
+    }
+}
+
+#[test]
+fn xfs_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks() {
+    check_file_system("mkfs.xfs -q");
+}
+
+#[test]
+fn ext4_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks() {
+    check_file_system("mkfs.ext4 -q -b 4096 -m 0");
+}

@@ -56,7 +56,7 @@ reproduced with the in-memory store.
 ## Linux
 
 Read: fsync(2), fallocate(2), write(2), readv(2) and open(2) of man-pages 5.13, and the kernel's
-`fs/iomap/direct-io.c` and `io_uring/sync.c`. XFS's and current ext4's own sources were not read.
+`fs/iomap/direct-io.c` and `io_uring/sync.c`. XFS and ext4 have [their own section](#xfs-and-ext4).
 
 | Subject | Result |
 |---|---|
@@ -68,6 +68,28 @@ Read: fsync(2), fallocate(2), write(2), readv(2) and open(2) of man-pages 5.13, 
 | fsync errors | Match. An error goes to whichever call on the descriptor comes first, so a failed durable write also repeats the running sweep. `EIO` is never retried |
 | `O_DIRECT` and fork(2) | No process is started while I/O is in flight |
 | Hole punching | It is not durable until a sync. No read depends on a hole, so a power loss can only leak that space |
+
+## XFS and ext4
+
+Read: the first half of `fs/ext4/file.c` of a recent kernel, and of `fs/xfs/xfs_file.c` from 2019. Of
+current XFS's `xfs_iomap.c`, `xfs_file.c` and `xfs_super.c`, and of ext4's `fsync.c` and `inode.c`, only excerpts
+and patches were found. So the storage crash scenario was also made to run on both file systems, in loop
+devices (`tests/storage/file_systems.rs`). A power loss there is a shutdown that drops the journal's open
+transactions, and a filler file takes the free space. The kernel was 7.3.
+
+| Subject | Result |
+|---|---|
+| Free space | **Fault.** A full XFS can report nearly 2^64 free blocks: `xfs_statfs_data` clamps a subtraction that has become unsigned. A debug build's disk worker panicked on the multiplication, and a release build would have wrapped to 16 EiB free. A count above the capacity now means none |
+| `RWF_DSYNC` into a hole or an unwritten extent | Match. Both convert the extent when the write ends, and then sync. The FUA shortcut is off while the inode has uncommitted metadata (`IOMAP_F_DIRTY`) |
+| `fdatasync` after the sweep's direct writes | Match. It commits the inode's last transaction that changed more than timestamps, and flushes the device if that commit did not |
+| Directory fsync | Match. It forces the log, and on ext4 a full commit even with `fast_commit` |
+| Growing a file ahead of its writes | Match. An extending direct write takes the inode's exclusive lock on both |
+| Punches and `ENOSPC` | Tested only: the scenario punches, fills the file system and crashes, and nothing is damaged |
+
+96 seeds of about 19 crashes each pass on each file system. The default of four seeds passed before the fix
+too, so a unit test covers that. The scenario fails on both without `RWF_DSYNC`, and without the sweep's
+syncs. It passes without the directory's fsync, probably because a file's first sync commits its name too.
+It cannot show a missing flush of a device's cache.
 
 ## libvirt
 

@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use qvol_core::BLOCK_SIZE;
 use rustix::{
-    fs::{FallocateFlags, fallocate, fstatfs, fstatvfs},
+    fs::{FallocateFlags, StatVfs, fallocate, fstatfs, fstatvfs},
     io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
 };
 
@@ -211,8 +211,7 @@ impl Files {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
-        let statistics = fstatvfs(&self.directory.handle)?;
-        Ok(statistics.f_bavail * statistics.f_frsize)
+        Ok(compute_free_bytes(&fstatvfs(&self.directory.handle)?))
     }
 
     fn allocate(&self, file: FileId, length: u64) -> io::Result<()> {
@@ -236,7 +235,7 @@ impl Files {
         const STAT_BLOCK_BYTES: u64 = 512;
         let statistics = fstatvfs(&self.directory.handle)?;
         let mut capacity_bytes = statistics.f_blocks * statistics.f_frsize;
-        let mut free_bytes = statistics.f_bavail * statistics.f_frsize;
+        let mut free_bytes = compute_free_bytes(&statistics);
         if let Some(limit) = self.capacity_limit {
             let files = self.list_files()?;
             let block_count: u64 = files.iter().map(|(_, metadata)| metadata.blocks()).sum();
@@ -245,6 +244,12 @@ impl Files {
         }
         Ok(Response::Space { capacity_bytes, free_bytes })
     }
+}
+
+/// On some kernels the free block count of a full XFS underflows.
+fn compute_free_bytes(statistics: &StatVfs) -> u64 {
+    let is_underflow = statistics.f_bavail > statistics.f_blocks;
+    if is_underflow { 0 } else { statistics.f_bavail * statistics.f_frsize }
 }
 
 /// Repeats `write` while it reports `ENOSPC` although the file system has room.
@@ -290,6 +295,16 @@ mod tests {
         };
         let result = retry_allocation(write, || Ok(free_bytes));
         (result.err().as_ref().and_then(Errno::from_io_error), attempt_count)
+    }
+
+    #[test]
+    fn free_block_count_above_the_capacity_counts_as_full() {
+        let mut statistics = rustix::fs::statvfs("/").unwrap();
+        (statistics.f_blocks, statistics.f_frsize) = (100, 4096);
+        for (block_count, expected_bytes) in [(100, 409_600), (u64::MAX - 3, 0)] {
+            statistics.f_bavail = block_count;
+            assert_eq!(compute_free_bytes(&statistics), expected_bytes);
+        }
     }
 
     #[test]

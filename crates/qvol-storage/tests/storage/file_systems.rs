@@ -112,7 +112,7 @@ impl Machine for LoopMachine {
         while step >= BLOCK_BYTES {
             let statistics = statvfs(self.get_path("mount")).unwrap();
             let length = file.metadata().unwrap().len();
-            if statistics.f_bfree * statistics.f_frsize < free_bytes + step
+            if statistics.f_bfree < (free_bytes + step) / statistics.f_frsize
                 || fallocate(&file, FallocateFlags::empty(), length, step).is_err()
             {
                 step /= 2;

@@ -19,7 +19,6 @@ mod scan;
 mod simulated_disk;
 mod state;
 mod table;
-mod table_patch;
 mod wal;
 
 pub use buffer::Buffer;

@@ -10,7 +10,7 @@ use qvol_core::{
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Side, table::Summary, table_patch::TablePatches};
+use crate::{Side, table::Summary};
 
 pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 
@@ -146,8 +146,6 @@ pub enum ReplicaMutation {
     RestoreSummary(Box<Summary>),
     /// Only in a checkpoint.
     RestoreUnusedBlocks(Box<[RangeSet<u64>; 2]>),
-    /// Only in a checkpoint.
-    RestoreTablePatches(TablePatches),
 }
 
 impl Mutation {

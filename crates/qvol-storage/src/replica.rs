@@ -11,7 +11,6 @@ use crate::{
     mutation::{Change, ReplicaMutation},
     overlay::{Block, Overlay, find_leading_version},
     table::{EXTENT_PAGES, PAGE_BLOCKS, Summary, TablePage, get_pages},
-    table_patch::TablePatches,
 };
 
 /// Numbers the stretches of mutations between two snapshots. Each is swept and checkpointed whole.
@@ -36,7 +35,6 @@ pub struct Replica {
     pub progress: Progress,
     pub tail: BTreeMap<LogIndex, (Epoch, Change)>,
     pub summary: Summary,
-    pub table_patches: TablePatches,
     /// Oldest first, and only for generations that changed the replica.
     pub overlays: Vec<(Generation, Overlay)>,
     pub damage: Option<String>,
@@ -84,7 +82,6 @@ impl Replica {
             ReplicaMutation::RestoreProgress(progress) => self.progress = *progress,
             ReplicaMutation::RestoreSummary(summary) => self.summary = *summary,
             ReplicaMutation::RestoreUnusedBlocks(blocks) => self.unused_blocks = *blocks,
-            ReplicaMutation::RestoreTablePatches(patches) => self.table_patches = patches,
         }
     }
 
@@ -101,15 +98,14 @@ impl Replica {
         mutations
     }
 
-    /// Merges the overlays through `generation` into one, and returns it if there is work for a sweep.
+    /// Merges the overlays through `generation` into one, and returns it.
     pub fn merge_overlays(&mut self, generation: Generation) -> Option<&Overlay> {
         let count = self.overlays.partition_point(|(other, _)| *other <= generation);
         let overlays = self.overlays.drain(..count).map(|(_, overlay)| overlay);
         let merged = overlays.reduce(|mut merged, later| {
             merged.merge(later);
             merged
-        });
-        let merged = merged.or_else(|| (!self.table_patches.is_empty()).then(Overlay::default))?;
+        })?;
         self.overlays.insert(0, (generation, merged));
         Some(&self.overlays[0].1)
     }

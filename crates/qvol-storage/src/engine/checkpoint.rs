@@ -67,8 +67,6 @@ pub struct Checkpointer {
     pub running: Option<RunningCheckpoint>,
     /// Counts the sweeps. Only one that starts after a block was looked up can overwrite that block.
     pub sweep_count: u64,
-    /// False after a start or a failed checkpoint, which may have left unsynced table pages.
-    pub is_table_synced: bool,
     closed: VecDeque<ClosedGeneration>,
     closed_weight: u64,
     /// The times of the open generation's first and last change of blocks.
@@ -203,7 +201,6 @@ impl<D: Disk> Engine<D> {
             if let Some(replica) = replica {
                 push(ReplicaMutation::RestoreSummary(Box::new(replica.summary.clone())));
                 push(ReplicaMutation::RestoreUnusedBlocks(Box::new(replica.unused_blocks.clone())));
-                push(ReplicaMutation::RestoreTablePatches(replica.table_patches.clone()));
             } else {
                 // The WAL holds the deletion, which already took effect on the files.
                 push(ReplicaMutation::MarkDamaged("its files were deleted".into()));
@@ -242,17 +239,13 @@ impl<D: Disk> Engine<D> {
 
     /// The next attempt also sweeps later generations, whose discards may free the missing space.
     fn abort_checkpoint(&mut self) {
-        if let Some(running) = self.checkpointer.running.take() {
-            running.sweep.restore_patches(&mut self.state);
-        }
-        self.checkpointer.is_table_synced = false;
+        self.checkpointer.running = None;
         self.checkpointer.retry_time = self.now + RETRY_DELAY;
         self.space.request_measurement();
     }
 
     fn release_generation(&mut self) {
         self.checkpointer.running = None;
-        self.checkpointer.is_table_synced = true;
         self.checkpointer.damage.clear();
         let Some(closed) = self.checkpointer.closed.pop_front() else { return };
         self.wal.release(self.wal.get_point(closed.end_sequence, closed.end_position));

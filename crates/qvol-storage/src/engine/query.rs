@@ -15,7 +15,6 @@ use crate::{
     replica::MissingPage,
     scan::{self, Piece},
     table::{EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, get_page_bit, get_pages},
-    table_patch::apply_patch,
 };
 
 const MAX_QUERY_COUNT: usize = 16_384;
@@ -248,12 +247,6 @@ impl<D: Disk> Engine<D> {
             if !is_intact && extent.salvaged_pages & get_page_bit(page) == 0 {
                 let reason = format!("page {page} of {} is unreadable", FileId::Table(id));
                 self.handle_replica_failure(id, DiskError::Failed(reason));
-            }
-            let replica = self.state.replicas.get(&id);
-            if let Some(entries) =
-                replica.and_then(|replica| replica.table_patches.get(&(page / EXTENT_PAGES)))
-            {
-                apply_patch(entries, page, TablePage::view_mut(&mut buffer));
             }
             verified_pages.push((page, buffer));
         }

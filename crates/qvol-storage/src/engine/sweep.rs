@@ -15,14 +15,13 @@ use slab::Slab;
 use super::{
     Engine, Purpose,
     sparse::list_sparse_ranges,
-    sweep_plan::{ExtentPlan, find_next_block, get_swept_overlay},
+    sweep_plan::{ExtentPlan, get_swept_overlay},
 };
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Side,
     replica::Generation,
     state::State,
     table::{EXTENT_BLOCKS, ExtentSummary},
-    table_patch::PatchEntry,
 };
 
 /// WAL writes and guest reads queue behind the sweep's requests in the device, so the sweep keeps
@@ -86,8 +85,6 @@ pub struct Sweep {
     queue: VecDeque<(SweepIo, Request)>,
     in_flight_count: usize,
     unsynced_files: BTreeSet<FileId>,
-    /// The table patches whose pages this sweep has written, by replica and extent.
-    written_patches: Vec<(ReplicaId, u64, Vec<PatchEntry>)>,
     change_count: usize,
     unswept_count: usize,
     is_finished: bool,
@@ -114,7 +111,6 @@ impl Sweep {
             queue: VecDeque::new(),
             in_flight_count: 0,
             unsynced_files: BTreeSet::new(),
-            written_patches: Vec::new(),
             change_count,
             unswept_count: change_count,
             is_finished: false,
@@ -131,15 +127,6 @@ impl Sweep {
             && self.cursors.is_empty()
             && self.allocating_cursors.is_empty()
             && self.jobs.is_empty()
-    }
-
-    /// Makes the next sweep write the patched pages again, which may not have been synced.
-    pub fn restore_patches(self, state: &mut State) {
-        for (id, extent, entries) in self.written_patches {
-            if let Some(replica) = state.replicas.get_mut(&id) {
-                replica.table_patches.insert(extent, entries);
-            }
-        }
     }
 
     /// Queues a request of the job at `job_key`.
@@ -254,7 +241,8 @@ impl<D: Disk> Engine<D> {
     fn advance_cursor(&mut self, mut cursor: Cursor) {
         let must_wait = self.must_wait_for_punches(cursor.replica);
         let Some(replica) = self.state.replicas.get_mut(&cursor.replica) else { return };
-        let Some(block) = find_next_block(replica, cursor.next_block) else { return };
+        let overlay = get_swept_overlay(replica);
+        let Some(block) = overlay.find_first_block(cursor.next_block..u64::MAX) else { return };
         let sweep = &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep;
         let is_allocated = block < cursor.allocated_end_block;
         if must_wait || (!is_allocated && sweep.allocating_cursors.len() >= MAX_ALLOCATION_COUNT) {
@@ -285,12 +273,7 @@ impl<D: Disk> Engine<D> {
     fn start_job(&mut self, id: ReplicaId, block: u64) {
         let replica = &self.state.replicas[&id];
         let overlay = get_swept_overlay(replica);
-        let plan = ExtentPlan::new(
-            replica,
-            block / EXTENT_BLOCKS,
-            self.wal.get_durable_position(),
-            self.checkpointer.is_table_synced,
-        );
+        let plan = ExtentPlan::new(replica, block / EXTENT_BLOCKS, self.wal.get_durable_position());
         let blocks = plan.get_blocks();
         let zeroes = overlay.zeroes.overlapping(&blocks);
         let change_count = overlay.blocks.range(blocks.clone()).count()
@@ -382,7 +365,7 @@ impl<D: Disk> Engine<D> {
     /// Publishes the job's pages and summary.
     fn finish_job(&mut self, job_key: usize) {
         let write_stamp = self.checkpointer.sweep_count;
-        let sweep = &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep;
+        let sweep = self.get_sweep();
         sweep.credit_changes(job_key, usize::MAX);
         let job = sweep.jobs.remove(job_key);
         let Some(replica) = self.state.replicas.get_mut(&job.replica) else { return };
@@ -392,11 +375,6 @@ impl<D: Disk> Engine<D> {
             summary.zeroed_pages.extend(plan.zeroed_pages);
             for (has_file, uses) in summary.has_block_file.iter_mut().zip(plan.uses_side) {
                 *has_file |= uses;
-            }
-            if let Some(entries) = plan.patch {
-                replica.table_patches.entry(plan.index).or_default().extend(entries);
-            } else if let Some(entries) = replica.table_patches.remove(&plan.index) {
-                sweep.written_patches.push((job.replica, plan.index, entries));
             }
             for (page, bytes) in job.written_pages {
                 self.table_cache.insert((job.replica, page), (), &bytes);
@@ -412,9 +390,6 @@ impl Job {
     fn list_table_writes(&mut self) -> Vec<Request> {
         let pages = mem::take(&mut self.pages).into_iter();
         self.written_pages = pages.map(|(page, buffer)| (page, buffer.freeze())).collect();
-        if self.plan.patch.is_some() {
-            return Vec::new();
-        }
         (self.written_pages.chunk_by(|left, right| left.0 + 1 == right.0))
             .map(|run| Request::Write {
                 file: FileId::Table(self.replica),

@@ -13,16 +13,11 @@ use crate::{
     table::{
         EXTENT_BLOCKS, EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, get_page_bit, get_pages,
     },
-    table_patch::PatchEntry,
 };
 
 /// Bounds `Summary::zeroed_pages`. Beyond it, discards smaller than an extent go into table pages.
 const MAX_ZEROED_RANGE_COUNT: usize = 8192;
 const DENSE_PAGE_COUNT: u32 = 16;
-/// An extent's table patch holds up to this many times the entries of one sweep, and up to
-/// [`MAX_PATCH_LENGTH`], at which the two checkpoints take half the bytes of its pages.
-const MAX_PATCH_SWEEP_COUNT: usize = 4;
-const MAX_PATCH_LENGTH: usize = 4096;
 const MAX_WRITE_BLOCKS: usize = 256;
 
 /// The state of an extent after the sweep of the replica's first overlay.
@@ -35,19 +30,12 @@ pub struct ExtentPlan {
     changed_pages: u64,
     /// By side: whether the plan puts a block there.
     pub uses_side: [bool; 2],
-    /// Entries to add to the extent's table patch. If absent, the changed pages have to be written.
-    pub patch: Option<Vec<PatchEntry>>,
     /// Of the WAL, when the plan was made.
     durable_position: WalPosition,
 }
 
 impl ExtentPlan {
-    pub fn new(
-        replica: &Replica,
-        index: u64,
-        durable_position: WalPosition,
-        may_patch: bool,
-    ) -> Self {
+    pub fn new(replica: &Replica, index: u64, durable_position: WalPosition) -> Self {
         let overlay = get_swept_overlay(replica);
         let summary = replica.summary.extents.get(&index).cloned().unwrap_or_default();
         let mut plan = Self {
@@ -56,21 +44,11 @@ impl ExtentPlan {
             zeroed_pages: Vec::new(),
             changed_pages: 0,
             uses_side: [false; 2],
-            patch: None,
             durable_position,
         };
         let blocks = plan.get_blocks();
-        let mut block_count = 0;
         for (block, _) in overlay.blocks.range(blocks.clone()) {
             plan.changed_pages |= get_page_bit(block / PAGE_BLOCKS);
-            block_count += 1;
-        }
-        let old_patch = replica.table_patches.get(&index).map_or(&[][..], Vec::as_slice);
-        let is_worth_patching = plan.changed_pages.count_ones() >= DENSE_PAGE_COUNT
-            && old_patch.len() + block_count
-                <= MAX_PATCH_LENGTH.min(MAX_PATCH_SWEEP_COUNT * block_count);
-        for entry in old_patch {
-            plan.changed_pages |= get_page_bit(entry.block / PAGE_BLOCKS);
         }
         for (reserved, _) in list_overlaps(&overlay.reservations, blocks.clone()) {
             get_pages(&reserved).for_each(|page| plan.changed_pages |= get_page_bit(page));
@@ -95,10 +73,6 @@ impl ExtentPlan {
         // One write of the extent's whole table is cheaper than many writes of parts of it.
         if plan.zeroed_pages.is_empty() && plan.changed_pages.count_ones() >= DENSE_PAGE_COUNT {
             plan.changed_pages |= plan.summary.stored_pages;
-        }
-        let intact_pages = plan.summary.stored_pages & !plan.summary.salvaged_pages;
-        if may_patch && is_worth_patching && plan.changed_pages & !intact_pages == 0 {
-            plan.patch = Some(Vec::with_capacity(block_count));
         }
         plan
     }
@@ -185,7 +159,6 @@ impl ExtentPlan {
         *count = count.saturating_sub(old_block.get_side().is_some().into());
         let Content::Data { checksum, side: bypass_side, bytes } = &block.content else {
             page.set_block(index, block);
-            self.patch = None;
             return None;
         };
         *count += 1;
@@ -197,16 +170,10 @@ impl ExtentPlan {
         let content = Content::Data { checksum: *checksum, side: Some(side), bytes: Bytes::new() };
         page.set_block(index, &Block::new(block.version, content));
         let is_written = bypass_side.is_some() && (bytes.is_empty() || !replica.has_failed_bypass);
-        let is_in_place = old_block.get_side() == Some(side);
-        match &mut self.patch {
-            Some(patch) if is_in_place => {
-                patch.push(PatchEntry { block: index, version: block.version, checksum: *checksum })
-            }
-            _ => self.patch = None,
-        }
         // The table still gets the new checksum, so if the WAL loses the later write to bit rot,
-        // the block is corrupt and not silently old. Only a write in place never creates its file.
-        let is_obsolete = is_in_place && self.is_overwritten(replica, index, block.version);
+        // the block is corrupt and not silently old. Its file exists if it is already on `side`.
+        let is_obsolete = old_block.get_side() == Some(side)
+            && self.is_overwritten(replica, index, block.version);
         (!is_written && !is_obsolete).then_some((side, bytes))
     }
 
@@ -267,14 +234,6 @@ impl ExtentPlan {
         summary.data_block_count = (summary.data_block_count * summary.stored_pages.count_ones())
             .div_ceil(old_page_count.max(1));
     }
-}
-
-/// Returns a block of the first extent that the sweep has to visit, from `first_block` on, which
-/// starts an extent. Each sweep either extends or writes every table patch.
-pub fn find_next_block(replica: &Replica, first_block: u64) -> Option<u64> {
-    let patch = replica.table_patches.range(first_block / EXTENT_BLOCKS..).next();
-    let changed_block = get_swept_overlay(replica).find_first_block(first_block..u64::MAX);
-    changed_block.into_iter().chain(patch.map(|(extent, _)| extent * EXTENT_BLOCKS)).min()
 }
 
 pub fn get_swept_overlay(replica: &Replica) -> &Overlay {

@@ -93,3 +93,61 @@ Not kept:
 | A WAL of 512 MiB | Zipf: 1.06 device writes per write instead of 1.18, but 484 MiB of memory instead of 261, and no higher rate (50k in one run) |
 | tcmalloc | The allocator's share of the profile fell from 10% to about 3%, but its one zipf run (55k, 41 µs) was worse than its neighbours' |
 | A queue of 256 | Uniform p99 35 ms instead of 23, at the same rate |
+
+## Fewer disk requests for each write
+
+The same load on 8 filled volumes of 1 GiB. Runs are 3 to 5 s after 2 or 3 s of warm-up, and variants alternate. Disk
+writes are from `/sys/block`, and include flushes. A random write costs this disk about 13 µs plus 0.65 µs for each
+KiB (fio, 4 to 128 KiB), and it serves one request at a time. By that model both loads keep it fully busy: a uniform
+write takes 3.05 requests and 29 KiB, a zipf write 1.15 and 18 KiB, of which 11 to 12 are the three WALs.
+
+**Skipping overwritten blocks** (kept). A sweep runs while the next generation fills, so many of its hot blocks are
+already obsolete. It now skips those whose replacement is durable.
+
+| Zipf | Before | After |
+|---|---|---|
+| Writes a second | 45.1k, 39.6k, 38.6k, 40.0k | 49.9k, 44.6k, 44.3k, 42.8k |
+| Disk writes for each | 1.32 to 1.34 | 1.14 to 1.17 |
+
+Leaving the old table entry too would have been simpler, but bit rot in the WAL's last batch would then bring back an
+old version that the replica's progress denies. With the new checksum in the table, the block is corrupt instead. Without
+the check that the replacement is durable, the random crash test fails.
+
+**Table entries in the checkpoint** (commit `5f8b3b0`, reverted, never crash-tested). Each sweep rewrites all 32 MiB of
+table. Writing it three times cost 12% of either rate, so not writing it promised 6%. Dense overwrites went into a list in
+the checkpoint, and the pages were written every fifth sweep. The bytes fell as planned, from 28.7 to 25.5 KiB for a
+uniform write and from 18.1 to 15.6 for a zipf write. The rates did not show it:
+
+| Writes a second | Table in every sweep | Entries in the checkpoint |
+|---|---|---|
+| Uniform, mean of 8 runs | 23.0k (19.7k to 26.1k) | 23.3k (20.5k to 28.0k) |
+| Zipf | 45.8k, 43.4k, 61.5k | 47.6k, 48.8k, 51.3k |
+
+That does not pay for a second home of table entries in the format. It could not help a host whose writes spread over
+terabytes either, because few of them share a page.
+
+Two runs each changed nothing beyond the noise: a generation of 0.43 of the WAL, a sweep depth of up to 192, pressure
+that starts later, a shorter pacing time, and overlapping batches only from 256 KiB. A depth of up to 48 lost 5%.
+
+## One volume at depth 16
+
+The guess was that the sweep's requests delay the WAL's, so that better timing would reach 16,000 writes a second.
+Each variant ran on one volume of 1 GiB beside seven quiet ones. The sweep after the restart falls into some runs.
+
+| Variant | Writes a second | p99, ms |
+|---|---|---|
+| **A sweep depth from 8** | 12.1k, 10.5k, 10.1k, 10.8k, 11.2k | 2.9 to 3.7 |
+| From 3 / from 16 | 11.0k / 11.0k | 3.0 / 3.9 |
+| From 24 / from 48 | 10.7k, 11.2k / 11.3k, 10.7k | 4.3 to 4.9 / 6.1 to 6.5 |
+| One sweep request for each logged block, sent with the batch / when it is durable | 10.2k / 11.7k | 3.0 / 2.5 |
+| One batch at a time / up to four of any size | 11.9k / 12.3k | 3.2 / 2.8 |
+| The third copy in batches of 256 KiB / 1 MB | 10.1k, 9.9k / 12.1k, 11.4k | 4.0 to 4.7 / 3.3 to 3.7 |
+
+Timing only moves the wait between the median and the tail, because the disk is nearly full. At 6,000 writes a second
+a deeper sweep saved no CPU either (225 to 243 µs against 232), and tripled p99.
+
+fio shows the limit without qvol. 16,000 writes a second are at best three streams of 1,000 durable 68 KiB appends, beside
+three of 13,900 random 4 KiB writes. Under that load an append takes 0.68 to 1.23 ms (nine runs, at depths of 8, 16 and 32;
+median 0.95), against 0.32 to 0.48 alone. Sixteen writes at that rate have 1 ms, of which the client and the peer link need
+0.23. So three replicas that apply in place on this one disk end near 13,500 a second, with perfect batches. The 18,000
+measured on 128 MiB, where the sweep has little to do, is the figure to expect from a disk that is not the limit.

@@ -23,10 +23,9 @@ fn select_hosts(catalog: &CatalogSnapshot, selection: &HostSelection) -> ApiResu
     let named_nodes = selection.nodes.iter().map(|name| find_host(catalog, name));
     let mut nodes = named_nodes.collect::<ApiResult<BTreeSet<NodeId>>>()?;
     if let Some(rack) = &selection.rack {
-        qvol_core::validate_name(rack).map_err(ApiError::invalid)?;
         let mut hosts = catalog.hosts.iter().filter(|(_, host)| host.rack == *rack).peekable();
-        if hosts.peek().is_none() {
-            return Err(ApiError::not_found(format!("no rack {rack:?}; see `qvol host list`")));
+        if rack.is_empty() || hosts.peek().is_none() {
+            return Err(ApiError::not_found(format!("no rack {rack:.80?}; see `qvol host list`")));
         }
         nodes.extend(hosts.map(|(node, _)| *node));
     }

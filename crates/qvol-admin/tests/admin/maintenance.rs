@@ -62,3 +62,17 @@ fn resync_limits_keep_unset_values_and_report_unreachable_hosts() {
     let expected = [(get_node_id(0), HostCall::SetResyncLimits(Some(limits)))];
     assert_eq!(server.lock_fleet().list_changes(), expected);
 }
+
+#[test]
+fn any_rack_label_that_the_config_allows_selects_its_hosts() {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("vm", [0, 1, 2]);
+    for (index, rack) in ["hall 2/row 1", "hall 2/row 1", "", ""].into_iter().enumerate() {
+        fleet.get_host(index).host.rack = rack.into();
+    }
+    let server = TestServer::start(fleet);
+
+    assert_eq!(list_blockers(&server, &[], Some("hall 2/row 1")), ["vm"]);
+    let no_label = HostSelection { nodes: Vec::new(), rack: Some(String::new()) };
+    assert_eq!(server.client.check_stop(&no_label).unwrap_err().kind, ErrorKind::NotFound);
+}

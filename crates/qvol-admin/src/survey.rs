@@ -56,23 +56,23 @@ impl Survey {
         volumes.sort_by_key(|volume| {
             (Some(volume.location.volume) != current_id, volume.report.state)
         });
-        volumes.into_iter().next().ok_or_else(|| {
-            match self.catalog.hosts.len().saturating_sub(self.answers.len()) {
-                0 if self.answers.len() < qvol_core::REPLICA_COUNT => {
-                    ApiError::unavailable(format!(
-                        "cannot determine whether volume {name:?} exists: this node knows only {} \
-                     hosts; see `qvol host list`, and retry",
-                        self.answers.len()
-                    ))
-                }
-                0 => ApiError::volume_not_found(name),
-                count => ApiError::unavailable(format!(
-                    "cannot determine whether volume {name:?} exists: {count} of {} hosts did not \
-                     answer; see `qvol status`, and retry",
-                    self.catalog.hosts.len()
-                )),
-            }
-        })
+        volumes.into_iter().next().ok_or_else(|| self.build_lookup_error(name))
+    }
+
+    /// A name is unknown only if every host has answered, and they are enough to hold a volume.
+    fn build_lookup_error(&self, name: &str) -> ApiError {
+        let (host_count, answer_count) = (self.catalog.hosts.len(), self.answers.len());
+        let cause = if answer_count < host_count {
+            let missing_count = host_count - answer_count;
+            format!("{missing_count} of {host_count} hosts did not answer; see `qvol status`")
+        } else if answer_count < qvol_core::REPLICA_COUNT {
+            format!("this node knows only {answer_count} hosts; see `qvol host list`")
+        } else {
+            return ApiError::volume_not_found(name);
+        };
+        ApiError::unavailable(format!(
+            "cannot determine whether volume {name:?} exists: {cause}, and retry"
+        ))
     }
 
     fn merge_volumes(&self, is_selected: impl Fn(&str) -> bool) -> Vec<SurveyedVolume> {

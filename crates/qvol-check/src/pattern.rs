@@ -3,7 +3,7 @@
 const INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The SplitMix64 finalizer.
-pub(crate) fn mix(mut word: u64) -> u64 {
+pub(crate) fn mix_bits(mut word: u64) -> u64 {
     word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     word ^ (word >> 31)
@@ -17,13 +17,13 @@ pub(crate) struct Pattern {
 
 impl Pattern {
     pub fn new(run_id: u64, volume: usize) -> Self {
-        Self { key: mix(run_id ^ mix(volume as u64 + 1)) }
+        Self { key: mix_bits(run_id ^ mix_bits(volume as u64 + 1)) }
     }
 
     /// The first word is the masked `value`. The others are pseudorandom.
     fn generate_words(self, offset: u64, value: u64) -> impl FnMut() -> [u8; 8] {
-        let mask = mix(self.key ^ offset);
-        let (mut word, mut state) = (mask ^ value, mask ^ mix(value));
+        let mask = mix_bits(self.key ^ offset);
+        let (mut word, mut state) = (mask ^ value, mask ^ mix_bits(value));
         move || {
             state = state.wrapping_add(INCREMENT);
             let next = (state ^ (state >> 32)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -41,7 +41,7 @@ impl Pattern {
     /// The value that `data` was filled with, or `None` if it is torn or foreign. Of data shorter
     /// than 8 bytes, only that many low bytes of the value are known; the others are 0.
     pub fn decode(self, offset: u64, data: &[u8]) -> Option<u64> {
-        let mask = mix(self.key ^ offset);
+        let mask = mix_bits(self.key ^ offset);
         let mut header = mask.to_le_bytes();
         let header_length = data.len().min(8);
         header[..header_length].copy_from_slice(&data[..header_length]);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_catalog::{records::*, *};
 
-use crate::{CONVERGENCE_TIME, cluster::*, seconds};
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
 
 #[track_caller]
 fn assert_error<T: std::fmt::Debug>(
@@ -29,9 +29,9 @@ fn create_in_a_new_cluster_waits_for_no_poll_or_report() {
     let mut cluster = Cluster::new(5);
     let start = cluster.now;
     let location = cluster.create(3, "disk", &[]).unwrap();
-    assert!(cluster.now - start < seconds(1) / 4, "{:?}", cluster.now - start);
+    assert!(cluster.now - start < from_secs(1) / 4, "{:?}", cluster.now - start);
     assert_eq!(location.nodes.len(), 3);
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     cluster.assert_converged();
 }
 
@@ -45,7 +45,7 @@ fn concurrent_creates_of_one_name_have_one_winner() {
     let (winners, losers): (Vec<_>, Vec<_>) = results.partition(Result::is_ok);
     assert_eq!(winners.len(), 1);
     losers.into_iter().for_each(|loser| assert_error(loser, IntentError::AlreadyExists, "disk"));
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     cluster.assert_converged();
 }
 
@@ -64,7 +64,7 @@ fn invalid_requests_are_refused_without_an_intent() {
         "unknown",
     );
     cluster.kill_host(2);
-    cluster.run_for(seconds(5));
+    cluster.run_for(from_secs(5));
     assert_error(cluster.create(0, "disk", &[]), IntentError::Refused, "2 of the 4 known hosts");
     assert_eq!(cluster.list_intents(), []);
 }
@@ -89,7 +89,7 @@ fn placement_spreads_over_racks_and_reachable_hosts() {
 #[test]
 fn store_failures_say_whether_the_intent_may_be_recorded() {
     let mut cluster = Cluster::new(3);
-    cluster.run_for(seconds(3));
+    cluster.run_for(from_secs(3));
     cluster.store_fault = StoreFault::Down;
     let start = cluster.now;
     assert_error(
@@ -97,11 +97,11 @@ fn store_failures_say_whether_the_intent_may_be_recorded() {
         IntentError::Unavailable,
         "store is unavailable",
     );
-    assert!(cluster.now - start < seconds(9));
+    assert!(cluster.now - start < from_secs(9));
     assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
 
     cluster.store_fault = StoreFault::None;
-    cluster.run_for(seconds(5));
+    cluster.run_for(from_secs(5));
     assert_eq!(cluster.get_health(1).state, StoreState::Available);
     let write_count = cluster.hosts[1].write_times.len();
     let token = cluster.start_create(1, "recorded", &[]);
@@ -111,9 +111,9 @@ fn store_failures_say_whether_the_intent_may_be_recorded() {
     cluster.store_fault = StoreFault::DownAfterWrite;
     let result = get_single_location(cluster.wait_for_result(token));
     assert_error(result, IntentError::UnknownOutcome, "may have been recorded");
-    cluster.run_for(seconds(300));
+    cluster.run_for(from_secs(300));
     cluster.store_fault = StoreFault::None;
-    cluster.run_for(seconds(40));
+    cluster.run_for(from_secs(40));
     assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), ["recorded"]);
     cluster.assert_converged();
 }
@@ -124,14 +124,14 @@ fn create_survives_the_death_of_its_node_and_the_reconciler_at_each_step() {
         [|cluster| !cluster.list_intents().is_empty(), is_placed];
     for has_reached_step in steps {
         let mut cluster = Cluster::new(6);
-        cluster.run_for(seconds(3));
+        cluster.run_for(from_secs(3));
         let leader = cluster.get_leader();
         let others: Vec<_> = (0..6).filter(|index| *index != leader).collect();
         cluster.start_create(others[0], "disk", &others[1..4]);
         cluster.wait_until("the step is reached", has_reached_step);
         cluster.kill_host(others[0]);
         cluster.kill_host(leader);
-        cluster.run_for(seconds(45));
+        cluster.run_for(from_secs(45));
         assert!(cluster.list_volumes().contains_key("disk"));
         cluster.assert_converged();
     }
@@ -167,9 +167,9 @@ fn resize_grows_and_waits_for_a_majority() {
         panic!("expected a list of intents");
     };
     assert_eq!((intents.len(), intents[0].kind), (1, IntentKind::Resize));
-    cluster.run_for(seconds(200));
+    cluster.run_for(from_secs(200));
     (1..3).for_each(|index| cluster.start_host(index));
-    cluster.run_for(seconds(40));
+    cluster.run_for(from_secs(40));
     assert_eq!(cluster.list_volumes()["disk"].size_bytes, 3 * SIZE_BYTES);
     cluster.assert_converged();
 }
@@ -188,7 +188,7 @@ fn refused_delete_never_fires_later() {
     assert_ne!(cluster.create(3, "disk", &[]).unwrap().volume, first.volume);
     cluster.attach_volume(1, "disk");
     cluster.delete(0, "disk", true).unwrap();
-    cluster.run_for(seconds(30));
+    cluster.run_for(from_secs(30));
     assert!(cluster.list_volumes().is_empty());
     cluster.assert_converged();
 }
@@ -211,12 +211,12 @@ fn delete_without_a_majority_needs_force_and_then_waits() {
 fn forced_delete_frees_the_name_of_a_volume_whose_disks_were_all_wiped() {
     let mut cluster = Cluster::new(4);
     cluster.create(0, "disk", &[1, 2, 3]).unwrap();
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     (1..4).for_each(|index| cluster.wipe_host(index));
     (1..4).for_each(|index| cluster.start_host(index));
     cluster.delete(0, "disk", true).unwrap();
     cluster.create(0, "disk", &[]).unwrap();
-    cluster.run_for(seconds(30));
+    cluster.run_for(from_secs(30));
     cluster.assert_converged();
 }
 
@@ -236,7 +236,7 @@ fn drain_empties_a_host_a_few_volumes_at_a_time() {
     assert!((1..=4).contains(&max_move_count), "{max_move_count}");
     assert_eq!(cluster.get_host_status(2).replicas, []);
     assert_error(cluster.create(0, "disk", &[2]), IntentError::Refused, "host2 is draining");
-    cluster.run_for(seconds(30));
+    cluster.run_for(from_secs(30));
     cluster.assert_converged();
 
     cluster.execute(0, Operation::CancelDrain("host2".into())).unwrap();

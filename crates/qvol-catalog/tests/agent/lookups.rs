@@ -3,7 +3,7 @@
 use qvol_catalog::MemoryStore;
 use qvol_core::{Call, CallError, CallResult, Reply};
 
-use crate::{cluster::*, seconds};
+use crate::{cluster::*, from_secs};
 
 fn find_volume(cluster: &mut Cluster, index: usize, name: &str) -> CallResult {
     cluster.call(index, Call::FindVolume(name.into()))
@@ -19,7 +19,7 @@ fn assert_undetermined(result: CallResult) {
 fn build_cluster_with_outdated_host() -> Cluster {
     let mut cluster = Cluster::new(6);
     cluster.create(0, "other", &[0, 1, 2]).unwrap();
-    cluster.run_for(seconds(5));
+    cluster.run_for(from_secs(5));
     cluster.kill_host(5);
     cluster.create(0, "disk", &[0, 1, 2]).unwrap();
     cluster
@@ -39,7 +39,7 @@ fn unknown_name_is_refused_within_a_second_by_all_hosts_or_by_the_store() {
         dead_hosts.iter().for_each(|index| cluster.kill_host(*index));
         let start = cluster.now;
         assert_eq!(find_volume(&mut cluster, 5, "typo"), Err(CallError::NotFound));
-        assert!(cluster.now - start < seconds(1), "dead hosts {dead_hosts:?}");
+        assert!(cluster.now - start < from_secs(1), "dead hosts {dead_hosts:?}");
     }
 }
 
@@ -58,7 +58,7 @@ fn assert_found_once_hosts_return(mut cluster: Cluster) {
     (0..3).for_each(|index| cluster.kill_host(index));
     cluster.start_host(5);
     let lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
-    cluster.run_for(seconds(20));
+    cluster.run_for(from_secs(20));
     (0..3).for_each(|index| cluster.start_host(index));
     assert!(matches!(cluster.wait_for_call(lookup), Ok(Reply::Location(_))));
 }
@@ -84,12 +84,12 @@ fn lookup_waits_for_hosts_that_answer_late() {
 fn answers_from_before_a_create_do_not_refuse_a_later_lookup() {
     let mut cluster = Cluster::new(6);
     cluster.create(0, "other", &[]).unwrap();
-    cluster.run_for(seconds(5));
+    cluster.run_for(from_secs(5));
     // Host 5 hears nothing from the store, and all hosts but 4 deny the name.
-    cluster.reply_delays.insert(5, seconds(600));
+    cluster.reply_delays.insert(5, from_secs(600));
     cluster.kill_host(4);
     let early_lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
-    cluster.run_for(seconds(1));
+    cluster.run_for(from_secs(1));
     cluster.create(0, "disk", &[0, 1, 2]).unwrap();
     let late_lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
     cluster.start_host(4);

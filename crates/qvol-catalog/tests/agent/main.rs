@@ -12,6 +12,6 @@ use std::time::Duration;
 /// Covers an election, a report, a repair and the retention of cached names.
 const CONVERGENCE_TIME: Duration = Duration::from_secs(100);
 
-const fn seconds(count: u64) -> Duration {
+const fn from_secs(count: u64) -> Duration {
     Duration::from_secs(count)
 }

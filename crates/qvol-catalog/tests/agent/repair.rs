@@ -3,7 +3,7 @@
 use qvol_catalog::{records::*, *};
 use qvol_core::{Call, CallError, HostCall, Member, Reply, VolumeCall, VolumeConfig, VolumeId};
 
-use crate::{CONVERGENCE_TIME, cluster::*, seconds};
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
 
 fn assert_exists(result: Result<qvol_core::VolumeLocation, IntentError>) {
     assert!(matches!(result, Err(IntentError::AlreadyExists(_))), "{result:?}");
@@ -21,7 +21,7 @@ fn advance_revision(store: &mut MemoryStore) {
 fn wiped_store_is_repaired_and_never_empties_a_cache() {
     let mut cluster = Cluster::new(5);
     cluster.create_many(20);
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     let expected = cluster.get_catalog(0).volumes;
     cluster.store = MemoryStore::default();
     assert_exists(cluster.create(4, "volume7", &[]));
@@ -42,7 +42,7 @@ fn restored_store_undoes_nothing_even_if_no_node_saw_the_restore() {
         for name in ["deleted", "recreated", "resized"] {
             cluster.create(0, name, &[]).unwrap();
         }
-        cluster.run_for(seconds(15));
+        cluster.run_for(from_secs(15));
         let backup = cluster.store.clone();
         cluster.delete(1, "deleted", false).unwrap();
         cluster.delete(1, "recreated", false).unwrap();
@@ -56,7 +56,7 @@ fn restored_store_undoes_nothing_even_if_no_node_saw_the_restore() {
             .unwrap();
         let call = VolumeCall::Move { from: get_node_id(0), to: Some(get_node_id(4)) };
         cluster.call(1, Call::Volume(moved, call)).unwrap();
-        cluster.run_for(seconds(30));
+        cluster.run_for(from_secs(30));
         let expected = cluster.list_volumes();
         assert!(expected["moved"].nodes.contains(&get_node_id(4)));
 
@@ -64,7 +64,7 @@ fn restored_store_undoes_nothing_even_if_no_node_saw_the_restore() {
         cluster.store = backup;
         (0..5).for_each(|index| cluster.start_host(index));
         assert_exists(cluster.create(2, "added", &[]));
-        cluster.run_for(seconds(30));
+        cluster.run_for(from_secs(30));
         let volumes = cluster.list_volumes();
         assert!(volumes.keys().eq(expected.keys()));
         assert!(volumes.values().zip(expected.values()).all(|(new, old)| new.is_equivalent(old)));
@@ -87,7 +87,7 @@ fn restored_create_intent_makes_no_second_volume() {
         if is_deleted {
             cluster.delete(0, "disk", false).unwrap();
         }
-        cluster.run_for(seconds(15));
+        cluster.run_for(from_secs(15));
         let expected = cluster.list_held_volumes();
         cluster.store = backup;
         cluster.run_for(CONVERGENCE_TIME);
@@ -99,11 +99,11 @@ fn restored_create_intent_makes_no_second_volume() {
 #[test]
 fn placement_that_the_store_forgets_during_activation_keeps_its_name() {
     let mut cluster = Cluster::new(6);
-    cluster.run_for(seconds(3));
+    cluster.run_for(from_secs(3));
     let token = cluster.start_create(0, "disk", &[0, 1, 2]);
     cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
-    cluster.run_for(seconds(1) / 1000);
-    cluster.reply_delays.insert(0, seconds(2));
+    cluster.run_for(from_secs(1) / 1000);
+    cluster.reply_delays.insert(0, from_secs(2));
     cluster.wait_until("the volume is placed", |cluster| {
         matches!(cluster.list_intents()[0].action, Action::Create { placement: Some(_), .. })
     });
@@ -111,7 +111,7 @@ fn placement_that_the_store_forgets_during_activation_keeps_its_name() {
     assert_exists(cluster.create(5, "disk", &[3, 4, 5]));
     cluster.reply_delays.clear();
     cluster.wait_for_result(token).unwrap();
-    cluster.run_for(seconds(30));
+    cluster.run_for(from_secs(30));
     cluster.assert_converged();
 }
 
@@ -120,12 +120,12 @@ fn placement_that_the_store_forgets_during_activation_keeps_its_name() {
 fn unnoticed_restore_during_activation_makes_no_second_volume() {
     for delay_millis in [0, 50, 200, 1000, 2500] {
         let mut cluster = Cluster::new(6);
-        cluster.run_for(seconds(15));
+        cluster.run_for(from_secs(15));
         let backup = cluster.store.clone();
         let first = cluster.start_create(0, "disk", &[0, 1, 2]);
         cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
-        cluster.run_for(seconds(1) / 1000);
-        cluster.reply_delays.insert(0, seconds(delay_millis) / 1000);
+        cluster.run_for(from_secs(1) / 1000);
+        cluster.reply_delays.insert(0, from_secs(delay_millis) / 1000);
         cluster.wait_until("the volume is placed", |cluster| {
             matches!(cluster.list_intents()[0].action, Action::Create { placement: Some(_), .. })
         });
@@ -143,7 +143,7 @@ fn unnoticed_restore_during_activation_makes_no_second_volume() {
 #[test]
 fn restored_placement_is_not_activated_once_another_volume_has_its_name() {
     let mut cluster = Cluster::new(6);
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     cluster.start_create(0, "disk", &[0, 1, 2]);
     cluster.wait_until("the volume is placed", |cluster| {
         let is_placed =
@@ -163,7 +163,7 @@ fn restored_placement_is_not_activated_once_another_volume_has_its_name() {
 #[test]
 fn replicas_that_another_node_may_activate_are_not_discarded() {
     let mut cluster = Cluster::new(6);
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     let backup = cluster.store.clone();
     cluster.start_create(0, "disk", &[1, 2, 3]);
     cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
@@ -182,7 +182,7 @@ fn replicas_that_another_node_may_activate_are_not_discarded() {
     activate_replica(&mut cluster, &members[0]).unwrap();
     (cluster.store, cluster.store_fault) = (backup, StoreFault::RejectingWrites);
     advance_revision(&mut cluster.store);
-    cluster.run_for(seconds(5));
+    cluster.run_for(from_secs(5));
     activate_replica(&mut cluster, &members[1]).unwrap();
     cluster.store_fault = StoreFault::None;
     cluster.run_for(CONVERGENCE_TIME);
@@ -194,7 +194,7 @@ fn replicas_that_another_node_may_activate_are_not_discarded() {
 fn name_is_kept_while_all_its_hosts_are_down_throughout_a_repair() {
     let mut cluster = Cluster::new(6);
     cluster.create(0, "disk", &[3, 4, 5]).unwrap();
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     (3..6).for_each(|index| cluster.kill_host(index));
     cluster.store = MemoryStore::default();
     cluster.run_for(2 * CONVERGENCE_TIME);
@@ -218,14 +218,14 @@ fn handshake_refuses_a_name_that_two_volumes_have() {
     for node in (3..6).map(get_node_id) {
         cluster.call(0, Call::Host(node, HostCall::ActivateVolume(config.clone().into()))).unwrap();
     }
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     let find_volume = |cluster: &mut Cluster| cluster.call(3, Call::FindVolume("disk".into()));
     assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
     (0..3).for_each(|index| cluster.kill_host(index));
     assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
 
     (0..3).for_each(|index| cluster.start_host(index));
-    cluster.run_for(seconds(5));
+    cluster.run_for(from_secs(5));
     cluster.delete(0, "disk", false).unwrap();
     assert_eq!(find_volume(&mut cluster), Ok(Reply::Location((&config).into())));
     cluster.run_for(CONVERGENCE_TIME);
@@ -242,7 +242,7 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
     });
     let backup = cluster.store.clone();
     cluster.execute(0, Operation::CancelDrain("host2".into())).unwrap();
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     let replica_count = cluster.get_host_status(2).replicas.len();
     assert!(replica_count > 20);
     cluster.store = backup;
@@ -261,18 +261,18 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
 fn create_waits_for_the_repair_but_not_for_ever() {
     let mut cluster = Cluster::new(6);
     cluster.create(0, "disk", &[3, 4, 5]).unwrap();
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     (3..6).for_each(|index| cluster.kill_host(index));
     cluster.store = MemoryStore::default();
     let token = cluster.start_create(0, "disk", &[]);
-    cluster.run_for(seconds(20));
+    cluster.run_for(from_secs(20));
     assert!(cluster.get_health(0).is_repairing);
     cluster.start_host(3);
     assert_exists(get_single_location(cluster.wait_for_result(token)));
 
     cluster.kill_host(3);
     cluster.store = MemoryStore::default();
-    cluster.run_for(seconds(40));
+    cluster.run_for(from_secs(40));
     cluster.create(0, "other", &[]).unwrap();
     (3..6).for_each(|index| cluster.start_host(index));
     cluster.run_for(CONVERGENCE_TIME);
@@ -284,7 +284,7 @@ fn create_waits_for_the_repair_but_not_for_ever() {
 fn report_of_a_dead_host_does_not_revive_a_deleted_volume() {
     let mut cluster = Cluster::new(5);
     cluster.create(0, "disk", &[1, 2, 3]).unwrap();
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     cluster.kill_host(3);
     cluster.delete(0, "disk", false).unwrap();
     let leader = cluster.get_leader();
@@ -303,7 +303,7 @@ fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
     for name in ["deleted", "kept"] {
         cluster.create(0, name, &[1, 2, 3]).unwrap();
     }
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     cluster.kill_host(3);
     cluster.delete(0, "deleted", false).unwrap();
     // No host is left that has seen the deletion, and both volumes have one replica.
@@ -311,7 +311,7 @@ fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
         cluster.wipe_host(index);
     }
     (0..5).for_each(|index| cluster.start_host(index));
-    cluster.run_for(seconds(120));
+    cluster.run_for(from_secs(120));
     assert_eq!(Vec::from_iter(cluster.list_held_volumes().into_keys()), ["kept"]);
 }
 
@@ -319,7 +319,7 @@ fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
 fn catalog_follows_a_recovery() {
     let mut cluster = Cluster::new(5);
     let old = cluster.create(0, "disk", &[2, 3, 4]).unwrap();
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     (3..5).for_each(|index| cluster.kill_host(index));
     let replica = cluster.get_host_status(2).replicas[0].replica;
     let call = HostCall::RecoverReplica { replica, new_volume: VolumeId(7) };
@@ -348,19 +348,19 @@ fn store_of_a_later_format_is_left_alone() {
 #[test]
 fn node_that_alone_saw_a_lost_change_still_learns_what_reused_its_revision() {
     let mut cluster = Cluster::new(5);
-    cluster.run_for(seconds(3));
+    cluster.run_for(from_secs(3));
     let witness = (cluster.get_leader() + 1) % 5;
     let other = (witness + 1) % 5;
     let backup = cluster.store.clone();
     cluster.create(witness, "lost", &[]).unwrap();
-    cluster.reply_delays.insert(witness, seconds(5));
+    cluster.reply_delays.insert(witness, from_secs(5));
     cluster.store = backup;
     for name in ["first", "second"] {
         cluster.create(other, name, &[]).unwrap();
     }
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     cluster.reply_delays.clear();
-    cluster.run_for(seconds(30));
+    cluster.run_for(from_secs(30));
     assert_eq!(cluster.list_volumes().len(), 3);
     cluster.assert_converged();
 }

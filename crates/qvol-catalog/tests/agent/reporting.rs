@@ -3,20 +3,20 @@
 use qvol_catalog::{records::*, *};
 use qvol_core::{Call, VolumeCall};
 
-use crate::{cluster::*, seconds};
+use crate::{cluster::*, from_secs};
 
 #[test]
 fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
     let mut cluster = Cluster::new(8);
     cluster.create_many(20);
-    cluster.run_for(seconds(30));
+    cluster.run_for(from_secs(30));
     let leader = cluster.get_leader();
     cluster.hosts.iter_mut().for_each(|host| host.write_times.clear());
     cluster.listed_entry_count = 0;
     // Takeovers change stamps and nothing else.
     let bystander = (leader + 1) % 8;
     cluster.kill_host(bystander);
-    cluster.run_for(seconds(200));
+    cluster.run_for(from_secs(200));
     assert_eq!(cluster.get_leader(), leader);
     for (index, host) in cluster.hosts.iter().enumerate() {
         assert!(host.write_times.len() <= if index == leader { 20 } else { 0 }, "host {index}");
@@ -25,7 +25,7 @@ fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
     assert_eq!(cluster.store.execute(request), Err(StoreError::Compacted));
 
     cluster.create(leader, "disk", &[]).unwrap();
-    cluster.run_for(seconds(15));
+    cluster.run_for(from_secs(15));
     assert_eq!(cluster.listed_entry_count, 0);
     cluster.assert_converged();
 }
@@ -35,7 +35,7 @@ fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
     for fault in [StoreFault::Down, StoreFault::RejectingWrites] {
         let mut cluster = Cluster::with_options(30, 5, 0);
         let locations = cluster.create_many(100);
-        cluster.run_for(seconds(15));
+        cluster.run_for(from_secs(15));
         cluster.store_fault = fault;
         (0..30).for_each(|index| cluster.kill_host(index));
         (0..30).for_each(|index| cluster.start_host(index));
@@ -43,11 +43,11 @@ fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
             let call = VolumeCall::Move { from: location.nodes[0], to: None };
             cluster.call(0, Call::Volume(location, call)).unwrap();
         }
-        cluster.run_for(seconds(60));
+        cluster.run_for(from_secs(60));
         assert!((0..30).all(|index| cluster.get_health(index).is_unavailable()));
         cluster.store_fault = StoreFault::None;
         cluster.hosts.iter_mut().for_each(|host| host.write_times.clear());
-        cluster.run_for(seconds(30));
+        cluster.run_for(from_secs(30));
         let leader = cluster.get_leader();
         for (index, host) in cluster.hosts.iter().enumerate() {
             // The reconciler also rewrites the 100 volume records, in merged transactions.
@@ -64,10 +64,10 @@ fn reconciler_works_in_a_store_that_refuses_compaction() {
     let mut cluster = Cluster::new(5);
     cluster.store_fault = StoreFault::RefusingCompaction;
     let location = cluster.create(0, "disk", &[]).unwrap();
-    cluster.run_for(seconds(90));
+    cluster.run_for(from_secs(90));
     let call = VolumeCall::Move { from: location.nodes[0], to: None };
     cluster.call(0, Call::Volume(location, call)).unwrap();
-    cluster.run_for(seconds(45));
+    cluster.run_for(from_secs(45));
     cluster.assert_converged();
     assert!((0..5).all(|index| !cluster.get_health(index).is_unavailable()));
 }
@@ -77,11 +77,11 @@ fn reconciler_works_in_a_store_that_refuses_compaction() {
 fn status_that_changes_unnoticed_is_written_again() {
     let mut cluster = Cluster::new(5);
     cluster.create_many(5);
-    cluster.run_for(seconds(45));
+    cluster.run_for(from_secs(45));
     let writes = cluster.store.list_values(STATUS_PREFIX).map(|(key, _)| (key.to_owned(), None));
     let transaction = Transaction { guards: Vec::new(), writes: writes.collect() };
     cluster.store.execute(StoreRequest::Commit(transaction)).unwrap();
-    cluster.run_for(seconds(70));
+    cluster.run_for(from_secs(70));
     assert_eq!(cluster.store.list_values(STATUS_PREFIX).count(), 5);
     cluster.assert_converged();
 }

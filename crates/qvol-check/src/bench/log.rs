@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::model::{Layout, Update, VolumeModel};
 use crate::{
     NbdUri,
-    pattern::{Pattern, mix},
+    pattern::{Pattern, mix_bits},
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -51,7 +51,7 @@ impl Run {
 }
 
 fn compute_checksum(words: [u64; 3]) -> u64 {
-    words.into_iter().fold(1, |checksum, word| mix(checksum ^ word))
+    words.into_iter().fold(1, |checksum, word| mix_bits(checksum ^ word))
 }
 
 pub(super) fn encode_update(volume: usize, update: Update, batch: &mut Vec<u8>) {

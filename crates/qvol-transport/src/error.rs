@@ -13,6 +13,8 @@ pub enum ConnectionError {
     Closed,
     #[error("the peer replaced the connection; it restarted, or two processes share its id")]
     Replaced,
+    #[error("the connection is silent, and one that the same side dialed is dead")]
+    Silent,
     #[error("no handshake within {0:?}")]
     HandshakeTimeout(Duration),
     #[error("too many handshakes are pending, and this was the oldest")]
@@ -36,6 +38,14 @@ pub enum ConnectionError {
 impl ConnectionError {
     /// Whether this is an ordinary result of a host or network failure, not a misconfiguration.
     pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Io(_) | Self::Closed | Self::HandshakeTimeout(_) | Self::Evicted)
+        matches!(
+            self,
+            Self::Io(_) | Self::Closed | Self::Silent | Self::HandshakeTimeout(_) | Self::Evicted
+        )
+    }
+
+    /// Whether the peer's kernel stopped acknowledging.
+    pub fn is_timeout(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::TimedOut)
     }
 }

@@ -106,6 +106,11 @@ impl Stream {
         self.session.is_none()
     }
 
+    /// Whether the socket has not taken the first flight yet, as until TCP has connected.
+    pub fn is_connecting(&self) -> bool {
+        self.is_handshaking() && self.is_blocked()
+    }
+
     pub fn is_blocked(&self) -> bool {
         !self.unsent.is_empty()
     }

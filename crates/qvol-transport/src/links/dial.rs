@@ -74,6 +74,7 @@ impl Links {
             Poll::Ready(Some(index)) => {
                 link.dialed = Some(index);
                 self.connections[index].link = Some(key);
+                self.schedule_sweep(self.now + one_way::DIAL_BACK_INTERVAL);
             }
             Poll::Ready(None) => self.report_link_down(key, true),
             Poll::Pending => {}

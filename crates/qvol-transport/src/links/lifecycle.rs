@@ -51,6 +51,7 @@ impl Links {
             identity: None,
             state: ConnectionState::Opening,
             deadline: self.now + HANDSHAKE_TIMEOUT,
+            received_at: self.now,
             is_readable: false,
             is_writable: false,
         }))
@@ -134,6 +135,9 @@ impl Links {
             self.write_hello(index, key.channel)?;
         }
         self.close_replaced_connections(key, hello.incarnation, is_dialed);
+        if !is_dialed {
+            self.close_abandoned_connection(key, true);
+        }
 
         let connection = &mut self.connections[index];
         connection.link = Some(key);
@@ -187,6 +191,10 @@ impl Links {
         }
         if let Some(key) = connection.link {
             self.detach_connection(index, key, error.is_some());
+            if connection.is_established() && error.as_ref().is_some_and(|error| error.is_timeout())
+            {
+                self.close_silent_connections(key.peer, connection.is_dialed);
+            }
         }
         if let Some(error) = error {
             let address = connection.address;
@@ -221,15 +229,10 @@ impl Links {
         if !has_dial_failed {
             return;
         }
-        // The peer may still be able to dial us, and does so when this message arrives. Otherwise
-        // heartbeats on a working control link would hide that no request arrives.
-        let control = LinkKey { channel: Channel::Control, ..key };
-        let is_reachable = self.peers.get_link(control).is_some_and(|link| link.sender.is_some());
-        let first_message = self.peers.drain_queue(key).take(is_reachable.into()).next();
+        // The peer may still be able to dial us. Otherwise heartbeats on a working control link would
+        // hide that no request arrives.
+        self.request_dial_back(key);
         self.peers.clear_queue(key);
-        if let Some(message) = first_message {
-            self.send_on_channel(key.peer, Channel::Control, message);
-        }
     }
 
     pub(super) fn record_failure(&mut self, peer: &dyn std::fmt::Display, error: &ConnectionError) {

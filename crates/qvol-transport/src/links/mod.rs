@@ -2,11 +2,12 @@
 //!
 //! A *link* is one channel to one peer. It has a send queue and at most two *connections*, one
 //! dialed by each side. Both are read, but a side writes only to the one that was established
-//! first, which keeps its messages in order.
+//! first, which keeps its messages in order. It changes only after a failure or a silence.
 
 mod dial;
 mod lifecycle;
 mod log;
+mod one_way;
 mod peer;
 mod resolver;
 #[cfg(test)]
@@ -139,6 +140,8 @@ struct Connection {
     state: ConnectionState,
     /// When the current state times out. Traffic moves it on while established.
     deadline: Instant,
+    /// When input last arrived, or else when the socket was created.
+    received_at: Instant,
     is_readable: bool,
     is_writable: bool,
 }
@@ -334,6 +337,7 @@ impl Links {
         self.accept_connections();
         self.close_untrusted_connections();
         self.close_expired_connections();
+        self.request_overdue_dial_backs();
         self.dial_seeds();
         for key in self.peers.list_waiting_links() {
             self.mark_link_ready(key);

@@ -30,6 +30,9 @@ impl Links {
         let result = connection.stream.read(&mut self.read_buffer, &mut inputs);
         connection.is_readable = matches!(result, Ok((_, true)));
         connection.postpone_idle_timeout(self.now);
+        if matches!(result, Ok((1.., _))) {
+            self.record_input(index);
+        }
         for input in inputs.drain(..) {
             match input {
                 Input::Authenticated(identity) => self.handle_identity(index, identity)?,
@@ -59,10 +62,8 @@ impl Links {
         }
         // A message on another channel than its own means that the peer cannot dial that one.
         let key = LinkKey { peer: from, channel: message.get_channel() };
-        if self.connections[index].link.is_some_and(|link| link != key)
-            && self.peers.get_or_insert_link(key).dialed.is_none()
-        {
-            self.dial_link(key);
+        if self.connections[index].link.is_some_and(|link| link != key) {
+            self.dial_back(key);
         }
         self.metrics.received_messages += 1;
         self.events.push(LinkEvent::Message { from, message });

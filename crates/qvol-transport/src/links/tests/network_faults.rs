@@ -73,6 +73,106 @@ fn traffic_resumes_after_a_partition_without_tcp_backoff() {
     deliver(&mut b, &mut a, 4);
 }
 
+/// Drops every packet of the connections that are dialed to `node`.
+fn block_dials_to(node: &TestNode) {
+    let port = node.address.rsplit_once(':').unwrap().1;
+    run_command("nft add table inet firewall");
+    run_command("nft add chain inet firewall input { type filter hook input priority 0; }");
+    for field in ["sport", "dport"] {
+        run_command(&format!("nft add rule inet firewall input tcp {field} {port} drop"));
+    }
+}
+
+/// Sends a request from `a` every 50 ms, which `b` answers. Returns the time until an answer arrives.
+fn time_request(a: &mut TestNode, b: &mut TestNode, build_message: fn(u64) -> Message) -> Duration {
+    let start = Instant::now();
+    let mut retry_time = start;
+    a.events.clear();
+    b.events.clear();
+    run_until([a, b], |[a, b]| {
+        if Instant::now() >= retry_time {
+            retry_time += Duration::from_millis(50);
+            a.links.send(b.id, build_message(100));
+        }
+        if b.has_message(a.id, 100) {
+            b.events.clear();
+            b.links.send(a.id, build_message(101));
+        }
+        a.has_message(b.id, 101)
+    });
+    start.elapsed()
+}
+
+fn build_small_data_message(number: u64) -> Message {
+    build_data_message(number, 10)
+}
+
+fn start_host_pair() -> (TestNode, TestNode) {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    b.learn_address(&a);
+    (a, b)
+}
+
+/// Between one TCP timeout of 2 s and two.
+const FIREWALL_RECOVERY_LIMIT: Duration = Duration::from_millis(3900);
+
+#[test]
+fn one_way_firewall_costs_one_timeout_for_both_ends_and_the_dial() {
+    if !enter_network_namespace() {
+        return;
+    }
+    // The direction of the other channel stays open, and carries the request to dial.
+    let builders = [build_control_message, build_small_data_message];
+    for (build_open, build_cut) in [(builders[0], builders[1]), (builders[1], builders[0])] {
+        let (mut a, mut b) = start_host_pair();
+        time_request(&mut b, &mut a, build_open);
+        time_request(&mut a, &mut b, build_cut);
+        block_dials_to(&b);
+        let delay = time_request(&mut a, &mut b, build_cut);
+        assert!(delay < FIREWALL_RECOVERY_LIMIT, "{delay:?}");
+    }
+}
+
+#[test]
+fn one_way_firewall_costs_one_timeout_for_all_channels() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let (mut a, mut b) = start_host_pair();
+    time_request(&mut a, &mut b, build_control_message);
+    time_request(&mut a, &mut b, build_small_data_message);
+    block_dials_to(&b);
+    let delay = time_request(&mut b, &mut a, build_control_message)
+        + time_request(&mut a, &mut b, build_small_data_message);
+    assert!(delay < FIREWALL_RECOVERY_LIMIT, "{delay:?}");
+}
+
+#[test]
+fn one_way_firewall_costs_one_timeout_after_simultaneous_dials() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let (mut a, mut b) = start_host_pair();
+    a.links.send(b.id, build_small_data_message(1));
+    b.links.send(a.id, build_small_data_message(2));
+    run_until([&mut a, &mut b], |[a, b]| {
+        [a, b].iter().all(|node| {
+            let connections = node.links.connections.iter();
+            connections.filter(|(_, connection)| connection.is_established()).count() == 2
+        })
+    });
+    // Timing decides which connection a side writes to. Here both use the one that is cut.
+    let link = a.links.peers.get_or_insert_link(LinkKey { peer: b.id, channel: Channel::Data });
+    link.sender = link.dialed;
+    let link = b.links.peers.get_or_insert_link(LinkKey { peer: a.id, channel: Channel::Data });
+    link.sender = link.accepted;
+    block_dials_to(&b);
+    let delay = time_request(&mut a, &mut b, build_small_data_message);
+    assert!(delay < FIREWALL_RECOVERY_LIMIT, "{delay:?}");
+}
+
 #[test]
 fn rate_capped_link_is_not_closed() {
     if !enter_network_namespace() {

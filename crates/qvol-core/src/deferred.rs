@@ -22,7 +22,8 @@ struct Batch {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DeferredMessages {
     batches: BTreeMap<NodeId, Batch>,
-    /// When each volume's controller stops waiting for a commit without its deferred member.
+    /// When each volume's controller stops waiting for a commit without its deferred member, or for a
+    /// confirmation from the members that it asked.
     pub hedge_timers: BTreeSet<(Duration, VolumeId)>,
 }
 

@@ -3,15 +3,17 @@
 
 use std::time::Duration;
 
-use super::{Controller, reads::HEDGE_DELAY};
+use super::{Controller, deferral::HEDGE_FACTOR, follower::Follower, reads::HEDGE_DELAY};
 use crate::{
     AttachmentId, ControllerMessage, IoError, IoReply, Member, ReplicaRequest,
     context::Context,
-    timing::{Backoff, LEASE_INTERVAL},
+    timing::{Backoff, LEASE_INTERVAL, from_millis},
 };
 
 /// With one, a read also waits for the round before its own. More only add packets.
 const MAX_ROUNDS_IN_FLIGHT: u64 = 2;
+/// A member confirms from memory, so a round is late long before a read from its disk would be.
+const MIN_HEDGE_DELAY: Duration = from_millis(5);
 
 #[derive(Clone, Debug, Hash)]
 struct HeldReply {
@@ -29,6 +31,9 @@ pub(super) struct Confirmations {
     confirmed_round: u64,
     /// When the rounds in flight began, or last made progress.
     waiting_since: Duration,
+    /// How long the last round took to make progress.
+    latency: Duration,
+    is_hedged: bool,
     asked: Vec<Member>,
     backoff: Backoff,
     held: Vec<HeldReply>,
@@ -61,7 +66,22 @@ impl Confirmations {
 
     fn restart_timer(&mut self, now: Duration) {
         self.waiting_since = now;
+        self.is_hedged = false;
         self.backoff.reset();
+    }
+
+    /// When the other members are asked too, unless that has happened or no round is in flight.
+    pub fn get_hedge_time(&self) -> Option<Duration> {
+        let delay = (self.latency * HEDGE_FACTOR).clamp(MIN_HEDGE_DELAY, HEDGE_DELAY);
+        (self.confirmed_round < self.sent_round && !self.is_hedged)
+            .then_some(self.waiting_since + delay)
+    }
+}
+
+impl Follower {
+    /// Whether the member has just let a round be hedged, and has not answered since.
+    fn is_confirmation_overdue(&self, context: &Context) -> bool {
+        self.overdue_at.is_some_and(|at| context.get_elapsed(at) < context.settings.failure_timeout)
     }
 }
 
@@ -73,6 +93,7 @@ impl Controller {
             .rfind(|round| self.has_quorum(|follower| follower.confirmed_round >= *round))
         {
             self.confirmations.confirmed_round = round;
+            self.confirmations.latency = context.get_elapsed(self.confirmations.waiting_since);
             self.confirmations.restart_timer(context.now);
         }
         let confirmed_round = self.confirmations.confirmed_round;
@@ -80,6 +101,10 @@ impl Controller {
             && sent_round - confirmed_round < MAX_ROUNDS_IN_FLIGHT
         {
             self.start_round(context);
+        }
+        if self.confirmations.get_hedge_time().is_some_and(|time| time <= context.now) {
+            self.confirmations.is_hedged = true;
+            self.retransmit_round(context);
         }
         let mut held = std::mem::take(&mut self.confirmations.held);
         for HeldReply { attachment, number, result, .. } in
@@ -100,7 +125,9 @@ impl Controller {
                 .followers
                 .iter()
                 .filter(|follower| !asked.contains(&follower.member))
-                .min_by_key(|follower| follower.get_response_rank(context))
+                .min_by_key(|follower| {
+                    (follower.is_confirmation_overdue(context), follower.get_response_rank(context))
+                })
         {
             asked.push(follower.member);
             self.send_to_member(context, follower.member, ReplicaRequest::Confirm { round });
@@ -113,18 +140,22 @@ impl Controller {
     }
 
     pub(super) fn tick_confirmations(&mut self, context: &mut Context) {
+        if self.confirmations.is_hedged {
+            self.retransmit_round(context);
+        }
+    }
+
+    /// Asks every member that has not confirmed the last round, unless they were asked just now.
+    fn retransmit_round(&mut self, context: &mut Context) {
         let round = self.confirmations.sent_round;
-        if self.confirmations.confirmed_round == round
-            || context.get_elapsed(self.confirmations.waiting_since) < HEDGE_DELAY
-            || !self.confirmations.backoff.try_attempt(context.now, LEASE_INTERVAL)
-        {
+        if !self.confirmations.backoff.try_attempt(context.now, LEASE_INTERVAL) {
             return;
         }
         for follower in
             self.followers.iter_mut().filter(|follower| follower.confirmed_round < round)
         {
             if self.confirmations.asked.contains(&follower.member) {
-                follower.slow_at = Some(context.now);
+                follower.overdue_at = Some(context.now);
             }
             let request = ReplicaRequest::Confirm { round };
             context.send_to_replica(

@@ -9,7 +9,7 @@ use crate::{LogIndex, MemberState, context::Context, timing::from_millis};
 /// How long the result of a probe holds.
 const PROBE_INTERVAL: Duration = from_millis(250);
 /// A commit is late after this many times the probe's latency, within the limits below.
-const HEDGE_FACTOR: u32 = 3;
+pub(super) const HEDGE_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = from_millis(2);
 const MAX_HEDGE_DELAY: Duration = from_millis(10);
 
@@ -85,7 +85,8 @@ impl Controller {
         }
     }
 
-    /// Sends the deferred entries if a commit is late, or else sets the timer for that.
+    /// Sends the deferred entries if a commit is late, or else sets the timer for that. A round of
+    /// confirmations shares the timer.
     pub(super) fn hedge_commit(&mut self, context: &mut Context) {
         let oldest =
             self.log.front().filter(|_| self.commit_index < self.deferral.last_deferred_index);
@@ -94,6 +95,7 @@ impl Controller {
             context.counters.writes_hedged += 1;
             self.stop_deferring(context);
         }
+        let hedge_at = hedge_at.into_iter().chain(self.confirmations.get_hedge_time()).min();
         if hedge_at != self.deferral.hedge_at {
             let (timers, volume) = (&mut context.deferred.hedge_timers, self.config.volume);
             if let Some(old_hedge_at) = std::mem::replace(&mut self.deferral.hedge_at, hedge_at) {

@@ -52,6 +52,8 @@ pub(super) struct Follower {
     /// Its entries go in batches, because the other members are faster and make a quorum.
     pub is_deferred: bool,
     pub confirmed_round: u64,
+    /// When a round had to be hedged because of this member, until it confirms one.
+    pub overdue_at: Option<Duration>,
     /// When a read last had to be hedged because of this member.
     pub slow_at: Option<Duration>,
     /// The first and the latest time in a spell of being unreachable, full or skipped.
@@ -81,6 +83,7 @@ impl Follower {
             blocking_time: Duration::ZERO,
             is_deferred: false,
             confirmed_round: 0,
+            overdue_at: None,
             slow_at: None,
             trouble: None,
             in_flight: BTreeMap::new(),

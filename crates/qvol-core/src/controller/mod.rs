@@ -240,7 +240,8 @@ impl Controller {
             }
             ReplicaReply::Report(report) => self.handle_report(context, index, report),
             ReplicaReply::Confirmed { round } => {
-                follower.confirmed_round = follower.confirmed_round.max(round)
+                follower.confirmed_round = follower.confirmed_round.max(round);
+                follower.overdue_at = None;
             }
             ReplicaReply::QueryResult { token, is_complete, result } => {
                 self.handle_query_result(context, index, token, is_complete, result);
@@ -326,8 +327,8 @@ impl Controller {
     pub fn flush(&mut self, context: &mut Context) {
         self.advance_commit(context);
         self.admit_writes(context);
-        self.hedge_commit(context);
         self.flush_confirmations(context);
+        self.hedge_commit(context);
         if self.is_changing_members() || !self.calls.is_empty() {
             self.advance_membership(context);
             self.advance_calls(context);

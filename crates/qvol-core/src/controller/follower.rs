@@ -16,6 +16,8 @@ const WINDOW_BYTES: usize = 2 * super::replication::MAX_UNCOMMITTED_BYTES;
 const MAX_WINDOW_BYTES: usize = 3 * WINDOW_BYTES;
 /// The longest that an idle quorum waits for one member's window. See journal/backpressure.md.
 const MAX_BLOCKING_TIME: Duration = from_millis(50);
+/// A member that has acknowledged nothing for this long is not waited for at all.
+const MAX_SILENCE: Duration = from_millis(100);
 /// What an entry costs besides its data. It bounds the number of discards in a window.
 pub(super) const ENTRY_OVERHEAD_BYTES: usize = 512;
 /// A skipped member rests at least this long, so that a slow one rarely holds up a guest.
@@ -64,6 +66,8 @@ pub(super) struct Follower {
     window_bytes: usize,
     /// Whether it has acknowledged an entry since the last tick.
     has_acknowledged: bool,
+    /// The last tick at which it had.
+    acknowledged_at: Duration,
 }
 
 impl Follower {
@@ -90,6 +94,7 @@ impl Follower {
             in_flight_bytes: 0,
             window_bytes: WINDOW_BYTES,
             has_acknowledged: false,
+            acknowledged_at: Duration::ZERO,
         }
     }
 
@@ -158,10 +163,15 @@ impl Follower {
 
     /// Opens the window fully, until the next tick, if the member has kept an idle quorum waiting
     /// for too long. After that, acknowledgements shrink it again.
-    pub fn tick_window(&mut self, elapsed: Duration, is_quorum_idle: bool) {
-        self.has_acknowledged = false;
+    pub fn tick_window(&mut self, now: Duration, elapsed: Duration, is_quorum_idle: bool) {
+        if std::mem::take(&mut self.has_acknowledged) {
+            self.acknowledged_at = now;
+        }
         if self.is_following() && self.is_window_full() && is_quorum_idle {
-            self.blocking_time += elapsed;
+            let is_silent = self
+                .get_first_in_flight()
+                .is_some_and(|(_, sent_at)| now >= sent_at.max(self.acknowledged_at) + MAX_SILENCE);
+            self.blocking_time += if is_silent { MAX_BLOCKING_TIME } else { elapsed };
         } else {
             // Mild backpressure may take up to three quarters of the time.
             self.blocking_time = self.blocking_time.saturating_sub(elapsed * 3);

@@ -265,7 +265,7 @@ impl Controller {
             let follower = &mut self.followers[index];
             // Volumes that share a saturated member take turns, so each one alone looks idle.
             let is_shared = pacing_nodes.contains(&follower.member.node);
-            follower.tick_window(elapsed, is_quorum_idle && !is_shared);
+            follower.tick_window(context.now, elapsed, is_quorum_idle && !is_shared);
             let is_overdue =
                 follower.get_first_in_flight().is_some_and(|(first_index, sent_at)| {
                     first_index <= self.commit_index

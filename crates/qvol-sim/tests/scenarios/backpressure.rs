@@ -56,6 +56,22 @@ fn a_frozen_member_is_skipped_within_100_ms_of_filling_its_window() {
 }
 
 #[test]
+fn a_member_that_froze_long_before_its_window_fills_costs_one_tick() {
+    let mut cluster = Cluster::new(build_options(), 1 << 20);
+    let client = cluster.attach_writer(A);
+    cluster.set_paused(C, true);
+    // At most 50 MiB/s, so the window fills after 160 ms or more.
+    while cluster.get_counters(A).members_skipped == 0 {
+        let start_time = cluster.get_time();
+        cluster.submit(client, Access::Fill, 0..(256 << 10) / SECTOR_SIZE);
+        cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) == 0);
+        let stall = cluster.get_time() - start_time;
+        assert!(stall < from_millis(15), "{stall:?}");
+        cluster.run_for(from_millis(5));
+    }
+}
+
+#[test]
 fn a_slow_member_that_keeps_acknowledging_does_not_set_the_rate() {
     let healthy = fill_volume(from_millis(1), |_| {});
     let result = fill_volume(from_millis(1), |cluster| set_latency(cluster, C, from_millis(15)));

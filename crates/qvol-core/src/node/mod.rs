@@ -136,9 +136,10 @@ impl<S: Storage> Node<S> {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        let admission_at = self.replicas.next_admission_at.unwrap_or(Duration::MAX);
-        let deadline =
-            self.get_next_tick().min(admission_at).min(self.context.deferred.get_deadline());
+        let deadline = self
+            .get_next_tick()
+            .min(self.replicas.get_deadline())
+            .min(self.context.deferred.get_deadline());
         self.external_now + deadline.saturating_sub(self.context.now)
     }
 
@@ -166,10 +167,10 @@ impl<S: Storage> Node<S> {
 
     /// The rest of [`Node::poll`].
     pub fn finish_poll(&mut self) {
-        self.replicas.get_storage_mut().submit();
+        self.replicas.submit_io(&self.context);
         while self.replicas.process_completions(&mut self.context) {
             self.run_until_idle();
-            self.replicas.get_storage_mut().submit();
+            self.replicas.submit_io(&self.context);
         }
         if self.context.directory.take_change() {
             self.context.events.push_back(Event::CatalogChanged);

@@ -85,6 +85,12 @@ impl Replica {
         self.is_promise_pending || now < self.lease_expiry
     }
 
+    /// Whether the replica neither votes nor starts a candidacy. See [`SLOW_VOTE_DELAY`].
+    pub fn is_deferring_votes(&self, context: &Context, disk: &Disk<impl Storage>) -> bool {
+        disk.is_slow(context)
+            && context.now < self.contact_expiry.min(self.lease_expiry + SLOW_VOTE_DELAY)
+    }
+
     pub fn has_controller(&self, now: Duration) -> bool {
         self.is_intact() && self.has_served && now < self.lease_expiry
     }
@@ -125,9 +131,7 @@ impl Replica {
         if let Some(config) = &self.record.config {
             if let ReplicaRequest::PreVote { handover_from } = request {
                 let is_free = !self.has_lease(context.now) || handover_from == Some(promised);
-                let is_deferring = disk.is_slow(context)
-                    && context.now < self.contact_expiry.min(self.lease_expiry + SLOW_VOTE_DELAY);
-                let is_granted = is_free && !is_deferring;
+                let is_granted = is_free && !self.is_deferring_votes(context, disk);
                 return Some(ReplicaReply::PreVote {
                     is_granted,
                     promised,

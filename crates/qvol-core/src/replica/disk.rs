@@ -19,6 +19,9 @@ const MAX_QUERY_COUNT: usize = 4096;
 const STALL_TIMEOUT: Duration = from_millis(500);
 /// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`.
 const SLOW_DURATION: Duration = Duration::from_secs(1);
+/// How long a slow disk stays idle after a step of a takeover. The next step then joins the next sync,
+/// instead of arriving just after its start and waiting for two. See `journal/stalls.md`.
+const NEXT_STEP_WAIT: Duration = from_millis(50);
 
 /// What to do once every earlier mutation is durable.
 #[derive(Clone, Debug, Hash)]
@@ -77,6 +80,8 @@ pub(super) struct Disk<S> {
     published_position: Option<WalPosition>,
     sync_waiters: VecDeque<SyncWaiter>,
     slow_until: Duration,
+    /// No I/O starts before this time.
+    pub resume_at: Option<Duration>,
 }
 
 impl<S: Storage> Disk<S> {
@@ -89,6 +94,7 @@ impl<S: Storage> Disk<S> {
             published_position: None,
             sync_waiters: VecDeque::new(),
             slow_until: Duration::ZERO,
+            resume_at: None,
         }
     }
 
@@ -141,6 +147,20 @@ impl<S: Storage> Disk<S> {
             self.slow_until = context.now + SLOW_DURATION;
         }
         Some((waiter.action, waiter.started_at))
+    }
+
+    /// Follows a durable promise or config that was requested at `started_at`.
+    pub fn wait_for_next_step(&mut self, context: &Context, started_at: Duration) {
+        if context.get_elapsed(started_at) > STALL_TIMEOUT {
+            self.resume_at.get_or_insert(context.now + NEXT_STEP_WAIT);
+        }
+    }
+
+    pub fn submit_io(&mut self, context: &Context) {
+        self.resume_at.take_if(|resume_at| *resume_at <= context.now);
+        if self.resume_at.is_none() {
+            self.storage.submit();
+        }
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {

@@ -51,7 +51,7 @@ pub(crate) struct ReplicaSet<S> {
     dirty: BTreeSet<ReplicaId>,
     needs_admission: bool,
     /// When the throttle lets the next waiting chunk start.
-    pub next_admission_at: Option<Duration>,
+    next_admission_at: Option<Duration>,
     /// A volume is new, so its first election should not wait for a tick.
     pub needs_election: bool,
 }
@@ -195,6 +195,7 @@ impl<S: Storage> ReplicaSet<S> {
                 && replica.get_foreign_node(context).is_none()
                 && !replica.is_promise_pending
                 && context.now >= replica.lease_expiry + replica.election_delay
+                && !replica.is_deferring_votes(context, &self.disk)
         };
         let to_election = |replica: &Replica| {
             let promised = replica.record.promised;
@@ -277,6 +278,14 @@ impl<S: Storage> ReplicaSet<S> {
         }
     }
 
+    pub fn submit_io(&mut self, context: &Context) {
+        self.disk.submit_io(context);
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.next_admission_at.into_iter().chain(self.disk.resume_at).min().unwrap_or(Duration::MAX)
+    }
+
     pub fn tick(&mut self, context: &mut Context) {
         self.needs_admission = true;
         self.tick_gate(context);
@@ -345,6 +354,7 @@ impl<S: Storage> ReplicaSet<S> {
                     let max_expiry = context.now + context.settings.failure_timeout;
                     replica.lease_expiry =
                         max_expiry.min(replica.lease_expiry + context.get_elapsed(started_at));
+                    self.disk.wait_for_next_step(context, started_at);
                 }
                 if let Some(disk_position) = self.disk.get_published_position() {
                     let reply = ReplicaReply::Ack { stamp, indexes, disk_position };
@@ -354,6 +364,7 @@ impl<S: Storage> ReplicaSet<S> {
             AfterSync::Promise { to, message, .. } => {
                 replica.is_promise_pending = false;
                 replica.extend_lease(context);
+                self.disk.wait_for_next_step(context, started_at);
                 context.send(to, message);
             }
             AfterSync::MarkDurablyComplete { index, .. } => {

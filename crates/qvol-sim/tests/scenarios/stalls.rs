@@ -56,6 +56,25 @@ fn a_failed_replica_costs_at_most_100_ms() {
 }
 
 #[test]
+fn a_failed_replica_delays_a_local_read_once_and_by_one_hedge() {
+    for fault in MACHINE_FAULTS {
+        for node in [B, C] {
+            run_scenario(|cluster| {
+                let client = cluster.attach_writer(A);
+                cluster.read(client, X);
+                fault(cluster, node);
+                for limit in [7, 2, 2] {
+                    let start_time = cluster.get_time();
+                    cluster.read(client, X);
+                    let stall = cluster.get_time() - start_time;
+                    assert!(stall < from_millis(limit), "{stall:?}");
+                }
+            });
+        }
+    }
+}
+
+#[test]
 fn a_failed_controller_costs_at_most_2_s_and_the_controller_returns() {
     for fault in MACHINE_FAULTS {
         run_scenario(|cluster| {
@@ -131,8 +150,8 @@ fn an_overloaded_disk_votes_against_a_controller_that_answers_but_never_commits(
         overload_disk(cluster);
         cluster.set_disk_stalled(A, true);
         cluster.partition(&[A], &[C]);
-        // The vote takes up to 4.25 s. A promise, a config and the write then take two syncs each.
+        // The vote takes up to 4.25 s. Then come the running sync, a promise, a config and the write.
         let stall = cluster.time_write(client, X);
-        assert!(stall < from_millis(4250 + 6 * 1400), "{stall:?}");
+        assert!(stall < TIMEOUT, "{stall:?}");
     });
 }

@@ -62,6 +62,7 @@ enum Row {
     ReplicaKilled,
     ControllerKilled,
     ControllerFrozen,
+    OneWayFirewall,
     GuestNodeRestarted,
     MajorityReturns,
     FirstAttach,
@@ -80,6 +81,7 @@ impl Row {
             Self::ReplicaKilled => ("A replica's process is killed", 100),
             Self::ControllerKilled => ("The controller's node dies (`qvol attach`)", 2000),
             Self::ControllerFrozen => ("The controller's node freezes (`qvol attach`)", 2000),
+            Self::OneWayFirewall => ("The controller's node cannot be dialed", 10_000),
             Self::GuestNodeRestarted => ("The guest's node restarts (QEMU's retry times)", 4000),
             Self::MajorityReturns => (stale.as_str(), 5000),
             Self::FirstAttach => ("Attach on a host that never saw the volume", 1000),
@@ -97,7 +99,8 @@ struct Measurement<'a> {
 
 impl<'a> Measurement<'a> {
     fn start(args: &'a Args, row: Row) -> Self {
-        let mut network = (row == Row::ReplicaCutOff).then(Network::enter);
+        let mut network =
+            matches!(row, Row::ReplicaCutOff | Row::OneWayFirewall).then(Network::enter);
         let settings: &[&str] = match row {
             Row::ReplicaSlowDisk => &["node2.io_backend=threads", "node3.io_backend=threads"],
             // The member stays stale through all faults.
@@ -194,6 +197,7 @@ impl<'a> Measurement<'a> {
                 scenario.apply("start", &[controller]);
                 return stall.max(self.measure_recovery(load));
             }
+            Row::OneWayFirewall => return self.measure_one_way_firewall(load),
             Row::GuestNodeRestarted => {
                 scenario.apply("kill", &["node1"]);
                 scenario.apply("start", &["node1"]);
@@ -209,6 +213,31 @@ impl<'a> Measurement<'a> {
         let stall = assert_serving(load).longest_stall;
         self.scenario.wait_until_all_healthy();
         stall.max(assert_serving(load).longest_stall)
+    }
+
+    /// The worst case, with readers on a member and on a host without a replica: first the opposite
+    /// firewall leaves only the connections that the fault then cuts.
+    fn measure_one_way_firewall(&self, load: &Load) -> Duration {
+        let (scenario, peers) = (&self.scenario, ["node2", "node3", "node4"]);
+        let network = self.network.as_ref().expect("the row has a network");
+        let readers = ["node2", "node4"].map(|node| {
+            scenario.start_load(
+                &Endpoint::list_readers(&scenario.list_node_uris(node)),
+                LoadOptions { rate: Some(500.0), ..self.build_load_options() },
+            )
+        });
+        let mut stall = Duration::ZERO;
+        for pairs in [peers.map(|peer| ("node1", peer)), peers.map(|peer| (peer, "node1"))] {
+            network.drop_dialed_connections(&pairs);
+            thread::sleep(FAULT_DURATION * 4);
+            for load in readers.iter().chain([load]) {
+                stall = stall.max(assert_serving(load).longest_stall);
+            }
+            network.heal();
+            scenario.wait_until_all_healthy();
+        }
+        readers.into_iter().for_each(stop_load);
+        stall
     }
 
     /// From the start of the member's process until every volume has acknowledged a write.
@@ -258,7 +287,7 @@ fn measure_time_to_first_write(load: &Load, start: Instant) -> Duration {
 /// Returns the table's row, and whether its data was verified or it was skipped.
 fn measure_row(args: &Args, row: Row) -> (String, bool) {
     let (event, target_ms) = row.describe(args);
-    let needs_root = matches!(row, Row::ReplicaCutOff | Row::ReplicaSlowDisk);
+    let needs_root = matches!(row, Row::ReplicaCutOff | Row::ReplicaSlowDisk | Row::OneWayFirewall);
     // On its own thread, because the row may enter a network namespace or panic.
     let result = thread::scope(|scope| {
         let measure = || (!needs_root || check_root()).then(|| Measurement::start(args, row).run());

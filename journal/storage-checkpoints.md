@@ -97,8 +97,8 @@ Not kept:
 ## Fewer disk requests for each write
 
 The same load on 8 filled volumes of 1 GiB. Runs are 3 to 5 s after 2 or 3 s of warm-up, and variants alternate. Disk
-writes are from `/sys/block`, and include flushes. A random write costs this disk about 13 µs plus 0.65 µs for each
-KiB (fio, 4 to 128 KiB), and it serves one request at a time. By that model both loads keep it fully busy: a uniform
+writes are from `/sys/block`, and include flushes. A small write costs this disk about 13 µs and a large one 0.65 µs for each
+KiB (fio, 4 to 128 KiB). By that model both loads keep it fully busy: a uniform
 write takes 3.05 requests and 29 KiB, a zipf write 1.15 and 18 KiB, of which 11 to 12 are the three WALs.
 
 **Skipping overwritten blocks** (kept). A sweep runs while the next generation fills, so many of its hot blocks are
@@ -149,5 +149,5 @@ a deeper sweep saved no CPU either (225 to 243 µs against 232), and tripled p99
 fio shows the limit without qvol. 16,000 writes a second are at best three streams of 1,000 durable 68 KiB appends, beside
 three of 13,900 random 4 KiB writes. Under that load an append takes 0.68 to 1.23 ms (nine runs, at depths of 8, 16 and 32;
 median 0.95), against 0.32 to 0.48 alone. Sixteen writes at that rate have 1 ms, of which the client and the peer link need
-0.23. So three replicas that apply in place on this one disk end near 13,500 a second, with perfect batches. The 18,000
-measured on 128 MiB, where the sweep has little to do, is the figure to expect from a disk that is not the limit.
+0.23. So three replicas that apply in place on this one disk end near 13,500 a second, with perfect batches. On a
+range of 128 MiB, where the sweep has little to do, the same path reaches 18,000.

@@ -138,13 +138,6 @@ WORKLOADS = [
         [build_rate_metric("4 KiB reads, zipf 1.1")],
     ),
     Workload(
-        "sequential-write",
-        {"rw": "write", "bs": "1M", "iodepth": 8},
-        [Metric("mib_per_second", "1 MiB sequential writes, depth 8", "MiB/s", True)],
-        volume_count=1,
-        has_disk_limit=True,
-    ),
-    Workload(
         "one-volume",
         {"rw": "randwrite", "iodepth": 16},
         [
@@ -166,6 +159,14 @@ WORKLOADS = [
         volume_count=HOST_VOLUME_COUNT,
         is_host_shape=True,
         ramp_seconds=1,
+    ),
+    # Last, because qvol frees the overwritten space for seconds afterwards.
+    Workload(
+        "sequential-write",
+        {"rw": "write", "bs": "1M", "iodepth": 8},
+        [Metric("mib_per_second", "1 MiB sequential writes, depth 8", "MiB/s", True)],
+        volume_count=1,
+        has_disk_limit=True,
     ),
 ]
 

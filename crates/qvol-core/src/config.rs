@@ -12,7 +12,7 @@ pub const REPLICA_COUNT: usize = 3;
 pub const MAX_VOLUME_BYTES: u64 = 8 << 40;
 pub const MAX_NAME_LENGTH: usize = 63;
 
-/// Checks that `name` is usable for a volume, host or rack in URIs, paths, keys and certificates.
+/// Checks that `name` is usable for a volume or host in URIs, paths, keys and certificates.
 pub fn validate_name(name: &str) -> Result<(), String> {
     let is_valid = name.len() <= MAX_NAME_LENGTH
         && name.starts_with(|first: char| first.is_ascii_alphanumeric())

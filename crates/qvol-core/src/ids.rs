@@ -70,7 +70,7 @@ define_id!(
     ReplicaId
 );
 define_id!(
-    /// Random. Changes when a disk is empty or is found to have lost writes.
+    /// Random, made when a node first starts on an empty disk.
     DiskId
 );
 define_id!(

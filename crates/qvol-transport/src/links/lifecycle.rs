@@ -147,13 +147,24 @@ impl Links {
         if !is_dialed {
             link.accepted = Some(index);
         }
-        if link.sender.is_none() {
-            link.sender = Some(index);
-            self.events.push(LinkEvent::Up { peer: id, channel: key.channel });
-            self.mark_link_ready(key);
+        // If two hellos cross, both sides use the connection that the lower id dialed. With one for
+        // each direction, TCP could not attach its acknowledgements to the replies.
+        let has_sent_hello = |dialed: usize| self.connections[dialed].identity.is_some();
+        if is_dialed || id < self.id || !link.dialed.is_some_and(has_sent_hello) {
+            self.ensure_sender(key, index);
         }
         self.reset_backoff(id);
         Ok(())
+    }
+
+    /// Makes the established connection `index` the sender of its link `key`, unless there is one.
+    pub(super) fn ensure_sender(&mut self, key: LinkKey, index: usize) {
+        let link = self.peers.get_or_insert_link(key);
+        if link.sender.is_none() {
+            link.sender = Some(index);
+            self.events.push(LinkEvent::Up { peer: key.peer, channel: key.channel });
+            self.mark_link_ready(key);
+        }
     }
 
     fn write_hello(&mut self, index: usize, channel: Channel) -> Result<(), ConnectionError> {

@@ -1,8 +1,9 @@
 //! The connections of one process to its peers.
 //!
 //! A *link* is one channel to one peer. It has a send queue and at most two *connections*, one
-//! dialed by each side. Both are read, but a side writes only to the one that was established
-//! first, which keeps its messages in order. It changes only after a failure or a silence.
+//! dialed by each side. Both are read, but a side writes only to one, which keeps its messages in
+//! order: the one that was established first, or the lower id's if the two hellos crossed.
+//! It changes only after a failure or a silence.
 
 mod dial;
 mod lifecycle;

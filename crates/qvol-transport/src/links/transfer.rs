@@ -33,6 +33,12 @@ impl Links {
         if matches!(result, Ok((1.., _))) {
             self.record_input(index);
         }
+        if let Some(key) = connection.link.filter(|_| connection.is_established())
+            && matches!(inputs.first(), Some(Input::Message(_)))
+        {
+            // The peer has chosen this connection, so the answer to our own hello need not be awaited.
+            self.ensure_sender(key, index);
+        }
         for input in inputs.drain(..) {
             match input {
                 Input::Authenticated(identity) => self.handle_identity(index, identity)?,

@@ -25,6 +25,23 @@ fn simultaneous_dials_keep_each_senders_order_and_content() {
 }
 
 #[test]
+fn simultaneous_dials_agree_on_one_connection() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    b.learn_address(&a);
+    a.links.send(b.id, build_data_message(1, 10));
+    b.links.send(a.id, build_data_message(1, 10));
+    run_until([&mut a, &mut b], |[a, b]| a.has_message(b.id, 1) && b.has_message(a.id, 1));
+    let is_sender_dialed = |node: &mut TestNode, peer| {
+        let link = node.links.peers.get_link(LinkKey { peer, channel: Channel::Data }).unwrap();
+        link.sender == link.dialed
+    };
+    let (a_id, b_id) = (a.id, b.id);
+    assert_ne!(is_sender_dialed(&mut a, b_id), is_sender_dialed(&mut b, a_id));
+}
+
+#[test]
 fn largest_message_is_delivered_and_a_larger_one_is_dropped() {
     let cluster = Cluster::new();
     let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));

@@ -105,6 +105,7 @@ pub struct SimulatedDisk {
     now: Duration,
     stall_end: Duration,
     sync_delay: Duration,
+    is_wakeup_suppressed: bool,
     /// By deadline, then in order of submission.
     pending: BTreeMap<(Duration, u64), (usize, PendingRequest)>,
     completions: VecDeque<(usize, DiskResult)>,
@@ -137,6 +138,7 @@ impl SimulatedDisk {
             now: Duration::ZERO,
             stall_end: Duration::ZERO,
             sync_delay: Duration::ZERO,
+            is_wakeup_suppressed: false,
             pending: BTreeMap::new(),
             completions: VecDeque::new(),
             started_count: 0,
@@ -150,7 +152,8 @@ impl SimulatedDisk {
 
     /// Returns when the next request completes, on the clock that [`Disk::poll`] is given.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        self.pending.first_key_value().map(|((deadline, _), _)| self.stall_end.max(*deadline))
+        let first = self.pending.first_key_value().filter(|_| !self.is_wakeup_suppressed);
+        first.map(|((deadline, _), _)| self.stall_end.max(*deadline))
     }
 
     pub fn set_latency(&mut self, min_latency: Duration, max_latency: Duration) {
@@ -374,7 +377,7 @@ impl Disk for SimulatedDisk {
     fn submit(&mut self) {}
 
     fn poll(&mut self, now: Duration) {
-        self.now = now;
+        (self.now, self.is_wakeup_suppressed) = (now, false);
         while self.get_next_deadline().is_some_and(|deadline| deadline <= now)
             && let Some((_, (tag, pending))) = self.pending.pop_first()
         {
@@ -386,6 +389,10 @@ impl Disk for SimulatedDisk {
             };
             self.completions.push_back((tag, result));
         }
+    }
+
+    fn suppress_wakeup(&mut self) {
+        self.is_wakeup_suppressed = true;
     }
 
     fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {

@@ -213,6 +213,13 @@ impl Wal {
         self.checkpointed = point;
     }
 
+    /// Whether one frame is being written, and makes all requested mutations durable.
+    pub fn is_writing_last_frame(&self) -> bool {
+        self.queue.len() == 1
+            && self.queue[0].stage == Stage::Writing
+            && self.queue[0].position >= self.requested_position
+    }
+
     /// Whether [`Self::start_batch`] has something to start.
     pub fn has_startable_batch(&self) -> bool {
         let is_requested = self.open_batch.weight > 0

@@ -85,6 +85,15 @@ impl Controller {
         }
     }
 
+    /// Whether entry `index` cannot commit before a peer's acknowledgement or the hedge timer, either
+    /// of which wakes this node. Until then, the local replica's acknowledgement is of no use.
+    pub fn is_awaiting_peer(&self, context: &Context, index: LogIndex) -> bool {
+        (self.commit_index + 1..=self.deferral.last_deferred_index).contains(&index)
+            && !self.has_quorum(|follower| {
+                follower.member.node == context.id || follower.acknowledged.contains(&index)
+            })
+    }
+
     /// Sends the deferred entries if a commit is late, or else sets the timer for that. A round of
     /// confirmations shares the timer.
     pub(super) fn hedge_commit(&mut self, context: &mut Context) {

@@ -172,6 +172,12 @@ impl<S: Storage> Node<S> {
             self.run_until_idle();
             self.replicas.submit_io(&self.context);
         }
+        self.replicas.suppress_wakeup(|address, index| {
+            self.controllers.get(&address.volume).is_some_and(|controller| {
+                controller.get_epoch() == address.epoch
+                    && controller.is_awaiting_peer(&self.context, index)
+            })
+        });
         if self.context.directory.take_change() {
             self.context.events.push_back(Event::CatalogChanged);
         }

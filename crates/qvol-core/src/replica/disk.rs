@@ -163,6 +163,20 @@ impl<S: Storage> Disk<S> {
         }
     }
 
+    /// Lets the running sync finish without a wake-up if it serves only acknowledgements that
+    /// `can_wait`, given their address and first index.
+    pub fn suppress_wakeup(&mut self, can_wait: impl Fn(&ReplicaAddress, LogIndex) -> bool) {
+        let is_urgent = |waiter: &SyncWaiter| match &waiter.action {
+            AfterSync::Ack { address, indexes, .. } => {
+                indexes.first().is_none_or(|indexes| !can_wait(address, indexes.start))
+            }
+            _ => true,
+        };
+        if !self.sync_waiters.is_empty() && !self.sync_waiters.iter().any(is_urgent) {
+            self.storage.suppress_sync_wakeup();
+        }
+    }
+
     pub fn is_stalled(&self, context: &Context) -> bool {
         let oldest = self.sync_waiters.front();
         oldest.is_some_and(|waiter| context.get_elapsed(waiter.started_at) > STALL_TIMEOUT)

@@ -29,9 +29,9 @@ use self::{
     throttle::{Direction, Throttle},
 };
 use crate::{
-    BlockRun, DiskHistory, DiskId, DiskPosition, Epoch, Location, Message, NodeId, QueryResult,
-    RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest,
-    ReplicaStatus, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
+    BlockRun, DiskHistory, DiskId, DiskPosition, Epoch, Location, LogIndex, Message, NodeId,
+    QueryResult, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
+    ReplicaRequest, ReplicaStatus, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
     context::{Context, LatencyKind},
     timing::{LEASE_INTERVAL, SLOW_TICK},
     witness::Witnesses,
@@ -284,6 +284,10 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub fn get_deadline(&self) -> Duration {
         self.next_admission_at.into_iter().chain(self.disk.resume_at).min().unwrap_or(Duration::MAX)
+    }
+
+    pub fn suppress_wakeup(&mut self, can_wait: impl Fn(&ReplicaAddress, LogIndex) -> bool) {
+        self.disk.suppress_wakeup(can_wait);
     }
 
     pub fn tick(&mut self, context: &mut Context) {

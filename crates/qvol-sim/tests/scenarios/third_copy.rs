@@ -59,6 +59,25 @@ fn a_late_commit_is_hedged_once() {
 }
 
 #[test]
+fn a_commit_needs_no_hedge_whether_the_local_disk_or_the_peer_is_faster() {
+    for (fast_node, slow_node) in [(A, B), (B, A)] {
+        let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+        let mut cluster = Cluster::new(options, 16 * 4096);
+        let client = defer_to_c(&mut cluster);
+        let tenth_millisecond = from_millis(1) / 10;
+        for (node, latency) in [(fast_node, tenth_millisecond), (slow_node, tenth_millisecond * 6)]
+        {
+            cluster.set_disk_conditions(node, DiskConditions { latency, ..Default::default() });
+        }
+        let appends = cluster.intercept(Action::Watch, &[A], &[C], match_request!(Append { .. }));
+        for _ in 0..10 {
+            assert!(cluster.time_write(client, Y) < from_millis(2));
+        }
+        assert_eq!(cluster.get_matches(appends).len(), 0);
+    }
+}
+
+#[test]
 fn a_write_survives_its_controller_before_its_third_copy_is_sent() {
     let mut cluster = build_cluster();
     let client = defer_to_c(&mut cluster);

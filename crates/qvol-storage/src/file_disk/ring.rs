@@ -5,7 +5,10 @@ use std::{
     fs::File,
     io,
     os::fd::{AsRawFd, OwnedFd},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{Ordering, fence},
+    },
 };
 
 use bytes::Bytes;
@@ -35,9 +38,7 @@ struct Operation {
     timeout: Option<Box<types::Timespec>>,
 }
 
-// SAFETY: The pointers in `iovecs` refer to the buffers of `request`, which are `Send`.
-unsafe impl Send for Operation {}
-
+/// Not `Send`, as the kernel requires: only the thread that created it may use it.
 pub struct Ring {
     ring: IoUring,
     operations: Slab<Operation>,
@@ -45,10 +46,12 @@ pub struct Ring {
 
 impl Ring {
     pub fn new(event_fd: &OwnedFd, directory_lock: &File) -> io::Result<Self> {
-        let ring = IoUring::builder()
-            .setup_cqsize(COMPLETION_QUEUE_LENGTH)
-            .setup_coop_taskrun()
-            .build(SUBMISSION_QUEUE_LENGTH)?;
+        let mut builder = IoUring::builder();
+        builder.setup_cqsize(COMPLETION_QUEUE_LENGTH).setup_coop_taskrun().setup_taskrun_flag();
+        // With deferred task work (Linux 6.1), a completion wakes the thread only through `event_fd`.
+        let ring = (builder.clone().setup_single_issuer().setup_defer_taskrun())
+            .build(SUBMISSION_QUEUE_LENGTH)
+            .or_else(|_| builder.build(SUBMISSION_QUEUE_LENGTH))?;
         ring.submitter().register_eventfd(event_fd.as_raw_fd())?;
         // A ring outlives a killed process until its writes finish. Holding the lock that long
         // keeps those writes from landing after the next process has read the files.
@@ -84,11 +87,40 @@ impl Ring {
     }
 
     pub fn submit(&mut self) {
-        if !self.ring.submission().is_empty()
-            && let Err(error) = self.ring.submit()
-        {
+        if !self.ring.submission().is_empty() {
+            self.enter_kernel();
+        }
+    }
+
+    /// Submits the queued entries, and has the kernel post some of its pending completions.
+    fn enter_kernel(&mut self) {
+        if let Err(error) = self.ring.submit() {
             // The entries stay queued for the next call.
             tracing::warn!(%error, "io_uring did not accept requests");
+        }
+    }
+
+    /// Completions do not signal the eventfd until the next [`Self::collect_completions`].
+    pub fn suppress_wakeup(&mut self) {
+        self.ring.completion().disable_eventfd();
+    }
+
+    /// Has the kernel post its pending completions. Every later one signals the eventfd.
+    fn post_completions(&mut self) {
+        self.suppress_wakeup();
+        while self.ring.submission().taskrun() {
+            let old_count = self.ring.completion().len();
+            self.enter_kernel();
+            // The kernel can leave the flag set with nothing pending.
+            if self.ring.completion().len() == old_count {
+                break;
+            }
+        }
+        self.ring.completion().enable_eventfd();
+        // A completion that saw the eventfd disabled has set the flag before.
+        fence(Ordering::SeqCst);
+        if self.ring.submission().taskrun() {
+            self.enter_kernel();
         }
     }
 
@@ -98,6 +130,7 @@ impl Ring {
         completions: &mut VecDeque<(usize, DiskResult)>,
         workers: &Workers,
     ) {
+        self.post_completions();
         for entry in self.ring.completion() {
             let Operation { tag, request, expected_length, .. } =
                 self.operations.remove(entry.user_data() as usize);

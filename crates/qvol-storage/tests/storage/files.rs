@@ -1,9 +1,12 @@
 //! The engine on real files.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, iter, os::unix::fs::MetadataExt, path::Path, thread, time::Duration};
 
 use qvol_core::{BlockContent, Query, Storage, StorageError};
-use qvol_storage::{Backend, EngineOptions, FileDisk, FileDiskOptions, FileId, OpenError, Side};
+use qvol_storage::{
+    Backend, Disk, EngineOptions, FileDisk, FileDiskOptions, FileId, OpenError, Request, Side,
+};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
 
 use crate::harness::{FIRST, Harness, SECOND, build_write, build_zero};
@@ -64,6 +67,34 @@ fn default_backend_writes_restarts_discards_and_deletes() {
 #[test]
 fn thread_backend_writes_restarts_discards_and_deletes() {
     check_life_cycle(Backend::Threads);
+}
+
+#[test]
+fn a_suppressed_wakeup_loses_no_completion_and_ends_at_the_next_poll() {
+    let directory = create_directory();
+    let mut disk = FileDisk::open(directory.path(), MAY_FORMAT).unwrap();
+    // More than the kernel posts in one call.
+    const REQUEST_COUNT: usize = 100;
+    for is_suppressed in [true, false] {
+        let duration = Duration::from_millis(5);
+        (0..REQUEST_COUNT).for_each(|tag| disk.start(tag, Request::Sleep { duration }));
+        disk.submit();
+        if is_suppressed {
+            disk.suppress_wakeup();
+            thread::sleep(duration * 4);
+        }
+        let mut completed_count = 0;
+        loop {
+            disk.poll(Duration::ZERO);
+            completed_count += iter::from_fn(|| disk.pop_completion()).count();
+            if completed_count == REQUEST_COUNT {
+                break;
+            }
+            let timeout = Timespec { tv_sec: 30, tv_nsec: 0 };
+            let result = poll(&mut [PollFd::new(&disk, PollFlags::IN)], Some(&timeout));
+            assert_ne!(result, Ok(0), "no wake-up after {completed_count} completions");
+        }
+    }
 }
 
 #[test]

@@ -30,14 +30,14 @@ impl Links {
         let result = connection.stream.read(&mut self.read_buffer, &mut inputs);
         connection.is_readable = matches!(result, Ok((_, true)));
         connection.postpone_idle_timeout(self.now);
-        if matches!(result, Ok((1.., _))) {
-            self.record_input(index);
-        }
         if let Some(key) = connection.link.filter(|_| connection.is_established())
             && matches!(inputs.first(), Some(Input::Message(_)))
         {
             // The peer has chosen this connection, so the answer to our own hello need not be awaited.
             self.ensure_sender(key, index);
+        }
+        if matches!(result, Ok((1.., _))) {
+            self.record_input(index);
         }
         for input in inputs.drain(..) {
             match input {

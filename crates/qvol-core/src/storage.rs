@@ -179,6 +179,9 @@ pub trait Storage {
     fn request_sync(&mut self) -> WalPosition;
     fn get_durable_position(&self) -> WalPosition;
 
+    /// Tells how much memory the rest of the node holds in buffers, so that caches can give way.
+    fn report_buffer_bytes(&mut self, _bytes: usize) {}
+
     /// Processes finished disk I/O without blocking. `now` is monotonic. The node calls it at the
     /// start of each poll, and at least every 50 ms.
     fn complete(&mut self, now: Duration);

@@ -266,12 +266,15 @@ impl<S: Storage> EventLoop<S> {
             writer.save_if_due(now, self.node.get_catalog());
         }
         let link_metrics = self.links.get_metrics();
+        let client_metrics = self.clients.get_metrics();
+        let buffer_bytes = client_metrics.request_memory_bytes + link_metrics.queued_bytes;
+        self.node.get_storage_mut().report_buffer_bytes(buffer_bytes as usize);
         self.handle.0.publish_metrics(LoopMetrics {
             link_count: link_metrics.connection_count,
             link_failure_count: link_metrics.failed_connections,
             dropped_message_count: link_metrics.dropped_messages,
             iteration_count: self.handle.0.get_iteration_count(),
-            ..self.clients.get_metrics()
+            ..client_metrics
         });
     }
 }

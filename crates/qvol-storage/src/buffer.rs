@@ -170,8 +170,8 @@ pub struct Arena {
     remainder: Option<Buffer>,
     chunks: VecDeque<Arc<Allocation>>,
     spares: VecDeque<JoinHandle<Allocation>>,
-    /// Since the last [`Self::trim`].
-    taken_chunk_count: usize,
+    /// The most chunks that were in use when one was taken, since the last [`Self::trim`].
+    peak_chunk_count: usize,
 }
 
 impl Arena {
@@ -181,7 +181,7 @@ impl Arena {
             remainder: None,
             chunks: VecDeque::new(),
             spares: VecDeque::new(),
-            taken_chunk_count: 0,
+            peak_chunk_count: 0,
         }
     }
 
@@ -216,12 +216,13 @@ impl Arena {
         (self.chunks.len() + self.spares.len()) * self.chunk_bytes
     }
 
-    /// Keeps at most as many unused chunks as were taken since the last call.
+    /// Frees the unused chunks beyond the most that were in use at once since the last call.
     pub fn trim(&mut self) {
-        let mut kept_count = mem::take(&mut self.taken_chunk_count);
-        if kept_count == 0 {
+        let peak_count = mem::take(&mut self.peak_chunk_count);
+        if peak_count < self.chunks.len() {
             self.spares.clear();
         }
+        let mut kept_count = peak_count.saturating_sub(self.count_used_chunks());
         self.chunks.retain_mut(|chunk| {
             Arc::get_mut(chunk).is_none()
                 || kept_count.checked_sub(1).map(|count| kept_count = count).is_some()
@@ -230,7 +231,7 @@ impl Arena {
 
     /// Also abandons the rest of the current chunk.
     pub fn release_unused_chunks(&mut self) {
-        (self.remainder, self.taken_chunk_count) = (None, 0);
+        (self.remainder, self.peak_chunk_count) = (None, 0);
         self.trim();
     }
 
@@ -239,13 +240,17 @@ impl Arena {
         *self = Self::new(self.chunk_bytes);
     }
 
+    fn count_used_chunks(&self) -> usize {
+        self.chunks.iter().filter(|chunk| Arc::strong_count(chunk) > 1).count()
+    }
+
     fn take_chunk(&mut self) -> Buffer {
         let free_index = self.chunks.iter_mut().position(|chunk| Arc::get_mut(chunk).is_some());
         let allocation = free_index
             .and_then(|index| self.chunks.remove(index))
             .unwrap_or_else(|| Arc::new(self.create_chunk()));
         self.chunks.push_back(allocation.clone());
-        self.taken_chunk_count += 1;
+        self.peak_chunk_count = self.peak_chunk_count.max(self.count_used_chunks());
         Buffer::from_allocation(allocation, self.chunk_bytes)
     }
 
@@ -283,15 +288,16 @@ mod tests {
     }
 
     #[test]
-    fn trimming_keeps_the_chunks_in_use_and_as_many_as_were_recently_taken() {
+    fn trimming_keeps_as_many_chunks_as_were_recently_in_use_at_once() {
         let mut arena = Arena::new(BLOCK_SIZE);
         let mut burst: Vec<_> = (0..100).map(|_| arena.allocate(BLOCK_SIZE)).collect();
         burst.truncate(3);
         arena.trim();
         assert_eq!(arena.get_size_bytes(), 100 * BLOCK_SIZE);
-        (0..5).for_each(|_| drop(arena.allocate(BLOCK_SIZE)));
+        for _ in 0..200 {
+            drop(Vec::from_iter((0..5).map(|_| arena.allocate(BLOCK_SIZE))));
+        }
         arena.trim();
-        // The arena itself refers to its current chunk.
-        assert_eq!(arena.get_size_bytes(), (3 + 5 + 1) * BLOCK_SIZE);
+        assert_eq!(arena.get_size_bytes(), (3 + 5) * BLOCK_SIZE);
     }
 }

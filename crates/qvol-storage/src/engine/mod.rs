@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod log;
+mod memory;
 mod query;
 mod reclaim;
 mod recovery;
@@ -25,6 +26,7 @@ use slab::Slab;
 
 use self::{
     checkpoint::Checkpointer,
+    memory::get_table_page_limit,
     query::{PendingQuery, QueryRead},
     reclaim::Reclaimer,
     space::Space,
@@ -36,14 +38,11 @@ use crate::{
     cache::PageCache,
     mutation::{Mutation, ReplicaMutation},
     state::State,
-    table::EXTENT_PAGES,
     wal::{Wal, WalWrite},
 };
 
 /// Holds a generation, the largest entry, and the gap that such an entry leaves at the ring's end.
 pub const MIN_WAL_BYTES: u64 = 1 << 20;
-/// Caches and buffers are freed after this long without a write or a guest read.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct EngineOptions {
@@ -141,6 +140,8 @@ pub struct Engine<D> {
     write_arena: Arena,
     /// Holds short-lived I/O buffers.
     io_arena: Arena,
+    /// The highest values of [`Storage::report_buffer_bytes`] before and since `last_trim_time`.
+    external_peak_bytes: [usize; 2],
     last_use_time: Duration,
     last_trim_time: Duration,
     events: VecDeque<StorageEvent>,
@@ -150,8 +151,6 @@ impl<D: Disk> Engine<D> {
     fn new(disk: D, options: EngineOptions, state: State, wal: Wal) -> Self {
         let chunk_bytes =
             (options.wal_bytes as usize / 32).next_power_of_two().min(HUGE_PAGE_BYTES);
-        // A query needs the pages of up to two extents at once.
-        let table_page_limit = (options.table_cache_bytes / BLOCK_BYTES).max(2 * EXTENT_PAGES);
         Self {
             options,
             io: Io { disk, purposes: Slab::new() },
@@ -169,13 +168,17 @@ impl<D: Disk> Engine<D> {
             prefetching_replicas: BTreeSet::new(),
             orphaned_files: Vec::new(),
             removal_count: 0,
-            table_cache: PageCache::new(table_page_limit as usize, chunk_bytes),
+            table_cache: PageCache::new(
+                get_table_page_limit(options.table_cache_bytes as usize),
+                chunk_bytes,
+            ),
             block_cache: PageCache::new(
                 options.block_cache_bytes as usize / BLOCK_SIZE,
                 chunk_bytes,
             ),
             write_arena: Arena::new(chunk_bytes),
             io_arena: Arena::new(chunk_bytes),
+            external_peak_bytes: [0; 2],
             last_use_time: Duration::ZERO,
             last_trim_time: Duration::ZERO,
             events: VecDeque::new(),
@@ -268,33 +271,6 @@ impl<D: Disk> Engine<D> {
     fn remove_file(&mut self, file: FileId) {
         self.removal_count += 1;
         self.io.start(Purpose::Remove, Request::Remove { file });
-    }
-
-    /// Buffers beyond the size of the WAL, as under overload, take up to 3/4 of the block cache's memory.
-    fn limit_block_cache(&mut self) {
-        let buffer_bytes = self.write_arena.get_size_bytes() + self.io_arena.get_size_bytes();
-        let excess_bytes = buffer_bytes.saturating_sub(self.options.wal_bytes as usize);
-        let cache_bytes = self.options.block_cache_bytes as usize;
-        let limit_bytes = cache_bytes - excess_bytes.min(cache_bytes / 4 * 3);
-        self.block_cache.set_page_limit(limit_bytes / BLOCK_SIZE);
-    }
-
-    fn release_idle_memory(&mut self) {
-        if self.now >= self.last_use_time + IDLE_TIMEOUT && self.queries.is_empty() {
-            self.last_use_time = self.now;
-            self.table_cache.clear();
-            self.block_cache.clear();
-            self.write_arena.release();
-            self.io_arena.release();
-        }
-        // Guests that are nearly idle still write every few seconds.
-        if self.now >= self.last_trim_time + IDLE_TIMEOUT {
-            self.last_trim_time = self.now;
-            self.table_cache.trim();
-            self.block_cache.trim();
-            self.write_arena.trim();
-            self.io_arena.trim();
-        }
     }
 }
 
@@ -432,6 +408,10 @@ impl<D: Disk> Storage for Engine<D> {
         self.wal.get_durable_position()
     }
 
+    fn report_buffer_bytes(&mut self, bytes: usize) {
+        self.external_peak_bytes[1] = self.external_peak_bytes[1].max(bytes);
+    }
+
     fn complete(&mut self, now: Duration) {
         self.now = now;
         self.io.disk.poll(now);
@@ -440,7 +420,7 @@ impl<D: Disk> Storage for Engine<D> {
             self.handle_completion(purpose, result);
         }
         self.release_idle_memory();
-        self.limit_block_cache();
+        self.limit_caches();
     }
 
     fn submit(&mut self) {

@@ -368,3 +368,27 @@ fn sequential_reads_load_the_table_ahead() {
     }
     assert!((1..=10).contains(&waiting_read_count), "{waiting_read_count} reads waited");
 }
+
+#[test]
+fn caches_give_way_to_the_buffers_of_the_node_until_those_shrink() {
+    let options = EngineOptions {
+        wal_bytes: 4 * MIB,
+        table_cache_bytes: 4 * MIB,
+        block_cache_bytes: 4 * MIB,
+        ..<_>::default()
+    };
+    let mut harness = Harness::create(options);
+    let list_blocks = || (0..1024).map(|page| page * 256..page * 256 + 1);
+    list_blocks().for_each(|blocks| harness.write(FIRST, blocks, 1));
+    harness.checkpoint();
+    let mut measure_memory = |buffer_bytes| {
+        for _ in 0..6 {
+            harness.report_buffer_bytes(buffer_bytes);
+            harness.run_for(Duration::from_secs(5));
+            list_blocks().for_each(|blocks| harness.assert_data(FIRST, blocks, 1));
+        }
+        harness.get_memory_bytes() as u64 / MIB
+    };
+    // The buffers take the WAL's share, then the block cache's, then the table cache's.
+    assert_eq!([0, 7 << 20, 100 << 20, 0].map(&mut measure_memory), [8, 5, 1, 8]);
+}

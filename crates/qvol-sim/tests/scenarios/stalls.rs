@@ -148,10 +148,12 @@ fn an_overloaded_disk_votes_against_a_controller_that_answers_but_never_commits(
     run_scenario_with(build_options(), |cluster| {
         let client = cluster.attach_writer(F);
         overload_disk(cluster);
+        let epoch_count = cluster.count_epochs(VOLUME);
         cluster.set_disk_stalled(A, true);
         cluster.partition(&[A], &[C]);
         // The vote takes up to 4.25 s. Then come the running sync, a promise, a config and the write.
         let stall = cluster.time_write(client, X);
         assert!(stall < TIMEOUT, "{stall:?}");
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
     });
 }

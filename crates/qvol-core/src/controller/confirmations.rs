@@ -80,7 +80,7 @@ impl Confirmations {
 
 impl Follower {
     /// Whether the member has just let a round be hedged, and has not answered since.
-    fn is_confirmation_overdue(&self, context: &Context) -> bool {
+    pub(super) fn is_confirmation_overdue(&self, context: &Context) -> bool {
         self.overdue_at.is_some_and(|at| context.get_elapsed(at) < context.settings.failure_timeout)
     }
 }
@@ -125,9 +125,7 @@ impl Controller {
                 .followers
                 .iter()
                 .filter(|follower| !asked.contains(&follower.member))
-                .min_by_key(|follower| {
-                    (follower.is_confirmation_overdue(context), follower.get_response_rank(context))
-                })
+                .min_by_key(|follower| follower.get_response_rank(context))
         {
             asked.push(follower.member);
             self.send_to_member(context, follower.member, ReplicaRequest::Confirm { round });

@@ -86,7 +86,14 @@ impl Follower {
     /// ids is symmetric, so the volumes of a pair of nodes choose each other and share packets.
     pub(super) fn get_response_rank(&self, context: &Context) -> impl Ord + use<> {
         let slow_at = self.slow_at.filter(|at| context.get_elapsed(*at) < SLOW_PENALTY);
-        (!self.is_reachable(context), slow_at, self.is_deferred, self.member.node.0 ^ context.id.0)
+        let is_overdue = self.is_confirmation_overdue(context);
+        (
+            !self.is_reachable(context),
+            is_overdue,
+            slow_at,
+            self.is_deferred,
+            self.member.node.0 ^ context.id.0,
+        )
     }
 }
 
@@ -355,7 +362,14 @@ impl Controller {
     }
 
     pub(super) fn tick_reads(&mut self, context: &mut Context) {
-        let is_late = |_: &u64, read: &mut Read| context.get_elapsed(read.asked_at) >= HEDGE_DELAY;
+        // A member that does not even confirm from memory is not waiting for its disk.
+        let overdue =
+            self.followers.iter().filter(|follower| follower.is_confirmation_overdue(context));
+        let overdue = Vec::from_iter(overdue.map(|follower| follower.member));
+        let is_late = |_: &u64, read: &mut Read| {
+            context.get_elapsed(read.asked_at) >= HEDGE_DELAY
+                || read.asked.last().is_some_and(|member| overdue.contains(member))
+        };
         for (token, mut read) in self.reads.extract_if(.., is_late).collect::<Vec<_>>() {
             let is_abandoned = match &read.purpose {
                 Purpose::Client { attachment, .. } => !self.has_session(*attachment),

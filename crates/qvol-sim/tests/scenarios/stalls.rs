@@ -56,20 +56,23 @@ fn a_failed_replica_costs_at_most_100_ms() {
 }
 
 #[test]
-fn a_failed_replica_delays_a_local_read_once_and_by_one_hedge() {
-    for fault in MACHINE_FAULTS {
-        for node in [B, C] {
-            run_scenario(|cluster| {
-                let client = cluster.attach_writer(A);
-                cluster.read(client, X);
-                fault(cluster, node);
-                for limit in [7, 2, 2] {
-                    let start_time = cluster.get_time();
+fn a_failed_replica_delays_reads_once_and_by_one_hedge() {
+    // A controller without a replica also has to read elsewhere, at its next tick.
+    for (controller, first_limit) in [(A, 7), (E, 17)] {
+        for fault in MACHINE_FAULTS {
+            for node in [A, B, C].into_iter().filter(|node| *node != controller) {
+                run_scenario_with(build_options(), |cluster| {
+                    let client = cluster.attach_writer(controller);
                     cluster.read(client, X);
-                    let stall = cluster.get_time() - start_time;
-                    assert!(stall < from_millis(limit), "{stall:?}");
-                }
-            });
+                    fault(cluster, node);
+                    for limit in [first_limit, 2, 2] {
+                        let start_time = cluster.get_time();
+                        cluster.read(client, X);
+                        let stall = cluster.get_time() - start_time;
+                        assert!(stall < from_millis(limit), "{stall:?}");
+                    }
+                });
+            }
         }
     }
 }

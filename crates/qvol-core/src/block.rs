@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Epoch, LogIndex};
 
@@ -35,11 +36,14 @@ pub fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+/// One for each block. A small write is copied to three replicas without an allocation.
+pub type Checksums = SmallVec<[u32; 4]>;
+
 /// Whole blocks with one CRC32C each, computed once where the data enters the cluster.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlockData {
     pub bytes: Bytes,
-    pub checksums: Vec<u32>,
+    pub checksums: Checksums,
 }
 
 impl BlockData {
@@ -62,7 +66,7 @@ impl BlockData {
     pub fn slice(&self, blocks: Range<usize>) -> Self {
         Self {
             bytes: self.bytes.slice(blocks.start * BLOCK_SIZE..blocks.end * BLOCK_SIZE),
-            checksums: self.checksums[blocks].to_vec(),
+            checksums: self.checksums[blocks].into(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Checksums, Entry, Epoch, LogIndex,
     MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId, compute_checksum,
 };
 use rangemap::RangeSet;
@@ -17,7 +17,7 @@ pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 /// The data of a [`Change`]. A frame stores `bytes` and `side` apart from the mutation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Payload {
-    pub checksums: Vec<u32>,
+    pub checksums: Checksums,
     /// Empty only if `side` is set and the data has not been read since a restart, or is bad.
     #[serde(skip)]
     pub bytes: Bytes,

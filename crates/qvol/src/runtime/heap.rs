@@ -1,15 +1,19 @@
-//! Returns the heap's free pages to the system while the process is idle.
+//! The allocator, and the return of its free pages to the system while the process is idle.
 //!
-//! glibc by itself returns only the free memory at the end of the heap, so one long-lived allocation
-//! from a burst keeps all of the burst's memory resident. See `journal/read-path.md`.
+//! mimalloc takes half of glibc's CPU (`journal/data-path.md`). By itself it returns free pages only
+//! during later allocations, which an idle process does not make.
 
 use std::time::Duration;
 
+use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
+#[global_allocator]
+static ALLOCATOR: MiMalloc = MiMalloc;
+
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// A tenth of a core. Trimming blocks the event loop's allocations, so a busier process is left alone.
+/// A tenth of a core. A busier process would only fault the pages in again.
 const MAX_IDLE_CPU_TIME: Duration = Duration::from_millis(500);
 
 pub async fn trim_heap_when_idle() {
@@ -27,14 +31,10 @@ fn get_cpu_time() -> Duration {
 }
 
 fn trim_heap() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: The call is thread-safe, and affects only memory that is free.
-    unsafe {
-        libc::malloc_trim(0);
-    }
+    mimalloc::collect(true);
 }
 
-#[cfg(all(test, target_env = "gnu"))]
+#[cfg(test)]
 mod tests {
     use std::{fs, hint::black_box};
 

@@ -51,6 +51,7 @@ impl Links {
             identity: None,
             state: ConnectionState::Opening,
             deadline: self.now + HANDSHAKE_TIMEOUT,
+            opened_at: self.now,
             received_at: self.now,
             is_readable: false,
             is_writable: false,
@@ -136,7 +137,7 @@ impl Links {
         }
         self.close_replaced_connections(key, hello.incarnation, is_dialed);
         if !is_dialed {
-            self.close_abandoned_connection(key, true);
+            self.handle_redial(key, index);
         }
 
         let connection = &mut self.connections[index];

@@ -141,7 +141,8 @@ struct Connection {
     state: ConnectionState,
     /// When the current state times out. Traffic moves it on while established.
     deadline: Instant,
-    /// When input last arrived, or else when the socket was created.
+    opened_at: Instant,
+    /// When input last arrived, or else `opened_at`.
     received_at: Instant,
     is_readable: bool,
     is_writable: bool,

@@ -27,11 +27,13 @@ impl Links {
         }
     }
 
-    /// The peer has shown that it has no connection on link `key` that the side `is_dialed` dialed.
-    /// One that is not silent may be newer than that evidence.
-    pub(super) fn close_abandoned_connection(&mut self, key: LinkKey, is_dialed: bool) {
-        if self.find_silent_connection(key, is_dialed).is_some() {
-            self.close_silent_connections(key.peer, is_dialed);
+    /// The peer has dialed link `key` as connection `index`, so it has lost ours, unless the two dials
+    /// crossed. Then ours was not yet silent at the accept, however long the handshake took.
+    pub(super) fn handle_redial(&mut self, key: LinkKey, index: usize) {
+        let accepted_at = self.connections[index].opened_at;
+        let dialed = self.peers.get_or_insert_link(key).dialed;
+        if dialed.is_some_and(|dialed| self.connections[dialed].is_silent(accepted_at)) {
+            self.close_silent_connections(key.peer, true);
         }
     }
 
@@ -60,7 +62,7 @@ impl Links {
     pub(super) fn request_overdue_dial_backs(&mut self) {
         let unanswered = self.connections.iter().filter_map(|(_, connection)| {
             let key = connection.link.filter(|_| connection.stream.is_connecting())?;
-            Some((key, connection.received_at + DIAL_BACK_INTERVAL))
+            Some((key, connection.opened_at + DIAL_BACK_INTERVAL))
         });
         for (key, due_time) in Vec::from_iter(unanswered) {
             if self.now < due_time {
@@ -84,10 +86,13 @@ impl Links {
         }
     }
 
-    /// Handles a message of link `key` that came on another channel.
+    /// Handles a message of link `key` that came on another channel, so the peer has no connection on
+    /// that link. One that is not silent may be newer than the message.
     pub(super) fn dial_back(&mut self, key: LinkKey) {
         for is_dialed in [false, true] {
-            self.close_abandoned_connection(key, is_dialed);
+            if self.find_silent_connection(key, is_dialed).is_some() {
+                self.close_silent_connections(key.peer, is_dialed);
+            }
         }
         if self.peers.get_or_insert_link(key).dialed.is_none() {
             self.dial_link(key);

@@ -50,6 +50,32 @@ fn peer_dials_back_for_a_message_that_needs_no_answer() {
 }
 
 #[test]
+fn redial_closes_a_silent_connection_but_a_slow_crossed_dial_does_not() {
+    for is_crossed in [true, false] {
+        let cluster = Cluster::new();
+        let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+        a.learn_address(&b);
+        b.learn_address(&a);
+        let listener = a.links.listener.take();
+        b.links.send(a.id, build_data_message(1, 10));
+        run_until([&mut b], |[b]| b.get_connection_count() == 1);
+        deliver(&mut a, &mut b, 2);
+        run_until([&mut a, &mut b], |[a, b]| a.has_message(b.id, 1));
+
+        a.links.listener = listener;
+        if is_crossed {
+            a.links.accept_connections();
+        }
+        a.clock_offset += HANDSHAKE_TIMEOUT / 2;
+        let key = LinkKey { peer: b.id, channel: Channel::Data };
+        run_until([&mut a, &mut b], |[a, _]| {
+            a.links.peers.get_or_insert_link(key).accepted.is_some()
+        });
+        assert_eq!(a.links.peers.get_or_insert_link(key).dialed.is_some(), is_crossed);
+    }
+}
+
+#[test]
 fn restarted_peer_replaces_its_silent_connections() {
     let cluster = Cluster::new();
     let [mut a, mut dead, mut restarted] = ["a", "b", "b"].map(|name| cluster.start_host(name));

@@ -86,6 +86,11 @@ and `nbdcopy -C 1 -R 16` 0.75 and 0.83 s.
 In the latter the event loop is 90% busy, half of it in `sendmsg`. With its default queues `nbdcopy` takes
 0.6 to 1.5 s; in the slow runs the node is under half busy and no read is hedged.
 
+A later run of `qemu-img convert` into a file took 2.7 s, and direct reads, block status calls and punches were
+suspected. It was the destination: the page cache grew into pages that the hypervisor had taken back. On two
+machines the first copy took 2.9 and 5.5 s, a second into the pages just freed 0.73 and 0.85 s, and one to a null
+device 0.67 and 0.78 s. From a cached local file, without qvol, it took 2.7 and 1.8 s. The benchmark now times the null device.
+
 ## Partial writes
 
 The frontend has one write to a block in flight. Whole-block writes that queue behind it already collapsed,

@@ -81,9 +81,53 @@ volumes of 1 GiB:
 
 With volumes of 512 MiB the difference was within the noise. So the guess that the punches also explained the
 missed 16,000 writes a second was wrong. In four of these six runs, of both builds, the sequential row itself gave only
-about 175 MiB/s; the cause was not found.
+about 175 MiB/s; [the cause is the disk](#the-runs-at-175-mibs).
 
 What remains is the controller's thread. Before these changes it took about 2 ms for each MiB: 20% to
 encrypt two copies, 40% in `send`, which on loopback includes the receiver's TCP processing, and the rest
 to receive, copy, checksum and submit. That caps one stream near 550 MiB/s, at which its two copies nearly
 fill a 10 Gb link. It reaches 80% of a third of the disk only while the disk gives less than about 1.7 GiB/s.
+
+## The runs at 175 MiB/s
+
+The guesses were first writes into the holes of the other side, punches and table misses. All were wrong: a third
+pass over one volume, which allocated, punched and read nothing, once ran at 210 MiB/s after two passes at 370 and 381.
+
+The virtual disk itself has a slow state. Eight volumes were filled in steps of 128 MiB each, and after each step
+three fio jobs wrote durably to plain files for 1 s. MiB/s at the device, in one run:
+
+| Step | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| qvol's three copies, into holes | 1,106 | 1,189 | 1,094 | 1,094 | 1,142 | **361** | **233** | 612 |
+| fio into holes | 917 | 1,056 | 922 | 930 | 1,047 | **218** | **347** | 921 |
+| fio over data | 1,162 | 1,179 | 1,179 | 1,136 | 1,311 | **360** | **585** | 1,129 |
+
+Here it began after 26 GiB, and in another fill after 2 GiB, where it lasted 35 s. 15 GiB of fio alone did not
+cause it. That looks like the host's write-back, which the guest cannot see. The slow runs came right after a fill
+of 24 GiB, so the comparison now runs this row last.
+
+Otherwise, too, the disk is the bound. In a block trace it had a request 92% of the time under one stream, and all
+the time under eight. A stream's first pass over a side goes into holes, where fio is 15 to 25% slower than over data.
+
+On a second machine with 8 cores and such a disk, one stream over 1 GiB of old data:
+
+| Variant | MiB/s | Nodes' CPU, s |
+|---|---|---|
+| Unchanged | 395, 400 | 5.6, 5.9 |
+| glibc told to keep 64 MiB of free heap | 367, 409 | 4.9, 4.4 |
+| That, with windows of 8 MiB and 8 batches in flight | 389, 387 | 4.5, 4.5 |
+| That heap, with windows of 8 MiB and batches of 2 MiB | 420 | 4.2 |
+| That heap, with 16 batches of 256 KiB | 298 | 5.4 |
+| That heap, and no flush between the data and the frame (unsafe; a bound) | 387 | 4.6 |
+
+So neither a larger window nor one flush instead of two would gain anything here. In a profile, 29% of the CPU
+was glibc's `brk` and the page faults after it.
+
+`qemu-img convert` into a volume has one write of 2 MiB in flight, so the disk idles while it reads and sends the
+next. `nbdcopy` takes 3.1 s a GiB, which is what the disk needs for three copies.
+
+## The space that a crash leaks
+
+Large writes that reached their side before a crash, but whose batch did not, stay allocated. No fix was built.
+Logging the range first costs a third durable step in each write. Finding the ranges later means comparing every
+table with both files' extents, and punching on that evidence risks data to save about 5 MiB.

@@ -222,11 +222,19 @@ impl Arena {
         if peak_count < self.chunks.len() {
             self.spares.clear();
         }
-        let mut kept_count = peak_count.saturating_sub(self.count_used_chunks());
-        self.chunks.retain_mut(|chunk| {
-            Arc::get_mut(chunk).is_none()
-                || kept_count.checked_sub(1).map(|count| kept_count = count).is_some()
+        self.free_unused_chunks(self.chunks.len().saturating_sub(peak_count) * self.chunk_bytes);
+    }
+
+    /// Frees up to `max_bytes` in chunks that hold no buffer, and returns how much that was.
+    pub fn free_unused_chunks(&mut self, max_bytes: usize) -> usize {
+        let mut freed_bytes = 0;
+        self.chunks.retain(|chunk| {
+            let is_freed =
+                freed_bytes + self.chunk_bytes <= max_bytes && Arc::strong_count(chunk) == 1;
+            freed_bytes += usize::from(is_freed) * self.chunk_bytes;
+            !is_freed
         });
+        freed_bytes
     }
 
     /// Also abandons the rest of the current chunk.
@@ -240,17 +248,14 @@ impl Arena {
         *self = Self::new(self.chunk_bytes);
     }
 
-    fn count_used_chunks(&self) -> usize {
-        self.chunks.iter().filter(|chunk| Arc::strong_count(chunk) > 1).count()
-    }
-
     fn take_chunk(&mut self) -> Buffer {
         let free_index = self.chunks.iter_mut().position(|chunk| Arc::get_mut(chunk).is_some());
         let allocation = free_index
             .and_then(|index| self.chunks.remove(index))
             .unwrap_or_else(|| Arc::new(self.create_chunk()));
         self.chunks.push_back(allocation.clone());
-        self.peak_chunk_count = self.peak_chunk_count.max(self.count_used_chunks());
+        let used_count = self.chunks.iter().filter(|chunk| Arc::strong_count(chunk) > 1).count();
+        self.peak_chunk_count = self.peak_chunk_count.max(used_count);
         Buffer::from_allocation(allocation, self.chunk_bytes)
     }
 

@@ -66,6 +66,7 @@ impl<D: Disk> Engine<D> {
 
     pub(super) fn log_mutation(&mut self, mutation: Mutation) {
         let position = self.wal.append(&mutation);
+        self.record_bypassed_ranges(&mutation, position);
         self.state.apply(mutation, position);
         if self.get_open_weight() >= self.get_generation_weight() {
             self.close_generation();

@@ -4,10 +4,16 @@
 
 use std::time::Duration;
 
-use qvol_core::BLOCK_SIZE;
+use bytes::Bytes;
+use qvol_core::{BLOCK_SIZE, WalPosition};
 
 use super::Engine;
-use crate::{Disk, table::EXTENT_PAGES};
+use crate::{
+    Disk,
+    mutation::{Change, Mutation, ReplicaMutation},
+    overlay::Content,
+    table::EXTENT_PAGES,
+};
 
 /// Caches and buffers are freed after this long without a write or a guest read.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,7 +27,49 @@ pub fn get_table_page_limit(cache_bytes: usize) -> usize {
 }
 
 impl<D: Disk> Engine<D> {
+    /// Lists the bypassed blocks that `mutation`, which is not applied yet, puts into an overlay.
+    pub(super) fn record_bypassed_ranges(&mut self, mutation: &Mutation, position: WalPosition) {
+        let Mutation::Replica(id, mutation) = mutation else { return };
+        let mut record_change = |change: &Change| {
+            if change.get_payload().is_some_and(|payload| payload.side.is_some()) {
+                self.bypassed_ranges.push_back((position, *id, change.get_blocks()));
+            }
+        };
+        match mutation {
+            ReplicaMutation::Repair(change) => record_change(change),
+            ReplicaMutation::Commit(index) => {
+                let replica = self.state.get_replica(*id).into_iter();
+                let entries = replica.flat_map(|replica| replica.tail.range(..=index));
+                entries.for_each(|(_, (_, change))| record_change(change));
+            }
+            _ => {}
+        }
+    }
+
+    /// Drops the data of blocks that are durable on their side. That leaves them as a restart would.
+    pub(super) fn release_bypassed_data(&mut self) {
+        let durable_position = self.wal.get_durable_position();
+        while let Some((_, id, blocks)) =
+            self.bypassed_ranges.pop_front_if(|(position, ..)| *position <= durable_position)
+        {
+            let replica = self.state.replicas.get_mut(&id);
+            let Some(replica) = replica.filter(|replica| !replica.has_failed_bypass) else {
+                continue;
+            };
+            for (_, overlay) in &mut replica.overlays {
+                for (_, block) in overlay.blocks.range_mut(blocks.clone()) {
+                    if let Content::Data { side: Some(_), bytes, .. } = &mut block.content
+                        && block.position <= durable_position
+                    {
+                        *bytes = Bytes::new();
+                    }
+                }
+            }
+        }
+    }
+
     /// Takes the buffers beyond the size of the WAL from the block cache, then from the table cache.
+    /// What exceeds the budget even then is freed as soon as it is unused.
     pub(super) fn limit_caches(&mut self) {
         let buffer_bytes = self.write_arena.get_size_bytes()
             + self.io_arena.get_size_bytes()
@@ -37,6 +85,10 @@ impl<D: Disk> Engine<D> {
         let table_bytes = take_excess(self.options.table_cache_bytes, TABLE_CACHE_DIVISOR);
         self.block_cache.set_page_limit(block_bytes / BLOCK_SIZE);
         self.table_cache.set_page_limit(get_table_page_limit(table_bytes));
+        if excess_bytes > 0 {
+            let freed_bytes = self.io_arena.free_unused_chunks(excess_bytes);
+            self.write_arena.free_unused_chunks(excess_bytes.saturating_sub(freed_bytes));
+        }
     }
 
     pub(super) fn release_idle_memory(&mut self) {

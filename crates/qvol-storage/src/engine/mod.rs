@@ -13,6 +13,7 @@ mod sweep_plan;
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -140,6 +141,8 @@ pub struct Engine<D> {
     write_arena: Arena,
     /// Holds short-lived I/O buffers.
     io_arena: Arena,
+    /// Committed blocks that bypassed the WAL and whose data is still in memory, by WAL position.
+    bypassed_ranges: VecDeque<(WalPosition, ReplicaId, Range<u64>)>,
     /// The highest values of [`Storage::report_buffer_bytes`] before and since `last_trim_time`.
     external_peak_bytes: [usize; 2],
     last_use_time: Duration,
@@ -178,6 +181,7 @@ impl<D: Disk> Engine<D> {
             ),
             write_arena: Arena::new(chunk_bytes),
             io_arena: Arena::new(chunk_bytes),
+            bypassed_ranges: VecDeque::new(),
             external_peak_bytes: [0; 2],
             last_use_time: Duration::ZERO,
             last_trim_time: Duration::ZERO,
@@ -419,6 +423,7 @@ impl<D: Disk> Storage for Engine<D> {
             let purpose = self.io.purposes.remove(tag);
             self.handle_completion(purpose, result);
         }
+        self.release_bypassed_data();
         self.release_idle_memory();
         self.limit_caches();
     }

@@ -392,3 +392,13 @@ fn caches_give_way_to_the_buffers_of_the_node_until_those_shrink() {
     // The buffers take the WAL's share, then the block cache's, then the table cache's.
     assert_eq!([0, 7 << 20, 100 << 20, 0].map(&mut measure_memory), [8, 5, 1, 8]);
 }
+
+#[test]
+fn large_writes_leave_memory_before_they_are_swept() {
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 128 * MIB, ..<_>::default() });
+    let list_blocks = || (0..128).map(|index| index * 64..(index + 1) * 64);
+    list_blocks().for_each(|blocks| harness.write(FIRST, blocks, 1));
+    assert!(harness.get_backlog_bytes() > 32 * MIB);
+    assert!(harness.get_memory_bytes() as u64 <= 12 * MIB);
+    list_blocks().for_each(|blocks| harness.assert_data(FIRST, blocks, 1));
+}

@@ -39,7 +39,7 @@ In this VM a wake-up costs about 25 µs, as much as 125 system calls or 35 encry
 | Change | Before | After | Decision |
 |---|---|---|---|
 | Send to peers before the local disk submission: depth 1 | 573 µs (515 to 620) | 539 µs (507 to 541) | Kept. The ranges overlap; the medians differ by about one submission |
-| mimalloc: zipf writes a second | 60.2k (59.5 to 60.7) | 61.6k (60.3 to 61.9) | Rejected |
+| mimalloc: zipf writes a second | 60.2k (59.5 to 60.7) | 61.6k (60.3 to 61.9) | Rejected then; [kept later](#second-round) |
 | mimalloc: CPU for each | 36 µs (35 to 36) | 34 µs (33 to 35) | |
 | mimalloc: zipf reads a second | 248k (196 to 253) | 264k (210 to 267) | |
 | Fat LTO, one codegen unit: zipf writes | 60.2k, 36 µs | 60.3k (54.6 to 65.7), 34 µs (33 to 38) | Rejected |
@@ -60,6 +60,59 @@ serializes the last step of the build that every new user waits for. A packager 
 write are a disk write apart, so the sleep usually ends before the next event and is itself one more
 wake-up. With all six hosts at 2,000 a second (shared), gaps of 100 and 250 µs gained nothing either:
 250 µs of CPU against 222, within the noise. Group commit already coalesces as the disk gets busy.
+
+## Second round
+
+On an 8-core EPYC VM whose speed drifts by 25% within a minute. Runs of 3 s with a restart between them could
+not resolve 10%. So each variant kept its own three nodes running, and fio took turns on them for 1 s, 6 to
+11 times, on prefilled volumes of 16 to 128 MiB. A ratio is the median over those rounds, and is uncertain by
+about 0.03. The data was not read back, and the figures are not sustained ones.
+
+| Change | Load | CPU for each write, µs: before; after | Ratio | Decision |
+|---|---|---|---|---|
+| `DEFER_TASKRUN` alone | 2,000/s | 316 (272 to 337); 314 (281 to 330) | 0.99 | Kept, for the next row |
+| With it, [no wake-up for the controller's own disk](third-copy.md#the-controllers-own-disk) | 2,000/s | 316; 303 (279 to 317) | 0.97 | Kept |
+| | Zipf | 46 (38 to 50); 46 (41 to 47) | 1.01 | |
+| Those two and mimalloc | 2,000/s | 316; 289 (279 to 309) | 0.91 | Kept, without huge pages |
+| | Zipf | 46; 42 (40 to 44) | 0.93 | |
+| Those two and a hedge delay of at least 5 ms, so that no wait reprograms the timer | 2,000/s | 316; 302 (274 to 321) | 0.95 | Rejected: within the noise of 0.97 |
+| Fat LTO, one codegen unit, on top of all kept changes | 2,000/s | 423 (361 to 471); 407 (360 to 462) | 1.03 | Rejected again |
+| | Zipf | 45 (41 to 50); 43 (38 to 49) | 1.00 | A clean build took 7 minutes, against 3 |
+| Prefetching the arena's next block | Zipf | 47 (38 to 55); 49 (37 to 51) | 0.98 | Rejected: `memmove` stayed at 6% |
+
+The two ratios of fat LTO are quotients of ratios against the first build. Its build shared the cores with
+another for two minutes.
+
+Two kept changes were not timed by themselves. [Crossed dials](transport.md#simultaneous-dials) now agree on
+one connection, which cut the TCP segments for each write from 3.5 to 2.2 at 2,000 a second, and from 4.4 to
+2.3 at depth 1. Up to four checksums are inline, which saves seven small allocations for each write.
+
+All together, and with the other changes of the same day, among them the sweep's skip of replaced blocks:
+
+| Load | Before | After | Ratio |
+|---|---|---|---|
+| 2,000/s, CPU in µs | 338 (252 to 433) | 318 (309 to 406) | 0.95 |
+| Uniform, CPU in µs | 61 (47 to 75) | 56 (38 to 66) | 0.91 |
+| Zipf, CPU in µs | 49 (43 to 53) | 45 (41 to 50) | 0.90 |
+| Depth 1, writes a second | 2,287 | 2,313 | 0.99 |
+
+**mimalloc's idle memory** came from its transparent huge pages. 25 s after a zipf load, a node had these
+resident MiB:
+
+| glibc | mimalloc | Purging parts of huge pages | Huge pages turned off in `main` | Built without huge pages |
+|---|---|---|---|---|
+| 22 to 23 | 50 to 64 | 54 to 63 | 38 to 56 | 29 to 30 |
+
+`main` is probably too late because the first arena is already mapped. The crate's `no_thp` feature calls
+`prctl` for the whole process, which the engine's buffers would pay for, so `.cargo/config.toml` sets a define.
+The rows above that name mimalloc still had huge pages; the totals do not.
+
+**What is left** at 2,000 a second is the kernel: sends take 31% of the profile, disk submissions 29% and
+context switches 17%. In batched writes, `memmove` and AES take 6% each, and no function of ours reaches 3%.
+Holding writes until the previous round trip ends would batch them among three nodes. It was not built,
+because it adds latency and gains nothing among 100 peers.
+
+An error of method: a sum over `/proc/PID/task` loses the time of threads that exit, so use the process's CPU clock.
 
 ## Built in from the start, so not measured separately
 

@@ -43,6 +43,7 @@ fio reaches 138k, 137k and 145k/s; about 3% of them hit the cache.
 - `DEFER_TASKRUN` was expected to save CPU by batching completions. It saved none that shows, though the
   uniform rate was perhaps 10% higher. It ties the engine to one thread, and the loop that drained
   completions spun for ever when the kernel left `IORING_SQ_TASKRUN` set (reproduced, and seen in gdb).
+  It was adopted later, to [suppress a wake-up](third-copy.md#the-controllers-own-disk).
 - The 6 µs are missed: 7 to 8 µs under zipf with a 128 MiB WAL, 13 to 15 µs uniform. About 70% of
   a profile is the kernel, so only fewer requests would help
   ([storage-layout.md](storage-layout.md)).

@@ -56,6 +56,17 @@ appends, no third copy, TLS, checksum or apply) took 153, 165 and 172 µs of CPU
 on prefilled volumes, and 23 more for its checkpoint. Half of Vitastor's figure is about 230 µs.
 
 In qvol's profile 78% is the kernel, and three places that exit to the hypervisor (waking, the interrupt that
-wakes another core, and notifying the disk) are 44%. In user space no function but `memmove` reaches 1%. The
-one wake-up left to remove is the controller's for its own disk, about 25 µs, which would not close the gap. It
-needs io_uring's `DEFER_TASKRUN`, and the event loop would have to know which completions can wait. Not built.
+wakes another core, and notifying the disk) are 44%. In user space no function but `memmove` reaches 1%.
+
+## The controller's own disk
+
+While one member is deferred, the local replica's acknowledgement commits nothing until the peer's arrives. So
+if a lone WAL write serves only such entries, the node disables the ring's eventfd, and collects the completion
+when the peer or the hedge timer wakes it. That needs `DEFER_TASKRUN` (Linux 6.1); an older kernel wakes the
+thread as before. The kernel can leave `IORING_SQ_TASKRUN` set, so the loop that posts completions stops when
+a call posts none.
+
+The guess was one wake-up and 25 µs for each write. It saved 0.25 wake-ups (3.23 to 2.98) and about 10 µs
+([figures](data-path.md#second-round)). At this rate another request often arrives during the disk write, and
+its batch then waits for that completion. The cost is that the resync throttle sees such a sync as lasting
+until the peer's acknowledgement.

@@ -47,6 +47,11 @@ A tie-break that closes one connection loses or reorders what was already writte
 stay, each side writes only to the first that it saw established, and an unused one idles out. The
 hello carries an incarnation, so a restarted peer's first connection closes all of its old ones.
 
+When the two hellos crossed, each side saw the other's dial established first. So appends and replies took
+different connections, and TCP acknowledged each with a segment of its own, for 4% of the CPU at 2,000 writes a
+second. Now the side with the lower id waits for the answer to its own hello, or for a message on the other
+connection, whichever comes first ([figures](data-path.md#second-round)).
+
 ## Handshake storms
 
 A small limit on concurrent handshakes lets a few paused peers block all dials for the length of the

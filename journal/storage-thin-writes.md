@@ -43,6 +43,32 @@ Each write still moves 36 KiB on the three replicas: the WAL, the block and a ta
 flat: 61% in the event loops, 31% in `fallocate` and other worker requests, and no call path above 4%. A host's
 peak of 6,000 replica writes a second is a third of what each node took here with a third of the disk.
 
+## Holes in extents that are not sparse
+
+First writes into volumes of 1 GiB cost 214 µs of CPU each, on three nodes. 37% of that was in io_uring's kernel threads:
+a write that has to allocate cannot run inline, the sweep starts dozens in one file, and a third of those threads' time
+was spent spinning on the file's lock. Another 19% was the first touch of the buffers, which a node pays once, and
+which the prefilled benchmark pays during its fill.
+
+| Option | Verdict |
+|---|---|
+| `fallocate` these blocks too | Not built: a file that fills at random would consist of single blocks |
+| Allocate 64 KiB or more at a time | Not built: a volume would take up to 16 times its data |
+| Fewer kernel threads for the ring | Not built: WAL writes and syncs use them too, and would queue behind the sweep |
+| **`RWF_NOWAIT`, and one `io_submit` by a worker for the writes that it refuses** | One thread allocates, and the layout is the same |
+
+8 cores, 8 empty volumes of 512 MiB, uniform writes at depth 32 for 5 s and their sweep, alternating:
+
+| | CPU per write, µs | Writes/s |
+|---|---|---|
+| Before | 214, 251, 245 | 18.5k, 11.8k (a slow phase of the disk), 19.2k |
+| After | 194, 184, 189 | 18.8k, 18.9k, 18.3k |
+| Prefilled, one run | 111 | 20.5k |
+
+Three pairs with volumes of 1 GiB gave 243, 236 and 248 µs before and 220, 222 and 186 after; in the last, the rate
+was 10% lower and the p99 114 ms. What remains above the prefilled figure is ext4's allocation of each block, about
+10 µs a copy, and the first touch.
+
 ## Discarding a full volume
 
 One run on a fully written volume of 6 GiB, with three replicas on a disk that is mounted with `discard`.

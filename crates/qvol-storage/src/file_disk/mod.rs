@@ -4,6 +4,7 @@ mod directory;
 mod files;
 mod ring;
 mod workers;
+mod write_batch;
 
 use std::{
     collections::VecDeque,

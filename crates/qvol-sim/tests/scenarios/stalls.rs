@@ -146,17 +146,33 @@ fn a_majority_with_an_overloaded_disk_replaces_a_failed_controller_once() {
     }
 }
 
+/// The controller on A answers but never commits, so the overloaded disk has to vote for a successor.
+fn check_takeover_from_stalled_controller(cluster: &mut Cluster, client: ClientIndex) {
+    let epoch_count = cluster.count_epochs(VOLUME);
+    cluster.set_disk_stalled(A, true);
+    cluster.partition(&[A], &[C]);
+    // The vote takes up to 4.25 s. Then come the running sync, a promise, a config and the write.
+    let stall = cluster.time_write(client, X);
+    assert!(stall < TIMEOUT, "{stall:?}");
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
+}
+
 #[test]
 fn an_overloaded_disk_votes_against_a_controller_that_answers_but_never_commits() {
     run_scenario_with(build_options(), |cluster| {
         let client = cluster.attach_writer(F);
         overload_disk(cluster);
-        let epoch_count = cluster.count_epochs(VOLUME);
-        cluster.set_disk_stalled(A, true);
-        cluster.partition(&[A], &[C]);
-        // The vote takes up to 4.25 s. Then come the running sync, a promise, a config and the write.
-        let stall = cluster.time_write(client, X);
-        assert!(stall < TIMEOUT, "{stall:?}");
-        assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
+        check_takeover_from_stalled_controller(cluster, client);
+    });
+}
+
+#[test]
+fn a_replica_whose_syncs_outlast_its_lease_does_not_preempt_a_takeover() {
+    run_scenario_with(build_options(), |cluster| {
+        let client = cluster.attach_writer(F);
+        overload_disk(cluster);
+        let sync_delay = from_millis(1400);
+        cluster.set_disk_conditions(B, DiskConditions { sync_delay, ..Default::default() });
+        check_takeover_from_stalled_controller(cluster, client);
     });
 }

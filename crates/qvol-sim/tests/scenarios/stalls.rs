@@ -61,7 +61,7 @@ fn a_failed_replica_delays_reads_once_and_by_one_hedge() {
     for (controller, first_limit) in [(A, 7), (E, 17)] {
         for fault in MACHINE_FAULTS {
             for node in [A, B, C].into_iter().filter(|node| *node != controller) {
-                run_scenario_with(build_options(), |cluster| {
+                run_scenario(|cluster| {
                     let client = cluster.attach_writer(controller);
                     cluster.read(client, X);
                     fault(cluster, node);

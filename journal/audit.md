@@ -90,7 +90,7 @@ The second round, from `ea5ccb3` on:
    151 MiB resident then, and 44 MiB in `qvol attach`. With the idle trim (`fb715a5`) both fall to 13 to 31 MiB.
 8. **Product: a stall of up to 8.8 s behind a one-way firewall** (`block_one_direction`), in steps of the dial
    timeout. The controller's node could dial but not be dialled. A request to dial back was added, but waits
-   of 6.9 to 7.1 s still occurred in it afterwards. Their cause is **not known**.
+   of 6.9 to 7.1 s still occurred in it afterwards. [stalls.md](stalls.md) has their cause and its fix.
 9. **Product, space only:** a crash can leave a large write's data allocated in the unused side. It failed
    two runs of `corrupt_replica`, which waited for a scrub to repair it. The table showed that no block
    referred to it, and the scenario now corrupts only live blocks.
@@ -139,6 +139,29 @@ The second round:
 | New: a vote by an overloaded disk, limit 12.65 s | Above P4's 10 s, with syncs of 1.4 s. The guarantees now assume disks that keep up |
 | Renames in `swarm/faults.rs` and `scenarios/takeover.rs` | As strict |
 | The herd reports one p99 for the resync, not one for each second | A report, with no assertion |
+
+The third round:
+
+| Change | Verdict |
+|---|---|
+| A vote by an overloaded disk: the limit went from 12.65 to 10 s, with exactly one takeover | Stricter |
+| The retention scenario restarts the controller's host again, after a set-up that wraps the WAL | The reviewer's own change. It adds a restart and an assertion that the block is still corrupt after it |
+| The storage crash scenario's faults moved behind a trait | The reviewer's own change. The same draws in the same order |
+| A new scenario of hedged reads gained a remote controller, and lost its run on the storage engine | Not as strict. That run was restored |
+| An arena keeps as many chunks as were in use at once, not as many as were taken | New behaviour, with a stricter bound |
+
+## Findings of the third round
+
+These came from reading the code that had changed since `ea5ccb3`, and from [real file systems](review.md#xfs-and-ext4).
+None loses data or returns wrong data.
+
+15. **Product: a full XFS looked empty,** because its free block count underflows on some kernels.
+16. **Product: `ok-to-stop --rack` refused a label with a space or a slash,** which the config allows.
+17. **Product: a slow crossed dial closed healthy idle connections,** in the first version of the firewall fix.
+18. **Docs: a TCP connection is closed at its fifth probe in a row.** A later connection may already have resent
+    the held writes, so releasing them after an earlier probe would be wrong. `docs/nbd.md` now says so.
+19. **Left: after crossed hellos, the lower id ignores the accepted connection if its own dial then fails.**
+    It redials, or uses that connection once a message arrives on it. Found by reading, and not reproduced.
 
 ## Final runs of the second round
 

@@ -60,7 +60,7 @@ hosts takes 15 s instead of 7.5 s, and the rebuild of a host 15 minutes instead 
 two to three times as long as without admission. Before, it was 1.8 to 2.7 times.
 
 The next measurement, after the third copy was deferred and other commits, gave 17 s and 25 minutes. The target is 30.
-The likely cause is that a commit now waits for two given replicas, so more writes are slow. It was not confirmed.
+The likely cause is that a commit now waits for two given replicas, so more writes are slow. [stalls.md](stalls.md) confirms a part of it.
 
 ## The control
 

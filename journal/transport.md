@@ -82,4 +82,5 @@ dropped messages in one of two runs, because each volume's send window is 8 MiB.
 After a failed dial of a data link, its first message goes over the control link, in the hope that the answer
 makes the peer dial. The audit found stalls of 4.6 to 8.8 s, in steps of the dial timeout and with no bound:
 that message need not have an answer. Now the peer dials whenever a message arrives on another channel than its
-own. It does not close the connection that it may still have, which could be a new one.
+own. It does not close the connection that it may still have, which could be a new one. That left stalls of 7 s;
+[stalls.md](stalls.md) continues.

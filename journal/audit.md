@@ -148,6 +148,7 @@ The third round:
 | The retention scenario restarts the controller's host again, after a set-up that wraps the WAL | The reviewer's own change. It adds a restart and an assertion that the block is still corrupt after it |
 | The storage crash scenario's faults moved behind a trait | The reviewer's own change. The same draws in the same order |
 | A new scenario of hedged reads gained a remote controller, and lost its run on the storage engine | Not as strict. That run was restored |
+| The overloaded disk's steps moved to a function, which a second scenario shares | As strict: the same steps and assertions |
 | An arena keeps as many chunks as were in use at once, not as many as were taken | New behaviour, with a stricter bound |
 
 ## Findings of the third round
@@ -162,6 +163,13 @@ None loses data or returns wrong data.
     the held writes, so releasing them after an earlier probe would be wrong. `docs/nbd.md` now says so.
 19. **Left: after crossed hellos, the lower id ignores the accepted connection if its own dial then fails.**
     It redials, or uses that connection once a message arrives on it. Found by reading, and not reproduced.
+
+Runs before the last fixes, with a debug build of `47d6537`:
+
+| Run | Result |
+|---|---|
+| Each scenario once, seed 41 | Passed; longest wait 4.1 s |
+| A soak of only 90 s with a background load, seed 42 | **Failed** two growth checks: node2's files rose from 15 to 22, and its disk use from 141 to 253 MiB. The volumes were probably still filling and moving: when idle, the disks held exactly 27 replicas of 9 volumes, and each process was under 32 MiB. One `qvol attach` grew by 31.4 MiB, against the limit of 32. Not repeated |
 
 ## Final runs of the second round
 

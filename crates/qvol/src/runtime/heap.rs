@@ -1,22 +1,19 @@
-//! The allocator, and the return of its free pages to the system while the process is idle.
+//! Returns the heap's free pages to the system while the process is idle.
 //!
-//! mimalloc takes half of glibc's CPU (`journal/data-path.md`). By itself it returns free pages only
-//! during later allocations, which an idle process does not make.
+//! glibc by itself returns only the free memory at the end of the heap, so one long-lived allocation
+//! from a burst keeps all of the burst's memory resident. See `journal/read-path.md`.
 
 use std::time::Duration;
 
-use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
-#[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
-
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// A tenth of a core. A busier process would only fault the pages in again.
+/// A tenth of a core. Trimming blocks the event loop's allocations, so a busier process is left alone.
 const MAX_IDLE_CPU_TIME: Duration = Duration::from_millis(500);
 
 pub async fn trim_heap_when_idle() {
+    raise_trim_threshold();
     loop {
         let start_cpu_time = get_cpu_time();
         sleep(CHECK_INTERVAL).await;
@@ -30,11 +27,26 @@ fn get_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-fn trim_heap() {
-    mimalloc::collect(true);
+/// By default glibc shrinks and regrows the heap for every few requests of 1 MiB.
+fn raise_trim_threshold() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: The calls are thread-safe, and only set parameters.
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 16 << 20);
+        // Setting either threshold stops glibc from adapting both.
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+    }
 }
 
-#[cfg(test)]
+fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: The call is thread-safe, and affects only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+#[cfg(all(test, target_env = "gnu"))]
 mod tests {
     use std::{fs, hint::black_box};
 

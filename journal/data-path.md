@@ -73,7 +73,7 @@ about 0.03. The data was not read back, and the figures are not sustained ones.
 | `DEFER_TASKRUN` alone | 2,000/s | 316 (272 to 337); 314 (281 to 330) | 0.99 | Kept, for the next row |
 | With it, [no wake-up for the controller's own disk](third-copy.md#the-controllers-own-disk) | 2,000/s | 316; 303 (279 to 317) | 0.97 | Kept |
 | | Zipf | 46 (38 to 50); 46 (41 to 47) | 1.01 | |
-| Those two and mimalloc | 2,000/s | 316; 289 (279 to 309) | 0.91 | Kept, without huge pages |
+| Those two and mimalloc | 2,000/s | 316; 289 (279 to 309) | 0.91 | Reverted, see below |
 | | Zipf | 46; 42 (40 to 44) | 0.93 | |
 | Those two and a hedge delay of at least 5 ms, so that no wait reprograms the timer | 2,000/s | 316; 302 (274 to 321) | 0.95 | Rejected: within the noise of 0.97 |
 | Fat LTO, one codegen unit, on top of all kept changes | 2,000/s | 423 (361 to 471); 407 (360 to 462) | 1.03 | Rejected again |
@@ -106,6 +106,15 @@ resident MiB:
 `main` is probably too late because the first arena is already mapped. The crate's `no_thp` feature calls
 `prctl` for the whole process, which the engine's buffers would pay for, so `.cargo/config.toml` sets a define.
 The rows above that name mimalloc still had huge pages; the totals do not.
+
+That holds only where the kernel gives huge pages on request. With `transparent_hugepage=always`, three nodes with
+45 replicas idled at 43 to 73 MiB, against glibc's 23 to 24 and a limit of 64. Reserving mimalloc's arena before `main`
+and advising against huge pages gave 59 to 63 MiB, because that arena was no longer trimmed. In a short soak
+`qvol attach` also grew by 31 MiB. Those risks outweigh 6% of the CPU, which met no further target, so the allocator
+is glibc's again. `d03070e` has mimalloc, and the totals above include it.
+
+glibc now keeps 16 MiB of free heap until the process is idle, which avoids regrowing it for large requests. With the
+other changes, a 1 MiB write took 4.2, 4.5 and 4.8 ms of CPU, against 4.3, 4.8 and 5.4.
 
 **What is left** at 2,000 a second is the kernel: sends take 31% of the profile, disk submissions 29% and
 context switches 17%. In batched writes, `memmove` and AES take 6% each, and no function of ours reaches 3%.

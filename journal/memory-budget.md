@@ -31,7 +31,7 @@ Each cell has the range of the nodes' peak RSS so far, in MiB, in one run.
 | 1 MiB reads and writes at depth 16 | 1,197 to 1,232 | 1,019 to 1,071 | 909 to 962 | 902 to 995 |
 | Six rounds of those two and of 4 KiB writes at depth 64, 170 s of load | | | | 934 to 1,008 |
 
-The scattered writes lasted 8, 8, 3 and 5 s. With 10 s of them, the peak was 855 to 901 MiB before and 636 to 662 after.
+mimalloc was [reverted](data-path.md#second-round). The scattered writes lasted 8, 8, 3 and 5 s. With 10 s of them, the peak was 855 to 901 MiB before and 636 to 662 after.
 The RSS at the end of a round did not grow: 647 to 654 MiB after the first, and 444 to 502 after the sixth.
 
 ## What remains

@@ -61,6 +61,8 @@ pub(crate) struct Controller {
 
     writes: WriteQueue,
     reads: BTreeMap<u64, Read>,
+    /// A moving average of the time in which members answer a read.
+    read_latency: Duration,
     confirmations: Confirmations,
     sessions: BTreeMap<AttachmentId, Session>,
     handover: Option<Handover>,
@@ -97,6 +99,7 @@ impl Controller {
             deferral: Deferral::default(),
             writes: WriteQueue::default(),
             reads: BTreeMap::new(),
+            read_latency: Duration::ZERO,
             confirmations: Confirmations::default(),
             sessions: BTreeMap::new(),
             handover: None,

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use super::{
     Controller,
+    deferral::HEDGE_FACTOR,
     follower::Follower,
     merge::{cut_extents, cut_segments, is_exact_cover, merge_runs},
 };
@@ -15,7 +16,8 @@ use crate::{
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
-/// Each time that a read has waited this long, one more member is asked.
+/// Each time that a read has waited this long, one more member is asked. The wait is longer while
+/// all answers are slow, as under overload, which hedging would add to.
 pub(super) const HEDGE_DELAY: Duration = from_millis(25);
 /// A member that made a read wait is asked last for this long.
 const SLOW_PENALTY: Duration = Duration::from_secs(2);
@@ -51,6 +53,7 @@ pub(super) struct Read {
     /// A quorum of this config held every write through `commit_index` before any member was asked.
     config: Arc<VolumeConfig>,
     asked: Vec<Member>,
+    first_asked_at: Duration,
     asked_at: Duration,
     replies: Vec<MemberReply>,
     retained_asked_at: Option<Duration>,
@@ -164,6 +167,7 @@ impl Controller {
             commit_index: self.commit_index,
             config,
             asked: Vec::new(),
+            first_asked_at: context.now,
             asked_at: context.now,
             replies: Vec::new(),
             retained_asked_at: None,
@@ -202,6 +206,10 @@ impl Controller {
         let follower = &mut self.followers[follower_index];
         let member = follower.member;
         let Some(mut read) = self.reads.remove(&token) else { return };
+        let is_last_asked = read.asked.last() == Some(&member);
+        let asked_at = if is_last_asked { read.asked_at } else { read.first_asked_at };
+        let latency = context.get_elapsed(asked_at).min(RETRANSMIT_INTERVAL);
+        self.read_latency = (self.read_latency * 3 + latency) / 4;
         if !is_complete {
             follower.missed_index = follower.missed_index.max(read.commit_index);
         }
@@ -366,8 +374,9 @@ impl Controller {
         let overdue =
             self.followers.iter().filter(|follower| follower.is_confirmation_overdue(context));
         let overdue = Vec::from_iter(overdue.map(|follower| follower.member));
+        let delay = (self.read_latency * HEDGE_FACTOR).clamp(HEDGE_DELAY, RETRANSMIT_INTERVAL);
         let is_late = |_: &u64, read: &mut Read| {
-            context.get_elapsed(read.asked_at) >= HEDGE_DELAY
+            context.get_elapsed(read.asked_at) >= delay
                 || read.asked.last().is_some_and(|member| overdue.contains(member))
         };
         for (token, mut read) in self.reads.extract_if(.., is_late).collect::<Vec<_>>() {

@@ -176,3 +176,22 @@ fn a_replica_whose_syncs_outlast_its_lease_does_not_preempt_a_takeover() {
         check_takeover_from_stalled_controller(cluster, client);
     });
 }
+
+#[test]
+fn reads_are_not_hedged_while_every_member_is_equally_slow() {
+    run_scenario_with(build_options(), |cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        for node in [A, B, C] {
+            let latency = from_millis(60);
+            cluster.set_disk_conditions(node, DiskConditions { latency, ..Default::default() });
+        }
+        let mut count_hedges = || {
+            (0..10).for_each(|_| _ = cluster.read(client, X));
+            cluster.get_counters(A).reads_hedged
+        };
+        let hedge_count = count_hedges();
+        assert!(hedge_count > 0, "the first slow read was not hedged");
+        assert_eq!(count_hedges(), hedge_count);
+    });
+}

@@ -225,6 +225,10 @@ impl SimulatedDisk {
         self.files.values_mut().for_each(|file| file.lose_unsynced_writes(&mut self.rng));
     }
 
+    pub fn get_pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         let files = self.files.values();
         files.map(|file| file.reserved_bytes + file.pages.len() as u64 * BLOCK_BYTES).sum()

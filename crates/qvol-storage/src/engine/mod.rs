@@ -89,7 +89,10 @@ impl EngineOptions {
 enum Purpose {
     Wal(WalWrite),
     Query(QueryRead),
-    Sweep(SweepIo),
+    Sweep {
+        io: SweepIo,
+        start_time: Duration,
+    },
     Checkpoint,
     MeasureSpace {
         checkpointed_weight: u64,
@@ -126,6 +129,8 @@ pub struct Engine<D> {
     /// Writes of the WAL or of the checkpoint that failed in a row.
     log_failure_count: u32,
     checkpointer: Checkpointer,
+    /// Follows the disk's latency from one sweep to the next.
+    sweep_depth_limit: f64,
     reclaimer: Reclaimer,
     space: Space,
     queries: Slab<PendingQuery>,
@@ -164,6 +169,7 @@ impl<D: Disk> Engine<D> {
             timer_deadline: Duration::ZERO,
             log_failure_count: 0,
             checkpointer: Checkpointer::default(),
+            sweep_depth_limit: sweep::MAX_QUEUE_DEPTH,
             reclaimer: Reclaimer::default(),
             space: Space::default(),
             queries: Slab::new(),
@@ -254,7 +260,7 @@ impl<D: Disk> Engine<D> {
         match purpose {
             Purpose::Wal(write) => self.finish_wal_write(write, result),
             Purpose::Query(read) => self.finish_query_read(read, result),
-            Purpose::Sweep(io) => self.finish_sweep_io(io, result),
+            Purpose::Sweep { io, start_time } => self.finish_sweep_io(io, start_time, result),
             Purpose::Checkpoint => self.finish_checkpoint_write(result),
             Purpose::MeasureSpace { checkpointed_weight } => {
                 self.finish_space_measurement(checkpointed_weight, result);

@@ -402,3 +402,27 @@ fn large_writes_leave_memory_before_they_are_swept() {
     assert!(harness.get_memory_bytes() as u64 <= 12 * MIB);
     list_blocks().for_each(|blocks| harness.assert_data(FIRST, blocks, 1));
 }
+
+#[test]
+fn flooded_slow_disk_gets_a_short_queue_and_keeps_room_for_records() {
+    const LATENCY: Duration = Duration::from_millis(100);
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 8 * MIB, ..<_>::default() });
+    harness.get_disk_mut().set_latency(LATENCY, LATENCY);
+    let (mut rng, mut index) = (fastrand::Rng::with_seed(1), 0);
+    for round in 0..200 {
+        for _ in 0..64 {
+            let block = rng.u64(..1 << 14);
+            let entry = build_entry(index + 1, build_write(block..block + 1, 0));
+            index += u64::from(harness.append_entry(FIRST, entry).is_ok());
+        }
+        harness.commit_entries(FIRST, index);
+        harness.put_record(RecordKey::Replica(SECOND), vec![round].into());
+        let start_time = harness.now;
+        harness.sync();
+        let elapsed = harness.now - start_time;
+        assert!(elapsed <= 3 * LATENCY, "round {round}: a record took {elapsed:?}");
+        let request_count = harness.get_disk().get_pending_count();
+        assert!(round < 100 || request_count <= 12, "round {round}: {request_count} requests wait");
+    }
+    assert!(index > 1500, "only {index} writes were accepted");
+}

@@ -171,6 +171,61 @@ Runs before the last fixes, with a debug build of `47d6537`:
 | Each scenario once, seed 41 | Passed; longest wait 4.1 s |
 | A soak of only 90 s with a background load, seed 42 | **Failed** two growth checks: node2's files rose from 15 to 22, and its disk use from 141 to 253 MiB. The volumes were probably still filling and moving: when idle, the disks held exactly 27 replicas of 9 volumes, and each process was under 32 MiB. One `qvol attach` grew by 31.4 MiB, against the limit of 32. Not repeated |
 
+## Final runs of the third round
+
+Release builds on otherwise unused VMs, by an auditor who wrote none of the code. None returned wrong data or lost a write.
+
+| Build | Run | Result | Longest wait |
+|---|---|---|---|
+| `40d3da6` | Soaks of 30 min, seeds 401 and 402 | Passed | 4.2 s |
+| | 10 min each: seeds 411 (defaults), 412 (`--background-rate 10000`), 413 (72 MiB, 1 MiB of block cache) | Passed | 4.1 s |
+| | 10 min of `block_one_direction`, seed 414 | Passed | 2.5 s |
+| | Soak of 23 min with `--background-rate 3000`, seed 403 | **Failed**: finding 23 | 4.1 s |
+| | Separate machines, the fixed sequence | **Failed**: finding 20 | 15.9 s |
+| | 100,000 simulator seeds from 7,000,000 | Passed | 7.04 s after a majority returned |
+| `4d7f4df` | 5 min each: seeds 431 (`--background-rate 10000`) and 432 (72 MiB, 1 MiB of block cache) | Passed | 4.2 s |
+| | Separate machines, the fixed sequence | **Failed**: finding 20 | 13.8 s |
+
+The new paths ran. In 30 s of seeds 411 to 414, a probe counted 439, 17,461, 1,359 and 935 blocks that a sweep skipped, and
+2,660 to 13,573 calls of `io_submit`. The nodes of seed 414 had hedged 206 reads after 5 minutes. No run counted the
+dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 KiB.
+
+20. **Product, open: writes wait for over 10 s when a slow disk is in the only majority.** The fault is the fixed sequence's,
+    from 36 to 56. It was repeated six times on each build; the table has the longest wait of a writer on `qvol attach`.
+    Moves change which volumes have both hosts, and an episode of 1 s or less probably had none. So the second round's
+    passes were chance, and one pass of the fixed sequence proves little.
+
+    | Build | Waits, s | Final read-back, s |
+    |---|---|---|
+    | `89f4d0d` | 9.3, 15.2, 12.0, 8.8, 11.8, 11.3 | 8.9 |
+    | `40d3da6` | 15.1, 16.3, 14.1, 5.9, 16.5, 1.0 | 12.0 |
+    | The sweep's depth follows its latency, and the read hedge too | 12.0, 16.2, 11.1, 11.2, 13.5, 7.9 | 10.9 |
+    | Also, a slow disk refuses data before its WAL fills (as in `4d7f4df`) | 8.6, 0.1, 10.5, 11.1, 7.1, 9.1; direct clients up to 15.2 | 2.6 |
+
+    The first and last rows ran on one set of hosts, and the middle two on another. Two more traced episodes on `40d3da6`
+    reached 16.3 s. The sweep took 83% of the disk's operations, with 40 to 95 in flight, so each operation took 0.7 s, a WAL
+    write up to 2.5 s and a write that bypasses the WAL up to 3.6 s. A takeover then needs three durable writes in sequence.
+    With the shorter queue alone, the WAL was not written for 8 s, probably because it was full. With the refusal too,
+    a WAL write took 0.6 s at most, but one volume failed over five times in 13 s. Probably its entries were refused, and
+    the replica voted at once because its syncs were no longer slow.
+21. **Product: hedged reads add to an overload.** On `89f4d0d`, reads of 512 KiB made the hosts send 1.3 bytes for each byte
+    read at depth 1, and 1.9 at depth 32. The final read-back, with no fault in force, caused failovers and the waits
+    in the table. `039a7c5` lets the hedge follow the latency; its two runs, of 10.9 and 2.6 s, do not show whether that suffices.
+22. **Product, open: AIO writes can outlive the directory's lock.** A killed process waits for them only if it holds the last
+    reference to its address space. A C program with the same calls and 2.1 s of queued writes kept its lock that long in 8
+    of 8 kills. While another process read its `/proc/PID/smaps` or its memory in a loop, the lock was free at once in 16 of 16.
+    With a smaller heap it was kept in 12 of 12, beside a reader of `smaps` or `statm`. Not reproduced on qvol. Harm needs
+    such a write to land after the next process has written newer data to the same block or table page.
+23. **Audit, open: the growth limits do not fit a soak with a background load.** They assume replicas of 16 MiB, and that load
+    adds five volumes of 64 MiB. Node1's disk use rose from 334 to 386 MiB. It followed the replica count, from 33 MiB with
+    none to 389 with nine, and the idle disks held exactly 27 replicas. In the first 100 s, node2's rose from 57 to 185 MiB as
+    the volumes filled. That very likely explains the failed soak of 90 s too. The growth of `qvol attach` in that run came
+    with mimalloc and a debug build; here it was 1 MiB at most. The limits were not changed.
+
+Node1 of seed 402 rose in every quarter (53, 63, 72 and 77 MiB), within the limit, and fell to 32 MiB when idle.
+A second reading of this round's changes to `retention.rs`, `backpressure.rs`, `stalls.rs`, `crash.rs` and `damage.rs` found each as
+strict as before, or stricter. No test checks that the fifth probe in a row closes a TCP connection, or the claim of finding 22.
+
 ## Final runs of the second round
 
 Release builds on otherwise unused VMs. None returned wrong data, lost a write or exceeded 10 s.

@@ -34,15 +34,6 @@ impl<D: Disk> Engine<D> {
         if self.get_backlog_bytes() > capacity + capacity.clamp(16 << 20, 128 << 20) {
             return Err(StorageError::Busy);
         }
-        // Pacing cannot slow writers to the rate of a slow sweep. Refusing their data keeps room in
-        // the WAL, so that a promise or a config need not wait for the whole sweep.
-        let waiting_weight = (self.wal.appended_weight - self.wal.started_weight) as f64;
-        if payload_bytes > 0
-            && self.is_sweep_slow()
-            && self.get_headroom().is_some_and(|headroom| headroom < waiting_weight)
-        {
-            return Err(StorageError::Busy);
-        }
         Ok(())
     }
 

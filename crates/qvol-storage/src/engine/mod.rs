@@ -1,6 +1,7 @@
 //! The engine: applies mutations in memory, logs them, and moves them to the files in the background.
 
 mod checkpoint;
+mod congestion;
 mod log;
 mod memory;
 mod query;
@@ -27,6 +28,7 @@ use slab::Slab;
 
 use self::{
     checkpoint::Checkpointer,
+    congestion::Congestion,
     memory::get_table_page_limit,
     query::{PendingQuery, QueryRead},
     reclaim::Reclaimer,
@@ -129,8 +131,7 @@ pub struct Engine<D> {
     /// Writes of the WAL or of the checkpoint that failed in a row.
     log_failure_count: u32,
     checkpointer: Checkpointer,
-    /// Follows the disk's latency from one sweep to the next.
-    sweep_depth_limit: f64,
+    congestion: Congestion,
     reclaimer: Reclaimer,
     space: Space,
     queries: Slab<PendingQuery>,
@@ -169,7 +170,7 @@ impl<D: Disk> Engine<D> {
             timer_deadline: Duration::ZERO,
             log_failure_count: 0,
             checkpointer: Checkpointer::default(),
-            sweep_depth_limit: sweep::MAX_QUEUE_DEPTH,
+            congestion: Congestion::default(),
             reclaimer: Reclaimer::default(),
             space: Space::default(),
             queries: Slab::new(),
@@ -322,6 +323,7 @@ impl<D: Disk> Storage for Engine<D> {
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         self.admit_changes(replica, entry.operation.get_payload_bytes())?;
+        self.admit_during_slow_sweep(replica, Some(entry.index))?;
         self.append_recovered_entry(replica, entry)
     }
 
@@ -364,6 +366,7 @@ impl<D: Disk> Storage for Engine<D> {
             _ => 0,
         };
         self.admit_changes(replica, runs.iter().map(get_payload_bytes).sum())?;
+        self.admit_during_slow_sweep(replica, None)?;
         for run in runs.into_iter().filter(|run| run.version > 0) {
             let blocks = run.get_blocks();
             let step = if run.content == BlockContent::Zero { u64::MAX } else { MAX_ENTRY_BLOCKS };

@@ -25,13 +25,6 @@ use crate::{
     table::{EXTENT_BLOCKS, ExtentSummary},
 };
 
-/// WAL writes and guest reads queue behind the sweep's requests in the device, so the sweep keeps
-/// few in flight unless it falls behind the writers.
-const MIN_QUEUE_DEPTH: f64 = 8.0;
-pub const MAX_QUEUE_DEPTH: f64 = 96.0;
-/// A request that takes this long halves the depth's limit, and a faster one adds 1. A longer queue
-/// does not make a slow disk faster, and every WAL write waits in it. See `journal/stalls.md`.
-const MAX_REQUEST_TIME: Duration = Duration::from_millis(50);
 /// Bounds the time that one call of `submit` spends planning.
 const MAX_JOBS_PER_STEP: usize = 64;
 /// A replica's sweep waits while this many of its ranges are still to be punched.
@@ -166,25 +159,6 @@ impl Sweep {
 impl<D: Disk> Engine<D> {
     fn get_sweep(&mut self) -> &mut Sweep {
         &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep
-    }
-
-    fn get_sweep_queue_depth(&self) -> usize {
-        // A sweep starts with half a generation of headroom. The maximum applies below 0.35.
-        let headroom = self.get_headroom().unwrap_or(0.0) / self.get_generation_weight() as f64;
-        let pressure = ((0.5 - headroom) / 0.15).clamp(0.0, 1.0);
-        let depth = MIN_QUEUE_DEPTH + (MAX_QUEUE_DEPTH - MIN_QUEUE_DEPTH) * pressure;
-        depth.min(self.sweep_depth_limit) as usize
-    }
-
-    fn adjust_depth_limit(&mut self, request_time: Duration) {
-        let limit = self.sweep_depth_limit;
-        let limit = if request_time < MAX_REQUEST_TIME { limit + 1.0 } else { limit / 2.0 };
-        self.sweep_depth_limit = limit.clamp(MIN_QUEUE_DEPTH, MAX_QUEUE_DEPTH);
-    }
-
-    /// Whether the running sweep's requests are slow even in a short queue.
-    pub(super) fn is_sweep_slow(&self) -> bool {
-        self.sweep_depth_limit < 2.0 * MIN_QUEUE_DEPTH
     }
 
     pub(super) fn advance_sweep(&mut self) {
@@ -332,7 +306,7 @@ impl<D: Disk> Engine<D> {
         result: DiskResult,
     ) {
         if io.job_key.is_some() {
-            self.adjust_depth_limit(self.now.saturating_sub(start_time));
+            self.congestion.record_request(start_time, self.now);
         }
         self.get_sweep().in_flight_count -= 1;
         let is_retryable = matches!(result, Err(DiskError::NoSpace | DiskError::Exhausted(_)));

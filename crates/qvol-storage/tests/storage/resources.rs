@@ -426,3 +426,21 @@ fn flooded_slow_disk_gets_a_short_queue_and_keeps_room_for_records() {
     }
     assert!(index > 1500, "only {index} writes were accepted");
 }
+
+#[test]
+fn slow_disk_keeps_a_reserve_for_entries_that_are_sent_again() {
+    let latency = Duration::from_millis(100);
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 32 * MIB, ..<_>::default() });
+    harness.get_disk_mut().set_latency(latency, latency);
+    let build_next = |index: u64| build_entry(index, build_write(index * 2..index * 2 + 1, 0));
+    let refused_index = (1..100_000).find(|&index| {
+        if index % 32 == 0 {
+            harness.commit_entries(FIRST, index - 1);
+            harness.sync();
+        }
+        harness.append_entry(FIRST, build_next(index)).is_err()
+    });
+    let index = refused_index.expect("the slow disk refuses entries");
+    assert_eq!(harness.append_entry(SECOND, build_next(1)), Err(StorageError::Busy));
+    assert_eq!(harness.append_entry(FIRST, build_next(index)), Ok(()));
+}

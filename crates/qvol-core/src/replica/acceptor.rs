@@ -12,7 +12,8 @@ use super::{
 use crate::{
     BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query,
     RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport,
-    ReplicaRequest, Storage, VolumeConfig, context::Context, is_valid_range, timing::from_millis,
+    ReplicaRequest, Storage, StorageError, VolumeConfig, context::Context, is_valid_range,
+    timing::from_millis,
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -343,6 +344,9 @@ impl Replica {
             } else {
                 disk.storage.append_recovered_entry(self.id, entry)
             };
+            if result == Err(StorageError::Busy) {
+                disk.mark_slow(context);
+            }
             if result.is_err() {
                 let report = ReplicaReport { is_stalled: true, ..self.build_report(context, disk) };
                 return Some(ReplicaReply::Report(report));

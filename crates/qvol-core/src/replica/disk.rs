@@ -17,7 +17,7 @@ const MAX_SYNC_WAITERS: usize = 1 << 16;
 const MAX_QUERY_COUNT: usize = 4096;
 /// A disk that has not finished a sync for this long takes no new work from controllers or resyncs.
 const STALL_TIMEOUT: Duration = from_millis(500);
-/// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`.
+/// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`, or a refused entry.
 const SLOW_DURATION: Duration = Duration::from_secs(1);
 /// How long a slow disk stays idle after a step of a takeover. The next step then joins the next sync,
 /// instead of arriving just after its start and waiting for two. See `journal/stalls.md`.
@@ -144,7 +144,7 @@ impl<S: Storage> Disk<S> {
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.published_position = Some(waiter.position);
         if context.get_elapsed(waiter.started_at) > STALL_TIMEOUT {
-            self.slow_until = context.now + SLOW_DURATION;
+            self.mark_slow(context);
         }
         Some((waiter.action, waiter.started_at))
     }
@@ -175,6 +175,10 @@ impl<S: Storage> Disk<S> {
         if !self.sync_waiters.is_empty() && !self.sync_waiters.iter().any(is_urgent) {
             self.storage.suppress_sync_wakeup();
         }
+    }
+
+    pub fn mark_slow(&mut self, context: &Context) {
+        self.slow_until = context.now + SLOW_DURATION;
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {

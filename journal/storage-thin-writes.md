@@ -55,7 +55,7 @@ which the prefilled benchmark pays during its fill.
 | `fallocate` these blocks too | Not built: a file that fills at random would consist of single blocks |
 | Allocate 64 KiB or more at a time | Not built: a volume would take up to 16 times its data |
 | Fewer kernel threads for the ring | Not built: WAL writes and syncs use them too, and would queue behind the sweep |
-| **`RWF_NOWAIT`, and one `io_submit` by a worker for the writes that it refuses** | One thread allocates, and the layout is the same |
+| `RWF_NOWAIT`, and one `io_submit` by a worker for the writes that it refuses (`22a5a5f`, reverted) | One thread allocates, and the layout is the same |
 
 8 cores, 8 empty volumes of 512 MiB, uniform writes at depth 32 for 5 s and their sweep, alternating:
 
@@ -68,6 +68,10 @@ which the prefilled benchmark pays during its fill.
 Three pairs with volumes of 1 GiB gave 243, 236 and 248 µs before and 220, 222 and 186 after; in the last, the rate
 was 10% lower and the p99 114 ms. What remains above the prefilled figure is ext4's allocation of each block, about
 10 µs a copy, and the first touch.
+
+It was reverted. A ring holds the directory's lock until its writes end, but AIO writes of a killed process can
+outlive the lock ([finding 22](audit.md)), and could then overwrite newer data. A second attempt would need a lock on
+each block file, which a write in flight keeps open.
 
 ## Discarding a full volume
 

@@ -93,17 +93,13 @@ impl OpenFile {
 pub struct Files {
     directory: Directory,
     capacity_limit: Option<u64>,
-    /// Only ext4 is known to gain from the special handling of writes into holes.
-    pub is_ext4: bool,
     /// The event loop takes this lock too, so it is never held during a system call.
     open_files: Mutex<HashMap<FileId, Arc<OpenFile>>>,
 }
 
 impl Files {
     pub fn new(directory: Directory, capacity_limit: Option<u64>) -> Self {
-        let is_ext4 = fstatfs(&directory.handle)
-            .is_ok_and(|statistics| statistics.f_type == libc::EXT4_SUPER_MAGIC);
-        Self { directory, capacity_limit, is_ext4, open_files: Mutex::default() }
+        Self { directory, capacity_limit, open_files: Mutex::default() }
     }
 
     pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
@@ -199,8 +195,9 @@ impl Files {
         Ok(open_file)
     }
 
+    /// Only ext4 is known to gain from this.
     fn allocate_ranges(&self, ranges: &[(FileId, Range<u64>)]) -> io::Result<()> {
-        if !self.is_ext4 {
+        if fstatfs(&self.directory.handle)?.f_type != libc::EXT4_SUPER_MAGIC {
             return Ok(());
         }
         for (file, bytes) in ranges {

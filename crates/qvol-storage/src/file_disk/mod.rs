@@ -4,7 +4,6 @@ mod directory;
 mod files;
 mod ring;
 mod workers;
-mod write_batch;
 
 use std::{
     collections::VecDeque,

@@ -74,7 +74,7 @@ impl Ring {
         let mut operation =
             Operation { tag, request, expected_length: 0, _file: file.clone(), iovecs, timeout };
         if self.operations.len() < COMPLETION_QUEUE_LENGTH as usize
-            && let Some(entry) = operation.prepare_entry(file.as_deref(), files.is_ext4)
+            && let Some(entry) = operation.prepare_entry(file.as_deref())
         {
             let entry = entry.user_data(self.operations.vacant_key() as u64);
             // SAFETY: The operation stays in `operations` until its completion is collected.
@@ -131,7 +131,6 @@ impl Ring {
         workers: &Workers,
     ) {
         self.post_completions();
-        let mut blocked_writes = Vec::new();
         for entry in self.ring.completion() {
             let Operation { tag, request, expected_length, .. } =
                 self.operations.remove(entry.user_data() as usize);
@@ -142,13 +141,6 @@ impl Ring {
                     Ok(Response::Data(buffer))
                 }
                 (Ok(length), _) if length == expected_length => Ok(Response::Done),
-                (
-                    Err(Errno::AGAIN | Errno::OPNOTSUPP),
-                    request @ Request::Write { is_durable: false, .. },
-                ) => {
-                    blocked_writes.push((tag, request));
-                    continue;
-                }
                 (Err(Errno::NOSPC), request @ Request::Write { .. }) => {
                     workers.start(tag, request);
                     continue;
@@ -169,7 +161,6 @@ impl Ring {
             };
             completions.push_back((tag, result));
         }
-        workers.start_writes(blocked_writes);
     }
 }
 
@@ -190,7 +181,7 @@ impl Drop for Ring {
 }
 
 impl Operation {
-    fn prepare_entry(&mut self, file: Option<&OpenFile>, is_ext4: bool) -> Option<squeue::Entry> {
+    fn prepare_entry(&mut self, file: Option<&OpenFile>) -> Option<squeue::Entry> {
         if let Request::Sleep { duration } = self.request {
             let timeout = self.timeout.insert(Box::new(duration.into()));
             return Some(opcode::Timeout::new(&raw const **timeout).build());
@@ -206,12 +197,7 @@ impl Operation {
             Request::Write { offset, buffers, is_durable, .. } => {
                 self.expected_length = buffers.iter().map(Bytes::len).sum();
                 let is_inside = *offset + self.expected_length as u64 <= file.get_length();
-                // A write that would block is cheaper in a batch of the workers.
-                let flags = match (*is_durable, is_ext4) {
-                    (true, _) => ReadWriteFlags::DSYNC.bits(),
-                    (false, true) => ReadWriteFlags::NOWAIT.bits(),
-                    (false, false) => 0,
-                };
+                let flags = if *is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
                 if let [bytes] = &buffers[..] {
                     let length = u32::try_from(bytes.len()).ok().filter(|_| is_inside)?;
                     let write = opcode::Write::new(fd, bytes.as_ptr(), length).offset(*offset);
@@ -234,7 +220,7 @@ impl Operation {
 }
 
 /// Merges buffers that are adjacent in memory, because the kernel pins each iovec separately.
-pub fn build_iovecs(buffers: &[Bytes]) -> Vec<libc::iovec> {
+fn build_iovecs(buffers: &[Bytes]) -> Vec<libc::iovec> {
     buffers
         .chunk_by(|left, right| left.as_ptr_range().end == right.as_ptr())
         .map(|run| libc::iovec {

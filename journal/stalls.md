@@ -108,6 +108,27 @@ refuse a vote. With both changes, 400 runs took 6.5 to 9.1 s.
 
 The simulator's model has one sync in flight. The gain on a real disk was not measured.
 
+## A slow disk in the only majority
+
+One member is paused, and a second has a disk of 100 operations a second under a load of 3,000 writes. Writers waited
+for over 10 s. [The audit's finding 20](audit.md) has the traces and each build's waits. **No variant holds 10 s.**
+
+| Variant | Result |
+|---|---|
+| No checkpoint, punch or removal after a slow WAL write | A wrong guess, that flushes pay for the sweep's cached writes. The trace showed a plain queue, so it was never run |
+| The sweep's depth follows its latency | WAL writes fell from 1.1 s to 0.18 s, but then the WAL filled |
+| And the disk refuses data without headroom | The WAL keeps room. Refused entries end the lease, so takeovers repeat |
+| And a reserve for entries that are sent again, which only a quorum's need causes | Still up to 15 s |
+| And a refusal defers votes as a slow sync does | Still up to 15 s. Kept, because the disk and its WAL stay responsive |
+
+The remaining wait was not traced. From the code, there are three suspects. Every new entry is refused once, and the
+controller sends it again only after 1 s, which is also the lease. Recovered entries are never refused, so a takeover
+can use up the reserve. And the volumes share the sweep's 80 blocks a second in no order.
+
+The next design should let the controller mark the entries that its quorum needs, and queue those in the replica
+instead of refusing them. The simulator cannot show the fault, because its disk has latency but no limit on operations.
+That model comes first: each variant here cost four minutes on real machines, for six noisy samples.
+
 ## The rebuild of a lost host
 
 `fleet lost-host` on 600 hosts, extrapolated to 200 GB a volume:

@@ -201,8 +201,10 @@ dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 K
     | `40d3da6` | 15.1, 16.3, 14.1, 5.9, 16.5, 1.0 | 12.0 |
     | The sweep's depth follows its latency, and the read hedge too | 12.0, 16.2, 11.1, 11.2, 13.5, 7.9 | 10.9 |
     | Also, a slow disk refuses data before its WAL fills (as in `4d7f4df`) | 8.6, 0.1, 10.5, 11.1, 7.1, 9.1; direct clients up to 15.2 | 2.6 |
+    | Also, a reserve for entries that are sent again (as in `ce5b599`) | 11.1, 15.2, 0.2, 3.6, 0.2, 15.2 | 9.6 |
+    | `6a501ce`: also, a refusal defers votes, and no AIO | 1.2, 9.8, 15.2, 8.5, 10.8, 10.8 | 6.4 |
 
-    The first and last rows ran on one set of hosts, and the middle two on another. Two more traced episodes on `40d3da6`
+    The first and fourth rows ran on one set of hosts, and the second and third on another. Two more traced episodes on `40d3da6`
     reached 16.3 s. The sweep took 83% of the disk's operations, with 40 to 95 in flight, so each operation took 0.7 s, a WAL
     write up to 2.5 s and a write that bypasses the WAL up to 3.6 s. A takeover then needs three durable writes in sequence.
     With the shorter queue alone, the WAL was not written for 8 s, probably because it was full. With the refusal too,
@@ -211,7 +213,7 @@ dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 K
 21. **Product: hedged reads add to an overload.** On `89f4d0d`, reads of 512 KiB made the hosts send 1.3 bytes for each byte
     read at depth 1, and 1.9 at depth 32. The final read-back, with no fault in force, caused failovers and the waits
     in the table. `039a7c5` lets the hedge follow the latency; its two runs, of 10.9 and 2.6 s, do not show whether that suffices.
-22. **Product, open: AIO writes can outlive the directory's lock.** A killed process waits for them only if it holds the last
+22. **Product, fixed by removing AIO in `6a501ce`: AIO writes can outlive the directory's lock.** A killed process waits for them only if it holds the last
     reference to its address space. A C program with the same calls and 2.1 s of queued writes kept its lock that long in 8
     of 8 kills. While another process read its `/proc/PID/smaps` or its memory in a loop, the lock was free at once in 16 of 16.
     With a smaller heap it was kept in 12 of 12, beside a reader of `smaps` or `statm`. Not reproduced on qvol. Harm needs
@@ -225,6 +227,32 @@ dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 K
 Node1 of seed 402 rose in every quarter (53, 63, 72 and 77 MiB), within the limit, and fell to 32 MiB when idle.
 A second reading of this round's changes to `retention.rs`, `backpressure.rs`, `stalls.rs`, `crash.rs` and `damage.rs` found each as
 strict as before, or stricter. No test checks that the fifth probe in a row closes a TCP connection, or the claim of finding 22.
+
+## Runs after the third round's last fixes
+
+Release builds, by another auditor who wrote none of the code. None returned wrong data or lost a write. Each ran once.
+
+| Build | Run | Result | Longest wait |
+|---|---|---|---|
+| `4d7f4df` | Soaks, seeds 421 and 422 | Stopped after 10 min for a newer build; the records were not checked | |
+| As in `ce5b599` | Separate machines, six episodes of finding 20 | **Failed** in 3 | 15.2 s |
+| `6a501ce` | 5 min each: seeds 531 (defaults), 532 (`--background-rate 10000`), 533 (72 MiB, 1 MiB of block cache) | Passed | 4.1 s |
+| | Separate machines, six episodes of finding 20 | **Failed** in 3 | 15.3 s |
+| | Separate machines, the fixed sequence | Passed | 5.6 s |
+
+The episodes ran with the store up and marked no outage, so the checker also reported the two direct clients of the paused
+host. Those are not counted. In the fixed sequence, the same fault cost the writers on `qvol attach` only 1.4 s, so probably
+none of their volumes had both hosts. Its moves stopped after 49, not about 110: one `qvol volume move` got no answer for
+150 s, from about the time that its host lost power.
+
+A second reading of `ce5b599` and `e8e4b3b` found no safety problem. A refusal comes before any change and is never
+acknowledged, and it defers a vote by at most 2 s past the lease. It found three ways to starve, none of them traced:
+
+- An entry that a quorum needs is refused too while the headroom is negative, and recovered entries use headroom without limit.
+- Replicas compete for the reserve in no order, and a refused entry is sent again only after 1 s. One volume can lose every time.
+- Resyncs and repairs may not use the reserve, so they get nothing for as long as needed entries keep it in use.
+
+`ce5b599` adds a test and changes none. `e8e4b3b` has no test.
 
 ## Final runs of the second round
 

@@ -21,3 +21,18 @@ which the sweep merges neighbouring blocks. On 1 GiB it does not, and the rate i
 Paced punches recover part of that ([storage-large-writes.md](storage-large-writes.md)). The likely rest is the
 sweep's requests ahead of the WAL's in the one disk queue, more so since they are submitted in batches. That was
 not measured, so this row has not been pursued to its limit.
+
+It was [pursued later](storage-checkpoints.md#one-volume-at-depth-16), and that guess was wrong.
+
+## The comparison after the sweep's skip
+
+The sequential writes now run last, so that their punches fall into no other row. In all, the machine was slower than
+for `fd59f6e`: `baseline` fell from 40.1k to 36.1k zipf writes a second, and Ceph from 12.2k to 9.3k. So the step from 3.74x
+to 4.68x is mostly Ceph's. The ratio to `baseline` shows qvol's share: from 1.14x to 1.21x for zipf, and from 1.04x to
+1.07x for uniform writes.
+
+- A first attempt, on `40d3da6`, was stopped for a product fix. Its one whole round gave 42.6k zipf writes against Ceph's
+  10.9k (3.9x), 19.7k uniform ones against 9.8k (2.0x), and 477 µs at depth 1 against Vitastor's 1,117.
+- The published run was paused three times for a build. One pause came inside qvol's second turn, whose uniform row
+  then ran for 80 s beside the compiler, and gave 17.1k.
+- Its binary was replaced before the third round, so the results file names only the first of the two builds.

@@ -237,7 +237,7 @@ Release builds, by another auditor who wrote none of the code. None returned wro
 | `4d7f4df` | Soaks, seeds 421 and 422 | Stopped after 10 min for a newer build; the records were not checked | |
 | As in `ce5b599` | Separate machines, six episodes of finding 20 | **Failed** in 3 | 15.2 s |
 | `e8e4b3b` | Soaks of 30 min, seeds 521 and 522 | Passed | 4.1 s |
-| `6a501ce` | Soak of 15 min, seed 534 | Passed | 4.0 s |
+| `6a501ce` | Soaks of 30 min, seed 531 (on the VM of seed 521, at the same time), and of 15 min, seed 534 | Passed | 4.1 s |
 | | 5 min each: seeds 531 (defaults), 532 (`--background-rate 10000`), 533 (72 MiB, 1 MiB of block cache) | Passed | 4.1 s |
 | | Separate machines, six episodes of finding 20 | **Failed** in 3 | 15.3 s |
 | | Separate machines, the fixed sequence | Passed | 5.6 s |

@@ -36,3 +36,8 @@ to 4.68x is mostly Ceph's. The ratio to `baseline` shows qvol's share: from 1.14
 - The published run was paused three times for a build. One pause came inside qvol's second turn, whose uniform row
   then ran for 80 s beside the compiler, and gave 17.1k.
 - Its binary was replaced before the third round, so the results file names only the first of the two builds.
+
+Depth 1 read 704 µs, against 500 before. Two comparisons with `89f4d0d` showed no clear regression. In six alternating
+runs of 2 s, the new build took 519 to 1,870 µs and the old 508 to 1,262 (medians 1,037 and 542). In eight more, with the
+order reversed, they took 446 to 671 and 450 to 1,885 (488 and 495). So both have slow runs, of unknown cause, and
+their fast runs are at the [roofline](data-path.md) of about 450 µs.

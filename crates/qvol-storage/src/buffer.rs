@@ -249,12 +249,19 @@ impl Arena {
     }
 
     fn take_chunk(&mut self) -> Buffer {
-        let free_index = self.chunks.iter_mut().position(|chunk| Arc::get_mut(chunk).is_some());
+        // The chunk that is taken counts as used.
+        let (mut free_index, mut used_count) = (None, 1);
+        for (index, chunk) in self.chunks.iter_mut().enumerate() {
+            if free_index.is_none() && Arc::get_mut(chunk).is_some() {
+                free_index = Some(index);
+            } else {
+                used_count += usize::from(Arc::strong_count(chunk) > 1);
+            }
+        }
         let allocation = free_index
             .and_then(|index| self.chunks.remove(index))
             .unwrap_or_else(|| Arc::new(self.create_chunk()));
         self.chunks.push_back(allocation.clone());
-        let used_count = self.chunks.iter().filter(|chunk| Arc::strong_count(chunk) > 1).count();
         self.peak_chunk_count = self.peak_chunk_count.max(used_count);
         Buffer::from_allocation(allocation, self.chunk_bytes)
     }

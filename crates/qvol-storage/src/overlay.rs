@@ -25,12 +25,19 @@ pub enum Content {
 }
 
 /// The value of one block. The default is a block that was never written.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct Block {
     pub version: LogIndex,
     pub content: Content,
     /// In an overlay, a restart rebuilds this value once the WAL is durable through this position.
     pub position: WalPosition,
+}
+
+/// Ignores `position`, which a sweep resets without changing the value.
+impl PartialEq for Block {
+    fn eq(&self, other: &Self) -> bool {
+        self.version == other.version && self.content == other.content
+    }
 }
 
 impl Block {

@@ -56,7 +56,14 @@ impl Replica {
         mutation: ReplicaMutation,
         generation: Generation,
         position: WalPosition,
+        mut report_bypass: impl FnMut(Range<u64>),
     ) {
+        let mut insert_change = |replica: &mut Self, change: &Change| {
+            replica.get_overlay_mut(generation).insert_change(change, position);
+            if change.get_payload().is_some_and(|payload| payload.side.is_some()) {
+                report_bypass(change.get_blocks());
+            }
+        };
         match mutation {
             // `State` handles these.
             ReplicaMutation::Create | ReplicaMutation::Delete => {}
@@ -73,10 +80,10 @@ impl Replica {
                 self.tail.insert(change.version, (epoch, change));
             }
             ReplicaMutation::DropEntry(index) => _ = self.tail.remove(&index),
-            ReplicaMutation::Commit(index) => self.commit_entries(index, generation, position),
+            ReplicaMutation::Commit(index) => self.commit_entries(index, insert_change),
             ReplicaMutation::Repair(change) => {
                 self.reserve_side(&change, generation);
-                self.get_overlay_mut(generation).insert_change(&change, position);
+                insert_change(self, &change);
             }
             ReplicaMutation::MarkComplete(index) => {
                 self.progress.insert_applied(1..index.saturating_add(1));
@@ -206,13 +213,17 @@ impl Replica {
         table_cache.get((self.id, page), ()).map(TablePage::view).ok_or(MissingPage(page))
     }
 
-    fn commit_entries(&mut self, index: LogIndex, generation: Generation, position: WalPosition) {
+    fn commit_entries(
+        &mut self,
+        index: LogIndex,
+        mut insert_change: impl FnMut(&mut Self, &Change),
+    ) {
         self.progress.commit_index = self.progress.commit_index.max(index);
         while let Some(entry) = self.tail.first_entry()
             && *entry.key() <= self.progress.commit_index
         {
             let (_, change) = entry.remove();
-            self.get_overlay_mut(generation).insert_change(&change, position);
+            insert_change(self, &change);
             self.progress.insert_applied(change.version..change.version.saturating_add(1));
         }
     }

@@ -1,6 +1,9 @@
 //! Everything that mutations change. Live operation and replay use the same code.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use qvol_core::{RecordKey, ReplicaId, WalPosition};
@@ -36,6 +39,17 @@ impl State {
 
     /// Applies `mutation`, which is durable once `position` is.
     pub fn apply(&mut self, mutation: Mutation, position: WalPosition) {
+        self.apply_and_report(mutation, position, |_, _| {});
+    }
+
+    /// Like [`Self::apply`]. Calls `report_bypass` with each range of blocks that enters an overlay
+    /// and whose data bypassed the WAL.
+    pub fn apply_and_report(
+        &mut self,
+        mutation: Mutation,
+        position: WalPosition,
+        mut report_bypass: impl FnMut(ReplicaId, Range<u64>),
+    ) {
         match mutation {
             Mutation::PutRecord(key, value) => _ = self.records.insert(key, value),
             Mutation::DeleteRecord(key) => _ = self.records.remove(&key),
@@ -48,7 +62,8 @@ impl State {
                     replica.deletion_position = Some(position);
                     self.deletions.push_back((position, id));
                 }
-                replica.apply(mutation, self.generation, position);
+                replica
+                    .apply(mutation, self.generation, position, |blocks| report_bypass(id, blocks));
             }
         }
     }

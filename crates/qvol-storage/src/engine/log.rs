@@ -66,8 +66,9 @@ impl<D: Disk> Engine<D> {
 
     pub(super) fn log_mutation(&mut self, mutation: Mutation) {
         let position = self.wal.append(&mutation);
-        self.record_bypassed_ranges(&mutation, position);
-        self.state.apply(mutation, position);
+        self.state.apply_and_report(mutation, position, |replica, blocks| {
+            self.bypassed_ranges.push_back((position, replica, blocks));
+        });
         if self.get_open_weight() >= self.get_generation_weight() {
             self.close_generation();
         }

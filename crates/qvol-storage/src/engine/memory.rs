@@ -5,15 +5,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, WalPosition};
+use qvol_core::BLOCK_SIZE;
 
 use super::Engine;
-use crate::{
-    Disk,
-    mutation::{Change, Mutation, ReplicaMutation},
-    overlay::Content,
-    table::EXTENT_PAGES,
-};
+use crate::{Disk, overlay::Content, table::EXTENT_PAGES};
 
 /// Caches and buffers are freed after this long without a write or a guest read.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,25 +22,6 @@ pub fn get_table_page_limit(cache_bytes: usize) -> usize {
 }
 
 impl<D: Disk> Engine<D> {
-    /// Lists the bypassed blocks that `mutation`, which is not applied yet, puts into an overlay.
-    pub(super) fn record_bypassed_ranges(&mut self, mutation: &Mutation, position: WalPosition) {
-        let Mutation::Replica(id, mutation) = mutation else { return };
-        let mut record_change = |change: &Change| {
-            if change.get_payload().is_some_and(|payload| payload.side.is_some()) {
-                self.bypassed_ranges.push_back((position, *id, change.get_blocks()));
-            }
-        };
-        match mutation {
-            ReplicaMutation::Repair(change) => record_change(change),
-            ReplicaMutation::Commit(index) => {
-                let replica = self.state.get_replica(*id).into_iter();
-                let entries = replica.flat_map(|replica| replica.tail.range(..=index));
-                entries.for_each(|(_, (_, change))| record_change(change));
-            }
-            _ => {}
-        }
-    }
-
     /// Drops the data of blocks that are durable on their side. That leaves them as a restart would.
     pub(super) fn release_bypassed_data(&mut self) {
         let durable_position = self.wal.get_durable_position();
@@ -75,6 +51,10 @@ impl<D: Disk> Engine<D> {
             + self.io_arena.get_size_bytes()
             + self.external_peak_bytes[0].max(self.external_peak_bytes[1]);
         let mut excess_bytes = buffer_bytes.saturating_sub(self.options.wal_bytes as usize);
+        if excess_bytes == 0 && !self.are_caches_limited {
+            return;
+        }
+        self.are_caches_limited = excess_bytes > 0;
         let mut take_excess = |cache_bytes: u64, divisor: usize| {
             let cache_bytes = cache_bytes as usize;
             let taken_bytes = excess_bytes.min(cache_bytes - cache_bytes / divisor);

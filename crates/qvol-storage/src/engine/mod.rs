@@ -151,6 +151,7 @@ pub struct Engine<D> {
     bypassed_ranges: VecDeque<(WalPosition, ReplicaId, Range<u64>)>,
     /// The highest values of [`Storage::report_buffer_bytes`] before and since `last_trim_time`.
     external_peak_bytes: [usize; 2],
+    are_caches_limited: bool,
     last_use_time: Duration,
     last_trim_time: Duration,
     events: VecDeque<StorageEvent>,
@@ -190,6 +191,7 @@ impl<D: Disk> Engine<D> {
             io_arena: Arena::new(chunk_bytes),
             bypassed_ranges: VecDeque::new(),
             external_peak_bytes: [0; 2],
+            are_caches_limited: false,
             last_use_time: Duration::ZERO,
             last_trim_time: Duration::ZERO,
             events: VecDeque::new(),

@@ -34,7 +34,7 @@ struct VolumeLedger {
     entries: BTreeMap<(LogIndex, Epoch), EntryState>,
     applied: BTreeMap<LogIndex, Epoch>,
     /// The entries that hold data of each write.
-    carriers: BTreeMap<Value, Vec<(LogIndex, Epoch)>>,
+    entries_by_value: BTreeMap<Value, Vec<(LogIndex, Epoch)>>,
 }
 
 impl VolumeLedger {
@@ -64,7 +64,7 @@ impl VolumeLedger {
             let values: BTreeSet<_> =
                 decode_sectors(first_bytes, first_block * SECTORS_PER_BLOCK).collect();
             for value in values {
-                self.carriers.entry(value).or_default().push((index, epoch));
+                self.entries_by_value.entry(value).or_default().push((index, epoch));
             }
         }
         let min_stamp = self.committed_stamp;
@@ -142,10 +142,14 @@ impl Ledger {
     /// Whether a majority has stored what the write `value` put in `block`.
     pub fn is_durable(&self, volume: VolumeId, value: Value, block: u64) -> bool {
         let ledger = &self.volumes[&volume];
-        let mut carriers =
-            ledger.carriers.get(&value).into_iter().flatten().map(|key| &ledger.entries[key]);
+        let mut entries = ledger
+            .entries_by_value
+            .get(&value)
+            .into_iter()
+            .flatten()
+            .map(|key| &ledger.entries[key]);
         self.skips_entries
-            || carriers.any(|entry| entry.blocks.contains(&block) && ledger.is_on_majority(entry))
+            || entries.any(|entry| entry.blocks.contains(&block) && ledger.is_on_majority(entry))
     }
 
     /// Returns the config with the highest stamp that a quorum has stored.
@@ -161,7 +165,7 @@ impl Ledger {
 
     pub fn is_applied(&self, volume: VolumeId, value: Value) -> bool {
         let ledger = &self.volumes[&volume];
-        let mut carriers = ledger.carriers.get(&value).into_iter().flatten();
-        carriers.any(|(index, epoch)| ledger.applied.get(index) == Some(epoch))
+        let mut keys = ledger.entries_by_value.get(&value).into_iter().flatten();
+        keys.any(|(index, epoch)| ledger.applied.get(index) == Some(epoch))
     }
 }

@@ -262,6 +262,22 @@ impl Fleet {
         }
     }
 
+    /// Checks `condition` every `interval`, and returns how long it took to hold.
+    #[track_caller]
+    pub fn wait_until(
+        &mut self,
+        interval: Duration,
+        timeout: Duration,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) -> Duration {
+        let start_time = self.get_time();
+        while !condition(self) {
+            assert!(self.get_time() - start_time < timeout, "timeout after {timeout:?}");
+            self.run_for(interval);
+        }
+        self.get_time() - start_time
+    }
+
     pub fn schedule_input(&mut self, time: Duration, host: HostIndex, input: impl Into<Delivery>) {
         self.queue.schedule(time, Task::Deliver(host, self.hosts[host].boot_count, input.into()));
     }

@@ -6,12 +6,14 @@
 
 mod admin;
 mod cluster;
+mod creation;
 mod device;
 mod disk;
 mod guests;
 mod report;
 mod scenarios;
 mod store;
+mod verification;
 
 use clap::builder::RangedU64ValueParser;
 pub use report::Report;

@@ -101,10 +101,10 @@ pub(super) fn run_steady(options: &FleetOptions, report: &mut Report) -> Fleet {
 
 pub(super) fn run_power_loss(options: &FleetOptions, report: &mut Report) -> Fleet {
     let mut fleet = Fleet::new(options, Settings::default(), StoreCondition::Healthy);
-    fleet.wait_until(SECOND, TIMEOUT, |fleet| fleet.count_untrue_reports() == 0);
+    fleet.wait_until(SECOND, TIMEOUT, |fleet| fleet.count_outdated_reports() == 0);
     let create_time = fleet.create_volumes_through_store();
     report.add_at_most("time to create all volumes (s)", create_time.as_secs_f64(), 60.0);
-    fleet.wait_until(SECOND, TIMEOUT, |fleet| fleet.count_untrue_reports() == 0);
+    fleet.wait_until(SECOND, TIMEOUT, |fleet| fleet.count_outdated_reports() == 0);
 
     // The disks fill while the store is down, so every host has something to report.
     fleet.store.condition = StoreCondition::Down;
@@ -120,11 +120,11 @@ pub(super) fn run_power_loss(options: &FleetOptions, report: &mut Report) -> Fle
     report.add_distribution("write latency after that", &take(&mut fleet.latencies), 30_000.0);
 
     let host_count = options.host_count as f64;
-    report.add_at_least("untrue host records", fleet.count_untrue_reports() as f64, host_count);
+    report.add_at_least("outdated host records", fleet.count_outdated_reports() as f64, host_count);
     fleet.store.condition = StoreCondition::Contended;
     (fleet.store.listed_key_count, fleet.store.late_write_count) = (0, 0);
     fleet.hosts.iter_mut().for_each(|host| host.store_write_count = 0);
-    let duration = fleet.wait_until(SECOND, TIMEOUT, |fleet| fleet.count_untrue_reports() == 0);
+    let duration = fleet.wait_until(SECOND, TIMEOUT, |fleet| fleet.count_outdated_reports() == 0);
     report.add_at_most("contended store: all status true after (s)", duration.as_secs_f64(), 30.0);
     fleet.run_for((30 * SECOND).saturating_sub(duration));
     let write_counts = fleet.hosts.iter().map(|host| host.store_write_count as f64);

@@ -17,7 +17,7 @@ impl Run {
     pub(super) fn inject_fault(&mut self, fault: Fault) {
         self.summary.fault_count += 1;
         let volume = self.rng.usize(self.world.list_volumes());
-        // The controller's node is the most interesting one.
+        // Faults on the controller's node cause takeovers, so it gets more than its share.
         let (node, host) = match self.rng.draw_percent(30) {
             true => (self.world.get_controller(volume), self.world.get_controller(volume)),
             false => (self.draw_node(), self.rng.usize(self.world.list_hosts())),
@@ -31,7 +31,7 @@ impl Run {
                 let hosts = if self.rng.bool() {
                     self.world.list_hosts().collect()
                 } else {
-                    self.draw_side()
+                    self.draw_node_subset()
                 };
                 hosts
                     .into_iter()
@@ -55,20 +55,20 @@ impl Run {
             }
             Fault::Isolation => self.partition(&[node], ANY),
             Fault::Partition => {
-                let (left, right) = (self.draw_side(), self.draw_side());
+                let (left, right) = (self.draw_node_subset(), self.draw_node_subset());
                 self.partition(&left, &right);
             }
             Fault::SelectiveLoss => self.intercept_selectively(),
             Fault::LostEntries => {
                 let (mut rng, percent) = (self.rng.fork(), self.rng.draw_item(&[5, 30, 70]));
-                self.intercept_for_a_while(Action::Drop, move |message| {
+                self.intercept_until_repair(Action::Drop, move |message| {
                     matches!(message, Message::ToReplica(_, ReplicaRequest::Append { .. }))
                         && rng.draw_percent(percent)
                 });
             }
             Fault::BlockedResync => {
                 let action = self.rng.draw_item(&[Action::Drop, Action::Hold]);
-                self.intercept_for_a_while(action, |message| {
+                self.intercept_until_repair(action, |message| {
                     message.get_channel() == Channel::Resync
                 });
             }
@@ -76,7 +76,7 @@ impl Run {
             Fault::LinkReset => self.world.reset_links(node),
             Fault::BadLinks => self.degrade_links(),
             Fault::Wipe | Fault::Rollback | Fault::SyncError | Fault::MetadataRot => {
-                self.make_disk_forget(fault, host)
+                self.inject_state_loss(fault, host)
             }
             Fault::BitRot => self.corrupt_block(volume),
             Fault::Burst => self.submit_burst(volume),
@@ -104,7 +104,7 @@ impl Run {
         self.apply_node_fault(host, |world| world.set_disk_conditions(host, conditions));
     }
 
-    fn draw_side(&mut self) -> Vec<NodeIndex> {
+    fn draw_node_subset(&mut self) -> Vec<NodeIndex> {
         let first = self.draw_node();
         self.world.list_nodes().filter(|node| *node == first || self.rng.draw_percent(30)).collect()
     }
@@ -127,7 +127,7 @@ impl Run {
     }
 
     fn flap_links(&mut self, node: NodeIndex) {
-        let others = if self.rng.bool() { self.draw_side() } else { ANY.to_vec() };
+        let others = if self.rng.bool() { self.draw_node_subset() } else { ANY.to_vec() };
         let period = self.rng.draw_scale(from_millis(20), from_millis(1500));
         for _ in 0..self.rng.u32(2..6) {
             let rules = self.cut_links(&[node], &others);
@@ -138,7 +138,7 @@ impl Run {
         }
     }
 
-    /// Picks on one channel, or on the kind of whichever message comes some time later.
+    /// Intercepts one channel, or the kind of the message that follows `skip_count` others.
     fn intercept_selectively(&mut self) {
         let channel =
             self.rng.draw_item(&[Some(Channel::Control), Some(Channel::Data), None, None, None]);
@@ -165,16 +165,16 @@ impl Run {
             }
         };
         let action = self.rng.draw_item(&[Action::Drop, Action::Hold, Action::Duplicate]);
-        self.intercept_for_a_while(action, filter);
+        self.intercept_until_repair(action, filter);
     }
 
-    fn intercept_for_a_while(
+    fn intercept_until_repair(
         &mut self,
         action: Action,
         filter: impl FnMut(&Message) -> bool + 'static,
     ) {
         let [senders, receivers] =
-            [(); 2].map(|()| if self.rng.bool() { self.draw_side() } else { ANY.to_vec() });
+            [(); 2].map(|()| if self.rng.bool() { self.draw_node_subset() } else { ANY.to_vec() });
         let rule = self.world.intercept(action, &senders, &receivers, filter);
         self.schedule_repair(Repair::Rules(vec![rule]));
     }
@@ -202,18 +202,18 @@ impl Run {
             let mut configs =
                 self.world.list_configs(volume).filter(|config| config.stamp >= committed_stamp);
             configs.all(|config| {
-                !self.forgetful_replicas.iter().any(|replica| config.has_member(*replica))
+                !self.untrusted_replicas.iter().any(|replica| config.has_member(*replica))
             })
         })
     }
 
-    fn mark_forgetful(&mut self, host: NodeIndex) {
+    fn mark_untrusted(&mut self, host: NodeIndex) {
         let replicas =
             self.world.list_volumes().flat_map(|volume| self.world.list_replicas(volume, host));
-        self.forgetful_replicas.extend(replicas.map(|member| member.replica));
+        self.untrusted_replicas.extend(replicas.map(|member| member.replica));
     }
 
-    fn make_disk_forget(&mut self, fault: Fault, mut host: NodeIndex) {
+    fn inject_state_loss(&mut self, fault: Fault, mut host: NodeIndex) {
         if fault == Fault::Rollback && self.snapshot.is_none() {
             return self.snapshot = self.world.take_snapshot(host);
         }
@@ -232,8 +232,8 @@ impl Run {
         if !self.world.is_running(host) {
             return;
         }
-        self.forgetful_disk_count += 1;
-        self.mark_forgetful(host);
+        self.state_loss_count += 1;
+        self.mark_untrusted(host);
         match fault {
             Fault::Wipe => self.apply_node_fault(host, |world| world.wipe_disk(host)),
             Fault::MetadataRot => self.apply_node_fault(host, |world| world.corrupt_metadata(host)),
@@ -246,7 +246,7 @@ impl Run {
                 let delay = self.rng.draw_scale(from_millis(10), from_millis(1000));
                 self.run_for(delay);
                 self.world.set_sync_failing(host, false);
-                self.mark_forgetful(host);
+                self.mark_untrusted(host);
             }
         }
     }
@@ -255,9 +255,9 @@ impl Run {
     fn corrupt_block(&mut self, volume: VolumeIndex) {
         let block = self.rng.u64(..self.plan.workload.hot_block_count);
         let member = self.rng.draw_item(&self.world.get_config(volume).voters);
-        if !self.rotten_blocks.contains(&(volume, block)) {
+        if !self.corrupt_blocks.contains(&(volume, block)) {
             self.world.corrupt_block(member, block);
-            self.rotten_blocks.push((volume, block));
+            self.corrupt_blocks.push((volume, block));
         }
     }
 

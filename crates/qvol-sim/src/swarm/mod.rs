@@ -4,16 +4,16 @@
 //! unavailable cluster.
 
 mod faults;
+mod majority;
 mod plan;
+mod recovery;
 
 use std::time::Duration;
 
-use qvol_core::{HostCall, IoError, VolumeConfig};
-
 pub use self::plan::{Fault, Plan};
 use crate::{
-    Access, ClientIndex, DiskSnapshot, LinkConditions, NodeIndex, Outcome, RuleId,
-    SECTORS_PER_BLOCK, VolumeIndex, World, from_millis, random::Draw,
+    ClientIndex, DiskSnapshot, LinkConditions, NodeIndex, Outcome, RuleId, VolumeIndex, World,
+    from_millis, random::Draw,
 };
 
 /// The promise: a volume is writable within this time of a majority returning.
@@ -50,9 +50,9 @@ struct Run {
     repairs: Vec<(Duration, Repair)>,
     snapshot: Option<DiskSnapshot>,
     /// Replicas that may have lost state. Each volume may have one such voter.
-    forgetful_replicas: Vec<qvol_core::ReplicaId>,
-    forgetful_disk_count: usize,
-    rotten_blocks: Vec<(VolumeIndex, u64)>,
+    untrusted_replicas: Vec<qvol_core::ReplicaId>,
+    state_loss_count: usize,
+    corrupt_blocks: Vec<(VolumeIndex, u64)>,
     deleted_volume: Option<VolumeIndex>,
     summary: Summary,
 }
@@ -87,9 +87,9 @@ impl Run {
             readers: Vec::new(),
             repairs: Vec::new(),
             snapshot: None,
-            forgetful_replicas: Vec::new(),
-            forgetful_disk_count: 0,
-            rotten_blocks: Vec::new(),
+            untrusted_replicas: Vec::new(),
+            state_loss_count: 0,
+            corrupt_blocks: Vec::new(),
             deleted_volume: None,
             summary: Summary::default(),
         };
@@ -127,7 +127,7 @@ impl Run {
         let end_time = self.world.get_time() + self.plan.fault_duration;
         while self.world.get_time() < end_time {
             let gap = self.rng.draw_scale(self.plan.min_fault_gap, self.plan.max_fault_gap);
-            if self.rng.draw_percent(self.plan.aimed_fault_percent) {
+            if self.rng.draw_percent(self.plan.targeted_fault_percent) {
                 let config_count = self.world.ledger.config_count;
                 self.run_until(gap, |world| world.ledger.config_count > config_count);
                 let delay = self.rng.draw_duration(self.plan.links.latency[1] * 4);
@@ -171,200 +171,7 @@ impl Run {
     fn is_voting(&self, member: qvol_core::Member) -> bool {
         self.world.get_adopted_config(member).is_some()
             && self.world.get_tail(member).iter().all(|entry| entry.operation.is_well_formed())
-            && !self.forgetful_replicas.contains(&member.replica)
-    }
-
-    /// Whether the running replicas are a quorum of the newest config that any of them holds.
-    fn has_majority(&self, volume: VolumeIndex) -> bool {
-        let replicas =
-            self.world.list_hosts().flat_map(|host| self.world.list_replicas(volume, host));
-        let configs = replicas.filter_map(|member| self.world.get_adopted_config(member));
-        let has_quorum = |config: &VolumeConfig| config.has_quorum(|member| self.is_voting(member));
-        configs.max_by_key(|config| config.stamp).is_some_and(|config| has_quorum(config))
-            && has_quorum(self.world.get_config(volume))
-    }
-
-    /// Whether an unanswered write changes part of a rotten block. It blocks while the intact copy is
-    /// unreachable, and so does the next writer.
-    fn may_wait_for_intact_copy(&self, volume: VolumeIndex) -> bool {
-        self.world.list_requests().iter().any(|request| {
-            let is_rotten_patch = |sector: u64| {
-                !sector.is_multiple_of(SECTORS_PER_BLOCK)
-                    && self.rotten_blocks.contains(&(volume, sector / SECTORS_PER_BLOCK))
-            };
-            request.volume == self.world.get_volume(volume).id
-                && request.access.is_write()
-                && matches!(request.outcome, None | Some(Outcome::Abandoned))
-                && (is_rotten_patch(request.sectors.start) || is_rotten_patch(request.sectors.end))
-        })
-    }
-
-    /// Draws a smallest set of hosts that is a quorum of `volume`.
-    fn draw_majority(&mut self, volume: VolumeIndex) -> Vec<NodeIndex> {
-        let mut hosts: Vec<_> = self.world.list_hosts().collect();
-        self.rng.shuffle(&mut hosts);
-        let config = self.world.get_config(volume);
-        for host in hosts.clone() {
-            if config.has_quorum(|member| {
-                let index = self.world.get_node_index(member.node);
-                index != host
-                    && hosts.contains(&index)
-                    && !self.forgetful_replicas.contains(&member.replica)
-            }) {
-                hosts.retain(|other| *other != host);
-            }
-        }
-        hosts
-    }
-
-    fn check_majority_is_writable(&mut self) {
-        let volume = self.rng.draw_item(&self.list_live_volumes());
-        let mut nodes = self.draw_majority(volume);
-        nodes.extend(
-            self.world.list_nodes().skip(self.plan.world.host_count).filter(|_| self.rng.bool()),
-        );
-        self.world.trace(format_args!("PHASE only {nodes:?} run, for volume{volume}"));
-        for node in self.world.list_nodes().filter(|node| !nodes.contains(node)) {
-            if self.rng.bool() { self.world.crash(node) } else { self.world.cut_power(node) }
-        }
-        self.restore_nodes(&nodes);
-
-        // The latest writer goes on if it can. If it has lost its node or its role, a new one starts.
-        let writers = std::mem::take(&mut self.writers[volume]);
-        let kept = writers
-            .last()
-            .copied()
-            .filter(|client| nodes.contains(&self.world.get_client_node(*client)));
-        writers
-            .iter()
-            .filter(|client| Some(**client) != kept)
-            .for_each(|client| self.world.remove_client(*client));
-        let node = self.rng.draw_item(&nodes);
-        let mut client = kept.unwrap_or_else(|| self.world.add_client(node, volume));
-        let start_time = self.world.get_time();
-        loop {
-            let request = self.world.submit(client, Access::Write, 0..8);
-            let remaining = WRITABLE_TIMEOUT.saturating_sub(self.world.get_time() - start_time);
-            self.world
-                .try_run_until(remaining, |world| world.get_request(request).outcome.is_some());
-            match self.world.get_request(request).outcome {
-                Some(Outcome::Written) => {
-                    self.summary.writable_after = Some(self.world.get_time() - start_time);
-                    break;
-                }
-                Some(_) => self.world.remove_client(client),
-                None => {
-                    break assert!(
-                        !self.has_majority(volume) || self.may_wait_for_intact_copy(volume),
-                        "volume{volume} has a majority, and is not writable"
-                    );
-                }
-            }
-            client = self.world.add_client(node, volume);
-        }
-        self.writers[volume].push(client);
-    }
-
-    fn check_recovery(&mut self) {
-        self.world.trace(format_args!("PHASE everything runs"));
-        self.restore_nodes(&self.world.list_nodes().collect::<Vec<_>>());
-        self.run_for(self.plan.max_fault_gap);
-        for client in self.writers.concat().into_iter().chain(self.readers.clone()) {
-            self.world.remove_client(client);
-        }
-        for volume in self.list_live_volumes() {
-            self.world.wait_until_healthy(volume);
-            let node = self.draw_node();
-            let client = self.world.add_client(node, volume);
-            self.world.check_success(client, Access::Write, 0..1);
-            self.world.set_workload(client, Some(self.plan.workload.clone()));
-            self.writers[volume] = vec![client];
-        }
-        self.check_controllers_are_stable();
-        for volume in self.list_live_volumes() {
-            let client = self.writers[volume][0];
-            self.world.set_workload(client, None);
-            self.world.run_until(WRITABLE_TIMEOUT, |world| world.get_pending_count(client) == 0);
-            // Rot in a block or in its table shows only when the block is read.
-            if !self.rotten_blocks.is_empty() || self.plan.faults.contains(&Fault::MetadataRot) {
-                self.scrub_volume(volume);
-            }
-            self.world.check_replicas_are_identical(volume);
-        }
-        if let Some(volume) = self.deleted_volume
-            && self.world.get_config(volume).is_deleted
-        {
-            self.check_deletion(volume);
-        }
-        self.check_errors();
-        self.world.check_history();
-    }
-
-    /// Every replica must go. Only if no host knows of the deletion any more, which takes two disks
-    /// that forget, is the store's tombstone applied as the catalog agent would.
-    fn check_deletion(&mut self, volume: VolumeIndex) {
-        let id = self.world.get_volume(volume).id;
-        let is_known = self
-            .world
-            .list_hosts()
-            .any(|host| self.world.get_host_status(host).deleted_volumes.contains(&id));
-        if !is_known && self.forgetful_disk_count >= 2 {
-            for host in self.world.list_hosts() {
-                let result = self.world.call_host(host, HostCall::TombstoneVolume(id));
-                assert!(result.is_ok(), "the tombstone call returned {result:?}");
-            }
-        }
-        self.world.wait_until_replica_count(volume, 0);
-    }
-
-    /// Without faults, a controller moves at most once, to its writer's node.
-    fn check_controllers_are_stable(&mut self) {
-        // The clients that have just left may still have an invitation in flight.
-        self.run_for(from_millis(200));
-        let volumes = self.list_live_volumes();
-        let epoch_counts: Vec<_> =
-            volumes.iter().map(|volume| self.world.count_epochs(*volume)).collect();
-        self.run_for(from_millis(3000));
-        for (volume, old_count) in volumes.into_iter().zip(epoch_counts) {
-            let takeover_count = self.world.count_epochs(volume) - old_count;
-            assert!(
-                takeover_count <= 1,
-                "volume{volume} had {takeover_count} takeovers without a fault"
-            );
-        }
-    }
-
-    fn scrub_volume(&mut self, volume: VolumeIndex) {
-        self.world.wait_until_healthy(volume);
-        for member in self.world.get_config(volume).voters.clone() {
-            let call = HostCall::StartScrub(self.world.get_volume(volume).id);
-            let result = self.world.call_host(self.world.get_node_index(member.node), call);
-            // Damaged metadata may have come to light since the volume was healthy.
-            assert!(result.is_ok() || !self.is_voting(member), "the scrub returned {result:?}");
-        }
-        self.run_for(from_millis(1000));
-    }
-
-    /// A transient condition blocks a request. Only these faults may fail one.
-    fn check_errors(&self) {
-        let has_fault =
-            |faults: &[Fault]| faults.iter().any(|fault| self.plan.faults.contains(fault));
-        let deleted_id = self.deleted_volume.map(|volume| self.world.get_volume(volume).id);
-        for (index, request) in self.world.list_requests().iter().enumerate() {
-            let Some(Outcome::Failed(error)) = request.outcome else { continue };
-            let is_expected = match error {
-                IoError::NotWriter => has_fault(&[
-                    Fault::Reconnect,
-                    Fault::ReplaceWriter,
-                    Fault::SecondWriter,
-                    Fault::Handover,
-                ]),
-                IoError::NoSpace => has_fault(&[Fault::FullDisk]),
-                IoError::Deleted => Some(request.volume) == deleted_id,
-                IoError::Corrupt | IoError::OutOfRange => false,
-            };
-            assert!(is_expected, "request {index} failed with {error:?}");
-        }
+            && !self.untrusted_replicas.contains(&member.replica)
     }
 
     fn summarize(mut self) -> Summary {

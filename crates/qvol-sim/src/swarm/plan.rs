@@ -58,7 +58,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    fn is_forgetful(self) -> bool {
+    fn loses_state(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback | Self::SyncError | Self::MetadataRot)
     }
 }
@@ -78,7 +78,7 @@ pub struct Plan {
     pub min_fault_gap: Duration,
     pub max_fault_gap: Duration,
     /// Faults that come just after a replica has saved a new config, if one does within the gap.
-    pub aimed_fault_percent: u32,
+    pub targeted_fault_percent: u32,
     pub max_outage: Duration,
 }
 
@@ -133,7 +133,7 @@ impl Plan {
             fault_duration: Duration::from_secs(rng.u64(3..=25)),
             min_fault_gap: rng.draw_item(&[from_micros(100), from_millis(20)]),
             max_fault_gap: from_millis(rng.draw_item(&[1000, 2000, 4000])),
-            aimed_fault_percent: rng.draw_item(&[0, 30, 80]),
+            targeted_fault_percent: rng.draw_item(&[0, 30, 80]),
             max_outage: from_millis(rng.draw_item(&[500, 3000, 8000, 25_000])),
         }
     }
@@ -151,7 +151,7 @@ fn draw_faults(rng: &mut fastrand::Rng) -> Vec<Fault> {
     if faults.contains(&Fault::BitRot) {
         let keeps_bit_rot = rng.bool();
         faults.retain(
-            |fault| if keeps_bit_rot { !fault.is_forgetful() } else { *fault != Fault::BitRot },
+            |fault| if keeps_bit_rot { !fault.loses_state() } else { *fault != Fault::BitRot },
         );
     }
     faults

@@ -27,8 +27,7 @@ pub struct WorldOptions {
     pub seed: u64,
     pub host_count: usize,
     pub frontend_count: usize,
-    /// Hosts are dealt to this many racks. With 0 they have no rack label.
-    pub rack_count: usize,
+
     pub storage: StorageKind,
     pub settings: Settings,
     /// Turns off the invariants over entries, whose memory grows with each write.
@@ -43,7 +42,7 @@ impl Default for WorldOptions {
             seed: 0,
             host_count: 3,
             frontend_count: 0,
-            rack_count: 0,
+
             storage: StorageKind::Model,
             settings: Settings::default(),
             skips_entry_checks: false,
@@ -82,10 +81,10 @@ pub struct World {
     digest: u64,
 }
 
-fn build_host(index: NodeIndex, rack_count: usize) -> HostInfo {
+fn build_host(index: NodeIndex) -> HostInfo {
     let name = format!("host{index}");
     HostInfo {
-        rack: index.checked_rem(rack_count).map_or_else(String::new, |rack| format!("rack{rack}")),
+        rack: String::new(),
         peer_address: format!("{name}:1"),
         admin_address: format!("{name}:2"),
         nbd_socket: None,
@@ -100,8 +99,7 @@ impl World {
     /// Starts every node on an empty disk, knowing all hosts.
     pub fn new(options: WorldOptions) -> Self {
         let mut rng = fastrand::Rng::with_seed(options.seed);
-        let hosts: Vec<_> =
-            (0..options.host_count).map(|index| build_host(index, options.rack_count)).collect();
+        let hosts: Vec<_> = (0..options.host_count).map(build_host).collect();
         let catalog = CatalogSnapshot {
             hosts: Arc::new(hosts.iter().map(|host| (host.get_id(), host.clone())).collect()),
             volumes: Arc::default(),

@@ -1,0 +1,116 @@
+//! Creates the fleet's volumes, and attaches a guest to each.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use qvol_catalog::{Operation, OperationReply, VolumeSpec};
+use qvol_core::{
+    Call, CatalogSnapshot, HostCall, Member, PlacementCandidate, REPLICA_COUNT, Reply,
+    VolumeConfig, VolumeId, VolumeLocation, choose_host,
+};
+
+use super::{
+    VOLUMES_PER_HOST,
+    cluster::{Delivery, Fleet, HostIndex},
+    guests::{Guest, VOLUME_BYTES},
+};
+use crate::from_millis;
+
+/// The hosts that each placement chooses from, so that 6,000 hosts take no quadratic time.
+const CANDIDATE_COUNT: usize = 32;
+
+impl Fleet {
+    /// Creates the volumes as `qvol volume create` does, and returns how long that took.
+    pub fn create_volumes_through_store(&mut self) -> Duration {
+        let build_spec = |volume| VolumeSpec {
+            name: format!("volume{volume}"),
+            size_bytes: VOLUME_BYTES,
+            nodes: Vec::new(),
+        };
+        let specs = (0..self.hosts.len() * VOLUMES_PER_HOST).map(build_spec).collect();
+        self.schedule_input(
+            self.get_time(),
+            0,
+            Delivery::Operation(Operation::CreateVolumes(specs)),
+        );
+        let duration = self.wait_until(from_millis(100), Duration::from_secs(700), |fleet| {
+            fleet.operation_result.is_some()
+        });
+        let Some(Ok(OperationReply::Created(results))) = self.operation_result.take() else {
+            panic!("creating the volumes failed");
+        };
+        // Until every host has polled the store.
+        self.run_for(Duration::from_secs(6));
+        self.attach_guests(results.into_iter().map(|result| result.expect("a volume is created")));
+        duration
+    }
+
+    /// Creates the volumes by host calls. All hosts share one copy of the catalog.
+    pub fn create_volumes_directly(&mut self) {
+        let volume_count = self.hosts.len() * VOLUMES_PER_HOST;
+        let placements: Vec<_> = (0..volume_count).map(|_| self.choose_hosts()).collect();
+        let get_id = |volume: usize| VolumeId(volume as u64 + 1);
+        let list_replicas = || {
+            let placements = placements.iter().enumerate();
+            placements.flat_map(|(volume, hosts)| hosts.iter().map(move |host| (volume, *host)))
+        };
+        let replies = self.run_host_calls(list_replicas().map(|(volume, host)| {
+            (host, HostCall::CreateReplica { volume: get_id(volume), required_bytes: 0 })
+        }));
+        let to_member = |((_, host), reply): ((usize, HostIndex), Reply)| match reply {
+            Reply::Replica(replica) => Member { replica, node: self.hosts[host].id },
+            other => panic!("CreateReplica returned {other:?}"),
+        };
+        let members: Vec<Member> = list_replicas().zip(replies).map(to_member).collect();
+        let to_config = |(volume, voters): (usize, &[Member])| {
+            VolumeConfig::new(
+                get_id(volume),
+                format!("volume{volume}"),
+                VOLUME_BYTES,
+                voters.into(),
+            )
+        };
+        let configs: Vec<_> = members.chunks(REPLICA_COUNT).enumerate().map(to_config).collect();
+        self.run_host_calls(list_replicas().map(|(volume, host)| {
+            (host, HostCall::ActivateVolume(Box::new(configs[volume].clone())))
+        }));
+        let volumes = configs.iter().map(|config| (config.name.clone(), config.into()));
+        let volumes = BTreeMap::from_iter(volumes).into();
+        let call = Call::SetCatalog(CatalogSnapshot { volumes, ..CatalogSnapshot::default() });
+        self.run_calls((0..self.hosts.len()).map(|host| (host, call.clone())).collect());
+        self.attach_guests(configs.iter().map(VolumeLocation::from));
+    }
+
+    fn choose_hosts(&mut self) -> Vec<HostIndex> {
+        let mut chosen: Vec<HostIndex> = Vec::new();
+        while chosen.len() < REPLICA_COUNT {
+            let sample = (0..CANDIDATE_COUNT).map(|_| self.rng.usize(..self.hosts.len()));
+            let candidates = sample.filter(|host| !chosen.contains(host)).map(|host| {
+                let host = &self.hosts[host];
+                PlacementCandidate { node: host.id, rack: &host.info.rack, weight: 1 }
+            });
+            let candidates = Vec::from_iter(candidates);
+            let racks = Vec::from_iter(chosen.iter().map(|host| &*self.hosts[*host].info.rack));
+            let node = choose_host(&candidates, &racks, &mut self.rng);
+            chosen.extend(node.map(|node| self.host_indexes[&node]));
+        }
+        chosen
+    }
+
+    /// Returns once every guest has written, and each controller runs on its guest's host.
+    fn attach_guests(&mut self, locations: impl Iterator<Item = VolumeLocation>) {
+        for location in locations {
+            let mut guest = Guest::default();
+            guest.replica_hosts =
+                location.nodes.iter().map(|node| self.host_indexes[node]).collect();
+            self.guests.push(guest);
+        }
+        (0..self.hosts.len()).for_each(|host| self.boot_guests(host));
+        self.wait_until(from_millis(500), Duration::from_secs(60), |fleet| {
+            fleet.guests.iter().all(|guest| guest.writable_at.is_some())
+                && fleet.list_volume_statuses().iter().enumerate().all(|(volume, status)| {
+                    let guest_node = fleet.hosts[fleet.get_guest_host(volume)].id;
+                    status.as_ref().is_some_and(|it| it.config.stamp.epoch.node == guest_node)
+                })
+        });
+    }
+}

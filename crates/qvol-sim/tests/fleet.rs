@@ -21,6 +21,11 @@ fn run_scenario_on_links(scenario: Scenario, link_mbit: u64) -> Report {
 }
 
 #[test]
+fn steady_load_meets_its_latency_targets() {
+    run_scenario(Scenario::Steady);
+}
+
+#[test]
 fn volumes_and_status_recover_from_power_loss() {
     run_scenario(Scenario::PowerLoss);
 }

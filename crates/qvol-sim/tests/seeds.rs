@@ -38,6 +38,7 @@ fn a_seed_determines_the_run() {
     let [mut first, second] = [(); 2]
         .map(|()| check_seeds(&seeds).iter().map(|summary| summary.digest).collect::<Vec<_>>());
     assert_eq!(first, second);
+    first.sort_unstable();
     first.dedup();
     assert_eq!(first.len(), seeds.len());
 }

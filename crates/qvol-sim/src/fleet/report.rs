@@ -41,6 +41,12 @@ impl Report {
         self.0.push(Figure { name: name.into(), value, target: Some(min..=f64::INFINITY) });
     }
 
+    /// Gives a target to a figure that was added without one.
+    pub(super) fn set_maximum(&mut self, name: &str, max: f64) {
+        let figure = self.0.iter_mut().find(|figure| figure.name == name);
+        figure.expect("the figure was added").target = Some(f64::NEG_INFINITY..=max);
+    }
+
     pub(super) fn add_distribution(&mut self, name: &str, values: &Latencies, max_millis: f64) {
         self.add(&format!("{name}, count"), values.get_count() as f64);
         self.add(&format!("{name}, median (ms)"), values.get_milliseconds(0.5));

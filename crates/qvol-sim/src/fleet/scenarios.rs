@@ -23,6 +23,7 @@ const REPLACE_DELAY: Duration = Duration::from_secs(8);
 const HERD_STALE_BYTES: u64 = 64 << 20;
 const MAX_WRITABLE_MILLIS: f64 = 5000.0;
 const MAX_STALL_MILLIS: f64 = 100.0;
+const MAX_STEADY_P99_MILLIS: f64 = 10.0;
 /// The target for bystanders, which the control must miss.
 const MAX_P99_RATIO: f64 = 2.0;
 
@@ -90,6 +91,7 @@ pub(super) fn run_steady(options: &FleetOptions, report: &mut Report) -> Fleet {
     take(&mut fleet.traffic);
     let latencies = fleet.measure_latencies(SECOND);
     report.add_distribution("write latency", &latencies, MAX_STALL_MILLIS);
+    report.set_maximum("write latency, p99 (ms)", MAX_STEADY_P99_MILLIS);
     let host_count = options.host_count as f64;
     report.add("messages a second and host", fleet.traffic.message_count as f64 / host_count);
     report.add("iterations a second and host", fleet.traffic.poll_count as f64 / host_count);

@@ -1,4 +1,4 @@
-//! Acknowledged writes survive stale majorities, power loss and disks that forget.
+//! Acknowledged writes survive stale majorities, power loss and disks that lose state.
 
 use bytesize::ByteSize;
 use qvol_core::{Call, HostCall, ReplicaCondition, ResyncLimits, Settings};

@@ -155,13 +155,13 @@ fn a_replica_stays_while_the_config_without_it_is_uncommitted() {
         let exit = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Configure(config) if config.voters.len() == 3 && config.outgoing_voter.is_none()));
         cluster.start_move(C, D);
         cluster.wait_for_match(exit);
-        // No rival ends the step, and C has time to ask A whether it is still a member.
+        // No other candidate ends the step, and C has time to ask A whether it is still a member.
         cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
         let c_id = cluster.get_node_id(C);
-        let news = cluster.intercept(Action::Watch, &[A], &[C], move |message| {
+        let locations = cluster.intercept(Action::Watch, &[A], &[C], move |message| {
             matches!(message, Message::Location(location) if location.config.get_members().all(|member| member.node != c_id))
         });
-        cluster.wait_for_match(news);
+        cluster.wait_for_match(locations);
         cluster.run_for(from_millis(100));
         assert_eq!(cluster.list_replicas(VOLUME, C).len(), 1);
     });

@@ -39,8 +39,18 @@ fn run_after_replacement(
         cluster.wait_until_healthy(VOLUME);
         let read = cluster.start_read(client, X);
         assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+        assert!(cluster.get_config(VOLUME).get_retained(outgoing.replica).is_some());
         scenario(cluster, client, value);
     });
+}
+
+/// Starts C, and returns its successor and the rule that holds back that successor's repair.
+fn hold_repair_of_successor(cluster: &mut Cluster) -> (NodeIndex, RuleId) {
+    let incoming = cluster.list_voters()[2];
+    let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair(_)));
+    cluster.start_node(C);
+    cluster.run_until(REPAIR_TIMEOUT, |world| !world.get_matches(repairs).is_empty());
+    (incoming, repairs)
 }
 
 fn wait_for_release(cluster: &mut Cluster) {
@@ -79,10 +89,7 @@ fn a_replaced_voter_repairs_the_volume_without_a_read_after_further_changes() {
 #[test]
 fn a_replaced_voter_is_kept_while_its_successor_cannot_store_the_repair() {
     run_after_replacement(from_millis(500), |cluster, client, value| {
-        let incoming = cluster.list_voters()[2];
-        let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair(_)));
-        cluster.start_node(C);
-        cluster.run_until(REPAIR_TIMEOUT, |world| !world.get_matches(repairs).is_empty());
+        let (incoming, repairs) = hold_repair_of_successor(cluster);
         cluster.set_disk_stalled(incoming, true);
         cluster.remove_rules(&[repairs]);
         cluster.run_for(TIMEOUT);
@@ -95,10 +102,7 @@ fn a_replaced_voter_is_kept_while_its_successor_cannot_store_the_repair() {
 #[test]
 fn a_replaced_voter_is_kept_until_its_successors_repair_is_durable() {
     run_after_replacement(from_millis(500), |cluster, client, value| {
-        let incoming = cluster.list_voters()[2];
-        let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair(_)));
-        cluster.start_node(C);
-        cluster.run_until(REPAIR_TIMEOUT, |world| !world.get_matches(repairs).is_empty());
+        let (incoming, repairs) = hold_repair_of_successor(cluster);
         let sync_delay = REPAIR_TIMEOUT * 2;
         cluster.set_disk_conditions(incoming, DiskConditions { sync_delay, ..Default::default() });
         cluster.remove_rules(&[repairs]);

@@ -15,6 +15,14 @@ fn list_epochs(cluster: &Cluster, rule: RuleId) -> BTreeSet<Epoch> {
     addresses.map(|address| address.epoch).collect()
 }
 
+/// Moves the controller between `nodes` often enough for the epoch history to be pruned.
+fn alternate_controller(cluster: &mut Cluster, nodes: [NodeIndex; 2]) {
+    for node in nodes.repeat(6) {
+        let client = cluster.attach_writer(node);
+        cluster.remove_client(client);
+    }
+}
+
 /// Leaves a write to X in the tail of A alone, and ends its client.
 fn store_write_only_on_a(cluster: &mut Cluster, client: ClientIndex) -> (RequestIndex, RuleId) {
     let appends = cluster.intercept(Action::Drop, ANY, &[B, C], match_request!(Append { .. }));
@@ -33,10 +41,7 @@ fn t11_an_entry_below_the_pruned_history_is_never_applied() {
         let index = cluster.get_tail(cluster.get_member(A))[0].index;
         cluster.cut_power(A);
         cluster.remove_rules(&[appends]);
-        for node in [B, C].repeat(6) {
-            let client = cluster.attach_writer(node);
-            cluster.remove_client(client);
-        }
+        alternate_controller(cluster, [B, C]);
         assert_eq!(cluster.get_config(VOLUME).epoch_history.get_epoch(index), None);
 
         cluster.start_node(A);
@@ -55,10 +60,7 @@ fn t11_the_history_keeps_an_entry_that_a_quorum_still_needs() {
         assert_eq!(cluster.get_tail(cluster.get_member(B)).len(), 1);
         cluster.cut_power(B);
         cluster.remove_client(client);
-        for node in [C, A].repeat(6) {
-            let client = cluster.attach_writer(node);
-            cluster.remove_client(client);
-        }
+        alternate_controller(cluster, [C, A]);
 
         assert!(cluster.is_stale(C));
         cluster.cut_power(A);
@@ -120,14 +122,15 @@ fn t13_the_higher_epoch_wins_over_the_higher_generation() {
     run_scenario(|cluster| {
         // Each takeover that only A stores raises the generation there.
         let configs = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Configure(_)));
-        let rivals = cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(PreVote { .. }));
+        let pre_votes =
+            cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(PreVote { .. }));
         for _ in 0..8 {
             cluster.restart(A);
             cluster.run_for(from_millis(2000));
         }
         let old_stamp = cluster.get_adopted_config(cluster.get_member(A)).unwrap().stamp;
         cluster.crash(A);
-        cluster.remove_rules(&[configs, rivals]);
+        cluster.remove_rules(&[configs, pre_votes]);
 
         let client = cluster.attach_writer(B);
         let value = cluster.write(client, X);
@@ -174,7 +177,8 @@ fn t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         let (write, appends) = store_write_only_on_a(cluster, client);
-        let rivals = cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(PreVote { .. }));
+        let pre_votes =
+            cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(PreVote { .. }));
         let epoch_count = cluster.count_epochs(VOLUME);
         cluster.restart(A);
         cluster.run_until(TIMEOUT, |world| world.count_epochs(VOLUME) > epoch_count);
@@ -183,7 +187,7 @@ fn t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it() {
         let read = cluster.start_read(reader, X);
         cluster.check_blocked(read, from_millis(3000));
         cluster.cut_power(A);
-        cluster.remove_rules(&[appends, rivals]);
+        cluster.remove_rules(&[appends, pre_votes]);
         assert_eq!(cluster.finish_read(read), 0);
         assert!(!cluster.is_applied(write));
     });

@@ -96,8 +96,11 @@ fn an_orderly_shutdown_sends_the_batch() {
     let mut cluster = build_cluster();
     let client = defer_to_c(&mut cluster);
     let appends = cluster.intercept(Action::Watch, &[A], &[C], match_request!(Append { .. }));
+    let start_time = cluster.get_time();
     cluster.write(client, Y);
+    assert_eq!(cluster.get_matches(appends).len(), 0);
     cluster.shut_down(A);
     cluster.run_for(from_millis(1));
+    assert!(cluster.get_time() - start_time < cluster.third_copy_delay);
     assert_eq!(cluster.get_matches(appends).len(), 1);
 }

@@ -11,7 +11,7 @@ struct Zombie {
     writes: [RequestIndex; 2],
     appends: RuleId,
     /// What the other hosts send it. It arrives after the zombie has acted on its old requests.
-    news: RuleId,
+    inbound_traffic: RuleId,
 }
 
 fn pause_controller_on_a(cluster: &mut Cluster, client: ClientIndex) -> Zombie {
@@ -19,15 +19,15 @@ fn pause_controller_on_a(cluster: &mut Cluster, client: ClientIndex) -> Zombie {
     let in_flight = cluster.start_write(client, X);
     cluster.wait_for_match(appends);
     cluster.set_paused(A, true);
-    let news = cluster.cut_one_way(Action::Hold, &[B, C, D, E], &[A]);
-    Zombie { writes: [in_flight, cluster.start_write(client, Y)], appends, news }
+    let inbound_traffic = cluster.cut_one_way(Action::Hold, &[B, C, D, E], &[A]);
+    Zombie { writes: [in_flight, cluster.start_write(client, Y)], appends, inbound_traffic }
 }
 
 fn resume_zombie(cluster: &mut Cluster, zombie: &Zombie) {
     cluster.remove_rules(&[zombie.appends]);
     cluster.set_paused(A, false);
     cluster.run_for(from_millis(200));
-    cluster.remove_rules(&[zombie.news]);
+    cluster.remove_rules(&[zombie.inbound_traffic]);
     cluster.run_for(from_millis(2000));
     for node in [B, C] {
         assert!(
@@ -143,7 +143,7 @@ fn a_client_that_moves_off_the_zombie_is_not_overwritten_by_its_own_old_writes()
 
         cluster.remove_rules(&[zombie.appends]);
         cluster.set_paused(A, false);
-        cluster.remove_rules(&[zombie.news]);
+        cluster.remove_rules(&[zombie.inbound_traffic]);
         cluster.run_for(from_millis(5000));
         assert!(cluster.get_counters(C).stale_entries_rejected > 0);
         assert!(!zombie.writes.iter().any(|write| cluster.is_applied(*write)));

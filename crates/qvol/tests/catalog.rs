@@ -81,8 +81,7 @@ fn restored_and_wiped_stores_are_repaired_and_undo_nothing() {
 fn intent_outlives_its_node_the_reconciler_and_a_store_outage() {
     let cluster = TestCluster::start(&["--store", "etcd"]);
     let leader = list_values(&cluster, LEADER_KEY).unwrap().remove("").unwrap();
-    let names = ["node1", "node2", "node3", "node4", "node5"];
-    let others = Vec::from_iter(names.into_iter().filter(|name| *name != leader));
+    let others = Vec::from_iter(ALL_NODES.into_iter().filter(|name| *name != leader));
     cluster.create_volume("disk", "1MiB", &others[1..]);
     cluster.run_dev(&["node", "kill", others[2], others[3]]);
     let resize = ["volume", "resize", "disk", "--size", "2MiB"];
@@ -92,7 +91,7 @@ fn intent_outlives_its_node_the_reconciler_and_a_store_outage() {
     });
     cluster.run_dev(&["store", "kill"]);
     cluster.run_dev(&["node", "kill", &leader, others[0], others[1]]);
-    cluster.run_dev(&[&["node", "start"], &others[..]].concat());
+    cluster.apply("start", &others);
     let error = cluster.run_failing(&["volume", "create", "refused", "--size", "1MiB"]);
     assert_contains(&error, "No intent was recorded");
     cluster.run_dev(&["store", "restore"]);

@@ -90,7 +90,7 @@ fn data_written_by_version_0_1_0_is_readable_and_writable() {
 
     // The cluster rebuilds an unreadable cache, catalog or replica, which would hide the failure.
     for node in cluster.list_nodes() {
-        let log = fs::read_to_string(node.log_file).unwrap();
+        let log = node.read_log();
         for message in ["ignoring the catalog cache", "the store is new or restored"] {
             assert!(!log.contains(message), "unexpected {message:?} from {}:\n{log}", node.name);
         }
@@ -100,7 +100,7 @@ fn data_written_by_version_0_1_0_is_readable_and_writable() {
     // An unaligned write merges with a swept block and with a block from the WAL.
     run_qemu_io(&cluster.get_uri("node2", VOLUME), &["write -P 0x99 15000 3000"]);
     expected[15_000..18_000].fill(0x99);
-    cluster.run_dev(&[&["node", "kill"], &NODES[..]].concat());
-    cluster.run_dev(&[&["node", "start"], &NODES[..]].concat());
+    cluster.apply("kill", &NODES);
+    cluster.apply("start", &NODES);
     assert_volume_content(&cluster, "node3", &expected);
 }

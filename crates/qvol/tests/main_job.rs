@@ -8,8 +8,6 @@ use common::*;
 use qvol_check::check::{Endpoint, LoadOptions, Recorder, RecorderOptions};
 use rustix::process::Signal;
 
-const ALL_NODES: [&str; 5] = ["node1", "node2", "node3", "node4", "node5"];
-
 #[test]
 fn disk_image_compares_equal_after_every_process_was_killed_with_the_store_down() {
     let cluster = TestCluster::start(&["--store", "etcd"]);
@@ -23,8 +21,8 @@ fn disk_image_compares_equal_after_every_process_was_killed_with_the_store_down(
     run_command(convert.arg(cluster.get_uri("node1", "disk")));
 
     cluster.run_dev(&["store", "kill"]);
-    cluster.run_dev(&[&["node", "kill"], &ALL_NODES[..]].concat());
-    cluster.run_dev(&[&["node", "start"], &ALL_NODES[..]].concat());
+    cluster.apply("kill", &ALL_NODES);
+    cluster.apply("start", &ALL_NODES);
 
     for uri in [cluster.get_uri("node1", "disk"), cluster.get_tcp_uri("node4", "disk")] {
         let mut compare = Command::new("qemu-img");
@@ -107,10 +105,7 @@ fn rolling_restart_under_load_gives_clients_no_error() {
         wait_until("every volume is written without the node", || {
             load.get_statistics().unwrap().volumes.iter().all(|volume| volume.write_count >= 50)
         });
-        assert_contains(
-            &fs::read_to_string(cluster.get_node(node).log_file).unwrap(),
-            "has stopped",
-        );
+        assert_contains(&cluster.get_node(node).read_log(), "has stopped");
         cluster.run_dev(&["node", "start", node]);
     }
     phases.push(load.stop(WAIT_TIMEOUT).unwrap());

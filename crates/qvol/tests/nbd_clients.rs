@@ -214,8 +214,8 @@ fn tcp_outside_the_allowed_networks_needs_a_client_certificate() {
     fs::remove_file(directory.join("client-key.pem")).unwrap();
     // QEMU reports the TLS alert or a broken pipe, whichever it meets first.
     assert_contains(&run_failing_tool(&[&qemu_io[..], &["read 0 4k"]].concat()), "can't open");
-    let log_file = cluster.get_node("node1").log_file;
+    let node = cluster.get_node("node1");
     common::wait_until("the node logs the cause", || {
-        fs::read_to_string(&log_file).unwrap().contains("peer sent no certificates")
+        node.read_log().contains("peer sent no certificates")
     });
 }

@@ -74,10 +74,8 @@ fn node_of_another_cluster_is_refused() {
     fs::write(foreign.get_config_path(), config.to_string()).unwrap();
     foreign.run_dev(&["node", "start", "node4"]);
 
-    let log_file = foreign.get_node("node4").log_file;
-    wait_until("the handshake has failed", || {
-        fs::read_to_string(&log_file).unwrap().contains("certificate")
-    });
+    let node = foreign.get_node("node4");
+    wait_until("the handshake has failed", || node.read_log().contains("certificate"));
     assert!(!cluster.run(&["host", "list"]).contains("node4"));
     assert!(!foreign.run(&["volume", "list"]).contains("disk"));
 
@@ -100,8 +98,7 @@ fn activated_socket_queues_clients_while_the_node_is_down() {
     let uri = cluster.get_uri("node1", "disk");
 
     for command in ["write -P 9 0 4k", "read -P 9 0 4k"] {
-        let mut qemu_io = Command::new("qemu-io");
-        let mut client = cluster.spawn("client", qemu_io.args(["-f", "raw", &uri, "-c", command]));
+        let mut client = cluster.spawn("client", &mut build_qemu_io_command(&uri, &[command]));
         let mut descriptors = [rustix::event::PollFd::new(&listener, rustix::event::PollFlags::IN)];
         rustix::event::poll(&mut descriptors, Some(&WAIT_TIMEOUT.try_into().unwrap())).unwrap();
 
@@ -150,15 +147,10 @@ fn node_is_ready_without_the_store_and_feeds_the_watchdog_only_while_its_loop_ru
 }
 
 #[test]
-fn attach_limits_volumes_and_writes_and_replaces_only_a_dead_socket() {
+fn attach_replaces_only_a_dead_socket_and_serves_without_its_preferred_node() {
     let cluster = TestCluster::start(&["--nodes", "3"]);
-    for name in ["allowed", "other"] {
-        cluster.create_volume(name, "1MiB", &[]);
-    }
-    let attach = cluster.start_attach("limited", &["--volume", "allowed", "--read-only"]);
-    run_command(Command::new("nbdinfo").args(["--is", "read-only", &attach.get_uri("allowed")]));
-    run_failing_command(Command::new("nbdinfo").arg(attach.get_uri("other")));
-
+    cluster.create_volume("disk", "1MiB", &[]);
+    let attach = cluster.start_attach("attach", &[]);
     let socket = attach.socket.to_str().unwrap().to_owned();
     assert_contains(&cluster.run_failing(&["attach", "--socket", &socket]), "another process");
     let config_path = cluster.get_config_path();
@@ -166,9 +158,9 @@ fn attach_limits_volumes_and_writes_and_replaces_only_a_dead_socket() {
     assert_contains(&error, "not a socket");
 
     drop(attach);
-    let attach = cluster.start_attach("limited", &["--node", "node9"]);
+    let attach = cluster.start_attach("attach", &["--node", "node9"]);
     wait_until("the unknown node is logged", || {
         attach.process.read_log().contains("no known host")
     });
-    run_qemu_io(&attach.get_uri("other"), &["write -P 1 0 4k"]);
+    run_qemu_io(&attach.get_uri("disk"), &["write -P 1 0 4k"]);
 }

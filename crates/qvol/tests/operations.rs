@@ -2,10 +2,10 @@
 
 mod common;
 
-use std::{collections::BTreeSet, process::Command};
+use std::process::Command;
 
 use common::*;
-use serde_json::{Value, json};
+use serde_json::json;
 
 const WRITE_PATTERN: [&str; 2] = ["write -P 7 0 3M", "write -P 9 40M 1M"];
 const READ_PATTERN: [&str; 3] = ["read -P 7 0 3M", "read -P 0 3M 1M", "read -P 9 40M 1M"];
@@ -20,21 +20,11 @@ fn start_cluster_with_data(options: &[&str]) -> TestCluster {
     cluster
 }
 
-fn list_replica_nodes(volume: &Value) -> BTreeSet<&str> {
-    let replicas = volume["replicas"].as_array().unwrap();
-    replicas.iter().map(|replica| replica["node"].as_str().unwrap()).collect()
-}
-
-fn wait_until_state(cluster: &TestCluster, volume: &str, state: &str) {
-    wait_until(&format!("{volume} is {state}"), || cluster.show_volume(volume)["state"] == state);
-}
-
 /// Starts a client that writes to `vm` through `node` and stays connected.
 fn start_writer(cluster: &TestCluster, node: &str) -> TestProcess {
-    let mut command = Command::new("qemu-io");
-    command.args(["-f", "raw", &cluster.get_uri(node, "vm")]);
-    let process =
-        cluster.spawn("writer", command.args(["-c", "write 50M 4k", "-c", "sleep 600000"]));
+    let commands = ["write 50M 4k", "sleep 600000"];
+    let process = cluster
+        .spawn("writer", &mut build_qemu_io_command(&cluster.get_uri(node, "vm"), &commands));
     wait_until("the client is the writer", || cluster.show_volume("vm")["writer"] == node);
     process
 }
@@ -56,7 +46,9 @@ fn create_list_and_show_report_the_documented_fields() {
     }
     assert_eq!(cluster.run_json(&["volume", "list"]).as_array().unwrap().len(), 41);
     assert_eq!(cluster.run_json(&["host", "list"]).as_array().unwrap().len(), 5);
-    wait_until("all is well", || cluster.run(&["status"]).contains("Nothing needs attention"));
+    wait_until("status reports no problem", || {
+        cluster.run(&["status"]).contains("Nothing needs attention")
+    });
     assert_contains(&cluster.run(&["status"]), "41: 41 healthy");
     run_qemu_io(&cluster.get_uri("node1", "batch-40"), &["write -P 1 0 4k", "read -P 1 0 4k"]);
 }
@@ -214,7 +206,8 @@ fn drain_empties_a_host_until_it_is_cancelled() {
         assert!(nodes.len() == 3 && !nodes.contains("node2"), "{volume}");
     }
     run_qemu_io(&cluster.get_uri("node2", "vm"), &READ_PATTERN);
-    cluster.run_failing(&["volume", "create", "late", "--size", "8MiB", "--nodes", "node2"]);
+    let create = ["volume", "create", "late", "--size", "8MiB", "--nodes", "node2"];
+    assert_contains(&cluster.run_failing(&create), "node2 is draining");
 
     cluster.run(&["host", "drain", "node2", "--cancel"]);
     cluster.create_volume("late", "8MiB", &["node2"]);
@@ -240,12 +233,12 @@ fn status_and_ok_to_stop_follow_failures_with_the_store_down() {
 
     // The client tries node1 first.
     cluster.run_dev(&["node", "pause", "node1"]);
-    wait_until_state(&cluster, "vm", "degraded");
-    cluster.run_failing(&["host", "ok-to-stop", "node2"]);
+    cluster.wait_until_state("vm", "degraded");
+    assert_contains(&cluster.run_failing(&["host", "ok-to-stop", "node2"]), "not ok");
     assert_contains(&cluster.run(&["status"]), "node1 is unreachable");
 
     cluster.run_dev(&["node", "kill", "node2"]);
-    wait_until_state(&cluster, "vm", "unavailable");
+    cluster.wait_until_state("vm", "unavailable");
     let status = cluster.run(&["status"]);
     assert_contains(&status, "CRITICAL volume vm, for ");
     assert_contains(&status, "start node1 or node2");
@@ -267,7 +260,7 @@ fn recover_restores_three_replicas_from_one_and_supersedes_the_old_volume() {
     let old_id = cluster.show_volume("vm")["id"].take();
     cluster.run_dev(&["store", "stall"]);
     cluster.run_dev(&["node", "kill", "node1", "node2"]);
-    wait_until_state(&cluster, "vm", "unavailable");
+    cluster.wait_until_state("vm", "unavailable");
 
     let error = cluster.run_failing(&["volume", "recover", "vm"]);
     for expected in ["replica on node3", "may be lost", "must stay off or be wiped", "--yes"] {

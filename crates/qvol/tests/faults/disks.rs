@@ -8,10 +8,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_check::{
-    check::{Endpoint, LoadOptions, RecorderOptions},
-    client::RequestError,
-};
+use qvol_check::check::{Endpoint, LoadOptions, RecorderOptions};
 
 use crate::{
     common::*,
@@ -287,7 +284,7 @@ fn one_full_disk_is_skipped_and_a_full_majority_fails_only_allocating_writes() {
         fill.args(["60", "qemu-io", "-f", "raw", &uri, "-c", "write -P 2 256M 512M"]).output();
     assert_contains(&String::from_utf8_lossy(&output.unwrap().stdout), "No space left on device");
     let errors = writers.stop(RECOVERY_LIMIT).unwrap().errors;
-    assert!(errors.keys().all(|error| *error == RequestError::Server(28)), "{errors:?}");
+    assert!(errors.keys().all(|error| *error == ENOSPC), "{errors:?}");
 
     // Takeover, reads and discard need no space.
     scenario.apply("kill", &REPLICA_NODES);

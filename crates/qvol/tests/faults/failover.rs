@@ -117,11 +117,10 @@ fn random_crashes_and_pauses_under_large_and_small_writes_lose_nothing() {
     let loads =
         [scenario.start_writers(&uris), scenario.start_load(&Endpoint::list_writers(&uris), large)];
     let readers = scenario.start_readers(&scenario.list_node_uris("node2"));
-    let nodes = ["node1", "node2", "node3", "node4", "node5"];
     let mut random = fastrand::Rng::with_seed(1);
     for _ in 0..20 {
         let target_count = random.usize(1..=3);
-        let targets = random.choose_multiple(nodes, target_count);
+        let targets = random.choose_multiple(ALL_NODES, target_count);
         scenario.apply(if random.bool() { "kill" } else { "pause" }, &targets);
         thread::sleep(Duration::from_millis(random.u64(..2000)));
         scenario.apply("start", &targets);
@@ -137,8 +136,7 @@ fn random_crashes_and_pauses_under_large_and_small_writes_lose_nothing() {
 fn starved_controller_causes_no_takeover_loop() {
     let scenario = Scenario::start(ScenarioOptions::default());
     let (_attach, writers) = scenario.start_attached_writers("node1");
-    let nodes = ["node1", "node2", "node3", "node4", "node5"];
-    let takeover_count = scenario.count_takeovers(&nodes);
+    let takeover_count = scenario.count_takeovers(&ALL_NODES);
     for _ in 0..12 {
         scenario.apply("pause", &["node1"]);
         thread::sleep(Duration::from_millis(1500));
@@ -147,7 +145,7 @@ fn starved_controller_causes_no_takeover_loop() {
     }
     assert_serving_for(&writers, Duration::ZERO);
     // A failover and a return after each of 2, 4 and 8 s, and one more failover.
-    let count = scenario.count_takeovers(&nodes) - takeover_count;
+    let count = scenario.count_takeovers(&ALL_NODES) - takeover_count;
     assert!((1..=8).contains(&count), "{count} takeovers");
     stop_load(writers);
     scenario.verify_history("node2");

@@ -1,6 +1,6 @@
 //! Faults that need root: lost packets, and slow or failing system calls.
 
-use std::{fs, process::Command, thread};
+use std::{fs, process::Command};
 
 use rustix::{
     process::{Gid, geteuid},
@@ -18,10 +18,7 @@ pub fn check_root() -> bool {
     let is_allowed = geteuid().is_root()
         && Command::new("unshare").args(["--net", "true"]).output().unwrap().status.success();
     if !is_allowed {
-        // Not `eprintln!`, whose output the test harness hides for a test that passes.
-        let name = thread::current().name().unwrap_or_default().to_owned();
-        let message = format!("SKIPPED: {name} needs root and network namespaces\n");
-        std::io::Write::write_all(&mut std::io::stderr(), message.as_bytes()).unwrap();
+        report_skipped("root and network namespaces");
     }
     is_allowed
 }

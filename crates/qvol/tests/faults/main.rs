@@ -1,7 +1,7 @@
 //! Faults on real processes with real etcd, under load, with the store down.
 //!
-//! Every test ends by checking the recorded history: no acknowledged write is lost, and each volume
-//! is linearizable. On the way, each asserts that volumes with a majority serve within 10 s and
+//! Most tests end by checking the recorded history: no acknowledged write is lost, and each volume
+//! is linearizable. On the way, they assert that volumes with a majority serve within 10 s and
 //! without errors, and that those without one acknowledge nothing. Stall targets are measured by
 //! `benches/stalls.rs`.
 

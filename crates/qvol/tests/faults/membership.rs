@@ -6,8 +6,6 @@ use qvol_check::check::RecorderOptions;
 
 use crate::{common::*, scenario::*};
 
-const ALL_NODES: [&str; 5] = ["node1", "node2", "node3", "node4", "node5"];
-
 #[track_caller]
 fn wait_for_placement(scenario: &Scenario, nodes: [&str; 3]) {
     scenario.wait_for_volumes(&format!("the replicas are healthy on {nodes:?}"), |volume| {

@@ -1,6 +1,6 @@
 //! An NBD client that reconnects over TCP during a partition. This test needs root.
 
-use std::{fs, net::SocketAddr};
+use std::net::SocketAddr;
 
 use crate::{
     common::{TestCluster, wait_until},
@@ -32,8 +32,7 @@ fn a_late_write_of_a_closed_connection_does_not_replace_a_newer_one() {
 
     network.drop_from_port(port, "tcp flags & fin == fin");
     wait_until("the old connection ends, or its write takes effect", || {
-        let log = fs::read_to_string(&node.log_file).unwrap();
-        log.contains("replaced this connection") || new_client.read_block(0) != 3
+        node.read_log().contains("replaced this connection") || new_client.read_block(0) != 3
     });
     assert_eq!(new_client.read_block(0), 3);
 }

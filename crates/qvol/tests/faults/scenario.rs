@@ -1,7 +1,6 @@
 //! A cluster whose volumes share one recorded history, and the promises as assertions.
 
 use std::{
-    collections::BTreeSet,
     ops::Deref,
     process::Command,
     thread,
@@ -11,6 +10,7 @@ use std::{
 use qvol_check::{
     NbdUri,
     check::{Endpoint, Load, LoadOptions, PhaseStatistics, Recorder, RecorderOptions},
+    client::RequestError,
 };
 use serde_json::Value;
 
@@ -23,6 +23,8 @@ pub const OUTAGE_DURATION: Duration = Duration::from_secs(4);
 pub const REPLICA_NODES: [&str; 3] = ["node1", "node2", "node3"];
 /// The name of the first volume.
 pub const VOLUME: &str = "disk0";
+pub const EPERM: RequestError = RequestError::Server(1);
+pub const ENOSPC: RequestError = RequestError::Server(28);
 /// More than a load has in flight on one volume, so that some began after the fault.
 const PROGRESS_REQUEST_COUNT: u64 = 40;
 
@@ -131,12 +133,6 @@ impl Scenario {
         (attach, load)
     }
 
-    /// Runs `qvol dev node ACTION NODES`.
-    #[track_caller]
-    pub fn apply(&self, action: &str, nodes: &[&str]) {
-        self.run_dev(&[&["node", action], nodes].concat());
-    }
-
     #[track_caller]
     pub fn wait_for_volumes(&self, description: &str, condition: impl Fn(&Value) -> bool) {
         let mut last_report = Value::Null;
@@ -200,11 +196,6 @@ fn summarize_volume(volume: &Value) -> String {
         replicas.map(|replica| format_fields(replica, &["node", "role", "state", "fault"]));
     let replicas = replicas.collect::<Vec<_>>().join(", ");
     format!("{} ({replicas})", format_fields(volume, &["name", "state", "controller"]))
-}
-
-pub fn list_replica_nodes(volume: &Value) -> BTreeSet<&str> {
-    let replicas = volume["replicas"].as_array().unwrap();
-    replicas.iter().map(|replica| replica["node"].as_str().unwrap()).collect()
 }
 
 /// Asserts that within [`RECOVERY_LIMIT`] every volume has answered all earlier requests and some

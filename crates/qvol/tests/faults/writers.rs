@@ -2,10 +2,7 @@
 
 use std::{process::Command, thread, time::Duration};
 
-use qvol_check::{
-    check::{Endpoint, Load, LoadOptions},
-    client::RequestError,
-};
+use qvol_check::check::{Endpoint, Load, LoadOptions};
 
 use crate::{common::*, scenario::*};
 
@@ -51,7 +48,7 @@ fn second_writer_fails_with_eperm_even_if_the_controller_crashes() {
     assert_serving_for(&first, OUTAGE_DURATION * 2);
     let refused = second.stop(Duration::ZERO).unwrap();
     assert_eq!(refused.write_count, 0);
-    assert_eq!(refused.errors.into_keys().collect::<Vec<_>>(), [RequestError::Server(1)]);
+    assert_eq!(refused.errors.into_keys().collect::<Vec<_>>(), [EPERM]);
     stop_load(first);
     scenario.verify_history("node2");
 }
@@ -84,11 +81,8 @@ fn named_client_on_a_unix_socket_stays_fenced_after_its_process_exits() {
     let cluster = TestCluster::start(&["--nodes", "4"]);
     cluster.create_volume(VOLUME, "1GiB", &REPLICA_NODES);
     let get_uri = |node, client_id| cluster.get_uri(node, &format!("{VOLUME}@{client_id}"));
-    let build_write = |client_id| {
-        let mut command = Command::new("qemu-io");
-        command.args(["-f", "raw", &get_uri("node4", client_id), "-c", "write -P 1 0 4k"]);
-        command
-    };
+    let build_write =
+        |client_id| build_qemu_io_command(&get_uri("node4", client_id), &["write -P 1 0 4k"]);
     let old_client = cluster.spawn("old", build_write("old").args(["-c", "sleep 90000"]));
     wait_until("the old client has written", || {
         let mut read = Command::new("qemu-io");

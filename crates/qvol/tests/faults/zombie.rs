@@ -9,7 +9,7 @@ use std::{
 use qvol_check::{
     NbdUri,
     check::{Endpoint, Load, LoadOptions, RecorderOptions},
-    client::{Reconnect, RequestError},
+    client::Reconnect,
     history::Action,
 };
 
@@ -17,7 +17,6 @@ use crate::{common::*, scenario::*};
 
 const PAUSE_DURATION: Duration = Duration::from_secs(20);
 const OTHER_REPLICAS: [&str; 2] = ["node2", "node3"];
-const EPERM: RequestError = RequestError::Server(1);
 
 /// node1 is paused, with uncommitted entries in its log and unread requests in its sockets.
 struct Zombie {
@@ -186,7 +185,7 @@ fn attached_client_moves_on_and_its_old_requests_are_never_applied_again() {
     assert_serving(&client);
     assert_eq!(assert_serving_for(&client, Duration::from_secs(8)).disconnection_count, 0);
     stop_load(client);
-    // Its connection would carry the news of the successor.
+    // Its connection would announce the successor.
     drop(attach);
     verify_replicas(&zombie.resume());
 }

@@ -56,11 +56,11 @@ impl Guest {
         let stream = stream.unwrap();
         stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         let mut guest = Self { process, console_input, monitor: BufReader::new(stream) };
-        guest.execute("qmp_capabilities", json!({}));
+        guest.run_monitor_command("qmp_capabilities", json!({}));
         guest
     }
 
-    fn execute(&mut self, command: &str, arguments: Value) -> Value {
+    fn run_monitor_command(&mut self, command: &str, arguments: Value) -> Value {
         writeln!(self.monitor.get_mut(), "{}", json!({"execute": command, "arguments": arguments}))
             .unwrap();
         for line in (&mut self.monitor).lines() {
@@ -79,7 +79,7 @@ impl Guest {
         let count_iterations = |guest: &Self| guest.process.read_log().matches("verified").count();
         let initial_count = count_iterations(self);
         wait_until(&format!("the guest makes progress after {after}"), || {
-            assert_eq!(self.execute("query-status", json!({}))["status"], "running");
+            assert_eq!(self.run_monitor_command("query-status", json!({}))["status"], "running");
             count_iterations(self) >= initial_count + 5
         });
     }
@@ -89,11 +89,11 @@ impl Guest {
         let uri = format!("unix:{}/{name}.migration", cluster.get_directory().display());
         let mut destination =
             Self::start(cluster, cache, name, node, &["-S", "-incoming", "defer"]);
-        destination.execute("migrate-incoming", json!({"uri": uri}));
-        self.execute("migrate", json!({"uri": uri}));
+        destination.run_monitor_command("migrate-incoming", json!({"uri": uri}));
+        self.run_monitor_command("migrate", json!({"uri": uri}));
         for guest in [self, &mut destination] {
             wait_until("the migration completes", || {
-                let migration = guest.execute("query-migrate", json!({}));
+                let migration = guest.run_monitor_command("query-migrate", json!({}));
                 assert_ne!(migration["status"], "failed", "{migration}");
                 migration["status"] == "completed"
             });
@@ -107,7 +107,7 @@ fn prepare_guest_files() -> Option<PathBuf> {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/guest/prepare");
     let status = Command::new(script).arg(&cache).status().unwrap();
     if status.code() == Some(UNSUPPORTED_EXIT_CODE) {
-        eprintln!("skipped: this test needs Debian on x86-64");
+        report_skipped("Debian on x86-64");
         return None;
     }
     assert!(status.success(), "cannot prepare the guest: {status}");
@@ -140,11 +140,11 @@ fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
 
     // The latest point at which libvirt aborts: the destination has everything, and has not run.
     drop(guest.migrate(&cluster, &cache, "aborted", "node4"));
-    guest.execute("cont", json!({}));
+    guest.run_monitor_command("cont", json!({}));
     guest.wait_for_progress("an aborted migration");
 
     let mut destination = guest.migrate(&cluster, &cache, "destination", "node5");
-    destination.execute("cont", json!({}));
+    destination.run_monitor_command("cont", json!({}));
     guest.process.send_signal(rustix::process::Signal::TERM);
     destination.wait_for_progress("a migration");
     assert_eq!(cluster.show_volume("disk")["writer"], "node5");

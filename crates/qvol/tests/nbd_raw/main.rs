@@ -4,10 +4,10 @@ mod client;
 #[path = "../common/mod.rs"]
 mod common;
 
-use std::{fs, process::Command, thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use client::{RawClient, Transport, encode_header, encode_write};
-use common::{NodeInfo, TestCluster, wait_until};
+use common::{NodeInfo, TestCluster, build_qemu_io_command, wait_until};
 use qvol_nbd::{Errno, MAX_PAYLOAD_BYTES, wire::*};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
@@ -33,7 +33,7 @@ fn read_stat_field(node: &NodeInfo, number: usize) -> String {
 }
 
 fn pause_nodes(cluster: &TestCluster, names: &[&str]) {
-    cluster.run_dev(&[&["node", "pause"], names].concat());
+    cluster.apply("pause", names);
     for node in names.iter().map(|name| cluster.get_node(name)) {
         wait_until("the node is stopped", || read_stat_field(&node, 3) == "T");
     }
@@ -110,7 +110,7 @@ fn check_writes_before_close(paused_names: &[&str], prefix: &[u8]) {
         thread::sleep(Duration::from_millis(100));
         expected_values.push((offset, if is_orderly { 2 } else { 1 }));
     }
-    cluster.run_dev(&[&["node", "resume"], paused_names].concat());
+    cluster.apply("resume", paused_names);
 
     reader.start_handshake("disk");
     reader.finish_handshake();
@@ -145,12 +145,11 @@ fn older_tcp_connections_write_after_their_probes() {
 
     // QEMU negotiates structured replies, whose magic number differs.
     let uri = cluster.get_tcp_uri("node1", "disk");
-    let mut command = Command::new("qemu-io");
-    command.args(["-f", "raw", &uri, "-c", "write -P 7 0 4k", "-c", "sleep 2000"]);
-    let mut qemu = command.args(["-c", "write -P 8 0 4k", "-c", "read -P 8 0 4k"]).spawn().unwrap();
+    let commands = ["write -P 7 0 4k", "sleep 2000", "write -P 8 0 4k", "read -P 8 0 4k"];
+    let mut qemu = cluster.spawn("qemu-io", &mut build_qemu_io_command(&uri, &commands));
     wait_until("QEMU has written", || clients[0].read_block(0) == 7);
     RawClient::open(&node, Transport::Tcp, "disk");
-    assert!(qemu.wait().unwrap().success());
+    qemu.wait_for_success();
     assert_eq!(clients[0].read_block(0), 8);
 }
 
@@ -193,7 +192,7 @@ fn node_out_of_descriptors_sleeps_and_later_accepts() {
 
     let mut waiting_client = RawClient::connect(&node, Transport::Unix);
     wait_until("the node logs the failure", || {
-        fs::read_to_string(&node.log_file).unwrap().contains("cannot accept an NBD connection")
+        node.read_log().contains("cannot accept an NBD connection")
     });
     let read_cpu_ticks = || -> u64 {
         [14, 15].iter().map(|number| read_stat_field(&node, *number).parse::<u64>().unwrap()).sum()
@@ -213,9 +212,9 @@ fn node_out_of_descriptors_sleeps_and_later_accepts() {
 #[test]
 fn fenced_process_is_forgotten_only_once_it_has_exited() {
     let (cluster, _) = start_cluster();
-    let mut command = Command::new("qemu-io");
-    command.args(["-f", "raw", &cluster.get_uri("node1", "disk")]);
-    let old_client = cluster.spawn("old", command.args(["-c", "write 0 4k", "-c", "sleep 600000"]));
+    let uri = cluster.get_uri("node1", "disk");
+    let old_client =
+        cluster.spawn("old", &mut build_qemu_io_command(&uri, &["write 0 4k", "sleep 600000"]));
     wait_until("node1 is the writer", || cluster.show_volume("disk")["writer"] == "node1");
     pause_nodes(&cluster, &["node1"]);
     let mut new_client = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");

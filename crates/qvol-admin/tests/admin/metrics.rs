@@ -9,8 +9,8 @@ use crate::{assert_contains, fleet::Fleet, run_command, server::TestServer};
 const RULES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus");
 const RULES: &str = include_str!("../../../../packaging/prometheus/alerts.yml");
 
-/// Scrapes a node that has every kind of trouble, so that every metric has a series.
-fn scrape_troubled_node() -> String {
+/// Every metric has a series in the result.
+fn scrape_node_with_every_fault() -> String {
     let mut fleet = Fleet::new(3);
     let config = fleet.add_volume("degraded", [0, 1, 2]);
     fleet.get_controller("degraded").state = VolumeState::Degraded;
@@ -36,8 +36,8 @@ fn list_metric_names(text: &str) -> BTreeSet<&str> {
 }
 
 #[test]
-fn only_volumes_in_trouble_have_series() {
-    let text = scrape_troubled_node();
+fn only_volumes_with_a_fault_have_series() {
+    let text = scrape_node_with_every_fault();
     let volume_series: Vec<&str> = text.lines().filter(|line| line.contains("volume=")).collect();
     let expected = [
         r#"qvol_volume_unavailable_seconds{volume="blocked"} 90.0"#,
@@ -53,7 +53,7 @@ fn only_volumes_in_trouble_have_series() {
 
 #[test]
 fn rules_and_manual_name_exactly_the_metrics_that_exist() {
-    let text = scrape_troubled_node();
+    let text = scrape_node_with_every_fault();
     let samples: Vec<&str> = text.lines().filter(|line| !line.starts_with('#')).collect();
     let samples = samples.join("\n");
     let mut exported = list_metric_names(&samples);

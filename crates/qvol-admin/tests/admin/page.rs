@@ -80,7 +80,7 @@ fn markup_in_names_stays_text() {
 }
 
 #[test]
-fn page_says_so_when_its_node_does_not_answer() {
+fn page_reports_that_its_node_does_not_answer() {
     let mut fleet = Fleet::new(1);
     fleet.silence_host(0);
     let page = render_page(&TestServer::start(fleet), "no-answer");

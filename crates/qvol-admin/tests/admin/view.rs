@@ -1,10 +1,6 @@
 //! How the hosts' answers are merged into reports.
 
-use std::{
-    collections::BTreeSet,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use qvol_admin::{ErrorKind, HostState, ProblemKind, ReplicaFault, ReplicaState, VolumeReport};
 use qvol_core::*;
@@ -66,7 +62,7 @@ fn name_of_two_volumes_is_a_problem() {
 }
 
 #[test]
-fn deposed_controller_is_not_believed() {
+fn status_of_a_superseded_controller_is_ignored() {
     let mut fleet = Fleet::new(3);
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
     config.stamp.epoch = Epoch { number: 6, node: get_node_id(1), ..Epoch::default() };
@@ -154,17 +150,13 @@ fn large_fleet_with_a_silent_rack_is_counted_exactly() {
     let expected_healthy_count = fleet.volumes.values().filter(is_untouched).count();
     let server = TestServer::start(fleet);
 
-    let start = Instant::now();
     let status = server.client.get_status().unwrap();
-    println!("status took {:?}", start.elapsed());
     assert_eq!((status.volumes.total, status.volumes.healthy), (9000, expected_healthy_count));
     let host_problems = status.problems.iter().filter(|p| p.kind == ProblemKind::HostUnreachable);
     let subjects: Vec<&str> = host_problems.map(|problem| problem.subject.as_str()).collect();
     assert_eq!(subjects, ["rack rack7", "host host33", "host host410"]);
 
-    let start = Instant::now();
     assert_eq!(server.client.list_volumes().unwrap().len(), 9000);
-    println!("list took {:?}", start.elapsed());
 }
 
 #[test]

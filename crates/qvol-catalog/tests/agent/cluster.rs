@@ -8,11 +8,11 @@ use std::{
 use qvol_catalog::{records::*, *};
 use qvol_core::{
     CatalogSnapshot, ClientId, ConnectionId, Event, HostInfo, MemoryStorage, Message, Node, NodeId,
-    NodeOptions, Role, Settings, VolumeId, VolumeLocation,
+    NodeOptions, Role, Settings,
 };
 
 pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
-pub const SIZE_BYTES: u64 = 1 << 20;
+
 const LATENCY: Duration = Duration::from_millis(1);
 /// Tells the test's own calls from the agent's.
 const FIRST_TEST_CALL_TOKEN: u64 = 1 << 63;
@@ -23,11 +23,6 @@ pub fn get_host_name(index: usize) -> String {
 
 pub fn get_node_id(index: usize) -> NodeId {
     NodeId::from_name(&get_host_name(index))
-}
-
-pub fn build_spec(name: &str, pinned: &[usize]) -> VolumeSpec {
-    let nodes = pinned.iter().map(|index| get_host_name(*index)).collect();
-    VolumeSpec { name: name.into(), size_bytes: SIZE_BYTES, nodes }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -146,6 +141,14 @@ impl Cluster {
         }
     }
 
+    pub fn start_hosts(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        indexes.into_iter().for_each(|index| self.start_host(index));
+    }
+
+    pub fn kill_hosts(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        indexes.into_iter().for_each(|index| self.kill_host(index));
+    }
+
     pub fn wipe_host(&mut self, index: usize) {
         self.kill_host(index);
         self.hosts[index].disk.0 = MemoryStorage::default();
@@ -170,11 +173,6 @@ impl Cluster {
         self.get_process(index).node.get_catalog().clone()
     }
 
-    pub fn get_leader(&self) -> usize {
-        let (_, name) = self.store.list_values(LEADER_KEY).next().expect("a leader is elected");
-        self.indexes[&NodeId::from_name(name)]
-    }
-
     pub fn attach_volume(&mut self, index: usize, name: &str) {
         let client = ClientId::Process { boot_id: String::new(), pid: 1, start_time: 1 };
         self.get_process(index).node.open_connection(ConnectionId(1), name, client);
@@ -188,7 +186,7 @@ impl Cluster {
     }
 
     /// Makes a call past the catalog, as the admin API does for in-band changes.
-    pub fn call(&mut self, index: usize, call: qvol_core::Call) -> qvol_core::CallResult {
+    pub fn run_call(&mut self, index: usize, call: qvol_core::Call) -> qvol_core::CallResult {
         let token = self.start_call(index, call);
         self.wait_for_call(token)
     }
@@ -221,99 +219,6 @@ impl Cluster {
     pub fn wait_for_result(&mut self, token: u64) -> OperationResult {
         self.wait_until("the operation completes", |cluster| cluster.results.contains_key(&token));
         self.results.remove(&token).unwrap()
-    }
-
-    pub fn execute(&mut self, index: usize, operation: Operation) -> OperationResult {
-        let token = self.start_operation(index, operation);
-        self.wait_for_result(token)
-    }
-
-    pub fn start_create(&mut self, index: usize, name: &str, pinned: &[usize]) -> u64 {
-        self.start_operation(index, Operation::CreateVolumes(vec![build_spec(name, pinned)]))
-    }
-
-    pub fn create(
-        &mut self,
-        index: usize,
-        name: &str,
-        pinned: &[usize],
-    ) -> Result<VolumeLocation, IntentError> {
-        let token = self.start_create(index, name, pinned);
-        get_single_location(self.wait_for_result(token))
-    }
-
-    pub fn create_many(&mut self, count: usize) -> Vec<VolumeLocation> {
-        let specs = (0..count).map(|index| build_spec(&format!("volume{index}"), &[])).collect();
-        match self.execute(0, Operation::CreateVolumes(specs)) {
-            Ok(OperationReply::Created(results)) => {
-                results.into_iter().map(Result::unwrap).collect()
-            }
-            other => panic!("unexpected result {other:?}"),
-        }
-    }
-
-    pub fn delete(&mut self, index: usize, name: &str, force: bool) -> OperationResult {
-        self.execute(index, Operation::DeleteVolume { name: name.into(), force })
-    }
-
-    pub fn list_records<T: serde::de::DeserializeOwned>(
-        &self,
-        prefix: &str,
-    ) -> BTreeMap<String, T> {
-        let decode = |(key, value): (&str, _)| {
-            (key[prefix.len()..].to_owned(), serde_json::from_str(value).unwrap())
-        };
-        self.store.list_values(prefix).map(decode).collect()
-    }
-
-    pub fn list_volumes(&self) -> BTreeMap<String, VolumeRecord> {
-        self.list_records(VOLUME_PREFIX)
-    }
-
-    pub fn list_intents(&self) -> Vec<Intent> {
-        self.list_records(INTENT_PREFIX).into_values().collect()
-    }
-
-    pub fn get_host_status(&mut self, index: usize) -> qvol_core::HostStatus {
-        let call = qvol_core::Call::Host(get_node_id(index), qvol_core::HostCall::GetStatus);
-        match self.call(index, call) {
-            Ok(qvol_core::Reply::Host(status)) => *status,
-            other => panic!("unexpected result {other:?}"),
-        }
-    }
-
-    /// Returns the ids of the volumes that the running hosts hold, by name.
-    pub fn list_held_volumes(&mut self) -> BTreeMap<String, BTreeSet<VolumeId>> {
-        let mut held = BTreeMap::<_, BTreeSet<_>>::new();
-        for index in self.list_running_hosts() {
-            for replica in HostReport::from(&self.get_host_status(index)).replicas {
-                held.entry(replica.name).or_default().insert(replica.record.volume);
-            }
-        }
-        held
-    }
-
-    /// Asserts that the store and every running node list exactly what the hosts hold.
-    #[track_caller]
-    pub fn assert_converged(&mut self) {
-        assert_eq!(self.list_intents(), []);
-        let volumes = self.list_volumes();
-        let ids =
-            volumes.iter().map(|(name, record)| (name.clone(), BTreeSet::from([record.volume])));
-        assert_eq!(self.list_held_volumes(), ids.collect());
-        let locations = volumes.iter().map(|(name, record)| (name.clone(), record.get_location()));
-        let locations: BTreeMap<_, _> = locations.collect();
-        let reports = self.list_records::<HostReport>(STATUS_PREFIX);
-        for index in self.list_running_hosts() {
-            assert_eq!(*self.get_catalog(index).volumes, locations, "host {index}");
-            let held = HostReport::from(&self.get_host_status(index)).replicas;
-            let stored = &reports[&get_host_name(index)].replicas;
-            assert_eq!(held.len(), stored.len(), "host {index}");
-            for (held, stored) in held.iter().zip(stored) {
-                assert!(held.record.is_equivalent(&stored.record), "{held:?} {stored:?}");
-                assert!(held.record.is_equivalent(&volumes[&held.name]), "{held:?} {volumes:?}");
-            }
-        }
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -451,12 +356,5 @@ impl Cluster {
                 }
             }
         }
-    }
-}
-
-pub fn get_single_location(result: OperationResult) -> Result<VolumeLocation, IntentError> {
-    match result? {
-        OperationReply::Created(mut results) => results.remove(0),
-        other => panic!("unexpected reply {other:?}"),
     }
 }

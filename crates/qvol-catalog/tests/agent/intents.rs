@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qvol_catalog::{records::*, *};
+use qvol_catalog::*;
 
-use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs, operations::*};
 
 #[track_caller]
 fn assert_error<T: std::fmt::Debug>(
@@ -17,18 +17,11 @@ fn assert_error<T: std::fmt::Debug>(
     assert!(error.to_string().contains(text), "{error}");
 }
 
-fn is_placed(cluster: &mut Cluster) -> bool {
-    cluster
-        .list_intents()
-        .iter()
-        .any(|intent| matches!(intent.action, Action::Create { placement: Some(_), .. }))
-}
-
 #[test]
 fn create_in_a_new_cluster_waits_for_no_poll_or_report() {
     let mut cluster = Cluster::new(5);
     let start = cluster.now;
-    let location = cluster.create(3, "disk", &[]).unwrap();
+    let location = cluster.create_volume(3, "disk", &[]).unwrap();
     assert!(cluster.now - start < from_secs(1) / 4, "{:?}", cluster.now - start);
     assert_eq!(location.nodes.len(), 3);
     cluster.run_for(from_secs(15));
@@ -53,19 +46,31 @@ fn concurrent_creates_of_one_name_have_one_winner() {
 fn invalid_requests_are_refused_without_an_intent() {
     let mut cluster = Cluster::new(4);
     cluster.kill_host(3);
-    assert_error(cluster.create(0, "a/b", &[]), IntentError::Invalid, "invalid name");
-    assert_error(cluster.create(0, "disk", &[1, 1]), IntentError::Invalid, "different hosts");
-    assert_error(cluster.create(0, "disk", &[9]), IntentError::Refused, "host9 is unknown");
-    assert_error(cluster.create(0, "disk", &[3]), IntentError::Refused, "host3 is unreachable");
-    assert_error(cluster.delete(0, "disk", true), IntentError::NotFound, "does not exist");
+    assert_error(cluster.create_volume(0, "a/b", &[]), IntentError::Invalid, "invalid name");
     assert_error(
-        cluster.execute(0, Operation::DrainHost("host9".into())),
+        cluster.create_volume(0, "disk", &[1, 1]),
+        IntentError::Invalid,
+        "different hosts",
+    );
+    assert_error(cluster.create_volume(0, "disk", &[9]), IntentError::Refused, "host9 is unknown");
+    assert_error(
+        cluster.create_volume(0, "disk", &[3]),
+        IntentError::Refused,
+        "host3 is unreachable",
+    );
+    assert_error(cluster.delete_volume(0, "disk", true), IntentError::NotFound, "does not exist");
+    assert_error(
+        cluster.run_operation(0, Operation::DrainHost("host9".into())),
         IntentError::NotFound,
         "unknown",
     );
     cluster.kill_host(2);
     cluster.run_for(from_secs(5));
-    assert_error(cluster.create(0, "disk", &[]), IntentError::Refused, "2 of the 4 known hosts");
+    assert_error(
+        cluster.create_volume(0, "disk", &[]),
+        IntentError::Refused,
+        "2 of the 4 known hosts",
+    );
     assert_eq!(cluster.list_intents(), []);
 }
 
@@ -74,7 +79,7 @@ fn placement_spreads_over_racks_and_reachable_hosts() {
     let mut cluster = Cluster::with_options(12, 4, 0);
     cluster.kill_host(11);
     let racks: BTreeMap<_, _> = (0..11).map(|index| (get_node_id(index), index % 4)).collect();
-    let locations = cluster.create_many(330);
+    let locations = cluster.create_volumes(330);
     for location in &locations {
         assert_eq!(BTreeSet::from_iter(location.nodes.iter().map(|node| racks[node])).len(), 3);
     }
@@ -83,7 +88,7 @@ fn placement_spreads_over_racks_and_reachable_hosts() {
         assert!((70..=115).contains(&count), "{count} replicas; the mean is 90");
     }
     assert!(cluster.hosts[0].write_times.len() < 330, "commits are merged");
-    assert!(cluster.create(1, "pinned", &[7]).unwrap().nodes.contains(&get_node_id(7)));
+    assert!(cluster.create_volume(1, "pinned", &[7]).unwrap().nodes.contains(&get_node_id(7)));
 }
 
 #[test]
@@ -93,7 +98,7 @@ fn store_failures_say_whether_the_intent_may_be_recorded() {
     cluster.store_fault = StoreFault::Down;
     let start = cluster.now;
     assert_error(
-        cluster.create(1, "absent", &[]),
+        cluster.create_volume(1, "absent", &[]),
         IntentError::Unavailable,
         "store is unavailable",
     );
@@ -120,15 +125,13 @@ fn store_failures_say_whether_the_intent_may_be_recorded() {
 
 #[test]
 fn create_survives_the_death_of_its_node_and_the_reconciler_at_each_step() {
-    let steps: [fn(&mut Cluster) -> bool; 2] =
-        [|cluster| !cluster.list_intents().is_empty(), is_placed];
-    for has_reached_step in steps {
+    for wait_until_step in [Cluster::wait_until_intent_recorded, Cluster::wait_until_placed] {
         let mut cluster = Cluster::new(6);
         cluster.run_for(from_secs(3));
         let leader = cluster.get_leader();
         let others: Vec<_> = (0..6).filter(|index| *index != leader).collect();
         cluster.start_create(others[0], "disk", &others[1..4]);
-        cluster.wait_until("the step is reached", has_reached_step);
+        wait_until_step(&mut cluster);
         cluster.kill_host(others[0]);
         cluster.kill_host(leader);
         cluster.run_for(from_secs(45));
@@ -141,7 +144,7 @@ fn create_survives_the_death_of_its_node_and_the_reconciler_at_each_step() {
 fn create_starts_again_if_its_pending_replicas_are_wiped() {
     let mut cluster = Cluster::new(4);
     cluster.start_create(0, "disk", &[1, 2, 3]);
-    cluster.wait_until("the volume is placed", is_placed);
+    cluster.wait_until_placed();
     for index in 1..4 {
         cluster.wipe_host(index);
         cluster.start_host(index);
@@ -154,21 +157,30 @@ fn create_starts_again_if_its_pending_replicas_are_wiped() {
 #[test]
 fn resize_grows_and_waits_for_a_majority() {
     let mut cluster = Cluster::new(4);
-    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
+    cluster.create_volume(0, "disk", &[1, 2, 3]).unwrap();
     let resize = |size_bytes| Operation::ResizeVolume { name: "disk".into(), size_bytes };
-    cluster.execute(0, resize(2 * SIZE_BYTES)).unwrap();
+    cluster.run_operation(0, resize(2 * SIZE_BYTES)).unwrap();
     assert_eq!(cluster.list_volumes()["disk"].size_bytes, 2 * SIZE_BYTES);
-    assert_error(cluster.execute(0, resize(SIZE_BYTES)), IntentError::Refused, "cannot shrink");
+    assert_error(
+        cluster.run_operation(0, resize(SIZE_BYTES)),
+        IntentError::Refused,
+        "cannot shrink",
+    );
     assert_eq!(cluster.list_intents(), []);
 
-    (1..3).for_each(|index| cluster.kill_host(index));
-    assert_error(cluster.execute(0, resize(3 * SIZE_BYTES)), IntentError::Pending, "majority");
-    let Ok(OperationReply::Intents(intents)) = cluster.execute(3, Operation::ListIntents) else {
+    cluster.kill_hosts(1..3);
+    assert_error(
+        cluster.run_operation(0, resize(3 * SIZE_BYTES)),
+        IntentError::Pending,
+        "majority",
+    );
+    let Ok(OperationReply::Intents(intents)) = cluster.run_operation(3, Operation::ListIntents)
+    else {
         panic!("expected a list of intents");
     };
     assert_eq!((intents.len(), intents[0].kind), (1, IntentKind::Resize));
     cluster.run_for(from_secs(200));
-    (1..3).for_each(|index| cluster.start_host(index));
+    cluster.start_hosts(1..3);
     cluster.run_for(from_secs(40));
     assert_eq!(cluster.list_volumes()["disk"].size_bytes, 3 * SIZE_BYTES);
     cluster.assert_converged();
@@ -177,17 +189,21 @@ fn resize_grows_and_waits_for_a_majority() {
 #[test]
 fn refused_delete_never_fires_later() {
     let mut cluster = Cluster::new(4);
-    let first = cluster.create(0, "disk", &[]).unwrap();
+    let first = cluster.create_volume(0, "disk", &[]).unwrap();
     cluster.attach_volume(1, "disk");
-    assert_error(cluster.delete(0, "disk", false), IntentError::Refused, "attached on host1");
+    assert_error(
+        cluster.delete_volume(0, "disk", false),
+        IntentError::Refused,
+        "attached on host1",
+    );
     cluster.detach_volume(1);
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_held_volumes()["disk"], BTreeSet::from([first.volume]));
 
-    cluster.delete(2, "disk", false).unwrap();
-    assert_ne!(cluster.create(3, "disk", &[]).unwrap().volume, first.volume);
+    cluster.delete_volume(2, "disk", false).unwrap();
+    assert_ne!(cluster.create_volume(3, "disk", &[]).unwrap().volume, first.volume);
     cluster.attach_volume(1, "disk");
-    cluster.delete(0, "disk", true).unwrap();
+    cluster.delete_volume(0, "disk", true).unwrap();
     cluster.run_for(from_secs(30));
     assert!(cluster.list_volumes().is_empty());
     cluster.assert_converged();
@@ -196,12 +212,12 @@ fn refused_delete_never_fires_later() {
 #[test]
 fn delete_without_a_majority_needs_force_and_then_waits() {
     let mut cluster = Cluster::new(4);
-    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
-    (1..3).for_each(|index| cluster.kill_host(index));
-    assert_error(cluster.delete(0, "disk", false), IntentError::Unavailable, "--force");
+    cluster.create_volume(0, "disk", &[1, 2, 3]).unwrap();
+    cluster.kill_hosts(1..3);
+    assert_error(cluster.delete_volume(0, "disk", false), IntentError::Unavailable, "--force");
     assert_eq!(cluster.list_intents(), []);
-    assert_error(cluster.delete(0, "disk", true), IntentError::Pending, "recorded");
-    (1..3).for_each(|index| cluster.start_host(index));
+    assert_error(cluster.delete_volume(0, "disk", true), IntentError::Pending, "recorded");
+    cluster.start_hosts(1..3);
     cluster.run_for(CONVERGENCE_TIME);
     assert!(cluster.list_volumes().is_empty());
     cluster.assert_converged();
@@ -210,12 +226,12 @@ fn delete_without_a_majority_needs_force_and_then_waits() {
 #[test]
 fn forced_delete_frees_the_name_of_a_volume_whose_disks_were_all_wiped() {
     let mut cluster = Cluster::new(4);
-    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
+    cluster.create_volume(0, "disk", &[1, 2, 3]).unwrap();
     cluster.run_for(from_secs(15));
     (1..4).for_each(|index| cluster.wipe_host(index));
-    (1..4).for_each(|index| cluster.start_host(index));
-    cluster.delete(0, "disk", true).unwrap();
-    cluster.create(0, "disk", &[]).unwrap();
+    cluster.start_hosts(1..4);
+    cluster.delete_volume(0, "disk", true).unwrap();
+    cluster.create_volume(0, "disk", &[]).unwrap();
     cluster.run_for(from_secs(30));
     cluster.assert_converged();
 }
@@ -223,8 +239,8 @@ fn forced_delete_frees_the_name_of_a_volume_whose_disks_were_all_wiped() {
 #[test]
 fn drain_empties_a_host_a_few_volumes_at_a_time() {
     let mut cluster = Cluster::new(5);
-    cluster.create_many(30);
-    cluster.execute(1, Operation::DrainHost("host2".into())).unwrap();
+    cluster.create_volumes(30);
+    cluster.run_operation(1, Operation::DrainHost("host2".into())).unwrap();
     let mut max_move_count = 0;
     cluster.wait_until("the drain ends", |cluster| {
         let replicas = cluster.get_host_status(2).replicas;
@@ -235,20 +251,20 @@ fn drain_empties_a_host_a_few_volumes_at_a_time() {
     });
     assert!((1..=4).contains(&max_move_count), "{max_move_count}");
     assert_eq!(cluster.get_host_status(2).replicas, []);
-    assert_error(cluster.create(0, "disk", &[2]), IntentError::Refused, "host2 is draining");
+    assert_error(cluster.create_volume(0, "disk", &[2]), IntentError::Refused, "host2 is draining");
     cluster.run_for(from_secs(30));
     cluster.assert_converged();
 
-    cluster.execute(0, Operation::CancelDrain("host2".into())).unwrap();
-    cluster.create(0, "disk", &[2]).unwrap();
+    cluster.run_operation(0, Operation::CancelDrain("host2".into())).unwrap();
+    cluster.create_volume(0, "disk", &[2]).unwrap();
 }
 
 #[test]
 fn drain_of_a_dead_host_moves_its_volumes_and_ends_when_it_returns() {
     let mut cluster = Cluster::new(5);
-    cluster.create_many(10);
+    cluster.create_volumes(10);
     cluster.kill_host(2);
-    cluster.execute(1, Operation::DrainHost("host2".into())).unwrap();
+    cluster.run_operation(1, Operation::DrainHost("host2".into())).unwrap();
     cluster.run_for(CONVERGENCE_TIME);
     assert!(cluster.list_volumes().values().all(|record| !record.nodes.contains(&get_node_id(2))));
     cluster.start_host(2);
@@ -260,10 +276,10 @@ fn drain_of_a_dead_host_moves_its_volumes_and_ends_when_it_returns() {
 #[test]
 fn drain_needs_enough_other_hosts() {
     let mut cluster = Cluster::new(4);
-    cluster.create(0, "disk", &[0, 1, 2]).unwrap();
-    cluster.execute(1, Operation::DrainHost("host3".into())).unwrap();
+    cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
+    cluster.run_operation(1, Operation::DrainHost("host3".into())).unwrap();
     assert_error(
-        cluster.execute(0, Operation::DrainHost("host2".into())),
+        cluster.run_operation(0, Operation::DrainHost("host2".into())),
         IntentError::Refused,
         "there are 2",
     );

@@ -6,7 +6,7 @@ use qvol_core::{Call, CallError, CallResult, Reply};
 use crate::{cluster::*, from_secs};
 
 fn find_volume(cluster: &mut Cluster, index: usize, name: &str) -> CallResult {
-    cluster.call(index, Call::FindVolume(name.into()))
+    cluster.run_call(index, Call::FindVolume(name.into()))
 }
 
 #[track_caller]
@@ -18,10 +18,10 @@ fn assert_undetermined(result: CallResult) {
 /// Returns a cluster whose host 5 is stopped, and has not heard of the volume on hosts 0 to 2.
 fn build_cluster_with_outdated_host() -> Cluster {
     let mut cluster = Cluster::new(6);
-    cluster.create(0, "other", &[0, 1, 2]).unwrap();
+    cluster.create_volume(0, "other", &[0, 1, 2]).unwrap();
     cluster.run_for(from_secs(5));
     cluster.kill_host(5);
-    cluster.create(0, "disk", &[0, 1, 2]).unwrap();
+    cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
     cluster
 }
 
@@ -34,9 +34,9 @@ fn unknown_name_is_refused_within_a_second_by_all_hosts_or_by_the_store() {
         (StoreFault::None, &[0, 1, 2]),
     ] {
         let mut cluster = Cluster::new(6);
-        cluster.create(0, "disk", &[]).unwrap();
+        cluster.create_volume(0, "disk", &[]).unwrap();
         cluster.store_fault = store_fault;
-        dead_hosts.iter().for_each(|index| cluster.kill_host(*index));
+        cluster.kill_hosts(dead_hosts.iter().copied());
         let start = cluster.now;
         assert_eq!(find_volume(&mut cluster, 5, "typo"), Err(CallError::NotFound));
         assert!(cluster.now - start < from_secs(1), "dead hosts {dead_hosts:?}");
@@ -47,7 +47,7 @@ fn unknown_name_is_refused_within_a_second_by_all_hosts_or_by_the_store() {
 fn silent_hosts_leave_a_name_undetermined_while_the_store_is_down() {
     let mut cluster = build_cluster_with_outdated_host();
     cluster.store_fault = StoreFault::Down;
-    (0..3).for_each(|index| cluster.kill_host(index));
+    cluster.kill_hosts(0..3);
     cluster.start_host(5);
     assert_undetermined(find_volume(&mut cluster, 5, "disk"));
 }
@@ -55,11 +55,11 @@ fn silent_hosts_leave_a_name_undetermined_while_the_store_is_down() {
 /// Starts a lookup on host 5, and the volume's hosts 20 s later.
 #[track_caller]
 fn assert_found_once_hosts_return(mut cluster: Cluster) {
-    (0..3).for_each(|index| cluster.kill_host(index));
+    cluster.kill_hosts(0..3);
     cluster.start_host(5);
     let lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
     cluster.run_for(from_secs(20));
-    (0..3).for_each(|index| cluster.start_host(index));
+    cluster.start_hosts(0..3);
     assert!(matches!(cluster.wait_for_call(lookup), Ok(Reply::Location(_))));
 }
 
@@ -67,7 +67,7 @@ fn assert_found_once_hosts_return(mut cluster: Cluster) {
 fn wiped_store_is_no_evidence_before_its_repair() {
     let mut cluster = build_cluster_with_outdated_host();
     cluster.store = MemoryStore::default();
-    (3..5).for_each(|index| cluster.kill_host(index));
+    cluster.kill_hosts(3..5);
     assert_found_once_hosts_return(cluster);
 }
 
@@ -83,14 +83,14 @@ fn lookup_waits_for_hosts_that_answer_late() {
 #[test]
 fn answers_from_before_a_create_do_not_refuse_a_later_lookup() {
     let mut cluster = Cluster::new(6);
-    cluster.create(0, "other", &[]).unwrap();
+    cluster.create_volume(0, "other", &[]).unwrap();
     cluster.run_for(from_secs(5));
     // Host 5 hears nothing from the store, and all hosts but 4 deny the name.
     cluster.reply_delays.insert(5, from_secs(600));
     cluster.kill_host(4);
     let early_lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
     cluster.run_for(from_secs(1));
-    cluster.create(0, "disk", &[0, 1, 2]).unwrap();
+    cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
     let late_lookup = cluster.start_call(5, Call::FindVolume("disk".into()));
     cluster.start_host(4);
     assert_eq!(cluster.wait_for_call(early_lookup), Err(CallError::NotFound));

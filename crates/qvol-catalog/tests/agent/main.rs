@@ -3,6 +3,7 @@
 mod cluster;
 mod intents;
 mod lookups;
+mod operations;
 mod random;
 mod repair;
 mod reporting;

@@ -1,10 +1,10 @@
-//! Random operations while hosts restart and the store loses, delays, forgets and goes back.
+//! Random operations while hosts restart and the store drops and delays requests, and is restored.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use qvol_catalog::*;
 
-use crate::{CONVERGENCE_TIME, cluster::*};
+use crate::{CONVERGENCE_TIME, cluster::*, operations::*};
 
 const HOST_COUNT: usize = 6;
 
@@ -34,19 +34,19 @@ fn run_schedule(seed: u64) -> Vec<String> {
                 cluster.start_operation(host, Operation::ResizeVolume { name, size_bytes });
             }
             14..17 => {
-                (0..HOST_COUNT).for_each(|index| cluster.start_host(index));
+                cluster.start_hosts(0..HOST_COUNT);
                 cluster.kill_host(host);
             }
             17 => backup = cluster.store.clone(),
             18 if seed % 2 == 1 => cluster.store = backup.clone(),
-            _ => (0..HOST_COUNT).for_each(|index| cluster.start_host(index)),
+            _ => cluster.start_hosts(0..HOST_COUNT),
         }
         let max_pause_millis = if cluster.rng.bool() { 20 } else { 4000 };
         let pause = Duration::from_millis(cluster.rng.u64(..max_pause_millis));
         cluster.run_for(pause);
     }
     cluster.store_fault = StoreFault::None;
-    (0..HOST_COUNT).for_each(|index| cluster.start_host(index));
+    cluster.start_hosts(0..HOST_COUNT);
     cluster.run_for(2 * CONVERGENCE_TIME);
     cluster.assert_converged();
 

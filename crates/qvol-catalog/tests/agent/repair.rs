@@ -3,28 +3,27 @@
 use qvol_catalog::{records::*, *};
 use qvol_core::{Call, CallError, HostCall, Member, Reply, VolumeCall, VolumeConfig, VolumeId};
 
-use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs, operations::*};
 
 fn assert_exists(result: Result<qvol_core::VolumeLocation, IntentError>) {
     assert!(matches!(result, Err(IntentError::AlreadyExists(_))), "{result:?}");
 }
 
 /// Makes unrelated writes, so that a restore does not show in the store's revision.
-fn advance_revision(store: &mut MemoryStore) {
+fn advance_revision(cluster: &mut Cluster) {
     for count in 0..10 {
-        let writes = vec![("other".into(), Some(count.to_string()))];
-        store.execute(StoreRequest::Commit(Transaction { guards: Vec::new(), writes })).unwrap();
+        cluster.write_store(vec![("other".into(), Some(count.to_string()))]);
     }
 }
 
 #[test]
 fn wiped_store_is_repaired_and_never_empties_a_cache() {
     let mut cluster = Cluster::new(5);
-    cluster.create_many(20);
+    cluster.create_volumes(20);
     cluster.run_for(from_secs(15));
     let expected = cluster.get_catalog(0).volumes;
     cluster.store = MemoryStore::default();
-    assert_exists(cluster.create(4, "volume7", &[]));
+    assert_exists(cluster.create_volume(4, "volume7", &[]));
     let end = cluster.now + CONVERGENCE_TIME;
     cluster.wait_until("the time has passed", |cluster| {
         (0..5).for_each(|index| assert_eq!(cluster.get_catalog(index).volumes, expected));
@@ -38,32 +37,34 @@ fn wiped_store_is_repaired_and_never_empties_a_cache() {
 fn restored_store_undoes_nothing_even_if_no_node_saw_the_restore() {
     for restarts_hosts in [false, true] {
         let mut cluster = Cluster::new(5);
-        let moved = cluster.create(0, "moved", &[0, 1, 2]).unwrap();
+        let moved = cluster.create_volume(0, "moved", &[0, 1, 2]).unwrap();
         for name in ["deleted", "recreated", "resized"] {
-            cluster.create(0, name, &[]).unwrap();
+            cluster.create_volume(0, name, &[]).unwrap();
         }
         cluster.run_for(from_secs(15));
         let backup = cluster.store.clone();
-        cluster.delete(1, "deleted", false).unwrap();
-        cluster.delete(1, "recreated", false).unwrap();
-        cluster.create(1, "recreated", &[]).unwrap();
-        cluster.create(1, "added", &[]).unwrap();
+        cluster.delete_volume(1, "deleted", false).unwrap();
+        cluster.delete_volume(1, "recreated", false).unwrap();
+        cluster.create_volume(1, "recreated", &[]).unwrap();
+        cluster.create_volume(1, "added", &[]).unwrap();
         cluster
-            .execute(
+            .run_operation(
                 1,
                 Operation::ResizeVolume { name: "resized".into(), size_bytes: 2 * SIZE_BYTES },
             )
             .unwrap();
         let call = VolumeCall::Move { from: get_node_id(0), to: Some(get_node_id(4)) };
-        cluster.call(1, Call::Volume(moved, call)).unwrap();
+        cluster.run_call(1, Call::Volume(moved, call)).unwrap();
         cluster.run_for(from_secs(30));
         let expected = cluster.list_volumes();
         assert!(expected["moved"].nodes.contains(&get_node_id(4)));
 
-        (0..5).filter(|_| restarts_hosts).for_each(|index| cluster.kill_host(index));
+        if restarts_hosts {
+            cluster.kill_hosts(0..5);
+        }
         cluster.store = backup;
-        (0..5).for_each(|index| cluster.start_host(index));
-        assert_exists(cluster.create(2, "added", &[]));
+        cluster.start_hosts(0..5);
+        assert_exists(cluster.create_volume(2, "added", &[]));
         cluster.run_for(from_secs(30));
         let volumes = cluster.list_volumes();
         assert!(volumes.keys().eq(expected.keys()));
@@ -85,7 +86,7 @@ fn restored_create_intent_makes_no_second_volume() {
         let backup = cluster.store.clone();
         cluster.wait_for_result(token).unwrap();
         if is_deleted {
-            cluster.delete(0, "disk", false).unwrap();
+            cluster.delete_volume(0, "disk", false).unwrap();
         }
         cluster.run_for(from_secs(15));
         let expected = cluster.list_held_volumes();
@@ -101,14 +102,12 @@ fn placement_that_the_store_forgets_during_activation_keeps_its_name() {
     let mut cluster = Cluster::new(6);
     cluster.run_for(from_secs(3));
     let token = cluster.start_create(0, "disk", &[0, 1, 2]);
-    cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
+    cluster.wait_until_intent_recorded();
     cluster.run_for(from_secs(1) / 1000);
     cluster.reply_delays.insert(0, from_secs(2));
-    cluster.wait_until("the volume is placed", |cluster| {
-        matches!(cluster.list_intents()[0].action, Action::Create { placement: Some(_), .. })
-    });
+    cluster.wait_until_placed();
     cluster.store = MemoryStore::default();
-    assert_exists(cluster.create(5, "disk", &[3, 4, 5]));
+    assert_exists(cluster.create_volume(5, "disk", &[3, 4, 5]));
     cluster.reply_delays.clear();
     cluster.wait_for_result(token).unwrap();
     cluster.run_for(from_secs(30));
@@ -123,15 +122,13 @@ fn unnoticed_restore_during_activation_makes_no_second_volume() {
         cluster.run_for(from_secs(15));
         let backup = cluster.store.clone();
         let first = cluster.start_create(0, "disk", &[0, 1, 2]);
-        cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
+        cluster.wait_until_intent_recorded();
         cluster.run_for(from_secs(1) / 1000);
         cluster.reply_delays.insert(0, from_secs(delay_millis) / 1000);
-        cluster.wait_until("the volume is placed", |cluster| {
-            matches!(cluster.list_intents()[0].action, Action::Create { placement: Some(_), .. })
-        });
+        cluster.wait_until_placed();
         cluster.store = backup;
-        advance_revision(&mut cluster.store);
-        let second = cluster.create(5, "disk", &[3, 4, 5]);
+        advance_revision(&mut cluster);
+        let second = cluster.create_volume(5, "disk", &[3, 4, 5]);
         cluster.reply_delays.clear();
         let first = get_single_location(cluster.wait_for_result(first));
         assert!(first.is_ok() != second.is_ok(), "{delay_millis} ms: {first:?} {second:?}");
@@ -145,15 +142,11 @@ fn restored_placement_is_not_activated_once_another_volume_has_its_name() {
     let mut cluster = Cluster::new(6);
     cluster.run_for(from_secs(15));
     cluster.start_create(0, "disk", &[0, 1, 2]);
-    cluster.wait_until("the volume is placed", |cluster| {
-        let is_placed =
-            |intent: &Intent| matches!(intent.action, Action::Create { placement: Some(_), .. });
-        cluster.list_intents().iter().any(is_placed)
-    });
+    cluster.wait_until_placed();
     cluster.kill_host(0);
     let backup = std::mem::take(&mut cluster.store);
     cluster.start_host(0);
-    let expected = cluster.create(5, "disk", &[3, 4, 5]).unwrap().volume;
+    let expected = cluster.create_volume(5, "disk", &[3, 4, 5]).unwrap().volume;
     cluster.store = backup;
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_volumes()["disk"].volume, expected);
@@ -166,7 +159,7 @@ fn replicas_that_another_node_may_activate_are_not_discarded() {
     cluster.run_for(from_secs(15));
     let backup = cluster.store.clone();
     cluster.start_create(0, "disk", &[1, 2, 3]);
-    cluster.wait_until("the intent is recorded", |cluster| !cluster.list_intents().is_empty());
+    cluster.wait_until_intent_recorded();
     cluster.store_fault = StoreFault::DownAfterWrite;
     cluster.wait_until("the swap has landed", |cluster| cluster.store_fault == StoreFault::Down);
     let Action::Create { placement: Some((volume, members)), .. } =
@@ -177,29 +170,30 @@ fn replicas_that_another_node_may_activate_are_not_discarded() {
     // A reconciler has read the placement, and its calls arrive on either side of a restore.
     let config = VolumeConfig::new(volume, "disk".into(), SIZE_BYTES, members.clone());
     let activate_replica = |cluster: &mut Cluster, member: &Member| {
-        cluster.call(4, Call::Host(member.node, HostCall::ActivateVolume(config.clone().into())))
+        cluster
+            .run_call(4, Call::Host(member.node, HostCall::ActivateVolume(config.clone().into())))
     };
     activate_replica(&mut cluster, &members[0]).unwrap();
     (cluster.store, cluster.store_fault) = (backup, StoreFault::RejectingWrites);
-    advance_revision(&mut cluster.store);
+    advance_revision(&mut cluster);
     cluster.run_for(from_secs(5));
     activate_replica(&mut cluster, &members[1]).unwrap();
     cluster.store_fault = StoreFault::None;
     cluster.run_for(CONVERGENCE_TIME);
     let resize = Operation::ResizeVolume { name: "disk".into(), size_bytes: 2 * SIZE_BYTES };
-    cluster.execute(5, resize).unwrap();
+    cluster.run_operation(5, resize).unwrap();
 }
 
 #[test]
 fn name_is_kept_while_all_its_hosts_are_down_throughout_a_repair() {
     let mut cluster = Cluster::new(6);
-    cluster.create(0, "disk", &[3, 4, 5]).unwrap();
+    cluster.create_volume(0, "disk", &[3, 4, 5]).unwrap();
     cluster.run_for(from_secs(15));
-    (3..6).for_each(|index| cluster.kill_host(index));
+    cluster.kill_hosts(3..6);
     cluster.store = MemoryStore::default();
     cluster.run_for(2 * CONVERGENCE_TIME);
-    assert_exists(cluster.create(1, "disk", &[]));
-    (3..6).for_each(|index| cluster.start_host(index));
+    assert_exists(cluster.create_volume(1, "disk", &[]));
+    cluster.start_hosts(3..6);
     cluster.run_for(CONVERGENCE_TIME);
     cluster.assert_converged();
 }
@@ -207,26 +201,30 @@ fn name_is_kept_while_all_its_hosts_are_down_throughout_a_repair() {
 #[test]
 fn handshake_refuses_a_name_that_two_volumes_have() {
     let mut cluster = Cluster::new(6);
-    cluster.create(0, "disk", &[0, 1, 2]).unwrap();
+    cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
     let volume = VolumeId(7);
     let voters = (3..6).map(get_node_id).map(|node| {
         let call = HostCall::CreateReplica { volume, required_bytes: 0 };
-        let Ok(Reply::Replica(replica)) = cluster.call(0, Call::Host(node, call)) else { panic!() };
+        let Ok(Reply::Replica(replica)) = cluster.run_call(0, Call::Host(node, call)) else {
+            panic!()
+        };
         Member { replica, node }
     });
     let config = VolumeConfig::new(volume, "disk".into(), SIZE_BYTES, voters.collect());
     for node in (3..6).map(get_node_id) {
-        cluster.call(0, Call::Host(node, HostCall::ActivateVolume(config.clone().into()))).unwrap();
+        cluster
+            .run_call(0, Call::Host(node, HostCall::ActivateVolume(config.clone().into())))
+            .unwrap();
     }
     cluster.run_for(from_secs(15));
-    let find_volume = |cluster: &mut Cluster| cluster.call(3, Call::FindVolume("disk".into()));
+    let find_volume = |cluster: &mut Cluster| cluster.run_call(3, Call::FindVolume("disk".into()));
     assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
-    (0..3).for_each(|index| cluster.kill_host(index));
+    cluster.kill_hosts(0..3);
     assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
 
-    (0..3).for_each(|index| cluster.start_host(index));
+    cluster.start_hosts(0..3);
     cluster.run_for(from_secs(5));
-    cluster.delete(0, "disk", false).unwrap();
+    cluster.delete_volume(0, "disk", false).unwrap();
     assert_eq!(find_volume(&mut cluster), Ok(Reply::Location((&config).into())));
     cluster.run_for(CONVERGENCE_TIME);
     cluster.assert_converged();
@@ -235,13 +233,13 @@ fn handshake_refuses_a_name_that_two_volumes_have() {
 #[test]
 fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
     let mut cluster = Cluster::new(5);
-    cluster.create_many(60);
-    cluster.execute(0, Operation::DrainHost("host2".into())).unwrap();
+    cluster.create_volumes(60);
+    cluster.run_operation(0, Operation::DrainHost("host2".into())).unwrap();
     cluster.wait_until("the host acknowledges", |cluster| {
         matches!(cluster.list_intents()[0].action, Action::Drain { is_acknowledged: true, .. })
     });
     let backup = cluster.store.clone();
-    cluster.execute(0, Operation::CancelDrain("host2".into())).unwrap();
+    cluster.run_operation(0, Operation::CancelDrain("host2".into())).unwrap();
     cluster.run_for(from_secs(15));
     let replica_count = cluster.get_host_status(2).replicas.len();
     assert!(replica_count > 20);
@@ -250,7 +248,7 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
     let status = cluster.get_host_status(2);
     assert_eq!((status.host.is_draining, status.replicas.len()), (false, replica_count));
 
-    cluster.execute(0, Operation::DrainHost("host2".into())).unwrap();
+    cluster.run_operation(0, Operation::DrainHost("host2".into())).unwrap();
     cluster.store = MemoryStore::default();
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.get_host_status(2).replicas, []);
@@ -260,9 +258,9 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
 #[test]
 fn create_waits_for_the_repair_but_not_for_ever() {
     let mut cluster = Cluster::new(6);
-    cluster.create(0, "disk", &[3, 4, 5]).unwrap();
+    cluster.create_volume(0, "disk", &[3, 4, 5]).unwrap();
     cluster.run_for(from_secs(15));
-    (3..6).for_each(|index| cluster.kill_host(index));
+    cluster.kill_hosts(3..6);
     cluster.store = MemoryStore::default();
     let token = cluster.start_create(0, "disk", &[]);
     cluster.run_for(from_secs(20));
@@ -273,8 +271,8 @@ fn create_waits_for_the_repair_but_not_for_ever() {
     cluster.kill_host(3);
     cluster.store = MemoryStore::default();
     cluster.run_for(from_secs(40));
-    cluster.create(0, "other", &[]).unwrap();
-    (3..6).for_each(|index| cluster.start_host(index));
+    cluster.create_volume(0, "other", &[]).unwrap();
+    cluster.start_hosts(3..6);
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_volumes().len(), 2);
     cluster.assert_converged();
@@ -283,10 +281,10 @@ fn create_waits_for_the_repair_but_not_for_ever() {
 #[test]
 fn report_of_a_dead_host_does_not_revive_a_deleted_volume() {
     let mut cluster = Cluster::new(5);
-    cluster.create(0, "disk", &[1, 2, 3]).unwrap();
+    cluster.create_volume(0, "disk", &[1, 2, 3]).unwrap();
     cluster.run_for(from_secs(15));
     cluster.kill_host(3);
-    cluster.delete(0, "disk", false).unwrap();
+    cluster.delete_volume(0, "disk", false).unwrap();
     let leader = cluster.get_leader();
     cluster.kill_host(leader);
     let end = cluster.now + CONVERGENCE_TIME;
@@ -301,16 +299,16 @@ fn report_of_a_dead_host_does_not_revive_a_deleted_volume() {
 fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
     let mut cluster = Cluster::new(5);
     for name in ["deleted", "kept"] {
-        cluster.create(0, name, &[1, 2, 3]).unwrap();
+        cluster.create_volume(0, name, &[1, 2, 3]).unwrap();
     }
     cluster.run_for(from_secs(15));
     cluster.kill_host(3);
-    cluster.delete(0, "deleted", false).unwrap();
+    cluster.delete_volume(0, "deleted", false).unwrap();
     // No host is left that has seen the deletion, and both volumes have one replica.
     for index in [0, 1, 2, 4] {
         cluster.wipe_host(index);
     }
-    (0..5).for_each(|index| cluster.start_host(index));
+    cluster.start_hosts(0..5);
     cluster.run_for(from_secs(120));
     assert_eq!(Vec::from_iter(cluster.list_held_volumes().into_keys()), ["kept"]);
 }
@@ -318,12 +316,12 @@ fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
 #[test]
 fn catalog_follows_a_recovery() {
     let mut cluster = Cluster::new(5);
-    let old = cluster.create(0, "disk", &[2, 3, 4]).unwrap();
+    let old = cluster.create_volume(0, "disk", &[2, 3, 4]).unwrap();
     cluster.run_for(from_secs(15));
-    (3..5).for_each(|index| cluster.kill_host(index));
+    cluster.kill_hosts(3..5);
     let replica = cluster.get_host_status(2).replicas[0].replica;
     let call = HostCall::RecoverReplica { replica, new_volume: VolumeId(7) };
-    cluster.call(0, Call::Host(get_node_id(2), call)).unwrap();
+    cluster.run_call(0, Call::Host(get_node_id(2), call)).unwrap();
     cluster.run_for(CONVERGENCE_TIME);
     let record = &cluster.list_volumes()["disk"];
     assert_eq!((record.volume, record.recovered_from), (VolumeId(7), Some(old.volume)));
@@ -334,12 +332,8 @@ fn catalog_follows_a_recovery() {
 fn store_of_a_later_format_is_left_alone() {
     let mut cluster = Cluster::new(3);
     let identity = Identity { format_version: FORMAT_VERSION + 1, history: 1 };
-    let writes = vec![(IDENTITY_KEY.into(), serde_json::to_string(&identity).ok())];
-    cluster
-        .store
-        .execute(StoreRequest::Commit(Transaction { guards: Vec::new(), writes }))
-        .unwrap();
-    let error = cluster.create(0, "disk", &[]).unwrap_err();
+    cluster.write_store(vec![(IDENTITY_KEY.into(), serde_json::to_string(&identity).ok())]);
+    let error = cluster.create_volume(0, "disk", &[]).unwrap_err();
     assert!(error.to_string().contains("format version 2"), "{error}");
     assert_eq!(cluster.store.list_values("").count(), 1);
     assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
@@ -352,11 +346,11 @@ fn node_that_alone_saw_a_lost_change_still_learns_what_reused_its_revision() {
     let witness = (cluster.get_leader() + 1) % 5;
     let other = (witness + 1) % 5;
     let backup = cluster.store.clone();
-    cluster.create(witness, "lost", &[]).unwrap();
+    cluster.create_volume(witness, "lost", &[]).unwrap();
     cluster.reply_delays.insert(witness, from_secs(5));
     cluster.store = backup;
     for name in ["first", "second"] {
-        cluster.create(other, name, &[]).unwrap();
+        cluster.create_volume(other, name, &[]).unwrap();
     }
     cluster.run_for(from_secs(15));
     cluster.reply_delays.clear();

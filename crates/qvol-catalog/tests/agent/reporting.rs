@@ -8,7 +8,7 @@ use crate::{cluster::*, from_secs};
 #[test]
 fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
     let mut cluster = Cluster::new(8);
-    cluster.create_many(20);
+    cluster.create_volumes(20);
     cluster.run_for(from_secs(30));
     let leader = cluster.get_leader();
     cluster.hosts.iter_mut().for_each(|host| host.write_times.clear());
@@ -24,7 +24,7 @@ fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
     let request = StoreRequest::ReadChanges { prefix: String::new(), after: 0, through: 1 };
     assert_eq!(cluster.store.execute(request), Err(StoreError::Compacted));
 
-    cluster.create(leader, "disk", &[]).unwrap();
+    cluster.create_volume(leader, "disk", &[]).unwrap();
     cluster.run_for(from_secs(15));
     assert_eq!(cluster.listed_entry_count, 0);
     cluster.assert_converged();
@@ -34,14 +34,14 @@ fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
 fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
     for fault in [StoreFault::Down, StoreFault::RejectingWrites] {
         let mut cluster = Cluster::with_options(30, 5, 0);
-        let locations = cluster.create_many(100);
+        let locations = cluster.create_volumes(100);
         cluster.run_for(from_secs(15));
         cluster.store_fault = fault;
-        (0..30).for_each(|index| cluster.kill_host(index));
-        (0..30).for_each(|index| cluster.start_host(index));
+        cluster.kill_hosts(0..30);
+        cluster.start_hosts(0..30);
         for location in locations {
             let call = VolumeCall::Move { from: location.nodes[0], to: None };
-            cluster.call(0, Call::Volume(location, call)).unwrap();
+            cluster.run_call(0, Call::Volume(location, call)).unwrap();
         }
         cluster.run_for(from_secs(60));
         assert!((0..30).all(|index| cluster.get_health(index).is_unavailable()));
@@ -63,10 +63,10 @@ fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
 fn reconciler_works_in_a_store_that_refuses_compaction() {
     let mut cluster = Cluster::new(5);
     cluster.store_fault = StoreFault::RefusingCompaction;
-    let location = cluster.create(0, "disk", &[]).unwrap();
+    let location = cluster.create_volume(0, "disk", &[]).unwrap();
     cluster.run_for(from_secs(90));
     let call = VolumeCall::Move { from: location.nodes[0], to: None };
-    cluster.call(0, Call::Volume(location, call)).unwrap();
+    cluster.run_call(0, Call::Volume(location, call)).unwrap();
     cluster.run_for(from_secs(45));
     cluster.assert_converged();
     assert!((0..5).all(|index| !cluster.get_health(index).is_unavailable()));
@@ -76,11 +76,10 @@ fn reconciler_works_in_a_store_that_refuses_compaction() {
 #[test]
 fn status_that_changes_unnoticed_is_written_again() {
     let mut cluster = Cluster::new(5);
-    cluster.create_many(5);
+    cluster.create_volumes(5);
     cluster.run_for(from_secs(45));
     let writes = cluster.store.list_values(STATUS_PREFIX).map(|(key, _)| (key.to_owned(), None));
-    let transaction = Transaction { guards: Vec::new(), writes: writes.collect() };
-    cluster.store.execute(StoreRequest::Commit(transaction)).unwrap();
+    cluster.write_store(writes.collect());
     cluster.run_for(from_secs(70));
     assert_eq!(cluster.store.list_values(STATUS_PREFIX).count(), 5);
     cluster.assert_converged();

@@ -34,7 +34,7 @@ Each has a scenario. The seeds are in `tests/failed_seeds.txt`, but a seed's run
 | 118788 | **Data loss** from two different rotten blocks | One, under a large tail entry, condemned its whole replica at a restart | The entry stays without its data |
 | 218102, 246858 | Not writable in 10 s | A restarted node asked no stranger for 10 s, to spare a large fleet handshakes, and its cached hosts were all down | The delay is 50 ms per host. It remains a limit above 100 hosts |
 | 260312 | **A lost write** after rot in the last batch on the controller's disk | Nobody had witnessed that batch, and the replica formed a quorum with the one whose copy was deferred | The other two replicas are preferred |
-| `t19` | An extra takeover | The new epoch ignored the promise that had been refused | Remember its number |
+| A scenario | An extra takeover | The new epoch ignored the promise that had been refused | Remember its number |
 
 Only seed 260312 has violated linearizability. The first version of the core passed 98% of the seeds.
 
@@ -89,42 +89,42 @@ of the membership and takeover rules.
 
 | Rule | A scenario that fails without it | Scenarios | Seeds of 1,500 |
 |---|---|---|---|
-| Writes below the watermark are rejected | `t01_a_late_copy_of_a_retried_write_is_rejected` | 1 | 34 |
-| A request number is appended once per epoch | `t01_a_late_copy_above_the_watermark_is_not_appended_again` | 1 | 0 |
+| Writes below the watermark are rejected | `a_late_copy_of_a_retried_write_is_rejected` | 1 | 34 |
+| A request number is appended once per epoch | `a_late_copy_above_the_watermark_is_not_appended_again` | 1 | 0 |
 | A frontend has one write to a block in flight | `a_retry_never_overwrites_a_later_write_to_its_block` | 1 | 1 |
-| A partial write builds on every appended entry (with the rule above: either suffices) | `t02_a_sector_write_builds_on_an_uncommitted_write` | 7 | 478 |
-| Only durable completeness ends the joint step | `t03_a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter` | 2 | 0 |
-| A replica applies its tail before it reads | `t04_a_merged_read_includes_a_write_whose_commit_no_survivor_heard_of` | 16 | 1482 |
+| A partial write builds on every appended entry (with the rule above: either suffices) | `a_sector_write_builds_on_an_uncommitted_write` | 7 | 478 |
+| Only durable completeness ends the joint step | `a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter` | 2 | 0 |
+| A replica applies its tail before it reads | `a_merged_read_includes_a_write_whose_commit_no_survivor_heard_of` | 16 | 1482 |
 | A lone replica answers only if complete | `a_controller_crash_plus_the_loss_of_any_replica_loses_no_write` | 6 | 86 |
-| Replies count together under one config | `t05_replies_under_different_configs_are_no_quorum` | 1 | 0 |
+| Replies count together under one config | `replies_under_different_configs_are_no_quorum` | 1 | 0 |
 | A stale replica reports no holes | `a_stale_replica_does_not_report_a_missed_write_as_a_hole` | 1 | 6 |
-| A corrupt block wins over an older one | `t06_an_older_version_never_stands_in_for_a_corrupt_one` | 2 | 0 |
-| Resync copies (version, corrupt) | `t06_an_older_version_never_stands_in_for_a_corrupt_one` | 2 | 1 |
-| A discard wins a merge by version | `t07_a_discard_wins_a_merge_against_older_data` | 1 | 3 |
-| A successor's barrier is its cut | `t08_a_successor_leaves_joint_only_past_its_cut` | 1 | 0 |
-| Joint needs a majority of the next voters | `t08_an_entry_needs_the_quorum_in_force_when_it_commits` | 4 | 0 |
+| A corrupt block wins over an older one | `an_older_version_never_stands_in_for_a_corrupt_one` | 2 | 0 |
+| Resync copies (version, corrupt) | `an_older_version_never_stands_in_for_a_corrupt_one` | 2 | 1 |
+| A discard wins a merge by version | `a_discard_wins_a_merge_against_older_data` | 1 | 3 |
+| A successor's barrier is its cut | `a_successor_leaves_joint_only_past_its_cut` | 1 | 0 |
+| Joint needs a majority of the next voters | `an_entry_needs_the_quorum_in_force_when_it_commits` | 4 | 0 |
 | Joint needs a majority of the old voters | `a_write_while_joint_needs_a_majority_of_both_sets_of_voters` | 1 | 39 |
-| An uncommitted step needs both configs' quorums | `t20_an_abort_needs_the_joint_quorum_until_its_config_is_stored` | 1 | 0 |
-| Joint starts only with a complete learner | `t20_an_incomplete_learner_costs_no_availability_and_can_be_aborted` | 3 |  |
+| An uncommitted step needs both configs' quorums | `an_abort_needs_the_joint_quorum_until_its_config_is_stored` | 1 | 0 |
+| Joint starts only with a complete learner | `an_incomplete_learner_costs_no_availability_and_can_be_aborted` | 3 |  |
 | Joint starts only with the learner's config durable | `a_learner_without_a_durable_config_gets_no_vote` | 1 |  |
 | A learner waits for corrupt blocks to be repaired | `a_move_keeps_the_voter_with_the_only_intact_copy_until_the_block_is_repaired` | 1 |  |
-| A replica is deleted only by a stamp at least its own | `t09_a_delayed_config_from_before_a_replica_joined_does_not_delete_it` | 1 | 6 |
+| A replica is deleted only by a stamp at least its own | `a_delayed_config_from_before_a_replica_joined_does_not_delete_it` | 1 | 6 |
 | A replica is deleted only by a committed config | `a_replica_stays_while_the_config_without_it_is_uncommitted` | 2 | 0 |
-| Resync completes through the index fixed before it | `t10_a_resync_completes_only_through_the_index_fixed_before_its_scan` | 1 | 0 |
-| A lone resync source is complete | `t03_a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter` | 2 | 1 |
+| Resync completes through the index fixed before it | `a_resync_completes_only_through_the_index_fixed_before_its_scan` | 1 | 0 |
+| A lone resync source is complete | `a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter` | 2 | 1 |
 | Stale resync sources form a quorum with the target | `a_controller_crash_plus_the_loss_of_any_replica_loses_no_write` | 2 | 1 |
-| An entry below the pruned history is invalid | `t11_an_entry_below_the_pruned_history_is_never_applied` | 1 | 0 |
-| The history is pruned only below a complete quorum | `t11_the_history_keeps_an_entry_that_a_quorum_still_needs` | 1 | 0 |
-| Adopting a config drops invalid entries | `t11_an_entry_below_the_pruned_history_is_never_applied` | 5 | 51 |
-| A replica adopts an epoch's config before it accepts | `t11_an_entry_below_the_pruned_history_is_never_applied` | 3 | 571 |
-| A node never reuses an epoch number | `t12_a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch` | 2 | 0 |
-| Stamps compare by epoch first | `t13_the_higher_epoch_wins_over_the_higher_generation` | 1 | 0 |
-| A takeover follows newer configs | `t13_removed_members_that_return_are_no_quorum` | 1 | 0 |
-| A takeover needs a quorum of promises | `t11_an_entry_below_the_pruned_history_is_never_applied` | 8 | 404 |
+| An entry below the pruned history is invalid | `an_entry_below_the_pruned_history_is_never_applied` | 1 | 0 |
+| The history is pruned only below a complete quorum | `the_history_keeps_an_entry_that_a_quorum_still_needs` | 1 | 0 |
+| Adopting a config drops invalid entries | `an_entry_below_the_pruned_history_is_never_applied` | 5 | 51 |
+| A replica adopts an epoch's config before it accepts | `an_entry_below_the_pruned_history_is_never_applied` | 3 | 571 |
+| A node never reuses an epoch number | `a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch` | 2 | 0 |
+| Stamps compare by epoch first | `the_higher_epoch_wins_over_the_higher_generation` | 1 | 0 |
+| A takeover follows newer configs | `removed_members_that_return_are_no_quorum` | 1 | 0 |
+| A takeover needs a quorum of promises | `an_entry_below_the_pruned_history_is_never_applied` | 8 | 404 |
 | A takeover recovers the tails | `a_controller_crash_plus_the_loss_of_any_replica_loses_no_write` | 24 | 1245 |
 | A takeover recovers only valid entries | `a_takeover_recovers_no_entry_that_an_earlier_one_cut_off` | 1 | 0 |
-| Nothing is served before the cut is on a quorum | `t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it` | 1 | 122 |
-| The cut is no commit index before then | `t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it` | 7 | 476 |
+| Nothing is served before the cut is on a quorum | `a_recovered_entry_is_invisible_until_a_quorum_has_stored_it` | 1 | 122 |
+| The cut is no commit index before then | `a_recovered_entry_is_invisible_until_a_quorum_has_stored_it` | 7 | 476 |
 | A promise rejects the old epoch | `a_promise_stops_the_old_controller_before_the_new_config_arrives` | 2 | 4 |
 | A promise is saved | all | 65 | 1500 |
 | A promise is sent after its sync | all | 65 | 1500 |
@@ -134,23 +134,23 @@ of the membership and takeover rules.
 | A quorum confirms the epoch for a read | `a_zombie_does_not_overwrite_its_successor_or_serve_a_stale_read` | 2 | 6 |
 | The confirmation starts after the read | `a_confirmation_that_was_requested_before_a_read_does_not_count_for_it` | 1 | 0 |
 | Only the writer's attachment writes | `a_delayed_write_of_a_displaced_frontend_is_rejected_under_the_same_epoch` | 1 | 3 |
-| The writer changes after its entries commit | `t14_the_writer_changes_only_after_its_entries_are_committed` | 1 | 1 |
-| The writer changes by compare-and-swap | `t14_a_delayed_acquire_does_not_take_the_volume_back` | 1 | 0 |
+| The writer changes after its entries commit | `the_writer_changes_only_after_its_entries_are_committed` | 1 | 1 |
+| The writer changes by compare-and-swap | `a_delayed_acquire_does_not_take_the_volume_back` | 1 | 0 |
 | A displaced attachment fails its requests | `a_client_that_was_replaced_elsewhere_gets_errors_on_the_zombie` | 3 |  |
 | A displaced client stays fenced | `a_superseded_client_that_reconnects_and_resends_stays_fenced` | 1 |  |
 | A closed connection starts no write | `a_queued_write_of_a_closed_connection_never_starts` | 1 |  |
 | A handshake waits for closed connections' writes | `a_handshake_waits_for_the_writes_of_a_closed_connection` | 1 |  |
-| Activation creates no replica | `t15_a_delayed_create_does_not_revive_a_wiped_voter` | 1 |  |
+| Activation creates no replica | `a_delayed_create_does_not_revive_a_wiped_voter` | 1 |  |
 | A witnessed rollback stops the votes | `a_rolled_back_disk_does_not_vote` | 2 |  |
 | A restarted node asks its peers first | `a_rolled_back_disk_asks_its_peers_before_it_confirms_an_old_epoch` | 1 |  |
 | A contradicted promise is void | `a_promise_that_another_member_contradicts_is_void` | 1 |  |
 | A rollback spares later replicas | `late_evidence_of_a_rollback_spares_a_replica_that_was_created_after_it` | 1 |  |
 | A damaged replica stops voting | `a_replica_whose_sync_lost_an_entry_does_not_acknowledge_it` | 1 |  |
-| Liveness: skipped members get needed entries | `t16_a_skipped_member_gets_the_entries_that_the_quorum_needs` | 1 |  |
-| Liveness: leases report progress | `t17_a_controller_that_hears_a_quorum_but_cannot_commit_is_replaced` | 1 |  |
-| Liveness: a member relays for a cut-off frontend | `t18_a_writer_that_cannot_reach_the_controller_is_served` | 2 |  |
-| Liveness: a grace period follows a promise | `t19_candidates_do_not_preempt_each_other_while_syncs_are_slow` | 1 |  |
-| Liveness: the controller prepares above a stray promise | `t19_the_controller_prepares_above_the_promise_of_a_failed_candidate` | 1 |  |
+| Liveness: skipped members get needed entries | `a_skipped_member_gets_the_entries_that_the_quorum_needs` | 1 |  |
+| Liveness: leases report progress | `a_controller_that_hears_a_quorum_but_cannot_commit_is_replaced` | 1 |  |
+| Liveness: a member relays for a cut-off frontend | `a_writer_that_cannot_reach_the_controller_is_served` | 2 |  |
+| Liveness: a grace period follows a promise | `candidates_do_not_preempt_each_other_while_syncs_are_slow` | 1 |  |
+| Liveness: the controller prepares above a stray promise | `the_controller_prepares_above_the_promise_of_a_failed_candidate` | 1 |  |
 | Liveness: a slow sync extends a lease by a bounded time | `a_replica_votes_promptly_after_a_long_disk_stall` | 1 |  |
 | Liveness: unanswered hints lead to other hosts within seconds | `an_attachment_finds_a_volume_that_has_left_every_member_it_can_reach` | 1 |  |
 

@@ -41,7 +41,7 @@ fn wait_until_joint(cluster: &mut Cluster) {
 }
 
 #[test]
-fn t03_a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter() {
+fn a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         cluster.block_resync(&[B]);
@@ -64,7 +64,7 @@ fn t03_a_learner_that_is_complete_only_in_memory_does_not_replace_a_voter() {
 }
 
 #[test]
-fn t08_a_successor_leaves_joint_only_past_its_cut() {
+fn a_successor_leaves_joint_only_past_its_cut() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         let reports = hold_complete_learner(cluster);
@@ -90,7 +90,7 @@ fn t08_a_successor_leaves_joint_only_past_its_cut() {
 }
 
 #[test]
-fn t08_an_entry_needs_the_quorum_in_force_when_it_commits() {
+fn an_entry_needs_the_quorum_in_force_when_it_commits() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         let reports = hold_complete_learner(cluster);
@@ -129,7 +129,7 @@ fn a_write_while_joint_needs_a_majority_of_both_sets_of_voters() {
 }
 
 #[test]
-fn t09_a_delayed_config_from_before_a_replica_joined_does_not_delete_it() {
+fn a_delayed_config_from_before_a_replica_joined_does_not_delete_it() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         cluster.write(client, X);
@@ -168,7 +168,7 @@ fn a_replica_stays_while_the_config_without_it_is_uncommitted() {
 }
 
 #[test]
-fn t15_a_delayed_create_does_not_revive_a_wiped_voter() {
+fn a_delayed_create_does_not_revive_a_wiped_voter() {
     run_scenario(|cluster| {
         let first_config = Box::new((**cluster.list_configs(VOLUME).next().unwrap()).clone());
         let old_replica = cluster.get_member(C).replica;
@@ -198,7 +198,7 @@ fn t15_a_delayed_create_does_not_revive_a_wiped_voter() {
 }
 
 #[test]
-fn t20_a_joint_config_on_one_replica_blocks_the_old_majority_until_a_member_returns() {
+fn a_joint_config_on_one_replica_blocks_the_old_majority_until_a_member_returns() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         let value = cluster.write(client, X);
@@ -224,7 +224,7 @@ fn t20_a_joint_config_on_one_replica_blocks_the_old_majority_until_a_member_retu
 }
 
 #[test]
-fn t20_an_incomplete_learner_costs_no_availability_and_can_be_aborted() {
+fn an_incomplete_learner_costs_no_availability_and_can_be_aborted() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         let resync = cluster.block_resync(&[D]);
@@ -242,7 +242,7 @@ fn t20_an_incomplete_learner_costs_no_availability_and_can_be_aborted() {
 }
 
 #[test]
-fn t20_an_abort_needs_the_joint_quorum_until_its_config_is_stored() {
+fn an_abort_needs_the_joint_quorum_until_its_config_is_stored() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         hold_joint_step(cluster);

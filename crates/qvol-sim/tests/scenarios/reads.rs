@@ -3,7 +3,7 @@
 use crate::cluster::*;
 
 #[test]
-fn t04_a_merged_read_includes_a_write_whose_commit_no_survivor_heard_of() {
+fn a_merged_read_includes_a_write_whose_commit_no_survivor_heard_of() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         cluster.block_resync(ANY);
@@ -19,7 +19,7 @@ fn t04_a_merged_read_includes_a_write_whose_commit_no_survivor_heard_of() {
 }
 
 #[test]
-fn t05_replies_under_different_configs_are_no_quorum() {
+fn replies_under_different_configs_are_no_quorum() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         cluster.block_resync(&[B]);
@@ -68,7 +68,7 @@ fn corrupt_newest_version(cluster: &mut Cluster) -> (ClientIndex, Value, RuleId)
 
 // The engine would serve these blocks from memory.
 #[test]
-fn t06_an_older_version_never_stands_in_for_a_corrupt_one() {
+fn an_older_version_never_stands_in_for_a_corrupt_one() {
     run_scenario_with(build_options(), |cluster| {
         let (client, value, resync) = corrupt_newest_version(cluster);
         cluster.cut_power(C);
@@ -88,7 +88,7 @@ fn t06_an_older_version_never_stands_in_for_a_corrupt_one() {
 }
 
 #[test]
-fn t06_a_read_fails_if_every_copy_of_the_newest_version_is_corrupt() {
+fn a_read_fails_if_every_copy_of_the_newest_version_is_corrupt() {
     run_scenario_with(build_options(), |cluster| {
         let (client, ..) = corrupt_newest_version(cluster);
         let member = cluster.get_member(C);
@@ -101,7 +101,7 @@ fn t06_a_read_fails_if_every_copy_of_the_newest_version_is_corrupt() {
 }
 
 #[test]
-fn t07_a_discard_wins_a_merge_against_older_data() {
+fn a_discard_wins_a_merge_against_older_data() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         cluster.block_resync(ANY);
@@ -117,7 +117,7 @@ fn t07_a_discard_wins_a_merge_against_older_data() {
 }
 
 #[test]
-fn t10_a_resync_completes_only_through_the_index_fixed_before_its_scan() {
+fn a_resync_completes_only_through_the_index_fixed_before_its_scan() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         let chunks = cluster.intercept(Action::Hold, ANY, &[C], match_reply!(QueryResult { .. }));

@@ -34,7 +34,7 @@ fn store_write_only_on_a(cluster: &mut Cluster, client: ClientIndex) -> (Request
 }
 
 #[test]
-fn t11_an_entry_below_the_pruned_history_is_never_applied() {
+fn an_entry_below_the_pruned_history_is_never_applied() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         let (write, appends) = store_write_only_on_a(cluster, client);
@@ -52,7 +52,7 @@ fn t11_an_entry_below_the_pruned_history_is_never_applied() {
 }
 
 #[test]
-fn t11_the_history_keeps_an_entry_that_a_quorum_still_needs() {
+fn the_history_keeps_an_entry_that_a_quorum_still_needs() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         cluster.block_resync(ANY);
@@ -88,7 +88,7 @@ fn a_promise_stops_the_old_controller_before_the_new_config_arrives() {
 }
 
 #[test]
-fn t12_a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
+fn a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
     run_scenario(|cluster| {
         let invitations = cluster.intercept(Action::Duplicate, &[F], &[E], |message| {
             matches!(message, Message::TakeOver(_))
@@ -118,7 +118,7 @@ fn t12_a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
 }
 
 #[test]
-fn t13_the_higher_epoch_wins_over_the_higher_generation() {
+fn the_higher_epoch_wins_over_the_higher_generation() {
     run_scenario(|cluster| {
         // Each takeover that only A stores raises the generation there.
         let configs = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Configure(_)));
@@ -143,7 +143,7 @@ fn t13_the_higher_epoch_wins_over_the_higher_generation() {
 }
 
 #[test]
-fn t13_removed_members_that_return_are_no_quorum() {
+fn removed_members_that_return_are_no_quorum() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         cluster.write(client, X);
@@ -173,7 +173,7 @@ fn t13_removed_members_that_return_are_no_quorum() {
 }
 
 #[test]
-fn t13_a_recovered_entry_is_invisible_until_a_quorum_has_stored_it() {
+fn a_recovered_entry_is_invisible_until_a_quorum_has_stored_it() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         let (write, appends) = store_write_only_on_a(cluster, client);
@@ -213,7 +213,7 @@ fn a_takeover_recovers_no_entry_that_an_earlier_one_cut_off() {
 }
 
 #[test]
-fn t17_a_controller_that_hears_a_quorum_but_cannot_commit_is_replaced() {
+fn a_controller_that_hears_a_quorum_but_cannot_commit_is_replaced() {
     run_scenario(|cluster| {
         let client = cluster.attach_remote_writer();
         cluster.partition(&[E], &[C]);
@@ -226,7 +226,7 @@ fn t17_a_controller_that_hears_a_quorum_but_cannot_commit_is_replaced() {
 }
 
 #[test]
-fn t18_a_writer_that_cannot_reach_the_controller_is_served() {
+fn a_writer_that_cannot_reach_the_controller_is_served() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(F);
         let [to_controller, _] = cluster.partition(&[F, C], &[A]);
@@ -236,7 +236,7 @@ fn t18_a_writer_that_cannot_reach_the_controller_is_served() {
 }
 
 #[test]
-fn t18_a_reader_that_cannot_reach_the_controller_does_not_move_it() {
+fn a_reader_that_cannot_reach_the_controller_does_not_move_it() {
     run_scenario(|cluster| {
         let writer = cluster.attach_writer(A);
         let value = cluster.write(writer, X);
@@ -250,7 +250,7 @@ fn t18_a_reader_that_cannot_reach_the_controller_does_not_move_it() {
 }
 
 #[test]
-fn t19_candidates_do_not_preempt_each_other_while_syncs_are_slow() {
+fn candidates_do_not_preempt_each_other_while_syncs_are_slow() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(F);
         let prepares = cluster.intercept(Action::Watch, ANY, ANY, match_request!(Prepare));
@@ -273,7 +273,7 @@ fn t19_candidates_do_not_preempt_each_other_while_syncs_are_slow() {
 }
 
 #[test]
-fn t19_the_controller_prepares_above_the_promise_of_a_failed_candidate() {
+fn the_controller_prepares_above_the_promise_of_a_failed_candidate() {
     run_scenario(|cluster| {
         let prepares = cluster.intercept(Action::Drop, &[E], &[A, B], match_request!(Prepare));
         let refusals = cluster.intercept(Action::Watch, &[C], &[A], match_reply!(Refused { .. }));

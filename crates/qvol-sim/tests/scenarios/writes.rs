@@ -10,7 +10,7 @@ fn is_acquire(message: &Message) -> bool {
 }
 
 #[test]
-fn t01_a_late_copy_of_a_retried_write_is_rejected() {
+fn a_late_copy_of_a_retried_write_is_rejected() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(F);
         let mut is_first = true;
@@ -55,7 +55,7 @@ fn a_retry_never_overwrites_a_later_write_to_its_block() {
 }
 
 #[test]
-fn t02_a_sector_write_builds_on_an_uncommitted_write() {
+fn a_sector_write_builds_on_an_uncommitted_write() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         let acks = cluster.intercept(Action::Hold, ANY, &[E], match_reply!(Ack { .. }));
@@ -97,7 +97,7 @@ fn sector_writes_that_wait_for_one_block_share_an_entry() {
 }
 
 #[test]
-fn t14_the_writer_changes_only_after_its_entries_are_committed() {
+fn the_writer_changes_only_after_its_entries_are_committed() {
     run_scenario(|cluster| {
         let old_client = cluster.attach_writer(F);
         let old_writer = cluster.get_config(VOLUME).writer.clone();
@@ -121,7 +121,7 @@ fn t14_the_writer_changes_only_after_its_entries_are_committed() {
 }
 
 #[test]
-fn t14_a_delayed_acquire_does_not_take_the_volume_back() {
+fn a_delayed_acquire_does_not_take_the_volume_back() {
     run_scenario(|cluster| {
         let acquires = cluster.intercept(Action::Duplicate, &[F], ANY, is_acquire);
         let old_client = cluster.attach_writer(F);
@@ -137,7 +137,7 @@ fn t14_a_delayed_acquire_does_not_take_the_volume_back() {
 }
 
 #[test]
-fn t16_a_skipped_member_gets_the_entries_that_the_quorum_needs() {
+fn a_skipped_member_gets_the_entries_that_the_quorum_needs() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         cluster.reset_links(C);
@@ -207,7 +207,7 @@ fn a_handshake_waits_for_the_writes_of_a_closed_connection() {
 }
 
 #[test]
-fn t01_a_late_copy_above_the_watermark_is_not_appended_again() {
+fn a_late_copy_above_the_watermark_is_not_appended_again() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(F);
         let match_block = |block| move |message: &Message| matches!(message, Message::ToController(_, FrontendMessage::Write { write, .. }) if write.get_blocks().start == block);

@@ -133,3 +133,24 @@ Keeping a tail entry whose data is unreadable met an older rule: after a failed 
 WAL, the checkpoint embeds the replica's tail. That entry added no bytes, so neither copy of the checkpoint
 decoded, and the next start damaged every replica of the disk. A failing disk causes both conditions. The
 crash and rot tests had not combined them; `failed_write_beside_an_unreadable_tail_entry_…` now does.
+
+## The tests, the simulator and the docs
+
+Read: `qvol-sim` without its disk model, the Rust tests outside `qvol-transport` and the model checker, and every page
+of `docs/`, beside `--help` and a local cluster. No test lacked an assertion. These were weaker than their names:
+
+| Test | Gap | Now |
+|---|---|---|
+| The fleet's `steady` | `docs/scale.md` gave it a p99 target of 10 ms, which nothing checked, and no test ran it | A target and a test |
+| `a_replaced_voter_is_released_…` (two) | They wait for an empty list, so they would also pass if nothing was retained | The set-up asserts the retention |
+| `an_orderly_shutdown_sends_the_batch` | It would also pass if the batch left earlier, or by its timer | It asserts neither happened |
+| `a_seed_determines_the_run` | It compared only the digests of adjacent seeds | All 40 differ |
+| Two refusals in `operations` | Any error passed | They check the message |
+| The guest test | Its skip went to captured output, and so looked like a pass | It prints `SKIPPED` |
+
+Each passed as soon as it was tightened, so none had hidden a defect. The simulator's run phases and fleet steps were split
+into their own files; the traces of 62 seeds and the figures of all fleet scenarios on 24 hosts stayed identical.
+
+The docs left out two files of the data directory, the JSON records and the wire version. Their timeouts and
+limits were compared with the constants in the code. Of 28 variants of the example config, 18 were read
+correctly and 10 were refused with the cause; none was misread.

@@ -5,6 +5,9 @@
 set -euo pipefail
 
 readonly NBD_PORT=10809 VOLUMES_PER_RECORDER=5
+# This many volumes of each recorder keep replicas on the second and third HOST, so that a fault of
+# those two hosts always hits a majority.
+readonly PINNED_VOLUME_COUNT=3
 audit_directory=$(dirname "$0")
 
 print_usage() {
@@ -13,7 +16,7 @@ usage: hosts.sh prepare BUNDLE DIRECTORY CLIENT_NETWORK STORE_HOST HOST...
        hosts.sh store   DIRECTORY STORE_HOST
        hosts.sh start   BUNDLE DIRECTORY HOST
        hosts.sh wipe    DIRECTORY
-       hosts.sh create  BUNDLE
+       hosts.sh create  BUNDLE HOST...
        hosts.sh record  BUNDLE RESULTS SECONDS HOST...
        hosts.sh outage  RESULTS direct|attach...
        hosts.sh check   RESULTS
@@ -60,17 +63,26 @@ wipe_disk() {
 }
 
 create_volumes() {
-    for name in direct attach background; do
-        qvol --config "$1/qvol.toml" volume create "$name" --size 32MiB --count "$VOLUMES_PER_RECORDER"
+    export QVOL_CONFIG=$1/qvol.toml
+    local hosts=("${@:2}") options
+    for ((index = 1; index <= VOLUMES_PER_RECORDER; index++)); do
+        options=()
+        # The first of these nodes is the preferred controller, so they alternate.
+        ((index > PINNED_VOLUME_COUNT)) || options=(--nodes "${hosts[1 + index % 2]},${hosts[2 - index % 2]}")
+        qvol volume create "direct-$index" --size 32MiB "${options[@]}"
+        qvol volume create "attach-$index" --size 32MiB "${options[@]}"
     done
+    qvol volume create background --size 32MiB --count "$VOLUMES_PER_RECORDER"
 }
 
 # Starts a move of a random replica every second. Moves that the cluster refuses are skipped.
 move_replicas() {
-    local names=(direct attach) hosts=("$@")
+    local names=(direct attach) index sources
     while sleep 1; do
-        qvol volume move "${names[RANDOM % 2]}-$((RANDOM % VOLUMES_PER_RECORDER + 1))" \
-            --from "${hosts[RANDOM % $#]}" --no-wait || true
+        index=$((RANDOM % VOLUMES_PER_RECORDER + 1)) sources=("$@")
+        ((index > PINNED_VOLUME_COUNT)) || sources=("$1" "${@:4}")
+        timeout 10 qvol volume move "${names[RANDOM % 2]}-$index" \
+            --from "${sources[RANDOM % ${#sources[@]}]}" --no-wait || true
     done
 }
 

@@ -348,6 +348,42 @@ def resize_volume(nemesis: Nemesis, volume: str) -> None:
         handle.shutdown()
 
 
+def recreate_volume(nemesis: Nemesis, volume: str) -> None:
+    """A controller that missed a delete and a create of the same name serves only the new volume."""
+    cluster, name = nemesis.cluster, f"{volume}-recreated"
+
+    def run_until_success(*arguments: str) -> None:
+        command = partial(cluster.try_command, "volume", *arguments)
+        nemesis.wait_until(command, f"volume {' '.join(arguments)}")
+
+    def replace_block(node: str, expected: bytes, data: bytes) -> None:
+        handle = nbd.NBD()
+        handle.connect_uri(cluster.get_uri(node, name))
+        if (actual := handle.pread(1, 0)) != expected:
+            nemesis.report_violation(
+                f"{node} read {actual!r} from {name}, expected {expected!r}"
+            )
+        handle.pwrite(data * 4096, 0)
+        handle.shutdown()
+
+    cluster.run_command("dev", "store", "restore")
+    stale, other = nemesis.generator.sample(NODES, 2)
+    run_until_success("create", name, "--size", "1MiB", "--nodes", stale)
+    replace_block(stale, b"\0", b"a")
+    # Not a partition: the command line could still reach that node, which would refuse the delete.
+    nemesis.inject_fault([stale], nemesis.generator.choice(["pause", "kill"]))
+    run_until_success("delete", name)
+    run_until_success("create", name, "--size", "1MiB")
+    replace_block(other, b"\0", b"b")
+    cluster.run_command("dev", "store", "kill")
+    nemesis.end_fault([stale])
+    replace_block(stale, b"b", b"c")
+    replace_block(other, b"c", b"d")
+    cluster.run_command("dev", "store", "restore")
+    run_until_success("delete", name)
+    cluster.run_command("dev", "store", "kill")
+
+
 Scenario = Callable[[Nemesis, str], None]
 PROCESS_SCENARIOS: list[Scenario] = [
     fail_controller,
@@ -373,4 +409,4 @@ NETWORK_SCENARIOS: list[Scenario] = [
     delay_closed_connection,
 ]
 # These need the store, so a soak leaves them out.
-STORE_SCENARIOS: list[Scenario] = [resize_volume]
+STORE_SCENARIOS: list[Scenario] = [resize_volume, recreate_volume]

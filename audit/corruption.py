@@ -4,14 +4,11 @@ import random
 from contextlib import suppress
 from pathlib import Path
 
-BLOCK_BYTES = 4096
+from files import BLOCK_BYTES, list_live_blocks, select_block_files
+
 MARKER = b"corrupted by the audit"
 CORRUPT_FRACTION = 0.02
 MIN_BLOCK_COUNT = 1000
-
-
-def select_block_files(files: list[Path]) -> list[Path]:
-    return [path for path in files if path.suffix.startswith(".blocks")]
 
 
 def has_enough_blocks(files: list[Path]) -> bool:
@@ -20,15 +17,6 @@ def has_enough_blocks(files: list[Path]) -> bool:
         counts = (len(list_live_blocks(path)) for path in select_block_files(files))
         return sum(counts) >= MIN_BLOCK_COUNT
     return False
-
-
-def list_live_blocks(path: Path) -> list[int]:
-    """Returns the blocks that the replica's table, as docs/storage.md defines it, has in this file."""
-    kind = {".blocks-a": 1, ".blocks-b": 2}[path.suffix]
-    table_path = path.with_suffix(".table")
-    table = table_path.read_bytes() if table_path.exists() else b""
-    blocks = range(len(table) // 512 * 32)
-    return [b for b in blocks if table[b // 32 * 512 + b % 32 * 15 + 12] == kind]
 
 
 def corrupt_blocks(files: list[Path], generator: random.Random) -> int:

@@ -6,14 +6,15 @@ from typing import Any
 Sample = dict[str, Any]
 
 # The largest allowed rise of a median, from the second quarter of the run to the last.
-# Moves add and remove replicas of 16 MiB, with up to three files each. Memory under load
-# varies by 25 MiB between quarters, so the idle limit is the sharper check.
+# Moves change a node's share of the replicas, so the limits are on what those do not explain.
+# Memory under load varies by 25 MiB between quarters, so the idle limit is the sharper check.
 GROWTH_LIMITS = {
     "memory_kib": 32 * 1024,
-    "descriptor_count": 10,
+    "other_descriptor_count": 10,
     "thread_count": 4,
-    "file_count": 6,
-    "disk_kib": 40 * 1024,
+    "surplus_replica_count": 2,
+    "other_file_count": 3,
+    "unreferenced_kib": 40 * 1024,
 }
 # The pool of disk workers follows the load, so only its idle size shows a leak.
 IDLE_LIMITS = {"memory_kib": 48 * 1024, "worker_count": 8}

@@ -175,12 +175,12 @@ class Nemesis:
         deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
         while True:
             try:
-                self.statuses = {
+                statuses = {
                     name: self.cluster.get_volume(name) for name in self.cluster.volumes
                 }
                 problems = [
                     s
-                    for s in self.statuses.values()
+                    for s in statuses.values()
                     if s["state"] != "healthy" or s["is_moving"]
                 ]
             except CommandError as error:
@@ -192,11 +192,20 @@ class Nemesis:
                     f"not healthy after {HEALTH_TIMEOUT_SECONDS} s: {problems}"
                 )
             time.sleep(0.2)
+        self.statuses = statuses
         self.members = {
             name: {r["node"] for r in s["replicas"]}
             for name, s in self.statuses.items()
         }
         self.health_time = time.monotonic()
+
+    def count_assigned_replicas(self, node: str) -> int:
+        """Counts the replicas that `node` had when all volumes were last healthy."""
+        return sum(
+            replica["node"] == node
+            for status in self.statuses.values()
+            for replica in status["replicas"]
+        )
 
     def list_members(self, volume: str) -> list[str]:
         members = sorted(self.members[volume])

@@ -7,8 +7,10 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import NODES, Cluster, CommandError
+from cluster import NODES, CommandError
+from files import measure_files
 from leaks import Sample
+from nemesis import Nemesis
 
 INTERVAL_SECONDS = 10
 
@@ -22,9 +24,17 @@ def list_thread_names(pid: int) -> list[str]:
     return [name for name in names if not name.startswith("iou-")]
 
 
-def measure_process(cluster: Cluster, name: str, pid: int) -> Sample:
+def list_open_paths(pid: int) -> list[Path]:
+    paths = []
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            paths.append(path.readlink())
+    return paths
+
+
+def measure_process(nemesis: Nemesis, name: str, pid: int) -> Sample:
     resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-    files = cluster.list_files(name) if name in NODES else []
+    files = nemesis.cluster.list_files(name) if name in NODES else []
     thread_names = list_thread_names(pid)
     worker_count = thread_names.count("qvol-disk")
     return {
@@ -32,25 +42,25 @@ def measure_process(cluster: Cluster, name: str, pid: int) -> Sample:
         "name": name,
         "pid": pid,
         "memory_kib": resident_pages * os.sysconf("SC_PAGE_SIZE") // 1024,
-        "descriptor_count": len(os.listdir(f"/proc/{pid}/fd")),
         "thread_count": len(thread_names) - worker_count,
         "worker_count": worker_count,
-        "replica_count": sum(file.suffix == ".table" for file in files),
-        "file_count": len(files),
-        "disk_kib": sum(file.stat().st_blocks for file in files) // 2,
+        **measure_files(
+            files, list_open_paths(pid), nemesis.count_assigned_replicas(name)
+        ),
     }
 
 
-def measure_processes(cluster: Cluster) -> list[Sample]:
-    return [measure_process(cluster, *item) for item in cluster.get_pids().items()]
+def measure_processes(nemesis: Nemesis) -> list[Sample]:
+    pids = nemesis.cluster.get_pids()
+    return [measure_process(nemesis, *item) for item in pids.items()]
 
 
-def sample_resources(cluster: Cluster, path: Path, stop: threading.Event) -> None:
+def sample_resources(nemesis: Nemesis, path: Path, stop: threading.Event) -> None:
     with path.open("w", buffering=1) as file:
         while not stop.wait(INTERVAL_SECONDS):
             # A fault may remove a process or its files during the sample.
             with suppress(OSError, CommandError):
-                for sample in measure_processes(cluster):
+                for sample in measure_processes(nemesis):
                     print(json.dumps(sample), file=file)
 
 

@@ -101,10 +101,11 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
             cluster.run_command("dev", "store", fault)
 
 
-def list_leaks(cluster: Cluster, samples: list[Sample]) -> list[str]:
+def list_leaks(nemesis: Nemesis, samples: list[Sample]) -> list[str]:
+    cluster = nemesis.cluster
     cluster.stop_background_load()
     time.sleep(IDLE_SECONDS)
-    idle_samples = measure_processes(cluster)
+    idle_samples = measure_processes(nemesis)
     print("idle:", *idle_samples, sep="\n")
     names = [f for f in FRONTENDS if f not in SOAK_KILLABLE_NODES]
     return [
@@ -134,19 +135,18 @@ def main() -> None:
         directory / "resources.jsonl",
     )
     recorder = Recorder(record_path, arguments.seed, arguments.rate, float("inf"))
+    killable_nodes = SOAK_KILLABLE_NODES if arguments.soak else NODES
+    nemesis = Nemesis(cluster, recorder, arguments.seed, killable_nodes)
     stop = threading.Event()
     try:
         cluster.start((SOAK_SETTINGS if arguments.soak else []) + arguments.set)
         threading.Thread(
-            target=sample_resources, args=(cluster, resources_path, stop)
+            target=sample_resources, args=(nemesis, resources_path, stop)
         ).start()
-        killable_nodes = SOAK_KILLABLE_NODES if arguments.soak else NODES
-        run_scenarios(
-            Nemesis(cluster, recorder, arguments.seed, killable_nodes), arguments
-        )
+        run_scenarios(nemesis, arguments)
         recorder.finish()
         samples = read_samples(resources_path)
-        leaks = list_leaks(cluster, samples) if arguments.soak else []
+        leaks = list_leaks(nemesis, samples) if arguments.soak else []
     finally:
         stop.set()
         cluster.stop()

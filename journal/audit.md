@@ -39,12 +39,13 @@ its misreadings. `audit/` was written from the promises and the manual, on libnb
 | A hole reads as zeroes | NBD | One read in 20 is a block status (new) |
 | `ok-to-stop` keeps a majority | runbook | `restart_two_members` (new) |
 | A resize reaches a member that missed it | catalog | `resize_volume` (new) |
+| A reused name never serves the deleted volume | catalog | `recreate_volume` (fourth round) |
 | An unreachable controller is reached through a member | architecture | `cut_one_link`, `block_one_direction` (new) |
 | Errors only for their causes | NBD | Every reply |
 | Idle memory is freed, removed replicas are deleted | storage, architecture | `--soak` (new) |
 | Power loss, a slow disk, one-way packet loss | runbook, the brief | `hosts.sh` on separate machines |
 
-Left to the product's own tests: full disks, TLS clients, certificates, create, delete, drain, `recover`,
+Left to the product's own tests: full disks, TLS clients, certificates, drain, `recover`,
 `handover`, a lost or restored store, and the NBD limits. Left to the benchmarks: every target below 10 s.
 
 ## Does it fail when it should?
@@ -218,7 +219,7 @@ dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 K
     of 8 kills. While another process read its `/proc/PID/smaps` or its memory in a loop, the lock was free at once in 16 of 16.
     With a smaller heap it was kept in 12 of 12, beside a reader of `smaps` or `statm`. Not reproduced on qvol. Harm needs
     such a write to land after the next process has written newer data to the same block or table page.
-23. **Audit, open: the growth limits do not fit a soak with a background load.** They assume replicas of 16 MiB, and that load
+23. **Audit, fixed in the fourth round: the growth limits do not fit a soak with a background load.** They assume replicas of 16 MiB, and that load
     adds five volumes of 64 MiB. Node1's disk use rose from 334 to 386 MiB. It followed the replica count, from 33 MiB with
     none to 389 with nine, and the idle disks held exactly 27 replicas. In the first 100 s, node2's rose from 57 to 185 MiB as
     the volumes filled. That very likely explains the failed soak of 90 s too. The growth of `qvol attach` in that run came
@@ -255,6 +256,31 @@ acknowledged, and it defers a vote by at most 2 s past the lease. It found three
 - Resyncs and repairs may not use the reserve, so they get nothing for as long as needed entries keep it in use.
 
 `ce5b599` adds a test and changes none. `e8e4b3b` has no test.
+
+## The fourth round
+
+Three changes to the audit, by an auditor who wrote none of the product.
+
+**Finding 23 was the test's fault.** Disk use, files and descriptors all follow the number of replicas that moves leave on
+a node. A soak of 100 s with `--background-rate 3000` (seed 601, `6a501ce`) showed the last: with only the first two checks
+replaced, it failed because node1's descriptors rose from 45 to 60. Each check now leaves out what live replicas explain.
+
+| Was | Is | Limit on its growth |
+|---|---|---|
+| Disk use | Disk use less the blocks that the tables refer to | 40 MiB, as before |
+| Files | Files of no replica; replicas beyond those assigned when all volumes were last healthy | 3 and 2; was 6 files, which is 2 replicas |
+| Descriptors | Descriptors, less one for each replica file that is open and not deleted | 10, as before |
+
+Seed 601 then passed: the first figure stayed between 32 and 36 MiB on every node, of which the WAL and the ballast are 32.
+Seed 604, with a file of 6 MiB planted in node1's directory every 5 s, failed on it (75 to 135 MiB) and on the files.
+Unit tests plant an unpunched side, a growing WAL, leftover replicas and duplicate descriptors in real directories.
+An allowance of one volume size for each replica was rejected: it would still rise while volumes fill.
+
+**The slow-disk fault always hits a majority now.** Three of each recorder's five volumes keep replicas on both of its hosts,
+and only their third replica moves. One episode on `6a501ce` failed with 10.9 s.
+
+**`recreate_volume` is new.** Its first version also cut the stale node off from its peers, and timed out: the command line
+still reached that node, which rightly refused the delete. It now pauses or kills the node.
 
 ## Final runs of the second round
 

@@ -1,7 +1,10 @@
 """The resource checks accept a plateau, and reject each kind of leak."""
 
+import tempfile
 import unittest
+from pathlib import Path
 
+from files import BLOCK_BYTES, measure_files
 from leaks import (
     GROWTH_LIMITS,
     IDLE_LIMITS,
@@ -37,3 +40,59 @@ class LeakTest(unittest.TestCase):
             with self.subTest(key):
                 leaked = sample | {key: sample[key] + 1}
                 self.assertEqual(len(list_idle_violations([leaked], 3)), 1)
+
+
+class DataDirectoryTest(unittest.TestCase):
+    """Samples real files: one replica in the first half of a soak, and more in the second."""
+
+    def setUp(self):
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.leaked_paths = []
+        self.add_replica("first")
+        self.first_sample = self.take_sample(1)
+
+    def add_replica(self, name, mebibytes=1):
+        entry_on_side_a = bytes(12) + b"\1" + bytes(2)
+        sector = entry_on_side_a * 32 + bytes(32)
+        sector_count = mebibytes * 2**20 // BLOCK_BYTES // 32
+        (self.directory / f"{name}.table").write_bytes(sector * sector_count)
+        self.add_file(f"{name}.blocks-a", mebibytes)
+
+    def add_file(self, name, mebibytes):
+        (self.directory / name).write_bytes(b"x" * mebibytes * 2**20)
+
+    def take_sample(self, assigned_replica_count):
+        files = list(self.directory.iterdir())
+        base = {"name": "node", "pid": 1} | dict.fromkeys(GROWTH_LIMITS, 0)
+        return base | measure_files(
+            files, files + self.leaked_paths, assigned_replica_count
+        )
+
+    def list_failed_keys(self, assigned_replica_count):
+        last_sample = self.take_sample(assigned_replica_count)
+        samples = [self.first_sample] * 4 + [last_sample] * 4
+        return [text.split()[0] for text in list_growth_violations(samples, ["node"])]
+
+    def test_assigned_replicas_pass_and_leftover_ones_fail(self):
+        for name, mebibytes in (("a", 1), ("b", 1), ("c", 64)):
+            self.add_replica(name, mebibytes)
+        self.assertEqual(self.list_failed_keys(4), [])
+        self.assertEqual(self.list_failed_keys(1), ["surplus_replica_count"])
+
+    def test_a_side_that_is_never_punched_fails(self):
+        self.add_file("first.blocks-b", 41)
+        self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
+
+    def test_a_growing_wal_fails(self):
+        self.add_file("wal", 41)
+        self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
+
+    def test_descriptors_of_deleted_files_or_duplicates_fail(self):
+        for name in ("gone.table (deleted)", "first.table"):
+            self.leaked_paths = [self.directory / name] * 11
+            self.assertEqual(self.list_failed_keys(1), ["other_descriptor_count"])
+
+    def test_block_files_without_a_table_fail(self):
+        for name in "abcd":
+            self.add_file(f"{name}.blocks-a", 0)
+        self.assertEqual(self.list_failed_keys(1), ["other_file_count"])

@@ -234,7 +234,10 @@ fn replay_wal(
 
 /// Writes every block, so that a later durable write changes no file system metadata.
 fn write_empty_wal(disk: &mut impl Disk, wal_bytes: u64) -> Result<(), DiskError> {
-    let (file, step) = (FileId::Wal, (wal_bytes / 16).next_multiple_of(BLOCK_BYTES).min(8 << 20));
+    /// Other users of the disk wait behind each write. See `journal/stall-tails.md`.
+    const MAX_WRITE_BYTES: u64 = 256 << 10;
+    let file = FileId::Wal;
+    let step = (wal_bytes / 16).next_multiple_of(BLOCK_BYTES).min(MAX_WRITE_BYTES);
     disk.run_blocking(Request::Remove { file })?;
     let zeroes = Buffer::new(step as usize).freeze();
     for offset in (0..wal_bytes).step_by(step as usize) {

@@ -100,6 +100,7 @@ enum Purpose {
         checkpointed_weight: u64,
     },
     AllocateBallast,
+    RemoveBallast,
     Punch,
     Remove,
     /// Wakes the event loop.
@@ -139,7 +140,7 @@ pub struct Engine<D> {
     prefetching_replicas: BTreeSet<ReplicaId>,
     /// Files of deleted replicas, to be removed.
     orphaned_files: Vec<FileId>,
-    removal_count: usize,
+    is_removing: bool,
     table_cache: PageCache<()>,
     /// Tagged with each block's version and checksum.
     block_cache: PageCache<(LogIndex, u32)>,
@@ -178,7 +179,7 @@ impl<D: Disk> Engine<D> {
             query_read_bytes: 0,
             prefetching_replicas: BTreeSet::new(),
             orphaned_files: Vec::new(),
-            removal_count: 0,
+            is_removing: false,
             table_cache: PageCache::new(
                 get_table_page_limit(options.table_cache_bytes as usize),
                 chunk_bytes,
@@ -269,21 +270,24 @@ impl<D: Disk> Engine<D> {
                 self.finish_space_measurement(checkpointed_weight, result);
             }
             Purpose::AllocateBallast => self.space.finish_ballast_allocation(result.is_ok()),
+            Purpose::RemoveBallast => {
+                self.space.finish_ballast_removal();
+                self.finish_removal(result);
+            }
             Purpose::Remove => {
-                self.removal_count -= 1;
-                if let Err(error) = result {
-                    tracing::warn!(%error, "cannot remove a file");
-                }
-                self.space.request_measurement();
+                self.is_removing = false;
+                self.finish_removal(result);
             }
             Purpose::Punch => self.finish_punch(result),
             Purpose::Timer => {}
         }
     }
 
-    fn remove_file(&mut self, file: FileId) {
-        self.removal_count += 1;
-        self.io.start(Purpose::Remove, Request::Remove { file });
+    fn finish_removal(&mut self, result: DiskResult) {
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot remove a file");
+        }
+        self.space.request_measurement();
     }
 }
 
@@ -455,10 +459,11 @@ impl<D: Disk> Storage for Engine<D> {
             self.block_cache.remove_replicas(&deleted_replicas);
         }
         // One at a time, because removing a large file is slow and disturbs other I/O.
-        if self.removal_count == 0
+        if !self.is_removing
             && let Some(file) = self.orphaned_files.pop()
         {
-            self.remove_file(file);
+            self.is_removing = true;
+            self.io.start(Purpose::Remove, Request::Remove { file });
         }
         self.io.disk.submit();
     }

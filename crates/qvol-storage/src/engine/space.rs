@@ -18,6 +18,8 @@ enum Ballast {
     Missing,
     Allocating,
     Present,
+    /// The removal would unlink a new ballast file too.
+    Removing,
 }
 
 #[derive(Default)]
@@ -34,6 +36,10 @@ pub struct Space {
 impl Space {
     pub fn request_measurement(&mut self) {
         self.next_measurement_time = Duration::ZERO;
+    }
+
+    pub fn finish_ballast_removal(&mut self) {
+        self.ballast = Ballast::Missing;
     }
 
     pub fn finish_ballast_allocation(&mut self, is_success: bool) {
@@ -71,8 +77,8 @@ impl<D: Disk> Engine<D> {
         self.space.measured_free_bytes = 0;
         if self.space.ballast == Ballast::Present {
             tracing::warn!("the file system is full; releasing the ballast file");
-            self.space.ballast = Ballast::Missing;
-            self.remove_file(FileId::Ballast);
+            self.space.ballast = Ballast::Removing;
+            self.io.start(Purpose::RemoveBallast, Request::Remove { file: FileId::Ballast });
         }
     }
 
@@ -123,10 +129,7 @@ impl<D: Disk> Engine<D> {
 
     fn can_allocate_ballast(&self) -> bool {
         let required_bytes = self.get_ballast_bytes() + self.wal.get_capacity() / 2;
-        // A removal in flight may be that of the old ballast file, and would unlink the new one.
-        self.space.ballast == Ballast::Missing
-            && self.removal_count == 0
-            && self.estimate_space().free_bytes >= required_bytes
+        self.space.ballast == Ballast::Missing && self.estimate_space().free_bytes >= required_bytes
     }
 
     fn build_ballast_request(&self) -> Request {

@@ -24,6 +24,7 @@ use rustix::{
 use super::{
     convert_error,
     directory::{Directory, punch_hole},
+    removal::free_gradually,
 };
 use crate::{DiskResult, FileId, Request, Response};
 
@@ -224,6 +225,10 @@ impl Files {
     }
 
     fn remove(&self, file: FileId) -> io::Result<()> {
+        // The ballast's space is needed at once. After an error, the unlink frees the rest.
+        if file.get_replica().is_some() {
+            _ = self.run_if_present(file, |handle| free_gradually(handle, thread::sleep));
+        }
         let open_file = lock(&self.open_files).remove(&file);
         ignore_missing(fs::remove_file(self.directory.path.join(file.to_string())))?;
         // Free the blocks here: the last reference to the file may be dropped by the event loop.

@@ -2,6 +2,7 @@
 
 mod directory;
 mod files;
+mod removal;
 mod ring;
 mod workers;
 

@@ -175,6 +175,30 @@ fn disk_filled_by_another_program_keeps_records_restarts_and_deletes() {
 }
 
 #[test]
+fn full_disk_accepts_writes_before_all_deleted_files_are_removed() {
+    let mut harness = create_harness();
+    let replicas: Vec<_> = (10..210).map(ReplicaId).collect();
+    for &replica in &replicas {
+        harness.create_replica(replica).unwrap();
+        harness.write(replica, 0..16, 1);
+    }
+    harness.checkpoint();
+    let used_bytes = harness.get_disk().get_used_bytes();
+    harness.get_disk_mut().set_capacity(used_bytes);
+    harness.write(FIRST, 0..32, 1);
+    harness.run_until(|harness| harness.get_disk().get_used_bytes() < used_bytes);
+    assert!(harness.get_space().is_full);
+
+    // The 600 removals take 30 s, and the space is measured every 2 s.
+    harness.get_disk_mut().set_latency(Duration::from_millis(50), Duration::from_millis(50));
+    replicas.iter().for_each(|&replica| harness.delete_replica(replica));
+    harness.run_until(|harness| !harness.get_space().is_full);
+    assert!(harness.get_disk().get_used_bytes() > used_bytes / 2);
+    harness.write(FIRST, 0..4, 2);
+    assert_eq!(harness.damaged, []);
+}
+
+#[test]
 fn two_thousand_replicas_are_created_without_files_and_all_work() {
     let mut harness = create_harness();
     let replicas: Vec<_> = (10..2010).map(ReplicaId).collect();

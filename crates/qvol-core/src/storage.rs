@@ -138,6 +138,11 @@ pub trait Storage {
     /// Accepts what is left of a damaged replica as its content, for `qvol volume recover`.
     fn clear_damage(&mut self, replica: ReplicaId);
 
+    /// Whether the disk should get another entry now. One that cannot keep up has credit only at the
+    /// rate that it sustains, and [`Self::repair_blocks`] is then busy unless entries leave enough.
+    fn has_credit(&self) -> bool {
+        true
+    }
     /// Puts `entry` in the tail, replacing any entry at its index, which may be below the commit index.
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError>;
     /// As [`Self::append_entry`], even if the disk counts as full: a takeover serves no read and no

@@ -46,8 +46,6 @@ pub struct Replica {
     pub unused_blocks: [RangeSet<u64>; 2],
     /// A write that was to bypass the WAL failed, so data in memory may not be on its side yet.
     pub has_failed_bypass: bool,
-    /// The highest entry that was refused because the disk is slow.
-    pub refused_index: LogIndex,
 }
 
 impl Replica {

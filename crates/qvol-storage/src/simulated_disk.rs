@@ -14,6 +14,9 @@ use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
 use crate::{Disk, DiskError, DiskResult, FileId, Request, Response};
 
 const SECTOR_BYTES: usize = 512;
+/// Under a limit on operations, a sync or a durable write passes the queue this many times, with
+/// this many operations each time: for the data, the file system's journal and the device's cache.
+const SYNC_STAGE_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SimulatedDiskOptions {
@@ -105,6 +108,9 @@ pub struct SimulatedDisk {
     now: Duration,
     stall_end: Duration,
     sync_delay: Duration,
+    operation_time: Duration,
+    /// When the operations in the device's queue are done.
+    queue_end: Duration,
     is_wakeup_suppressed: bool,
     /// By deadline, then in order of submission.
     pending: BTreeMap<(Duration, u64), (usize, PendingRequest)>,
@@ -138,6 +144,8 @@ impl SimulatedDisk {
             now: Duration::ZERO,
             stall_end: Duration::ZERO,
             sync_delay: Duration::ZERO,
+            operation_time: Duration::ZERO,
+            queue_end: Duration::ZERO,
             is_wakeup_suppressed: false,
             pending: BTreeMap::new(),
             completions: VecDeque::new(),
@@ -163,6 +171,11 @@ impl SimulatedDisk {
     /// Adds `delay` to each later sync and durable write.
     pub fn set_sync_delay(&mut self, delay: Duration) {
         self.sync_delay = delay;
+    }
+
+    /// Makes later requests pass one queue, in which each operation takes `operation_time`.
+    pub fn set_operation_time(&mut self, operation_time: Duration) {
+        self.operation_time = operation_time;
     }
 
     /// Completes no request before `time`.
@@ -244,6 +257,17 @@ impl SimulatedDisk {
 
     fn get_free_bytes(&self) -> u64 {
         self.options.capacity_bytes.saturating_sub(self.get_used_bytes())
+    }
+
+    /// Returns how long a request of `stage_count` stages spends in the device's queue.
+    fn queue_operations(&mut self, stage_count: u32) -> Duration {
+        if self.operation_time.is_zero() {
+            return Duration::ZERO;
+        }
+        let stage_time = self.operation_time * stage_count;
+        let wait = self.queue_end.saturating_sub(self.now);
+        self.queue_end = self.now + wait + stage_time * stage_count;
+        (wait + stage_time) * stage_count
     }
 
     fn execute(&mut self, request: Request, start_number: u64) -> DiskResult {
@@ -365,9 +389,13 @@ impl Disk for SimulatedDisk {
             Request::Sleep { duration } => duration,
             _ => min_latency + max_latency.saturating_sub(min_latency).mul_f64(self.rng.f64()),
         };
-        if matches!(request, Request::Sync { .. } | Request::Write { is_durable: true, .. }) {
-            latency += self.sync_delay;
-        }
+        latency += match request {
+            Request::Sleep { .. } | Request::MeasureSpace => Duration::ZERO,
+            Request::Sync { .. } | Request::Write { is_durable: true, .. } => {
+                self.sync_delay + self.queue_operations(SYNC_STAGE_COUNT)
+            }
+            _ => self.queue_operations(1),
+        };
         self.started_count += 1;
         let pending =
             if matches!(request, Request::Read { .. }) && self.started_count.is_multiple_of(2) {

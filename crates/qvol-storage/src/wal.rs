@@ -177,10 +177,18 @@ impl Wal {
         batch.position = self.position;
         batch.weight += weight;
         self.appended_weight += weight;
-        if batch.weight >= MAX_BATCH_BYTES.min(self.capacity / 32) {
+        if batch.weight >= self.get_full_batch_weight() {
             self.close_batch();
         }
         self.position
+    }
+
+    pub fn get_full_batch_weight(&self) -> u64 {
+        MAX_BATCH_BYTES.min(self.capacity / 32)
+    }
+
+    pub fn has_full_batch_waiting(&self) -> bool {
+        self.appended_weight - self.started_weight >= self.get_full_batch_weight()
     }
 
     pub fn request_sync(&mut self) -> WalPosition {

@@ -12,8 +12,7 @@ use super::{
 use crate::{
     BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query,
     RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport,
-    ReplicaRequest, Storage, StorageError, VolumeConfig, context::Context, is_valid_range,
-    timing::from_millis,
+    ReplicaRequest, Storage, VolumeConfig, context::Context, is_valid_range, timing::from_millis,
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -216,6 +215,7 @@ impl Replica {
     ) {
         // The accepted entries belong to the old epoch, and must be acknowledged under it.
         self.flush_acks(context, disk);
+        disk.entry_queue.drop_entries(self.id, LogIndex::MAX);
         self.record.promised = epoch;
         self.has_served = false;
         self.resync = None;
@@ -323,6 +323,12 @@ impl Replica {
         }
     }
 
+    pub fn holds_entry(&self, disk: &Disk<impl Storage>, entry: &Entry) -> bool {
+        disk.storage.get_progress(self.id).is_some_and(|progress| {
+            entry.index <= progress.commit_index && progress.applied.contains(&entry.index)
+        }) || disk.storage.get_tail_epoch(self.id, entry.index) == Some(entry.epoch)
+    }
+
     fn handle_append(
         &mut self,
         context: &mut Context,
@@ -335,18 +341,12 @@ impl Replica {
         if !history.is_valid(entry.epoch, index) || !entry.operation.is_well_formed() {
             return None;
         }
-        let progress = disk.storage.get_progress(self.id)?;
-        let is_held = (index <= progress.commit_index && progress.applied.contains(&index))
-            || disk.storage.get_tail_epoch(self.id, index) == Some(entry.epoch);
-        if !is_held {
+        if !self.holds_entry(disk, &entry) {
             let result = if entry.epoch == self.record.promised {
                 disk.storage.append_entry(self.id, entry)
             } else {
                 disk.storage.append_recovered_entry(self.id, entry)
             };
-            if result == Err(StorageError::Busy) {
-                disk.mark_slow(context);
-            }
             if result.is_err() {
                 let report = ReplicaReport { is_stalled: true, ..self.build_report(context, disk) };
                 return Some(ReplicaReply::Report(report));
@@ -374,7 +374,12 @@ impl Replica {
         if lease.has_progress {
             self.has_served = true;
             self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
+        } else if disk.entry_queue.contains(self.id, lease.commit_index + 1) {
+            // The controller waits for this disk, and a successor would only start that wait again.
+            self.extend_lease(context);
         }
+        // The controller no longer waits for these.
+        disk.entry_queue.drop_entries(self.id, lease.commit_index);
         disk.storage.commit_entries(self.id, lease.commit_index);
         self.follow_resync_order(context, disk, lease);
         let report = self.build_report(context, disk);

@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use super::records::{NodeRecord, save_record};
+use super::{
+    entry_queue::EntryQueue,
+    records::{NodeRecord, save_record},
+};
 use crate::{
     DiskPosition, LogIndex, Message, NodeId, Query, RecordKey, ReplicaAddress, ReplicaId, Stamp,
     Storage, WalPosition, context::Context, timing::from_millis, witness::Witnesses,
@@ -15,9 +18,10 @@ use crate::{
 /// Beyond these, a request goes unanswered, and its sender retries or asks another replica.
 const MAX_SYNC_WAITERS: usize = 1 << 16;
 const MAX_QUERY_COUNT: usize = 4096;
-/// A disk that has not finished a sync for this long takes no new work from controllers or resyncs.
+/// A disk that has not finished a sync, or has kept an entry queued, for this long gets no resync, and
+/// only the entries that a quorum needs.
 const STALL_TIMEOUT: Duration = from_millis(500);
-/// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`, or a refused entry.
+/// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`.
 const SLOW_DURATION: Duration = Duration::from_secs(1);
 /// How long a slow disk stays idle after a step of a takeover. The next step then joins the next sync,
 /// instead of arriving just after its start and waiting for two. See `journal/stalls.md`.
@@ -75,6 +79,7 @@ pub(super) struct Disk<S> {
     pub record: NodeRecord,
     pub witnesses: Witnesses,
     pub queries: BTreeMap<u64, QueryOwner>,
+    pub entry_queue: EntryQueue,
     /// The last durable position that the protocol relies on. Saving witnesses does not advance
     /// it, or idle peers would keep each other's disks busy for ever.
     published_position: Option<WalPosition>,
@@ -91,6 +96,7 @@ impl<S: Storage> Disk<S> {
             record,
             witnesses,
             queries: BTreeMap::new(),
+            entry_queue: EntryQueue::default(),
             published_position: None,
             sync_waiters: VecDeque::new(),
             slow_until: Duration::ZERO,
@@ -144,7 +150,7 @@ impl<S: Storage> Disk<S> {
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.published_position = Some(waiter.position);
         if context.get_elapsed(waiter.started_at) > STALL_TIMEOUT {
-            self.mark_slow(context);
+            self.slow_until = context.now + SLOW_DURATION;
         }
         Some((waiter.action, waiter.started_at))
     }
@@ -177,13 +183,11 @@ impl<S: Storage> Disk<S> {
         }
     }
 
-    pub fn mark_slow(&mut self, context: &Context) {
-        self.slow_until = context.now + SLOW_DURATION;
-    }
-
     pub fn is_stalled(&self, context: &Context) -> bool {
-        let oldest = self.sync_waiters.front();
-        oldest.is_some_and(|waiter| context.get_elapsed(waiter.started_at) > STALL_TIMEOUT)
+        let sync_started_at = self.sync_waiters.front().map(|waiter| waiter.started_at);
+        let mut start_times =
+            sync_started_at.into_iter().chain(self.entry_queue.list_start_times());
+        start_times.any(|start_time| context.get_elapsed(start_time) > STALL_TIMEOUT)
     }
 
     pub fn is_slow(&self, context: &Context) -> bool {

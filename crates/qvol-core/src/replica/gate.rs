@@ -61,6 +61,9 @@ impl<S: Storage> ReplicaSet<S> {
         if is_checked && !self.gate.is_starting() {
             return match request {
                 ReplicaRequest::Scan { .. } => self.queue_scan(context, from, address, request),
+                ReplicaRequest::Append { entry, commit_index } => {
+                    self.admit_entry(context, from, address, entry, commit_index);
+                }
                 _ => self.run_request(context, from, address, request),
             };
         }

@@ -3,6 +3,7 @@
 mod acceptor;
 mod admission;
 mod disk;
+mod entry_queue;
 mod gate;
 mod leases;
 mod lifecycle;
@@ -264,6 +265,7 @@ impl<S: Storage> ReplicaSet<S> {
 
     /// Queues the acknowledgements and starts the background work that this poll made due.
     pub fn flush(&mut self, context: &mut Context) {
+        self.run_queued_entries(context);
         while let Some(id) = self.dirty.pop_first() {
             if let Some(replica) = self.replicas.get_mut(&id) {
                 replica.flush_acks(context, &mut self.disk);

@@ -23,9 +23,9 @@ impl Image for SimulatedDisk {
         });
     }
 
-    fn open(mut self: Box<Self>) -> Box<dyn Backend> {
+    fn open(mut self: Box<Self>, options: EngineOptions) -> Box<dyn Backend> {
         self.fail_next_syncs(0);
-        Box::new(Engine::open(*self, EngineOptions::for_simulation()).expect("the engine recovers"))
+        Box::new(Engine::open(*self, options).expect("the engine recovers"))
     }
 }
 
@@ -35,10 +35,12 @@ impl Backend for Engine<SimulatedDisk> {
     }
 
     fn set_conditions(&mut self, conditions: DiskConditions) {
-        let DiskConditions { latency, sync_delay, is_stalled, is_full } = conditions;
+        let DiskConditions { latency, sync_delay, operation_time, is_stalled, is_full } =
+            conditions;
         let disk = self.get_disk_mut();
         disk.set_latency(latency, latency * 2);
         disk.set_sync_delay(sync_delay);
+        disk.set_operation_time(operation_time);
         disk.stall_until(if is_stalled { Duration::MAX } else { Duration::ZERO });
         disk.set_capacity(match is_full {
             true => disk.get_used_bytes(),

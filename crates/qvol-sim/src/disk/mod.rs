@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub(crate) use observer::{Observation, ObservedStorage, ReplicaRecord};
 use qvol_core::{ReplicaId, Storage};
-use qvol_storage::SimulatedDisk;
+use qvol_storage::{EngineOptions, SimulatedDisk};
 
 use crate::from_micros;
 
@@ -35,6 +35,8 @@ pub struct DiskConditions {
     pub latency: Duration,
     /// Added to each sync, and not to reads.
     pub sync_delay: Duration,
+    /// The inverse of a limit on operations a second. Only [`StorageKind::Engine`] has one.
+    pub operation_time: Duration,
     /// No operation completes.
     pub is_stalled: bool,
     pub is_full: bool,
@@ -45,6 +47,7 @@ impl Default for DiskConditions {
         Self {
             latency: from_micros(100),
             sync_delay: Duration::ZERO,
+            operation_time: Duration::ZERO,
             is_stalled: false,
             is_full: false,
         }
@@ -56,7 +59,7 @@ pub(crate) trait Image {
     /// Loses some of what was not synced.
     fn lose_power(&mut self);
     fn corrupt_metadata(&mut self);
-    fn open(self: Box<Self>) -> Box<dyn Backend>;
+    fn open(self: Box<Self>, options: EngineOptions) -> Box<dyn Backend>;
 }
 
 /// An open disk. Its times are those of the world, not of the node.

@@ -96,7 +96,7 @@ impl Image for ModelImage {
         self.damaged.extend(self.rng.choice(self.durable.list_replicas()));
     }
 
-    fn open(mut self: Box<Self>) -> Box<dyn Backend> {
+    fn open(mut self: Box<Self>, _: qvol_storage::EngineOptions) -> Box<dyn Backend> {
         // Even a process crash loses the mutations that were still in memory.
         self.unsynced.truncate(self.rng.usize(..=self.unsynced.len()));
         self.sync(self.get_position());

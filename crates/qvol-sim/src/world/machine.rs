@@ -81,7 +81,7 @@ impl World {
         let now = self.get_time();
         let machine = &mut self.machines[node];
         let Some(image) = machine.image.take() else { return };
-        let mut backend = image.open();
+        let mut backend = image.open(self.options.engine);
         backend.set_conditions(machine.disk_conditions);
         let options = NodeOptions {
             role: machine.role.clone(),

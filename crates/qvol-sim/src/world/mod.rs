@@ -12,6 +12,7 @@ pub use admin::{CallToken, Volume, VolumeIndex};
 pub use clients::{ClientIndex, Workload};
 pub use faults::DiskSnapshot;
 use qvol_core::{CallResult, CatalogSnapshot, HostInfo, NodeId, Role, Settings};
+use qvol_storage::EngineOptions;
 
 use self::{clients::Client, machine::Machine};
 use crate::{
@@ -29,6 +30,8 @@ pub struct WorldOptions {
     pub frontend_count: usize,
 
     pub storage: StorageKind,
+    /// For [`StorageKind::Engine`].
+    pub engine: EngineOptions,
     pub settings: Settings,
     /// Turns off the invariants over entries, whose memory grows with each write.
     pub skips_entry_checks: bool,
@@ -44,6 +47,7 @@ impl Default for WorldOptions {
             frontend_count: 0,
 
             storage: StorageKind::Model,
+            engine: EngineOptions::for_simulation(),
             settings: Settings::default(),
             skips_entry_checks: false,
             is_tracing: false,

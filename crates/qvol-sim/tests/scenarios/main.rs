@@ -11,6 +11,7 @@ mod idle;
 mod membership;
 mod reads;
 mod retention;
+mod slow_disk;
 mod stalls;
 mod takeover;
 mod third_copy;

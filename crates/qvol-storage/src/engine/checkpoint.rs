@@ -146,6 +146,7 @@ impl<D: Disk> Engine<D> {
         closed.drain(..index);
         let sweep = Sweep::new(&mut self.state, closed[0].generation);
         self.checkpointer.sweep_count += 1;
+        self.reset_credit();
         self.checkpointer.running = Some(RunningCheckpoint {
             sweep,
             frame: Vec::new(),
@@ -231,6 +232,7 @@ impl<D: Disk> Engine<D> {
         running.written_copy_count += 1;
         if running.written_copy_count == 1 {
             let frame = running.frame.clone();
+            self.earn_credit_for_sync();
             self.io.start(Purpose::Checkpoint, self.build_checkpoint_write(frame));
         } else {
             self.release_generation();

@@ -1,11 +1,13 @@
 //! Keeps a slow disk responsive, because it may be in a volume's only majority.
 //!
-//! A long queue does not make such a disk faster, and every WAL write waits in it. Pacing cannot slow
-//! writers to its rate either, so they would fill the WAL. See `journal/stalls.md`.
+//! A long queue does not make such a disk faster, and every WAL write waits in it. Delaying batches
+//! cannot slow writers to its rate either, because promises and configs would wait too. So the sweep
+//! keeps few requests in flight, and its progress earns the *credit* that new data needs.
+//! See `journal/stalls.md`.
 
 use std::time::Duration;
 
-use qvol_core::{LogIndex, ReplicaId, StorageError};
+use qvol_core::BLOCK_BYTES;
 
 use super::Engine;
 use crate::Disk;
@@ -16,44 +18,40 @@ const MIN_QUEUE_DEPTH: usize = 8;
 const MAX_QUEUE_DEPTH: usize = 96;
 /// A request that takes this long halves the depth's limit, and a faster one adds 1.
 const MAX_REQUEST_TIME: Duration = Duration::from_millis(50);
-/// A disk is slow once the limit has stayed low for this long, so that one pause does not count.
-const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
-/// The headroom, in generations, that a slow disk keeps for entries that a quorum needs.
-const RESERVED_HEADROOM: f64 = 0.4;
+/// Below this limit, the disk is congested.
+const MIN_UNCONGESTED_DEPTH: usize = 3 * MIN_QUEUE_DEPTH;
+const CHECKPOINT_COPY_COUNT: usize = 2;
 
 pub struct Congestion {
     depth_limit: usize,
-    /// How long the sweeps have run at a low limit. A pause counts only as one late request.
-    slow_duration: Duration,
-    last_completion_time: Duration,
+    /// Negative after an entry that was larger than the credit.
+    credit_bytes: i64,
+    /// When the WAL last started a batch, or had no full one waiting.
+    pub wal_ready_time: Duration,
 }
 
 impl Default for Congestion {
     fn default() -> Self {
-        Self {
-            depth_limit: MAX_QUEUE_DEPTH,
-            slow_duration: Duration::ZERO,
-            last_completion_time: Duration::ZERO,
-        }
+        Self { depth_limit: MAX_QUEUE_DEPTH, credit_bytes: 0, wal_ready_time: Duration::ZERO }
     }
 }
 
 impl Congestion {
-    /// Records a sweep's read or write that started at `start_time` and has just completed.
-    pub fn record_request(&mut self, start_time: Duration, now: Duration) {
-        let is_late = now >= start_time + MAX_REQUEST_TIME;
+    /// Records a sweep's read or write that has just completed after `latency`.
+    pub fn record_latency(&mut self, latency: Duration) {
+        let is_late = latency >= MAX_REQUEST_TIME;
         let limit = if is_late { self.depth_limit / 2 } else { self.depth_limit + 1 };
         self.depth_limit = limit.clamp(MIN_QUEUE_DEPTH, MAX_QUEUE_DEPTH);
-        let interval = now.saturating_sub(self.last_completion_time).min(2 * MAX_REQUEST_TIME);
-        self.last_completion_time = now;
-        let is_limit_low = self.depth_limit < 3 * MIN_QUEUE_DEPTH;
-        self.slow_duration =
-            if is_limit_low { self.slow_duration + interval } else { Duration::ZERO };
     }
 }
 
 impl<D: Disk> Engine<D> {
     pub(super) fn get_sweep_queue_depth(&self) -> usize {
+        let running = self.checkpointer.running.as_ref();
+        if self.is_congested() && running.is_some_and(|running| running.sweep.is_syncing()) {
+            // One sync occupies the device for about as long as the minimum depth of writes.
+            return 1;
+        }
         // A sweep starts with half a generation of headroom. The maximum applies below 0.35.
         let headroom = self.get_headroom().unwrap_or(0.0) / self.get_generation_weight() as f64;
         let pressure = ((0.5 - headroom) / 0.15).clamp(0.0, 1.0);
@@ -61,24 +59,61 @@ impl<D: Disk> Engine<D> {
         (MIN_QUEUE_DEPTH + extra_depth).min(self.congestion.depth_limit)
     }
 
-    /// Refuses data that a slow sweep leaves no headroom for, so that promises and configs always
-    /// fit. `index` is that of an entry. A controller sends a refused entry again only if its quorum
-    /// needs this replica, so only such an entry may use the reserve.
-    pub(super) fn admit_during_slow_sweep(
-        &mut self,
-        replica: ReplicaId,
-        index: Option<LogIndex>,
-    ) -> Result<(), StorageError> {
-        let is_slow = self.congestion.slow_duration >= MIN_SLOW_DURATION;
-        let Some(headroom) = self.get_headroom().filter(|_| is_slow) else { return Ok(()) };
-        let headroom = headroom - (self.wal.appended_weight - self.wal.started_weight) as f64;
-        let reserve = self.get_generation_weight() as f64 * RESERVED_HEADROOM;
-        let Some(replica) = self.state.replicas.get_mut(&replica) else { return Ok(()) };
-        let is_repeated = index.is_some_and(|index| index <= replica.refused_index);
-        if headroom >= if is_repeated { 0.0 } else { reserve } {
-            return Ok(());
+    /// A stuck WAL shows congestion long before a sweep does, by when writers could have filled it.
+    pub(super) fn detect_stuck_wal(&mut self) {
+        if !self.wal.has_full_batch_waiting() {
+            self.congestion.wal_ready_time = self.now;
+        } else if self.now >= self.congestion.wal_ready_time + MAX_REQUEST_TIME {
+            self.congestion.depth_limit = MIN_QUEUE_DEPTH;
         }
-        replica.refused_index = replica.refused_index.max(index.unwrap_or(0));
-        Err(StorageError::Busy)
+    }
+
+    fn is_congested(&self) -> bool {
+        self.congestion.depth_limit < MIN_UNCONGESTED_DEPTH
+    }
+
+    pub(super) fn has_credit_for(&self, payload_bytes: usize) -> bool {
+        let is_earned = || {
+            self.checkpointer.running.is_none()
+                || self.congestion.credit_bytes >= payload_bytes as i64
+        };
+        !self.is_congested() || (!self.wal.has_full_batch_waiting() && is_earned())
+    }
+
+    /// One batch, so that a sweep's start or a short pause of the disk delays no write.
+    pub(super) fn reset_credit(&mut self) {
+        self.congestion.credit_bytes = self.wal.get_full_batch_weight() as i64;
+    }
+
+    /// A discard costs the sweep as much as a block does.
+    pub(super) fn spend_credit(&mut self, payload_bytes: usize) {
+        if self.is_congested() {
+            self.congestion.credit_bytes -= (payload_bytes as i64).max(BLOCK_BYTES as i64);
+        }
+    }
+
+    /// Follows the sweep of `change_count` changes. The free part of the WAL is shared evenly among
+    /// the checkpoint's remaining work, so the credit never dries up, and the WAL never fills.
+    pub(super) fn earn_credit_for_changes(&mut self, change_count: usize) {
+        // The final syncs count as a quarter of a generation.
+        let final_count = (self.get_generation_weight() / BLOCK_BYTES / 4) as usize;
+        let remaining_count = self.get_sweep().get_unswept_count() + final_count;
+        self.earn_credit(change_count, remaining_count);
+    }
+
+    /// Follows a sync of the sweep, or a write of the checkpoint.
+    pub(super) fn earn_credit_for_sync(&mut self) {
+        let remaining_count = self.get_sweep().get_request_count() + CHECKPOINT_COPY_COUNT;
+        self.earn_credit(1, remaining_count);
+    }
+
+    fn earn_credit(&mut self, finished_count: usize, remaining_count: usize) {
+        if !self.is_congested() {
+            return self.reset_credit();
+        }
+        let claimed_bytes = self.get_backlog_bytes() + self.congestion.credit_bytes.max(0) as u64;
+        let free_bytes = self.get_usable_wal_bytes().saturating_sub(claimed_bytes) as usize;
+        let share_bytes = free_bytes * finished_count / (finished_count + remaining_count);
+        self.congestion.credit_bytes += share_bytes as i64;
     }
 }

@@ -82,6 +82,7 @@ impl<D: Disk> Engine<D> {
             }
             let weight =
                 self.wal.start_batch(|write, request| self.io.start(Purpose::Wal(write), request));
+            self.congestion.wal_ready_time = self.now;
             // Unused time is credited only briefly, so that a burst stays small.
             let start = self.now.saturating_sub(PACING_TIME / 8).max(self.next_batch_time);
             self.next_batch_time = start + self.get_batch_delay(weight);
@@ -91,15 +92,20 @@ impl<D: Disk> Engine<D> {
         });
     }
 
-    /// Returns the free bytes of the WAL, less the unswept part of the running checkpoint and a
-    /// sixteenth that is kept for slow syncs and for the first writes after a restart.
+    /// The rest is kept for records, for slow syncs and for the first writes after a restart.
+    pub(super) fn get_usable_wal_bytes(&self) -> u64 {
+        self.wal.get_capacity() / 16 * 15
+    }
+
+    /// Returns the usable bytes of the WAL that are free, less the unswept part of the running
+    /// checkpoint.
     ///
     /// A checkpoint frees its part of the WAL all at once. This measure changes smoothly instead.
     pub(super) fn get_headroom(&self) -> Option<f64> {
         let withheld =
             self.get_generation_weight() as f64 * self.checkpointer.get_unswept_fraction()?;
         let used = self.wal.started_weight - self.checkpointer.checkpointed_weight;
-        Some(self.wal.get_capacity() as f64 * 15.0 / 16.0 - used as f64 - withheld)
+        Some(self.get_usable_wal_bytes() as f64 - used as f64 - withheld)
     }
 
     /// Returns how long a batch of `weight` holds up the next one. The rate of writers that outrun

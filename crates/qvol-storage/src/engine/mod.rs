@@ -327,9 +327,14 @@ impl<D: Disk> Storage for Engine<D> {
         }
     }
 
+    fn has_credit(&self) -> bool {
+        self.has_credit_for(1)
+    }
+
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
-        self.admit_changes(replica, entry.operation.get_payload_bytes())?;
-        self.admit_during_slow_sweep(replica, Some(entry.index))?;
+        let payload_bytes = entry.operation.get_payload_bytes();
+        self.admit_changes(replica, payload_bytes)?;
+        self.spend_credit(payload_bytes);
         self.append_recovered_entry(replica, entry)
     }
 
@@ -371,8 +376,13 @@ impl<D: Disk> Storage for Engine<D> {
             BlockContent::Data(data) => data.bytes.len(),
             _ => 0,
         };
-        self.admit_changes(replica, runs.iter().map(get_payload_bytes).sum())?;
-        self.admit_during_slow_sweep(replica, None)?;
+        let payload_bytes = runs.iter().map(get_payload_bytes).sum();
+        self.admit_changes(replica, payload_bytes)?;
+        // No debt, so that repairs get only what entries leave.
+        if !self.has_credit_for(payload_bytes) {
+            return Err(StorageError::Busy);
+        }
+        self.spend_credit(payload_bytes);
         for run in runs.into_iter().filter(|run| run.version > 0) {
             let blocks = run.get_blocks();
             let step = if run.content == BlockContent::Zero { u64::MAX } else { MAX_ENTRY_BLOCKS };
@@ -438,6 +448,7 @@ impl<D: Disk> Storage for Engine<D> {
             let purpose = self.io.purposes.remove(tag);
             self.handle_completion(purpose, result);
         }
+        self.detect_stuck_wal();
         self.release_bypassed_data();
         self.release_idle_memory();
         self.limit_caches();

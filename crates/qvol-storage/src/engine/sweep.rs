@@ -114,6 +114,15 @@ impl Sweep {
         }
     }
 
+    /// Returns how many requests are queued or in flight.
+    pub fn get_request_count(&self) -> usize {
+        self.queue.len() + self.in_flight_count
+    }
+
+    pub fn get_unswept_count(&self) -> usize {
+        self.unswept_count
+    }
+
     pub fn get_unswept_fraction(&self) -> f64 {
         self.unswept_count as f64 / self.change_count.max(1) as f64
     }
@@ -147,17 +156,10 @@ impl Sweep {
             self.queue.push_back((io, request));
         }
     }
-
-    fn credit_changes(&mut self, job_key: usize, change_count: usize) {
-        let job = &mut self.jobs[job_key];
-        let change_count = change_count.min(job.change_count);
-        job.change_count -= change_count;
-        self.unswept_count -= change_count;
-    }
 }
 
 impl<D: Disk> Engine<D> {
-    fn get_sweep(&mut self) -> &mut Sweep {
+    pub(super) fn get_sweep(&mut self) -> &mut Sweep {
         &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep
     }
 
@@ -172,7 +174,7 @@ impl<D: Disk> Engine<D> {
         }
         for _ in 0..MAX_JOBS_PER_STEP {
             let sweep = self.get_sweep();
-            if sweep.queue.len() + sweep.in_flight_count >= queue_depth {
+            if sweep.get_request_count() >= queue_depth {
                 break;
             }
             let Some(cursor) = sweep.cursors.pop_front() else { break };
@@ -191,6 +193,7 @@ impl<D: Disk> Engine<D> {
                 )
             }));
         }
+        let queue_depth = self.get_sweep_queue_depth();
         while self.get_sweep().in_flight_count < queue_depth
             && let Some((io, request)) = self.pop_sweep_request()
         {
@@ -202,7 +205,7 @@ impl<D: Disk> Engine<D> {
             self.io.start(Purpose::Sweep { io, start_time: self.now }, request);
         }
         let sweep = self.get_sweep();
-        if sweep.in_flight_count == 0 && sweep.queue.is_empty() {
+        if sweep.get_request_count() == 0 {
             match sweep.cursors.front().copied() {
                 Some(cursor) if self.must_wait_for_punches(cursor.replica) => {}
                 Some(_) => self.start_timer(self.now),
@@ -306,7 +309,9 @@ impl<D: Disk> Engine<D> {
         result: DiskResult,
     ) {
         if io.job_key.is_some() {
-            self.congestion.record_request(start_time, self.now);
+            self.congestion.record_latency(self.now.saturating_sub(start_time));
+        } else if self.get_sweep().is_syncing() {
+            self.earn_credit_for_sync();
         }
         self.get_sweep().in_flight_count -= 1;
         let is_retryable = matches!(result, Err(DiskError::NoSpace | DiskError::Exhausted(_)));
@@ -326,13 +331,23 @@ impl<D: Disk> Engine<D> {
             return sweep.cursors.extend(sweep.allocating_cursors.remove(&io.replica));
         };
         if stage == Some(Stage::WritingBlocks) {
-            sweep.credit_changes(job_key, io.count);
+            self.record_progress(job_key, io.count);
         }
-        let job = &mut sweep.jobs[job_key];
+        let job = &mut self.get_sweep().jobs[job_key];
         job.pages.extend(table_pages);
         job.is_abandoned |= is_retryable;
         job.request_count -= 1;
         self.advance_job(job_key);
+    }
+
+    /// Counts up to `change_count` changes of the job as swept.
+    fn record_progress(&mut self, job_key: usize, change_count: usize) {
+        let sweep = self.get_sweep();
+        let job = &mut sweep.jobs[job_key];
+        let change_count = change_count.min(job.change_count);
+        job.change_count -= change_count;
+        sweep.unswept_count -= change_count;
+        self.earn_credit_for_changes(change_count);
     }
 
     /// Takes the job through each stage that has no request left.
@@ -363,9 +378,8 @@ impl<D: Disk> Engine<D> {
     /// Publishes the job's pages and summary.
     fn finish_job(&mut self, job_key: usize) {
         let write_stamp = self.checkpointer.sweep_count;
-        let sweep = self.get_sweep();
-        sweep.credit_changes(job_key, usize::MAX);
-        let job = sweep.jobs.remove(job_key);
+        self.record_progress(job_key, usize::MAX);
+        let job = self.get_sweep().jobs.remove(job_key);
         let Some(replica) = self.state.replicas.get_mut(&job.replica) else { return };
         let (plan, summary) = (job.plan, &mut replica.summary);
         if !job.is_abandoned {

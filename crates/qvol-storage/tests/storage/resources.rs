@@ -8,7 +8,7 @@ use qvol_core::{
 use qvol_storage::{Engine, EngineOptions, OpenError, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::RangeSet;
 
-use crate::harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero};
+use crate::harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero};
 
 const MIB: u64 = 1 << 20;
 
@@ -437,7 +437,7 @@ fn flooded_slow_disk_gets_a_short_queue_and_keeps_room_for_records() {
         for _ in 0..64 {
             let block = rng.u64(..1 << 14);
             let entry = build_entry(index + 1, build_write(block..block + 1, 0));
-            index += u64::from(harness.append_entry(FIRST, entry).is_ok());
+            index += u64::from(harness.has_credit() && harness.append_entry(FIRST, entry).is_ok());
         }
         harness.commit_entries(FIRST, index);
         harness.put_record(RecordKey::Replica(SECOND), vec![round].into());
@@ -452,19 +452,38 @@ fn flooded_slow_disk_gets_a_short_queue_and_keeps_room_for_records() {
 }
 
 #[test]
-fn slow_disk_keeps_a_reserve_for_entries_that_are_sent_again() {
+fn repairs_on_a_slow_disk_get_only_the_credit_that_entries_leave() {
     let latency = Duration::from_millis(100);
     let mut harness = Harness::create(EngineOptions { wal_bytes: 32 * MIB, ..<_>::default() });
     harness.get_disk_mut().set_latency(latency, latency);
-    let build_next = |index: u64| build_entry(index, build_write(index * 2..index * 2 + 1, 0));
-    let refused_index = (1..100_000).find(|&index| {
+    let last_index = (1..8192).find(|&index| {
+        let entry = build_entry(index, build_write(index * 2..index * 2 + 1, 0));
+        harness.append_entry(FIRST, entry).unwrap();
         if index % 32 == 0 {
-            harness.commit_entries(FIRST, index - 1);
+            harness.commit_entries(FIRST, index);
             harness.sync();
         }
-        harness.append_entry(FIRST, build_next(index)).is_err()
+        !harness.has_credit()
     });
-    let index = refused_index.expect("the slow disk refuses entries");
-    assert_eq!(harness.append_entry(SECOND, build_next(1)), Err(StorageError::Busy));
-    assert_eq!(harness.append_entry(FIRST, build_next(index)), Ok(()));
+    assert!(last_index.is_some(), "the credit outlasted the WAL");
+    let content = BlockContent::Data(build_data(0..8, 1));
+    let runs = vec![BlockRun { first_block: 0, block_count: 8, version: 1, content }];
+    assert_eq!(harness.repair_blocks(SECOND, runs.clone()), Err(StorageError::Busy));
+    harness.run_for(Duration::from_secs(2));
+    assert_eq!(harness.repair_blocks(SECOND, runs), Ok(()));
+}
+
+#[test]
+fn stuck_wal_ends_the_credit_before_any_sweep() {
+    let mut harness = Harness::create(EngineOptions { wal_bytes: 32 * MIB, ..<_>::default() });
+    harness.get_disk_mut().set_sync_delay(Duration::from_secs(1));
+    for index in 1..=2048 {
+        let entry = build_entry(index, build_write(index..index + 1, 0));
+        harness.append_entry(FIRST, entry).unwrap();
+    }
+    assert!(harness.has_credit());
+    harness.run_for(Duration::from_millis(200));
+    assert!(!harness.has_credit());
+    harness.sync();
+    assert!(harness.has_credit());
 }

@@ -139,7 +139,7 @@ impl<'a> Measurement<'a> {
             None => scenario.list_node_uris("node1"),
         };
         if self.row == Row::MajorityReturns {
-            scenario.apply("kill", &["node3"]);
+            scenario.control_nodes("kill", &["node3"]);
             let write = format!("write -P 1 64M {}M", self.args.stale_mib);
             run_qemu_io(&scenario.get_uri("node1", VOLUME), &[&write]);
         }
@@ -149,7 +149,7 @@ impl<'a> Measurement<'a> {
             .start_load(&Endpoint::list_writers(&uris[..volume_count]), self.build_load_options());
         scenario.wait_for_controllers("node1");
         if self.row == Row::MajorityReturns {
-            scenario.apply("kill", &["node2"]);
+            scenario.control_nodes("kill", &["node2"]);
         }
         let measure = |index| {
             // Varies the fault's phase against the nodes' timers.
@@ -159,7 +159,7 @@ impl<'a> Measurement<'a> {
         };
         let stalls = (0..self.args.faults).map(measure).collect();
         if self.row == Row::MajorityReturns {
-            scenario.apply("start", &["node3"]);
+            scenario.control_nodes("start", &["node3"]);
         }
         stop_load(load);
         scenario.verify_history("node1");
@@ -169,9 +169,9 @@ impl<'a> Measurement<'a> {
     fn measure_fault(&self, load: &Load, index: usize) -> Duration {
         let scenario = &self.scenario;
         let interrupt = |node: &str, action| {
-            scenario.apply(action, &[node]);
+            scenario.control_nodes(action, &[node]);
             thread::sleep(FAULT_DURATION);
-            scenario.apply("start", &[node]);
+            scenario.control_nodes("start", &[node]);
         };
         let replica = ["node2", "node3"][index % 2];
         match self.row {
@@ -192,15 +192,15 @@ impl<'a> Measurement<'a> {
                 let volume = scenario.show_volume(VOLUME);
                 let controller = volume["controller"].as_str().unwrap();
                 let action = if self.row == Row::ControllerKilled { "kill" } else { "pause" };
-                scenario.apply(action, &[controller]);
+                scenario.control_nodes(action, &[controller]);
                 let stall = assert_serving(load).longest_stall;
-                scenario.apply("start", &[controller]);
+                scenario.control_nodes("start", &[controller]);
                 return stall.max(self.measure_recovery(load));
             }
             Row::OneWayFirewall => return self.measure_one_way_firewall(load),
             Row::GuestNodeRestarted => {
-                scenario.apply("kill", &["node1"]);
-                scenario.apply("start", &["node1"]);
+                scenario.control_nodes("kill", &["node1"]);
+                scenario.control_nodes("start", &["node1"]);
             }
             Row::MajorityReturns => return self.measure_returning_majority(load),
             Row::FirstAttach => return self.measure_first_attach(),
@@ -246,7 +246,7 @@ impl<'a> Measurement<'a> {
         thread::sleep(Duration::from_millis(fastrand::u64(500..6500)));
         assert_eq!(load.finish_phase().unwrap().errors.len(), 0);
         let start = Instant::now();
-        self.scenario.apply("start", &["node3"]);
+        self.scenario.control_nodes("start", &["node3"]);
         let stall = measure_time_to_first_write(load, start);
         let volume = self.scenario.show_volume(VOLUME);
         assert!(
@@ -256,14 +256,14 @@ impl<'a> Measurement<'a> {
                 .iter()
                 .any(|replica| replica["state"] == "stale")
         );
-        self.scenario.apply("kill", &["node3"]);
+        self.scenario.control_nodes("kill", &["node3"]);
         stall
     }
 
     /// From connecting to a wiped host until it has acknowledged a write.
     fn measure_first_attach(&self) -> Duration {
         for action in ["kill", "wipe", "start"] {
-            self.scenario.apply(action, &["node4"]);
+            self.scenario.control_nodes(action, &["node4"]);
         }
         let endpoints = Endpoint::list_writers(&self.scenario.list_node_uris("node4"));
         let options =

@@ -83,15 +83,15 @@ fn intent_outlives_its_node_the_reconciler_and_a_store_outage() {
     let leader = list_values(&cluster, LEADER_KEY).unwrap().remove("").unwrap();
     let others = Vec::from_iter(ALL_NODES.into_iter().filter(|name| *name != leader));
     cluster.create_volume("disk", "1MiB", &others[1..]);
-    cluster.run_dev(&["node", "kill", others[2], others[3]]);
+    cluster.control_nodes("kill", &[others[2], others[3]]);
     let resize = ["volume", "resize", "disk", "--size", "2MiB"];
     let _client = cluster.spawn("resize", &mut cluster.build_command(&resize));
     wait_until("the intent is recorded", || {
         list_values(&cluster, INTENT_PREFIX).is_some_and(|intents| intents.len() == 1)
     });
     cluster.run_dev(&["store", "kill"]);
-    cluster.run_dev(&["node", "kill", &leader, others[0], others[1]]);
-    cluster.apply("start", &others);
+    cluster.control_nodes("kill", &[&leader, others[0], others[1]]);
+    cluster.control_nodes("start", &others);
     let error = cluster.run_failing(&["volume", "create", "refused", "--size", "1MiB"]);
     assert_contains(&error, "No intent was recorded");
     cluster.run_dev(&["store", "restore"]);
@@ -149,7 +149,7 @@ fn unknown_name_needs_the_store_while_a_host_is_down() {
     let cluster = TestCluster::start(&["--store", "etcd"]);
     cluster.create_volume("disk", "1MiB", &[]);
     let attach = cluster.start_attach("attach", &[]);
-    cluster.run_dev(&["node", "kill", "node3"]);
+    cluster.control_nodes("kill", &["node3"]);
     // A standalone frontend reads the store through a host.
     for uri in [cluster.get_uri("node1", "typo"), attach.get_uri("typo")] {
         let error = run_failing_command(Command::new("qemu-img").args(["info", &uri]));

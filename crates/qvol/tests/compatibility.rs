@@ -100,7 +100,7 @@ fn data_written_by_version_0_1_0_is_readable_and_writable() {
     // An unaligned write merges with a swept block and with a block from the WAL.
     run_qemu_io(&cluster.get_uri("node2", VOLUME), &["write -P 0x99 15000 3000"]);
     expected[15_000..18_000].fill(0x99);
-    cluster.apply("kill", &NODES);
-    cluster.apply("start", &NODES);
+    cluster.control_nodes("kill", &NODES);
+    cluster.control_nodes("start", &NODES);
     assert_volume_content(&cluster, "node3", &expected);
 }

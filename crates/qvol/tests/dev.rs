@@ -12,7 +12,7 @@ fn down_stops_paused_processes_and_up_restores_the_data_and_settings() {
     cluster.create_volume("disk", "16MiB", &[]);
     let uri = cluster.get_tcp_uri("node2", "disk");
     run_qemu_io(&uri, &["write -P 7 0 64k"]);
-    cluster.run_dev(&["node", "pause", "node1"]);
+    cluster.control_nodes("pause", &["node1"]);
     cluster.run_dev(&["store", "stall"]);
     assert_eq!(cluster.get_dev_status()["store"]["pids"].as_array().unwrap().len(), 3);
 
@@ -33,9 +33,9 @@ fn three_nodes_heal_a_wiped_disk() {
     run_qemu_io(&cluster.get_uri("node1", "disk"), &["write -P 7 0 4M"]);
     for node in ["node1", "node2", "node3"] {
         let generation = cluster.show_volume("disk")["generation"].as_u64();
-        cluster.run_dev(&["node", "kill", node]);
-        cluster.run_dev(&["node", "wipe", node]);
-        cluster.run_dev(&["node", "start", node]);
+        cluster.control_nodes("kill", &[node]);
+        cluster.control_nodes("wipe", &[node]);
+        cluster.control_nodes("start", &[node]);
         wait_until("the replica is replaced", || {
             let volume = cluster.show_volume("disk");
             volume["state"] == "healthy" && volume["generation"].as_u64() > generation

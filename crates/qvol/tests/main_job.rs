@@ -21,8 +21,8 @@ fn disk_image_compares_equal_after_every_process_was_killed_with_the_store_down(
     run_command(convert.arg(cluster.get_uri("node1", "disk")));
 
     cluster.run_dev(&["store", "kill"]);
-    cluster.apply("kill", &ALL_NODES);
-    cluster.apply("start", &ALL_NODES);
+    cluster.control_nodes("kill", &ALL_NODES);
+    cluster.control_nodes("start", &ALL_NODES);
 
     for uri in [cluster.get_uri("node1", "disk"), cluster.get_tcp_uri("node4", "disk")] {
         let mut compare = Command::new("qemu-img");
@@ -36,11 +36,11 @@ fn disk_image_compares_equal_after_every_process_was_killed_with_the_store_down(
 fn node_that_never_knew_a_volume_attaches_and_writes_with_the_store_down() {
     let cluster = TestCluster::start(&["--store", "etcd"]);
     // node5 is down during the creation, so not even its cached catalog has the volume.
-    cluster.run_dev(&["node", "kill", "node5"]);
+    cluster.control_nodes("kill", &["node5"]);
     cluster.create_volume("disk", "64MiB", &["node1", "node2", "node3"]);
     run_qemu_io(&cluster.get_uri("node1", "disk"), &["write -P 1 0 1M"]);
     cluster.run_dev(&["store", "kill"]);
-    cluster.run_dev(&["node", "start", "node5"]);
+    cluster.control_nodes("start", &["node5"]);
 
     run_qemu_io(&cluster.get_uri("node5", "disk"), &["read -P 1 0 1M", "write -P 2 1000 5000"]);
     run_qemu_io(&cluster.get_uri("node4", "disk"), &["read -P 1 0 1000", "read -P 2 1000 5000"]);
@@ -100,13 +100,13 @@ fn rolling_restart_under_load_gives_clients_no_error() {
         wait_until("the node may stop", || {
             cluster.build_command(&["host", "ok-to-stop", node]).output().unwrap().status.success()
         });
-        cluster.run_dev(&["node", "stop", node]);
+        cluster.control_nodes("stop", &[node]);
         phases.push(load.finish_phase().unwrap());
         wait_until("every volume is written without the node", || {
             load.get_statistics().unwrap().volumes.iter().all(|volume| volume.write_count >= 50)
         });
         assert_contains(&cluster.get_node(node).read_log(), "has stopped");
-        cluster.run_dev(&["node", "start", node]);
+        cluster.control_nodes("start", &[node]);
     }
     phases.push(load.stop(WAIT_TIMEOUT).unwrap());
     for phase in phases {

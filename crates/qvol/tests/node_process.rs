@@ -36,8 +36,8 @@ fn second_node_on_one_data_directory_is_refused() {
 #[test]
 fn node_never_formats_a_directory_that_failed_to_mount() {
     let cluster = TestCluster::start(&["--nodes", "1"]);
-    cluster.run_dev(&["node", "kill", "node1"]);
-    cluster.run_dev(&["node", "wipe", "node1"]);
+    cluster.control_nodes("kill", &["node1"]);
+    cluster.control_nodes("wipe", &["node1"]);
     let data_directory = cluster.get_node("node1").data_dir;
     let mut command = build_node_command(&cluster, "node1", "");
     assert_contains(&run_failing_command(&mut command), "qvol format");
@@ -49,7 +49,7 @@ fn node_never_formats_a_directory_that_failed_to_mount() {
 #[test]
 fn low_open_files_limit_is_raised_or_refused() {
     let cluster = TestCluster::start(&["--nodes", "1"]);
-    cluster.run_dev(&["node", "kill", "node1"]);
+    cluster.control_nodes("kill", &["node1"]);
     let error = run_failing_command(&mut build_node_command(&cluster, "node1", "ulimit -n 256"));
     assert_contains(&error, "open files is 256");
 
@@ -72,16 +72,16 @@ fn node_of_another_cluster_is_refused() {
         fs::read_to_string(foreign.get_config_path()).unwrap().parse().unwrap();
     config["seeds"] = vec![cluster.get_node("node1").peer_address].into();
     fs::write(foreign.get_config_path(), config.to_string()).unwrap();
-    foreign.run_dev(&["node", "start", "node4"]);
+    foreign.control_nodes("start", &["node4"]);
 
     let node = foreign.get_node("node4");
     wait_until("the handshake has failed", || node.read_log().contains("certificate"));
     assert!(!cluster.run(&["host", "list"]).contains("node4"));
     assert!(!foreign.run(&["volume", "list"]).contains("disk"));
 
-    foreign.run_dev(&["node", "kill", "node4"]);
+    foreign.control_nodes("kill", &["node4"]);
     let mut command = cluster.build_command(&["node", "--credentials"]);
-    cluster.run_dev(&["node", "kill", "node1"]);
+    cluster.control_nodes("kill", &["node1"]);
     command.arg(foreign.get_node("node1").credentials_dir);
     assert_contains(&run_failing_command(&mut command), "names the cluster");
 }
@@ -91,7 +91,7 @@ fn activated_socket_queues_clients_while_the_node_is_down() {
     let cluster = TestCluster::start(&["--nodes", "3", "--store", "etcd"]);
     cluster.create_volume("disk", "1MiB", &[]);
     cluster.run_dev(&["store", "kill"]);
-    cluster.run_dev(&["node", "kill", "node1"]);
+    cluster.control_nodes("kill", &["node1"]);
     let socket_path = cluster.get_node("node1").nbd_socket;
     fs::remove_file(&socket_path).unwrap();
     let listener = UnixListener::bind(&socket_path).unwrap();
@@ -116,7 +116,7 @@ fn activated_socket_queues_clients_while_the_node_is_down() {
 fn node_is_ready_without_the_store_and_feeds_the_watchdog_only_while_its_loop_runs() {
     let cluster = TestCluster::start(&["--nodes", "1"]);
     cluster.run_dev(&["store", "stall"]);
-    cluster.run_dev(&["node", "kill", "node1"]);
+    cluster.control_nodes("kill", &["node1"]);
     let notify_path = cluster.get_directory().join("notify");
     let notify_socket = UnixDatagram::bind(&notify_path).unwrap();
     let receive_message = |timeout| {

@@ -181,7 +181,7 @@ fn move_abort_scrub_and_limits_work_without_the_store() {
     assert!(moved["events"].as_array().unwrap().len() >= 4, "{moved}");
     assert_contains(&cluster.run(&["volume", "scrub", "vm"]), "node3, node4, node5");
 
-    cluster.run_dev(&["node", "kill", "node1", "node2", "node3"]);
+    cluster.control_nodes("kill", &["node1", "node2", "node3"]);
     run_qemu_io(&cluster.get_uri("node5", "vm"), &READ_PATTERN);
 }
 
@@ -212,7 +212,7 @@ fn drain_empties_a_host_until_it_is_cancelled() {
     cluster.run(&["host", "drain", "node2", "--cancel"]);
     cluster.create_volume("late", "8MiB", &["node2"]);
 
-    cluster.run_dev(&["node", "kill", "node3"]);
+    cluster.control_nodes("kill", &["node3"]);
     assert_eq!(cluster.run_json(&["host", "drain", "node3"])["replica_count"], 0);
     cluster.wait_until_healthy("vm");
 }
@@ -232,22 +232,22 @@ fn status_and_ok_to_stop_follow_failures_with_the_store_down() {
     assert_contains(&cluster.run_failing(&["host", "ok-to-stop", "node2", "node3"]), "not ok");
 
     // The client tries node1 first.
-    cluster.run_dev(&["node", "pause", "node1"]);
+    cluster.control_nodes("pause", &["node1"]);
     cluster.wait_until_state("vm", "degraded");
     assert_contains(&cluster.run_failing(&["host", "ok-to-stop", "node2"]), "not ok");
     assert_contains(&cluster.run(&["status"]), "node1 is unreachable");
 
-    cluster.run_dev(&["node", "kill", "node2"]);
+    cluster.control_nodes("kill", &["node2"]);
     cluster.wait_until_state("vm", "unavailable");
     let status = cluster.run(&["status"]);
     assert_contains(&status, "CRITICAL volume vm, for ");
     assert_contains(&status, "start node1 or node2");
 
-    cluster.run_dev(&["node", "kill", "node3"]);
+    cluster.control_nodes("kill", &["node3"]);
     assert_eq!(cluster.show_volume("vm")["state"], "unknown");
 
-    cluster.run_dev(&["node", "resume", "node1"]);
-    cluster.run_dev(&["node", "start", "node2", "node3"]);
+    cluster.control_nodes("resume", &["node1"]);
+    cluster.control_nodes("start", &["node2", "node3"]);
     cluster.wait_until_healthy("vm");
     wait_until("status shows the store", || {
         cluster.run(&["status"]).contains("sqlite, UNAVAILABLE")
@@ -259,7 +259,7 @@ fn recover_restores_three_replicas_from_one_and_supersedes_the_old_volume() {
     let cluster = start_cluster_with_data(&[]);
     let old_id = cluster.show_volume("vm")["id"].take();
     cluster.run_dev(&["store", "stall"]);
-    cluster.run_dev(&["node", "kill", "node1", "node2"]);
+    cluster.control_nodes("kill", &["node1", "node2"]);
     cluster.wait_until_state("vm", "unavailable");
 
     let error = cluster.run_failing(&["volume", "recover", "vm"]);
@@ -276,8 +276,8 @@ fn recover_restores_three_replicas_from_one_and_supersedes_the_old_volume() {
         volume["state"] == "healthy" && list_replica_nodes(&volume).len() == 3
     });
 
-    cluster.run_dev(&["node", "wipe", "node1"]);
-    cluster.run_dev(&["node", "start", "node1"]);
+    cluster.control_nodes("wipe", &["node1"]);
+    cluster.control_nodes("start", &["node1"]);
     cluster.run_dev(&["store", "restore"]);
     run_qemu_io(&cluster.get_uri("node1", "vm"), &["read -P 4 20M 1M"]);
     assert_eq!(cluster.run_json(&["volume", "resize", "vm", "--size", "1GiB"])["id"], new_id);

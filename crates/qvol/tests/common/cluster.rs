@@ -131,7 +131,7 @@ impl TestCluster {
         serde_json::from_str(&self.run(&[arguments, &["--json"]].concat())).unwrap()
     }
 
-    /// Runs `qvol dev ARGUMENTS --dir DIR`, such as `["node", "kill", "node2"]`, and asserts success.
+    /// Runs `qvol dev ARGUMENTS --dir DIR`, such as `["store", "kill"]`, and asserts success.
     #[track_caller]
     pub fn run_dev(&self, arguments: &[&str]) -> String {
         run_command(&mut self.build_dev_command(arguments))
@@ -139,7 +139,7 @@ impl TestCluster {
 
     /// Runs `qvol dev node ACTION NODES`.
     #[track_caller]
-    pub fn apply(&self, action: &str, nodes: &[&str]) {
+    pub fn control_nodes(&self, action: &str, nodes: &[&str]) {
         self.run_dev(&[&["node", action], nodes].concat());
     }
 

@@ -71,19 +71,19 @@ fn run_damaged_majority(
     let writers = scenario.start_load(&Endpoint::list_writers(&uris), build_uniform_options());
     let (directory, copy) =
         (scenario.get_node("node2").data_dir, scenario.get_directory().join("copy"));
-    scenario.apply("kill", &["node2"]);
+    scenario.control_nodes("kill", &["node2"]);
     copy_directory(&directory, &copy);
-    scenario.apply("start", &["node2"]);
+    scenario.control_nodes("start", &["node2"]);
     scenario.wait_until_all_healthy();
     // Long enough for node3 to witness node2's later state, and to save that.
     assert_serving_for(&writers, OUTAGE_DURATION);
-    scenario.apply("kill", &["node3"]);
+    scenario.control_nodes("kill", &["node3"]);
     assert_serving_for(&writers, Duration::from_secs(2));
     stop_load(writers);
 
-    scenario.apply("kill", &["node1", "node2"]);
+    scenario.control_nodes("kill", &["node1", "node2"]);
     change_disk(&scenario, &directory, &copy);
-    scenario.apply("start", &["node2", "node3"]);
+    scenario.control_nodes("start", &["node2", "node3"]);
     let readers =
         scenario.recorder.start_load(&Endpoint::list_readers(&uris), build_uniform_options());
     let readers = readers.unwrap();
@@ -93,27 +93,27 @@ fn run_damaged_majority(
     } else {
         std::thread::sleep(OUTAGE_DURATION);
     }
-    scenario.apply("start", &["node1"]);
+    scenario.control_nodes("start", &["node1"]);
     assert_serving(&readers);
     let writers = scenario.start_writers(&uris);
     scenario.wait_until_all_healthy();
     stop_load(writers);
     stop_load(readers);
-    scenario.apply("kill", &["node1"]);
+    scenario.control_nodes("kill", &["node1"]);
     scenario.verify_history("node2");
 }
 
 #[test]
 fn wiped_disk_does_not_vote_and_is_replaced() {
     run_damaged_majority(5, Damage::Disqualifying, |scenario, _, _| {
-        scenario.apply("wipe", &["node2"])
+        scenario.control_nodes("wipe", &["node2"])
     });
 }
 
 #[test]
 fn three_nodes_heal_a_wiped_disk() {
     run_damaged_majority(3, Damage::Disqualifying, |scenario, _, _| {
-        scenario.apply("wipe", &["node2"])
+        scenario.control_nodes("wipe", &["node2"])
     });
 }
 
@@ -175,9 +175,9 @@ fn one_damaged_replica_does_not_keep_a_node_from_serving_its_others() {
     });
     let writers = scenario.start_writers(&scenario.list_node_uris("node4"));
     assert_serving_for(&writers, Duration::from_secs(2));
-    scenario.apply("kill", &["node1", "node2"]);
+    scenario.control_nodes("kill", &["node1", "node2"]);
     fs::remove_file(&list_files(&scenario.get_node("node2").data_dir, ".table")[0]).unwrap();
-    scenario.apply("start", &["node2"]);
+    scenario.control_nodes("start", &["node2"]);
     wait_until("one volume is writable and the other is not", || {
         writers.finish_phase().unwrap();
         std::thread::sleep(Duration::from_secs(2));
@@ -185,7 +185,7 @@ fn one_damaged_replica_does_not_keep_a_node_from_serving_its_others() {
         volumes.iter().filter(|volume| volume.write_count > 0).count() == 1
     });
     assert_eq!(scenario.get_counter("node2", "replicas_lost"), 1);
-    scenario.apply("start", &["node1"]);
+    scenario.control_nodes("start", &["node1"]);
     scenario.wait_until_all_healthy();
     stop_load(writers);
     scenario.verify_history("node2");
@@ -201,7 +201,7 @@ fn replica_whose_disk_returns_errors_is_replaced() {
         volume["state"] == "healthy" && !list_replica_nodes(volume).contains("node2")
     });
     drop(fault);
-    scenario.apply("kill", &["node3"]);
+    scenario.control_nodes("kill", &["node3"]);
     stop_load(writers);
     scenario.verify_history("node4");
 }
@@ -221,11 +221,11 @@ fn bit_rot_is_repaired_on_read_and_by_scrub_and_never_served() {
     stop_load(writers);
     scenario.wait_until_all_healthy();
     let damage_replicas = |nodes: &[&str]| {
-        scenario.apply("kill", nodes);
+        scenario.control_nodes("kill", nodes);
         nodes
             .iter()
             .for_each(|node| damage_files(&scenario.get_node(node).data_dir, ".blocks", 8192));
-        scenario.apply("start", nodes);
+        scenario.control_nodes("start", nodes);
         scenario.wait_until_all_healthy();
     };
     // Waits until `trigger` repairs nothing more. About 2,048 blocks are corrupt.
@@ -287,14 +287,14 @@ fn one_full_disk_is_skipped_and_a_full_majority_fails_only_allocating_writes() {
     assert!(errors.keys().all(|error| *error == ENOSPC), "{errors:?}");
 
     // Takeover, reads and discard need no space.
-    scenario.apply("kill", &REPLICA_NODES);
-    scenario.apply("start", &["node2", "node3"]);
+    scenario.control_nodes("kill", &REPLICA_NODES);
+    scenario.control_nodes("start", &["node2", "node3"]);
     scenario.verify_history("node2");
     run_qemu_io(
         &scenario.get_uri("node2", VOLUME),
         &["read -P 1 64M 128M", "write -z -u 64M 960M"],
     );
-    scenario.apply("start", &["node1"]);
+    scenario.control_nodes("start", &["node1"]);
     scenario.wait_until_all_healthy();
     stop_load(scenario.start_writers(&uris));
     scenario.verify_history("node3");
@@ -303,17 +303,17 @@ fn one_full_disk_is_skipped_and_a_full_majority_fails_only_allocating_writes() {
 #[test]
 fn takeover_stores_its_recovered_entries_on_a_member_without_space() {
     let scenario = Scenario::start(ScenarioOptions { node_count: 3, ..ScenarioOptions::default() });
-    scenario.apply("kill", &["node3"]);
+    scenario.control_nodes("kill", &["node3"]);
     let options = LoadOptions { rate: None, ..build_load_options() };
     let writers =
         scenario.start_load(&Endpoint::list_writers(&scenario.list_node_uris("node1")), options);
     // node2 has not heard that its last entries are committed, and node3 lacks them.
-    scenario.apply("kill", &["node1", "node2"]);
+    scenario.control_nodes("kill", &["node1", "node2"]);
     writers.stop(Duration::ZERO).unwrap();
     let config = fs::read_to_string(scenario.get_config_path()).unwrap();
     let config = config.replace("[hosts.node3]", "[hosts.node3]\ncapacity = \"1MiB\"");
     fs::write(scenario.get_config_path(), config).unwrap();
-    scenario.apply("start", &["node2", "node3"]);
+    scenario.control_nodes("start", &["node2", "node3"]);
     stop_load(scenario.start_readers(&scenario.list_node_uris("node2")));
     assert_contains(&scenario.show_volume(VOLUME).to_string(), r#""fault":"full""#);
     scenario.verify_history("node3");

@@ -18,10 +18,10 @@ fn attached_client_outlives_a_killed_or_paused_controller_which_then_returns() {
     let (_attach, writers) = scenario.start_attached_writers("node1");
     let readers = scenario.start_readers(&scenario.list_node_uris("node4"));
     for (fault, repair) in [("kill", "start"), ("pause", "resume"), ("stop", "start")] {
-        scenario.apply(fault, &["node1"]);
+        scenario.control_nodes(fault, &["node1"]);
         assert_eq!(assert_serving(&writers).disconnection_count, 0);
         assert_serving(&readers);
-        scenario.apply(repair, &["node1"]);
+        scenario.control_nodes(repair, &["node1"]);
         scenario.wait_for_controllers("node1");
         scenario.wait_until_all_healthy();
         assert_eq!(assert_serving(&writers).disconnection_count, 0);
@@ -37,12 +37,12 @@ fn writes_survive_a_controller_crash_and_the_loss_of_each_replica_in_turn() {
     let writers = scenario.start_writers(&scenario.list_node_uris("node4"));
     for replica in REPLICA_NODES {
         scenario.wait_for_controllers("node4");
-        scenario.apply("kill", &["node4", replica]);
+        scenario.control_nodes("kill", &["node4", replica]);
         // Before the writer returns and hides a loss by overwriting it.
         scenario.recorder.read_back(&scenario.list_node_uris("node5")).unwrap();
-        scenario.apply("start", &["node4"]);
+        scenario.control_nodes("start", &["node4"]);
         assert_serving(&writers);
-        scenario.apply("start", &[replica]);
+        scenario.control_nodes("start", &[replica]);
         scenario.wait_until_all_healthy();
     }
     stop_load(writers);
@@ -58,13 +58,13 @@ fn requests_block_without_a_majority_and_resume_when_one_returns() {
         ("pause", "resume", &["node1", "node2"]),
         ("kill", "start", &["node2", "node3", "node1", "node4", "node5"]),
     ] {
-        scenario.apply(fault, nodes);
+        scenario.control_nodes(fault, nodes);
         assert_blocked(&writers);
         // One node is enough if only two are down.
         let (first, rest) = nodes.split_at(if nodes.len() == 2 { 1 } else { 2 });
-        scenario.apply(repair, first);
+        scenario.control_nodes(repair, first);
         assert_serving(&writers);
-        scenario.apply(repair, rest);
+        scenario.control_nodes(repair, rest);
         scenario.wait_until_all_healthy();
     }
     stop_load(writers);
@@ -80,21 +80,21 @@ fn stale_majority_is_writable_and_two_incomplete_replicas_hold_every_write() {
         ..ScenarioOptions::default()
     });
     let uri = scenario.get_uri("node4", VOLUME);
-    scenario.apply("kill", &["node3"]);
+    scenario.control_nodes("kill", &["node3"]);
     run_qemu_io(&uri, &["write -P 7 64M 256M"]);
     let options = LoadOptions { block_skew: 0.3, ..build_load_options() };
     let writers =
         scenario.start_load(&Endpoint::list_writers(&scenario.list_node_uris("node4")), options);
     assert_serving_for(&writers, Duration::from_secs(2));
 
-    scenario.apply("kill", &["node2"]);
+    scenario.control_nodes("kill", &["node2"]);
     assert_blocked(&writers);
-    scenario.apply("start", &["node3"]);
+    scenario.control_nodes("start", &["node3"]);
     assert_serving(&writers);
     assert_serving_for(&writers, Duration::from_secs(2));
 
-    scenario.apply("kill", &["node1"]);
-    scenario.apply("start", &["node2"]);
+    scenario.control_nodes("kill", &["node1"]);
+    scenario.control_nodes("start", &["node2"]);
     assert_serving(&writers);
     let volume = scenario.show_volume(VOLUME);
     let replicas = volume["replicas"].as_array().unwrap();
@@ -121,14 +121,14 @@ fn random_crashes_and_pauses_under_large_and_small_writes_lose_nothing() {
     for _ in 0..20 {
         let target_count = random.usize(1..=3);
         let targets = random.choose_multiple(ALL_NODES, target_count);
-        scenario.apply(if random.bool() { "kill" } else { "pause" }, &targets);
+        scenario.control_nodes(if random.bool() { "kill" } else { "pause" }, &targets);
         thread::sleep(Duration::from_millis(random.u64(..2000)));
-        scenario.apply("start", &targets);
+        scenario.control_nodes("start", &targets);
         thread::sleep(Duration::from_millis(random.u64(..500)));
     }
     loads.into_iter().chain([readers]).for_each(stop_load);
     scenario.wait_until_all_healthy();
-    scenario.apply("kill", &["node3"]);
+    scenario.control_nodes("kill", &["node3"]);
     scenario.verify_history("node4");
 }
 
@@ -138,9 +138,9 @@ fn starved_controller_causes_no_takeover_loop() {
     let (_attach, writers) = scenario.start_attached_writers("node1");
     let takeover_count = scenario.count_takeovers(&ALL_NODES);
     for _ in 0..12 {
-        scenario.apply("pause", &["node1"]);
+        scenario.control_nodes("pause", &["node1"]);
         thread::sleep(Duration::from_millis(1500));
-        scenario.apply("resume", &["node1"]);
+        scenario.control_nodes("resume", &["node1"]);
         thread::sleep(Duration::from_millis(300));
     }
     assert_serving_for(&writers, Duration::ZERO);

@@ -67,8 +67,10 @@ impl Network {
     pub fn add_nodes(&mut self, scenario: &Scenario) {
         for node in scenario.list_nodes() {
             let port = node.peer_address.rsplit_once(':').unwrap().1.to_owned();
-            scenario.apply("stop", &[&node.name]);
-            self.add_process(&node.name, Some(port), || scenario.apply("start", &[&node.name]));
+            scenario.control_nodes("stop", &[&node.name]);
+            self.add_process(&node.name, Some(port), || {
+                scenario.control_nodes("start", &[&node.name])
+            });
         }
         scenario.wait_until_all_healthy();
     }

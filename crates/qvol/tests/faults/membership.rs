@@ -32,8 +32,8 @@ fn move_finishes_or_aborts_whichever_node_crashes() {
         let targets = choices[round % 4];
         scenario.run(&["volume", "move", VOLUME, "--from", from, "--to", to, "--no-wait"]);
         thread::sleep(Duration::from_millis(80 * round as u64));
-        scenario.apply("kill", targets);
-        scenario.apply("start", targets);
+        scenario.control_nodes("kill", targets);
+        scenario.control_nodes("start", targets);
         assert_serving(&writers);
         let moved: BTreeSet<_> =
             members.iter().copied().filter(|node| *node != from).chain([to]).collect();
@@ -51,7 +51,7 @@ fn removed_members_that_return_form_no_quorum() {
     let scenario = Scenario::start(ScenarioOptions::default());
     let (_attach, writers) = scenario.start_attached_writers("node3");
     for (from, to) in [("node1", "node4"), ("node2", "node5")] {
-        scenario.apply("kill", &[from]);
+        scenario.control_nodes("kill", &[from]);
         scenario.run(&["volume", "move", VOLUME, "--from", from, "--to", to]);
         assert_serving(&writers);
     }
@@ -59,12 +59,12 @@ fn removed_members_that_return_form_no_quorum() {
     stop_load(writers);
 
     // node1 and node2 are a majority of the only config that node1 knows.
-    scenario.apply("kill", &["node3", "node4", "node5"]);
-    scenario.apply("start", &["node1", "node2"]);
+    scenario.control_nodes("kill", &["node3", "node4", "node5"]);
+    scenario.control_nodes("start", &["node1", "node2"]);
     let endpoints = qvol_check::check::Endpoint::list_writers(&scenario.list_node_uris("node1"));
     let writers = scenario.recorder.start_load(&endpoints, build_load_options()).unwrap();
     assert_blocked(&writers);
-    scenario.apply("start", &["node4", "node5"]);
+    scenario.control_nodes("start", &["node4", "node5"]);
     stop_load(writers);
     scenario.verify_history("node2");
 }
@@ -81,9 +81,9 @@ fn resize_is_atomic_when_the_controller_crashes() {
         thread::sleep(Duration::from_millis(10 * size_gib));
         let volume_before = scenario.show_volume(VOLUME);
         let controller = volume_before["controller"].as_str().unwrap();
-        scenario.apply("kill", &[controller]);
+        scenario.control_nodes("kill", &[controller]);
         assert_serving(&writers);
-        scenario.apply("start", &[controller]);
+        scenario.control_nodes("start", &[controller]);
         // The command fails if it was talking to the node that died.
         if !resize.wait_for_exit().success() {
             run_command(
@@ -95,8 +95,8 @@ fn resize_is_atomic_when_the_controller_crashes() {
     }
     stop_load(writers);
     scenario.run_dev(&["store", "kill"]);
-    scenario.apply("kill", &ALL_NODES);
-    scenario.apply("start", &["node2", "node3"]);
+    scenario.control_nodes("kill", &ALL_NODES);
+    scenario.control_nodes("start", &["node2", "node3"]);
     run_qemu_io(&scenario.get_uri("node2", VOLUME), &["read -P 0 5119M 1M", "write -P 3 5119M 1M"]);
     scenario.verify_history("node3");
 }
@@ -109,20 +109,20 @@ fn lost_replicas_are_replaced_one_after_another() {
         ..ScenarioOptions::default()
     });
     let (_attach, writers) = scenario.start_attached_writers("node1");
-    scenario.apply("kill", &["node2"]);
+    scenario.control_nodes("kill", &["node2"]);
     wait_until("the replacement starts", || {
         scenario.get_counter("node1", "replacements_started") > 0
     });
-    scenario.apply("kill", &["node1"]);
-    scenario.apply("start", &["node1"]);
+    scenario.control_nodes("kill", &["node1"]);
+    scenario.control_nodes("start", &["node1"]);
     assert_serving(&writers);
     scenario.wait_for_volumes("node2 is replaced", |volume| {
         volume["state"] == "healthy" && !list_replica_nodes(volume).contains("node2")
     });
-    scenario.apply("kill", &["node3"]);
+    scenario.control_nodes("kill", &["node3"]);
     wait_for_placement(&scenario, ["node1", "node4", "node5"]);
     // Now only replacements hold the data.
-    scenario.apply("kill", &["node1"]);
+    scenario.control_nodes("kill", &["node1"]);
     stop_load(writers);
     scenario.verify_history("node4");
 }
@@ -133,16 +133,16 @@ fn nodes_that_swap_addresses_are_found_by_id() {
     let writers = scenario.start_writers(&scenario.list_node_uris("node4"));
     let [second, third] =
         ["node2", "node3"].map(|node| format!("\"{}\"", scenario.get_node(node).peer_address));
-    scenario.apply("kill", &["node2", "node3"]);
+    scenario.control_nodes("kill", &["node2", "node3"]);
     let config = fs::read_to_string(scenario.get_config_path()).unwrap();
     let swapped =
         config.split(&second).map(|part| part.replace(&third, &second)).collect::<Vec<_>>();
     fs::write(scenario.get_config_path(), swapped.join(&third)).unwrap();
-    scenario.apply("start", &["node2", "node3"]);
+    scenario.control_nodes("start", &["node2", "node3"]);
     assert_eq!(format!("\"{}\"", scenario.get_node("node2").peer_address), third);
     assert_serving(&writers);
     scenario.wait_until_all_healthy();
-    scenario.apply("kill", &["node1"]);
+    scenario.control_nodes("kill", &["node1"]);
     stop_load(writers);
     scenario.verify_history("node5");
 }

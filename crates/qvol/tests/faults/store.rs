@@ -26,10 +26,10 @@ fn eight_volumes_serve_through_every_store_fault_and_then_a_host_loss() {
         assert_serving(&readers);
     }
 
-    scenario.apply("kill", &["node2"]);
+    scenario.control_nodes("kill", &["node2"]);
     assert_serving_for(&writers, OUTAGE_DURATION);
     assert_eq!(scenario.show_volume(VOLUME)["state"], "degraded");
-    scenario.apply("start", &["node2"]);
+    scenario.control_nodes("start", &["node2"]);
     scenario.wait_until_all_healthy();
     assert!(scenario.get_counter("node2", "resync_received_bytes") > 0);
     stop_load(writers);
@@ -51,8 +51,8 @@ fn check_and_bench_commands_pass_while_a_replica_restarts() {
         wait_until("the load has started", || {
             scenario.get_counter("node2", "entries_stored") > stored_count + 100
         });
-        scenario.apply("kill", &["node2"]);
-        scenario.apply("start", &["node2"]);
+        scenario.control_nodes("kill", &["node2"]);
+        scenario.control_nodes("start", &["node2"]);
         process.wait_for_success();
         scenario.wait_until_all_healthy();
     }
@@ -68,9 +68,9 @@ fn acknowledged_writes_outlive_a_killed_bench_and_a_killed_cluster() {
     wait_until("10,000 writes are logged", || {
         log.metadata().is_ok_and(|metadata| metadata.len() > 320_000)
     });
-    scenario.apply("kill", &REPLICA_NODES);
+    scenario.control_nodes("kill", &REPLICA_NODES);
     drop(bench);
-    scenario.apply("start", &["node2", "node3"]);
+    scenario.control_nodes("start", &["node2", "node3"]);
     let report =
         scenario.run_json(&["bench", "--verify", log_path, &scenario.get_uri("node3", VOLUME)]);
     assert!(report["verified_count"].as_u64().unwrap() > 1000, "{report}");
@@ -82,14 +82,14 @@ fn host_without_a_catalog_serves_a_client_that_connects_as_it_starts() {
     let endpoints = Endpoint::list_writers(&scenario.list_node_uris("node4"));
     let options = LoadOptions { reconnect: Reconnect::Never, ..build_load_options() };
     for _ in 0..3 {
-        scenario.apply("kill", &["node4"]);
-        scenario.apply("wipe", &["node4"]);
+        scenario.control_nodes("kill", &["node4"]);
+        scenario.control_nodes("wipe", &["node4"]);
         // The client's handshake arrives before any seed has answered.
-        scenario.apply("pause", &REPLICA_NODES);
-        scenario.apply("start", &["node4"]);
+        scenario.control_nodes("pause", &REPLICA_NODES);
+        scenario.control_nodes("start", &["node4"]);
         let writers = scenario.recorder.start_load(&endpoints, options).unwrap();
         std::thread::sleep(Duration::from_millis(200));
-        scenario.apply("resume", &REPLICA_NODES);
+        scenario.control_nodes("resume", &REPLICA_NODES);
         stop_load(writers);
     }
     scenario.verify_history("node1");

@@ -44,7 +44,7 @@ fn second_writer_fails_with_eperm_even_if_the_controller_crashes() {
     let (_attach, first) = scenario.start_attached_writers("node1");
     let second = start_writer(&scenario, "node4");
     wait_until("a write fails", || !second.get_statistics().unwrap().errors.is_empty());
-    scenario.apply("kill", &["node1"]);
+    scenario.control_nodes("kill", &["node1"]);
     assert_serving_for(&first, OUTAGE_DURATION * 2);
     let refused = second.stop(Duration::ZERO).unwrap();
     assert_eq!(refused.write_count, 0);
@@ -59,9 +59,9 @@ fn client_reconnects_and_resends_when_its_own_frontend_restarts() {
     let writers = scenario.start_writers(&scenario.list_node_uris("node1"));
     let readers = scenario.start_readers(&scenario.list_node_uris("node4"));
     for (fault, delay_ms) in [("kill", 0), ("kill", 1500), ("stop", 0), ("kill", 4000)] {
-        scenario.apply(fault, &["node1"]);
+        scenario.control_nodes(fault, &["node1"]);
         thread::sleep(Duration::from_millis(delay_ms));
-        scenario.apply("start", &["node1"]);
+        scenario.control_nodes("start", &["node1"]);
         assert!(assert_serving(&writers).disconnection_count > 0);
     }
     stop_load(writers);
@@ -89,10 +89,10 @@ fn named_client_on_a_unix_socket_stays_fenced_after_its_process_exits() {
         read.args(["-r", "-f", "raw", &get_uri("node4", "reader"), "-c", "read -P 1 0 4k"]);
         read.output().unwrap().status.success()
     });
-    cluster.run_dev(&["node", "pause", "node4"]);
+    cluster.control_nodes("pause", &["node4"]);
     run_qemu_io(&get_uri("node1", "new"), &["write -P 2 0 4k"]);
     drop(old_client);
-    cluster.run_dev(&["node", "resume", "node4"]);
+    cluster.control_nodes("resume", &["node4"]);
     // Long enough for node4 to lift the fence of a process that has exited.
     run_qemu_io(&get_uri("node4", "reader"), &["read -P 2 0 4k", "sleep 3000"]);
 

@@ -54,12 +54,12 @@ impl Zombie {
         let options = LoadOptions { depth: 250, rate: Some(20.0), ..LoadOptions::default() };
         let slow_reader = scenario
             .start_load(&Endpoint::list_readers(&scenario.list_node_uris("node1")), options);
-        scenario.apply("pause", &OTHER_REPLICAS);
+        scenario.control_nodes("pause", &OTHER_REPLICAS);
         thread::sleep(Duration::from_millis(200));
-        scenario.apply("pause", &["node1"]);
+        scenario.control_nodes("pause", &["node1"]);
         let paused_at = Instant::now();
-        scenario.apply("kill", &OTHER_REPLICAS);
-        scenario.apply("start", &OTHER_REPLICAS);
+        scenario.control_nodes("kill", &OTHER_REPLICAS);
+        scenario.control_nodes("start", &OTHER_REPLICAS);
         Self { scenario, paused_at, slow_reader }
     }
 
@@ -83,7 +83,7 @@ impl Zombie {
             || OTHER_REPLICAS.map(|node| scenario.get_counter(node, "stale_entries_rejected"));
         // Nobody else is writing, so any further rejection is of an entry of the zombie.
         let old_counts = count_rejections();
-        scenario.apply("resume", &["node1"]);
+        scenario.control_nodes("resume", &["node1"]);
         wait_until("a replica rejects the zombie's entries", || count_rejections() != old_counts);
         // The reader is the same client as the displaced writer, so its reads fail too.
         slow_reader.stop(RECOVERY_LIMIT).unwrap();
@@ -126,7 +126,7 @@ fn wait_for_refusals(old_client: &Load) {
 fn verify_replicas(scenario: &Scenario) {
     scenario.wait_until_all_healthy();
     scenario.verify_history("node5");
-    scenario.apply("kill", &["node2"]);
+    scenario.control_nodes("kill", &["node2"]);
     scenario.verify_history("node1");
 }
 
@@ -165,11 +165,11 @@ fn superseded_client_stays_fenced_when_it_reconnects_and_resends() {
     let scenario = zombie.resume();
     // The client has writes in flight when its node dies. The successor has left, so only the list
     // of fenced clients keeps their copies out.
-    scenario.apply("pause", &["node1"]);
+    scenario.control_nodes("pause", &["node1"]);
     thread::sleep(Duration::from_millis(500));
     old_client.finish_phase().unwrap();
-    scenario.apply("kill", &["node1"]);
-    scenario.apply("start", &["node1"]);
+    scenario.control_nodes("kill", &["node1"]);
+    scenario.control_nodes("start", &["node1"]);
     wait_for_refusals(&old_client);
     assert!(old_client.finish_phase().unwrap().disconnection_count > 0);
     bound_old_writes(&scenario, abandon_client(old_client), displaced_at);

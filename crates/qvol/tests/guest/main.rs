@@ -128,14 +128,14 @@ fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
     cluster.run_dev(&["store", "kill"]);
     guest.wait_for_progress("the store was killed");
 
-    cluster.run_dev(&["node", "kill", "node2"]);
+    cluster.control_nodes("kill", &["node2"]);
     guest.wait_for_progress("a replica's node was killed");
-    cluster.run_dev(&["node", "wipe", "node2"]);
-    cluster.run_dev(&["node", "start", "node2"]);
+    cluster.control_nodes("wipe", &["node2"]);
+    cluster.control_nodes("start", &["node2"]);
     cluster.wait_until_healthy("disk");
 
-    cluster.run_dev(&["node", "kill", "node1"]);
-    cluster.run_dev(&["node", "start", "node1"]);
+    cluster.control_nodes("kill", &["node1"]);
+    cluster.control_nodes("start", &["node1"]);
     guest.wait_for_progress("its own node restarted");
 
     // The latest point at which libvirt aborts: the destination has everything, and has not run.

@@ -33,7 +33,7 @@ fn read_stat_field(node: &NodeInfo, number: usize) -> String {
 }
 
 fn pause_nodes(cluster: &TestCluster, names: &[&str]) {
-    cluster.apply("pause", names);
+    cluster.control_nodes("pause", names);
     for node in names.iter().map(|name| cluster.get_node(name)) {
         wait_until("the node is stopped", || read_stat_field(&node, 3) == "T");
     }
@@ -110,7 +110,7 @@ fn check_writes_before_close(paused_names: &[&str], prefix: &[u8]) {
         thread::sleep(Duration::from_millis(100));
         expected_values.push((offset, if is_orderly { 2 } else { 1 }));
     }
-    cluster.apply("resume", paused_names);
+    cluster.control_nodes("resume", paused_names);
 
     reader.start_handshake("disk");
     reader.finish_handshake();
@@ -189,7 +189,7 @@ fn stuck_clients_hold_bounded_memory_and_starve_nobody() {
     let mut stuck_clients: Vec<_> = (["healthy", "no-quorum"].repeat(4).into_iter())
         .map(|volume| RawClient::open(&node, Transport::Unix, volume))
         .collect();
-    cluster.run_dev(&["node", "kill", "node4", "node5"]);
+    cluster.control_nodes("kill", &["node4", "node5"]);
     for stuck_client in &mut stuck_clients {
         // 32 GiB of replies, none of which is read.
         stuck_client.send_bytes(&encode_header(CMD_READ, 0, MAX_PAYLOAD_BYTES).repeat(1000));

@@ -275,6 +275,11 @@ pub enum FrontendMessage {
         watermark: u64,
         write: Write,
     },
+    /// Asks about a request that has had no answer. A repetition would add its data to the queue in
+    /// which the request or its reply may be waiting. See `journal/read-path.md`.
+    Check {
+        number: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -311,7 +316,15 @@ pub enum WriterRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ControllerMessage {
     Status(SessionStatus),
-    Reply { number: u64, result: Result<IoReply, IoError> },
+    Reply {
+        number: u64,
+        result: Result<IoReply, IoError>,
+    },
+    /// Answers [`FrontendMessage::Check`]. It follows any reply on the same link, so a request that
+    /// is still unanswered when this arrives was lost.
+    NotPending {
+        number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -56,6 +56,10 @@ impl Confirmations {
         self.held.push(HeldReply { round, attachment, number, result });
     }
 
+    pub fn has_reply(&self, attachment: AttachmentId, number: u64) -> bool {
+        self.held.iter().any(|reply| (reply.attachment, reply.number) == (attachment, number))
+    }
+
     pub fn get_waiting_count(&self) -> usize {
         self.held.len()
     }

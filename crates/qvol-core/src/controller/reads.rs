@@ -19,6 +19,10 @@ use crate::{
 /// Each time that a read has waited this long, one more member is asked. The wait is longer while
 /// all answers are slow, as under overload, which hedging would add to.
 pub(super) const HEDGE_DELAY: Duration = from_millis(25);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A burst of reads is late before any answer has shown its latency. So hedges in flight are limited
+/// to 1 MiB, except for reads that have waited for `MAX_HEDGE_DELAY`.
+const MAX_HEDGED_BLOCKS: u64 = 256;
 /// A member that made a read wait is asked last for this long.
 const SLOW_PENALTY: Duration = Duration::from_secs(2);
 /// Beyond these, a read is dropped: its frontend retries, and the next scrub finds a block again.
@@ -64,6 +68,11 @@ impl Read {
         let (Query::Blocks(blocks) | Query::Extents(blocks) | Query::Changes { blocks, .. }) =
             &self.query;
         blocks.clone()
+    }
+
+    /// Returns the blocks of data that each answer carries.
+    fn count_data_blocks(&self) -> u64 {
+        if let Query::Blocks(blocks) = &self.query { blocks.end - blocks.start } else { 0 }
     }
 
     fn has_reply(&self, member: Member) -> bool {
@@ -112,6 +121,14 @@ fn choose_member(context: &Context, followers: &[Follower], read: &Read) -> Opti
 }
 
 impl Controller {
+    pub(super) fn is_read_pending(&self, attachment: AttachmentId, number: u64) -> bool {
+        let is_same = |read: &Read| {
+            matches!(read.purpose, Purpose::Client { attachment: other, number: other_number, .. }
+                if (other, other_number) == (attachment, number))
+        };
+        self.reads.values().any(is_same) || self.confirmations.has_reply(attachment, number)
+    }
+
     pub(super) fn handle_read(
         &mut self,
         context: &mut Context,
@@ -121,12 +138,8 @@ impl Controller {
         bytes: Range<u64>,
         is_retry: bool,
     ) {
-        let is_same = |read: &Read| {
-            matches!(read.purpose, Purpose::Client { attachment: other, number: other_number, .. }
-                if (other, other_number) == (attachment, number))
-        };
         if self.reads.len() + self.confirmations.get_waiting_count() >= MAX_READ_COUNT
-            || (is_retry && self.reads.values().any(is_same))
+            || (is_retry && self.is_read_pending(attachment, number))
         {
             return;
         }
@@ -208,7 +221,7 @@ impl Controller {
         let Some(mut read) = self.reads.remove(&token) else { return };
         let is_last_asked = read.asked.last() == Some(&member);
         let asked_at = if is_last_asked { read.asked_at } else { read.first_asked_at };
-        let latency = context.get_elapsed(asked_at).min(RETRANSMIT_INTERVAL);
+        let latency = context.get_elapsed(asked_at).min(MAX_HEDGE_DELAY);
         self.read_latency = (self.read_latency * 3 + latency) / 4;
         if !is_complete {
             follower.missed_index = follower.missed_index.max(read.commit_index);
@@ -370,14 +383,32 @@ impl Controller {
     }
 
     pub(super) fn tick_reads(&mut self, context: &mut Context) {
-        // A member that does not even confirm from memory is not waiting for its disk.
-        let overdue =
-            self.followers.iter().filter(|follower| follower.is_confirmation_overdue(context));
-        let overdue = Vec::from_iter(overdue.map(|follower| follower.member));
-        let delay = (self.read_latency * HEDGE_FACTOR).clamp(HEDGE_DELAY, RETRANSMIT_INTERVAL);
+        if self.reads.is_empty() {
+            return;
+        }
+        let delay = (self.read_latency * HEDGE_FACTOR).min(MAX_HEDGE_DELAY);
+        let hedged =
+            self.reads.values().filter(|read| read.asked.len() > 1 && read.replies.is_empty());
+        let mut hedged_blocks: u64 = hedged.map(Read::count_data_blocks).sum();
         let is_late = |_: &u64, read: &mut Read| {
-            context.get_elapsed(read.asked_at) >= delay
-                || read.asked.last().is_some_and(|member| overdue.contains(member))
+            let waiting_time = context.get_elapsed(read.asked_at);
+            let follower =
+                self.followers.iter().find(|follower| read.asked.last() == Some(&follower.member));
+            if follower.is_none_or(|follower| !follower.is_reachable(context)) {
+                return waiting_time >= delay.min(HEDGE_DELAY);
+            }
+            // A member that does not even confirm from memory is not waiting for its disk. But its
+            // confirmation may be behind the data of reads, so their latency still counts.
+            let is_overdue =
+                follower.is_some_and(|follower| follower.is_confirmation_overdue(context));
+            if waiting_time < if is_overdue { delay } else { delay.max(HEDGE_DELAY) } {
+                return false;
+            }
+            if read.asked.len() == 1 && waiting_time < MAX_HEDGE_DELAY {
+                hedged_blocks += read.count_data_blocks();
+                return hedged_blocks <= MAX_HEDGED_BLOCKS;
+            }
+            true
         };
         for (token, mut read) in self.reads.extract_if(.., is_late).collect::<Vec<_>>() {
             let is_abandoned = match &read.purpose {

@@ -83,6 +83,17 @@ impl Controller {
             FrontendMessage::Write { number, watermark, write } => {
                 self.handle_write(context, attachment, number, watermark, write);
             }
+            FrontendMessage::Check { number } => {
+                if !self.is_write_pending(attachment, number)
+                    && !self.is_read_pending(attachment, number)
+                {
+                    self.send_to_frontend(
+                        context,
+                        attachment,
+                        ControllerMessage::NotPending { number },
+                    );
+                }
+            }
         }
     }
 

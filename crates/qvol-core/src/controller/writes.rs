@@ -38,6 +38,11 @@ impl Controller {
         (proposed == committed && !self.config.is_deleted).then_some(committed)
     }
 
+    pub(super) fn is_write_pending(&self, attachment: AttachmentId, number: u64) -> bool {
+        self.get_admitted_writer() == Some(attachment)
+            && matches!(self.writes.results.get(&number), Some(None))
+    }
+
     pub(super) fn handle_write(
         &mut self,
         context: &mut Context,

@@ -184,6 +184,10 @@ impl Attachment {
             ControllerMessage::Reply { number, result } => {
                 self.queue.handle_reply(context, number, result)
             }
+            ControllerMessage::NotPending { number } => {
+                self.queue.mark_lost(number);
+                self.needs_retransmit = true;
+            }
             ControllerMessage::Status(status) => {
                 if from == address.epoch.node && self.relay.take().is_some() {
                     self.restart_requests();

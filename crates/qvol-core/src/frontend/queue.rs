@@ -21,8 +21,26 @@ const WINDOW_COUNT: usize = 256;
 #[derive(Clone, Debug, Hash)]
 struct InFlight<Piece> {
     piece: Piece,
-    /// `None` if the piece must be sent again at once.
+    /// When the piece was last sent or checked. `None` if it must be sent again at once.
     sent_at: Option<Duration>,
+}
+
+impl<Piece> InFlight<Piece> {
+    fn retry(
+        &mut self,
+        number: u64,
+        now: Duration,
+        interval: Duration,
+        send: &mut impl FnMut(FrontendMessage),
+        build_request: impl FnOnce(&Piece) -> FrontendMessage,
+    ) {
+        match self.sent_at {
+            None => send(build_request(&self.piece)),
+            Some(at) if now >= at + interval => send(FrontendMessage::Check { number }),
+            Some(_) => return,
+        }
+        self.sent_at = Some(now);
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -176,33 +194,29 @@ impl RequestQueue {
         self.writes.values_mut().for_each(|sent| sent.sent_at = None);
     }
 
+    /// Makes the next [`Self::retransmit`] send request `number`, if it is still in flight.
+    pub fn mark_lost(&mut self, number: u64) {
+        self.reads.entry(number).and_modify(|sent| sent.sent_at = None);
+        self.writes.entry(number).and_modify(|sent| sent.sent_at = None);
+    }
+
+    /// Sends the requests that may be lost, and checks those that have waited for `interval`.
     pub fn retransmit(
         &mut self,
         now: Duration,
         interval: Duration,
         mut send: impl FnMut(FrontendMessage),
     ) {
-        let try_attempt = |sent_at: &mut Option<Duration>| {
-            let is_due = sent_at.is_none_or(|at| now >= at + interval);
-            if is_due {
-                *sent_at = Some(now);
-            }
-            is_due
-        };
         let watermark = self.writes.first_key_value().map_or(0, |(first, _)| *first);
-        for (number, sent) in &mut self.writes {
-            if try_attempt(&mut sent.sent_at) {
-                send(FrontendMessage::Write {
-                    number: *number,
-                    watermark,
-                    write: sent.piece.write.clone(),
-                });
-            }
+        for (&number, sent) in &mut self.writes {
+            sent.retry(number, now, interval, &mut send, |piece| FrontendMessage::Write {
+                number,
+                watermark,
+                write: piece.write.clone(),
+            });
         }
-        for (number, sent) in &mut self.reads {
-            if try_attempt(&mut sent.sent_at) {
-                send(sent.piece.to_message(*number, true));
-            }
+        for (&number, sent) in &mut self.reads {
+            sent.retry(number, now, interval, &mut send, |piece| piece.to_message(number, true));
         }
     }
 

@@ -9,6 +9,7 @@ mod backpressure;
 mod durability;
 mod idle;
 mod membership;
+mod overload;
 mod reads;
 mod retention;
 mod slow_disk;

@@ -13,7 +13,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_IDLE_CPU_TIME: Duration = Duration::from_millis(500);
 
 pub async fn trim_heap_when_idle() {
-    raise_trim_threshold();
     loop {
         let start_cpu_time = get_cpu_time();
         sleep(CHECK_INTERVAL).await;
@@ -28,7 +27,7 @@ fn get_cpu_time() -> Duration {
 }
 
 /// By default glibc shrinks and regrows the heap for every few requests of 1 MiB.
-fn raise_trim_threshold() {
+pub fn raise_trim_threshold() {
     #[cfg(target_env = "gnu")]
     // SAFETY: The calls are thread-safe, and only set parameters.
     unsafe {

@@ -223,13 +223,15 @@ impl Links {
         link.dialed.take_if(|dialed| *dialed == index);
         link.accepted.take_if(|accepted| *accepted == index);
         let was_sender = link.sender == Some(index);
+        let fallback =
+            link.accepted.or(link.dialed).filter(|other| self.connections[*other].is_established());
         if was_sender {
-            link.sender = link
-                .accepted
-                .or(link.dialed)
-                .filter(|other| self.connections[*other].is_established());
+            link.sender = fallback;
+        } else if let Some(fallback) = fallback {
+            // After crossed hellos, the lower id has been waiting for its own dial.
+            self.ensure_sender(key, fallback);
         }
-        if has_failed && link.sender.is_none() {
+        if has_failed && self.peers.get_or_insert_link(key).sender.is_none() {
             self.report_link_down(key, !was_sender);
         }
         self.mark_link_ready(key);

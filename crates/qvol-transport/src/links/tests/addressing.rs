@@ -76,6 +76,35 @@ fn redial_closes_a_silent_connection_but_a_slow_crossed_dial_does_not() {
 }
 
 #[test]
+fn lower_id_uses_the_accepted_connection_if_its_crossed_dial_fails() {
+    let cluster = Cluster::new();
+    let mut hosts = ["a", "b"].map(|name| cluster.start_host(name));
+    hosts.sort_by_key(|host| host.id);
+    let [mut lower, mut higher] = hosts;
+    lower.learn_address(&higher);
+    higher.learn_address(&lower);
+    lower.links.send(higher.id, build_data_message(1, 10));
+    // The higher id runs first, so the hello that the lower id sends last stays unread.
+    run_until([&mut higher, &mut lower], |[_, lower]| {
+        lower.links.connections.iter().any(|(_, connection)| connection.identity.is_some())
+    });
+    let unanswered_connection = higher.links.connections.remove(0);
+
+    // A dial back carries no message that would make the lower id choose its connection.
+    higher.links.dial_back(LinkKey { peer: lower.id, channel: Channel::Data });
+    let key = LinkKey { peer: higher.id, channel: Channel::Data };
+    run_until([&mut higher, &mut lower], |[_, lower]| {
+        lower.links.peers.get_or_insert_link(key).accepted.is_some()
+    });
+    assert!(!lower.has_link_up(higher.id));
+    drop(unanswered_connection);
+    run_until([&mut higher, &mut lower], |[higher, lower]| {
+        higher.has_message(lower.id, 1) || lower.has_link_down(higher.id)
+    });
+    assert!(lower.has_link_up(higher.id) && !lower.has_link_down(higher.id));
+}
+
+#[test]
 fn restarted_peer_replaces_its_silent_connections() {
     let cluster = Cluster::new();
     let [mut a, mut dead, mut restarted] = ["a", "b", "b"].map(|name| cluster.start_host(name));

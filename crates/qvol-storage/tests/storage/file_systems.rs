@@ -4,7 +4,6 @@
 //! durability of allocations, sizes and names, but not the flushes of a device's cache.
 
 use std::{
-    env,
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::PathBuf,
@@ -16,6 +15,7 @@ use std::{
 use fastrand::Rng;
 use qvol_core::BLOCK_BYTES;
 use qvol_storage::{Backend, FileDisk, FileDiskOptions};
+use qvol_testing::enter_namespace;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use tempfile::TempDir;
 
@@ -24,7 +24,6 @@ use crate::{
     files::{MAY_FORMAT, create_directory},
 };
 
-const NAMESPACE_VARIABLE: &str = "QVOL_TEST_IN_NAMESPACE";
 /// XFS needs 300 MiB.
 const IMAGE_BYTES: u64 = 320 << 20;
 /// One for each backend, with and without a full disk.
@@ -121,34 +120,10 @@ impl Machine for LoopMachine {
     }
 }
 
-/// Runs the test again in a mount namespace, whose mounts end with the process. Returns true there.
-fn enter_mount_namespace() -> bool {
-    if env::var_os(NAMESPACE_VARIABLE).is_some() {
-        return true;
-    }
-    let path = format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap());
-    let build_command = || {
-        let mut command = Command::new("unshare");
-        command.arg("--mount").env("PATH", &path);
-        command
-    };
-    let probe = build_command().args(["sh", "-c", "losetup --find && xfs_io -V"]).output();
-    let has_xfs = fs::read_to_string("/proc/filesystems").unwrap().contains("\txfs");
-    if !has_xfs || !probe.is_ok_and(|output| output.status.success()) {
-        eprintln!("skipped: this test needs root, loop devices, XFS and xfsprogs");
-        return false;
-    }
-    let status = build_command()
-        .arg(env::current_exe().unwrap())
-        .args(["--exact", "--nocapture", thread::current().name().unwrap()])
-        .env(NAMESPACE_VARIABLE, "1")
-        .status();
-    assert!(status.unwrap().success());
-    false
-}
-
 fn check_file_system(mkfs_command: &str) {
-    if enter_mount_namespace() {
+    // The namespace's mounts end with the process.
+    let probe_script = "grep -w xfs /proc/filesystems && losetup --find && xfs_io -V";
+    if enter_namespace(&["--mount"], probe_script, "root, loop devices, XFS and xfsprogs") {
         run_seeds(DEFAULT_SEED_COUNT, |seed| {
             let backend = if seed & 2 == 0 { Backend::Auto } else { Backend::Threads };
             let machine = LoopMachine::create(mkfs_command, backend);

@@ -1,39 +1,24 @@
 //! Real packet loss and rate caps. Each test runs itself again in a network namespace of its own.
 
-use std::{env, process::Command};
+use std::process::Command;
+
+use qvol_testing::enter_namespace;
 
 use super::*;
 
-const NAMESPACE_VARIABLE: &str = "QVOL_TEST_IN_NAMESPACE";
-
 /// Returns true in the child process, which has a private loopback interface.
 fn enter_network_namespace() -> bool {
-    if env::var_os(NAMESPACE_VARIABLE).is_some() {
+    let requirements = "root or unprivileged user namespaces";
+    let is_inside = enter_namespace(&["--map-root-user", "--net"], "true", requirements);
+    if is_inside {
         run_command("ip link set lo mtu 1500 up");
-        return true;
     }
-    let build_command = || {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--net"]);
-        command
-    };
-    if !build_command().arg("true").status().is_ok_and(|status| status.success()) {
-        eprintln!("skipped: this test needs root or unprivileged user namespaces");
-        return false;
-    }
-    let status = build_command()
-        .arg(env::current_exe().unwrap())
-        .args(["--exact", "--nocapture", thread::current().name().unwrap()])
-        .env(NAMESPACE_VARIABLE, "1")
-        .status();
-    assert!(status.unwrap().success());
-    false
+    is_inside
 }
 
 fn run_command(command: &str) {
     let mut words = command.split(' ');
-    let path = format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap());
-    let status = Command::new(words.next().unwrap()).args(words).env("PATH", path).status();
+    let status = Command::new(words.next().unwrap()).args(words).status();
     assert!(status.is_ok_and(|status| status.success()), "`{command}` failed");
 }
 

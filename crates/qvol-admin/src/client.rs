@@ -16,6 +16,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+use qvol_transport::set_silence_timeout;
 use rustls::{ClientConfig, pki_types::ServerName};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -23,7 +24,7 @@ use tokio::{
     runtime::Runtime,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::*;
 
@@ -33,9 +34,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than any of the server's own timeouts, whose errors say more.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(150);
+/// While a request waits, its node must prove to be alive at this interval, within [`CONNECT_TIMEOUT`].
+const LIVENESS_INTERVAL: Duration = Duration::from_secs(2);
 
 type Connection = http1::SendRequest<Full<Bytes>>;
-type TransportResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
+type TransportError = Box<dyn Error + Send + Sync>;
+type TransportResult<T> = Result<T, TransportError>;
 
 pub struct Client {
     /// `None` only while the client is dropped.
@@ -161,7 +165,11 @@ impl Client {
             loop {
                 let (address, mut connection) = self.connect_to_any().await?;
                 let exchange = exchange_json(&mut connection, method.clone(), path, body.clone());
-                match limit_time(time_limit, exchange).await {
+                let outcome = tokio::select! {
+                    outcome = limit_time(time_limit, exchange) => outcome,
+                    error = self.wait_for_silence(address) => Err(error),
+                };
+                match outcome {
                     Ok(result) => return result,
                     Err(_) if can_retry => can_retry = false,
                     Err(error) => {
@@ -203,12 +211,29 @@ impl Client {
         )))
     }
 
-    /// The kernel accepts connections for a paused process, so only an answer proves a node alive.
-    async fn connect(&self, address: &str) -> TransportResult<Connection> {
+    /// Returns once the process at `address` fails a TLS handshake. A request's own connection cannot
+    /// tell a paused node from one that is still working on it.
+    async fn wait_for_silence(&self, address: &str) -> TransportError {
+        loop {
+            sleep(LIVENESS_INTERVAL).await;
+            if let Err(error) = limit_time(CONNECT_TIMEOUT, self.open_stream(address)).await {
+                return error;
+            }
+        }
+    }
+
+    async fn open_stream(&self, address: &str) -> TransportResult<TlsStream<TcpStream>> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        // A host that restarts after a power loss answers new connections, and has forgotten this one.
+        set_silence_timeout(&stream, CONNECT_TIMEOUT)?;
         let server_name = ServerName::from(stream.peer_addr()?.ip());
-        let stream = self.connector.connect(server_name, stream).await?;
+        Ok(self.connector.connect(server_name, stream).await?)
+    }
+
+    /// The kernel accepts connections for a paused process, so only an answer proves a node alive.
+    async fn connect(&self, address: &str) -> TransportResult<Connection> {
+        let stream = self.open_stream(address).await?;
         let (mut connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
         exchange_json::<String>(&mut connection, Method::GET, "/v1/node", Bytes::new()).await??;

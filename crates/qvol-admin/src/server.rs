@@ -13,6 +13,7 @@ use hyper_util::{
 };
 use qvol_catalog::Catalog;
 use qvol_core::{LoopMetrics, NodeClient};
+use qvol_transport::set_silence_timeout;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -27,6 +28,8 @@ use crate::{api, cluster::Cluster, latency::LatencyHistory, page::StatusCache};
 const MAX_CONNECTIONS: usize = 128;
 /// Limits the TLS handshake, each request's header, and the idle time between requests.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Frees the connection of a client that went silent within a request's or a response's body.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each survey of 600 hosts holds tens of megabytes.
 const MAX_CONCURRENT_SURVEYS: usize = 4;
 
@@ -115,6 +118,7 @@ async fn serve_connection(
     router: Router,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    set_silence_timeout(&stream, SILENCE_TIMEOUT)?;
     match acceptor {
         Some(acceptor) => {
             serve_http(timeout(IDLE_TIMEOUT, acceptor.accept(stream)).await??, router).await

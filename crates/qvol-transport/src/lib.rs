@@ -9,9 +9,11 @@ pub mod durable_files;
 mod error;
 pub mod frame;
 mod handshake;
+mod keepalive;
 mod links;
 mod record;
 mod stream;
 
 pub use error::ConnectionError;
+pub use keepalive::set_silence_timeout;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links};

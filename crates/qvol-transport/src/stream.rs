@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes};
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use qvol_core::Message;
 use rustls::pki_types::CertificateDer;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{
     credentials::Identity,
@@ -262,11 +262,9 @@ fn configure_socket(socket: &Socket) -> io::Result<()> {
     if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
         _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
     }
-    socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
     // A side that waits for the peer's next handshake flight has nothing to retransmit, and would
     // not notice that the peer gave up during a partition.
-    let interval = Duration::from_secs(1);
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(interval).with_interval(interval))
+    crate::set_silence_timeout(socket, USER_TIMEOUT)
 }
 
 /// Returns how many bytes the socket took. After a short write, it reports when it is writable.

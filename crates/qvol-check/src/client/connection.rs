@@ -4,6 +4,7 @@ use std::{
     io,
     net::ToSocketAddrs,
     os::fd::{AsRawFd, OwnedFd},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,17 +13,24 @@ use mio::{
     net::{TcpStream, UnixStream},
     unix::SourceFd,
 };
-use rustix::{buffer::spare_capacity, io::Errno, net::SendFlags};
+use rustix::{
+    buffer::spare_capacity,
+    io::Errno,
+    net::{SendFlags, sockopt},
+};
 use slab::Slab;
 
 use super::{
-    Event, RequestError,
+    Event, Reconnect, RequestError,
     wire::{self, Command, GREETING_BYTES, REPLY_BYTES},
 };
 use crate::uri::{Address, NbdUri};
 
 /// The input buffer has room for the expected replies, up to this many bytes for one `read`.
 const MAX_RECEIVE_BYTES: usize = 256 << 10;
+/// A server that lost power sends no reset until it has restarted and gets a packet.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const SILENCE_TIMEOUT_MILLISECONDS: u32 = 10_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -66,7 +74,12 @@ impl<T> Connection<T> {
         }
     }
 
-    pub fn connect(&mut self, registry: &Registry, index: usize) -> io::Result<()> {
+    pub fn connect(
+        &mut self,
+        registry: &Registry,
+        index: usize,
+        reconnect: Reconnect,
+    ) -> io::Result<()> {
         let socket: OwnedFd = match &self.uri.address {
             Address::Unix(path) => UnixStream::connect(path)?.into(),
             Address::Tcp(address) => {
@@ -74,6 +87,12 @@ impl<T> Connection<T> {
                 let address = addresses.min_by_key(|address| address.is_ipv6());
                 let stream = TcpStream::connect(address.ok_or(io::ErrorKind::NotFound)?)?;
                 stream.set_nodelay(true)?;
+                if reconnect == Reconnect::Fast {
+                    sockopt::set_socket_keepalive(&stream, true)?;
+                    sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;
+                    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
+                    sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT_MILLISECONDS)?;
+                }
                 stream.into()
             }
         };

@@ -25,7 +25,8 @@ const FAST_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub enum Reconnect {
     /// A lost connection is an error
     Never,
-    /// Retry every 20 ms, and resend the unanswered requests
+    /// Retry every 20 ms, and resend the unanswered requests. A TCP connection counts as lost once the
+    /// server's kernel has been silent for 10 s
     Fast,
     /// Retry as QEMU does, after 0, 1, 3, 7, 15, 31, 47... s, and resend
     Qemu,
@@ -171,7 +172,7 @@ impl<T> Client<T> {
             && time <= now
         {
             self.connect_times.pop();
-            match self.connections[index].connect(self.poll.registry(), index) {
+            match self.connections[index].connect(self.poll.registry(), index, self.reconnect) {
                 // A Unix socket's backlog is full. A blocking client would wait.
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.connect_times.push(Reverse((now + FAST_RETRY_DELAY, index)));

@@ -14,10 +14,14 @@ use std::{
 use ipnet::IpNet;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use qvol_nbd::TlsPolicy;
+use qvol_transport::set_silence_timeout;
 use rustix::{io::ioctl_fionbio, net::sockopt};
 use rustls::ServerConfig;
 
 use super::identity::{Peer, ProcessTable};
+
+/// Ends the connection of a machine that lost power, which would otherwise stay the writer.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub enum ListenerSocket {
     Unix(UnixListener),
@@ -88,11 +92,7 @@ impl Listener {
     }
 }
 
-/// Keepalive ends the connection of a machine that lost power, which would otherwise stay the writer.
-fn configure_tcp(socket: impl AsFd + Copy) -> io::Result<()> {
+fn configure_tcp(socket: &impl AsFd) -> io::Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
-    sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, Duration::from_secs(15))?;
-    sockopt::set_tcp_keepintvl(socket, Duration::from_secs(5))?;
-    Ok(sockopt::set_tcp_keepcnt(socket, 3)?)
+    set_silence_timeout(socket, SILENCE_TIMEOUT)
 }

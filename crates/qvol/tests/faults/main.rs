@@ -17,6 +17,7 @@ mod partitions;
 mod raw_client;
 mod reconnection;
 mod scenario;
+mod silent_peers;
 mod store;
 mod writers;
 mod zombie;

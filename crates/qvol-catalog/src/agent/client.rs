@@ -60,7 +60,10 @@ pub(super) async fn run_operation(
         Operation::DrainHost(host) => return request.set_draining(host, true).await,
         Operation::CancelDrain(host) => return request.set_draining(host, false).await,
         Operation::ListIntents => {
-            let intents = request.retry(async || Ok(list_intents(context).await?)).await?;
+            let intents = request
+                .retry_or_explain(async || Ok(list_intents(context).await?))
+                .await
+                .map_err(IntentError::Unavailable)?;
             let known = context.intents.borrow();
             let pending = intents.iter().map(|intent| {
                 intent.to_pending(known.get(&intent.id).and_then(|known| known.last_error.clone()))

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use qvol_core::ControllerMessage;
+use qvol_core::{Channel, ControllerMessage};
 
 use crate::cluster::*;
 
@@ -11,63 +11,74 @@ const SLOWDOWN: u32 = 250;
 const REQUEST_BYTES: u64 = 512 << 10;
 const REQUEST_COUNT: u64 = 32;
 
-/// Transfers a volume through a controller that has no replica, with `depth` requests at once,
-/// while `slow_node` receives slowly. Returns the bytes that pass `filter` per byte of the volume.
-fn measure_amplification(
-    access: Access,
-    slow_node: NodeIndex,
-    depth: usize,
-    filter: fn(&Message) -> bool,
-) -> f64 {
+/// Returns a cluster with a full volume, and its writer on F. The controller on E has no replica.
+fn start_cluster() -> (Cluster, ClientIndex) {
     let mut options = build_options();
     // A simulated machine has one queue for all connections, so leases wait behind the data too.
     options.settings.failure_timeout = from_millis(2000);
     let mut cluster = Cluster::new(options, REQUEST_COUNT * REQUEST_BYTES);
     let client = cluster.attach_remote_writer();
-    let transfer_volume = |cluster: &mut Cluster, access| {
-        for index in 0..REQUEST_COUNT {
-            let sector_count = REQUEST_BYTES / 512;
-            cluster.submit(client, access, index * sector_count..(index + 1) * sector_count);
-            cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) < depth);
-        }
-        cluster.stop_workload(client);
-    };
-    transfer_volume(&mut cluster, Access::Write);
+    transfer_volume(&mut cluster, client, Access::Write, 1);
     cluster.wait_until_healthy(VOLUME);
+    (cluster, client)
+}
 
+fn transfer_volume(cluster: &mut Cluster, client: ClientIndex, access: Access, depth: usize) {
     let epoch_count = cluster.count_epochs(VOLUME);
-    let sent_bytes = Rc::new(Cell::new(0));
-    let counter = sent_bytes.clone();
+    for index in 0..REQUEST_COUNT {
+        let sector_count = REQUEST_BYTES / 512;
+        cluster.submit(client, access, index * sector_count..(index + 1) * sector_count);
+        cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) < depth);
+    }
+    cluster.stop_workload(client);
+    cluster.check_no_request_failed();
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+}
+
+/// Counts the bytes of the messages that pass `filter` from now on, in multiples of the volume's size.
+fn count_traffic(cluster: &mut Cluster, filter: fn(&Message) -> bool) -> Rc<Cell<f64>> {
+    let traffic = Rc::new(Cell::new(0.0));
+    let counter = traffic.clone();
     cluster.intercept(Action::Watch, ANY, ANY, move |message| {
-        counter.set(counter.get() + if filter(message) { message.estimate_bytes() } else { 0 });
+        let bytes = if filter(message) { message.estimate_bytes() } else { 0 };
+        counter.set(counter.get() + bytes as f64 / (REQUEST_COUNT * REQUEST_BYTES) as f64);
         false
     });
-    cluster.set_receive_slowdown(slow_node, SLOWDOWN);
-    transfer_volume(&mut cluster, access);
-    cluster.check_no_request_failed();
-    let amplification = sent_bytes.get() as f64 / (REQUEST_COUNT * REQUEST_BYTES) as f64;
-    println!("{access:?} at depth {depth} with n{slow_node} slow: {amplification:.2}");
-    assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
-    amplification
+    traffic
 }
 
 #[test]
-fn slow_links_do_not_multiply_the_data_of_reads() {
-    for depth in [1, 32] {
-        let from_replicas =
-            measure_amplification(Access::Read, E, depth, match_reply!(QueryResult { .. }));
-        let to_frontend = measure_amplification(Access::Read, F, depth, is_reply_to_frontend);
-        assert!(from_replicas < 1.3 && to_frontend < 1.01, "{from_replicas} and {to_frontend}");
+fn a_slow_link_does_not_multiply_the_data_of_reads() {
+    for (slow_node, depth) in [(E, 1), (E, 32), (F, 1), (F, 32)] {
+        let (mut cluster, client) = start_cluster();
+        let from_replicas = count_traffic(&mut cluster, match_reply!(QueryResult { .. }));
+        let to_frontend = count_traffic(&mut cluster, |message| {
+            matches!(message, Message::ToFrontend(_, ControllerMessage::Reply { .. }))
+        });
+        cluster.set_receive_slowdown(slow_node, SLOWDOWN);
+        transfer_volume(&mut cluster, client, Access::Read, depth);
+        let traffic = (from_replicas.get(), to_frontend.get());
+        assert!(traffic.0 < 1.3 && traffic.1 < 1.01, "n{slow_node}, depth {depth}: {traffic:?}");
     }
 }
 
 #[test]
-fn a_slow_link_does_not_multiply_the_data_of_writes() {
-    let is_request = |message: &Message| matches!(message, Message::ToController(..));
-    let amplification = measure_amplification(Access::Write, E, 32, is_request);
-    assert!(amplification < 1.01, "{amplification}");
+fn a_write_that_waits_in_a_queue_is_sent_once() {
+    let (mut cluster, client) = start_cluster();
+    let traffic =
+        count_traffic(&mut cluster, |message| matches!(message, Message::ToController(..)));
+    cluster.link_conditions.latency[Channel::Data as usize] = from_millis(300);
+    transfer_volume(&mut cluster, client, Access::Write, 32);
+    assert!(traffic.get() < 1.01, "{}", traffic.get());
 }
 
-fn is_reply_to_frontend(message: &Message) -> bool {
-    matches!(message, Message::ToFrontend(_, ControllerMessage::Reply { .. }))
+#[test]
+fn the_limit_on_hedges_does_not_leave_large_reads_on_a_paused_member() {
+    for member in [A, B, C] {
+        let (mut cluster, client) = start_cluster();
+        cluster.set_paused(member, true);
+        transfer_volume(&mut cluster, client, Access::Read, 8);
+        let stall = cluster.get_longest_stall();
+        assert!(stall < from_millis(100), "n{member}: {stall:?}");
+    }
 }

@@ -187,6 +187,10 @@ impl Wal {
         MAX_BATCH_BYTES.min(self.capacity / 32)
     }
 
+    pub fn get_unsynced_weight(&self) -> u64 {
+        self.queue.iter().chain([&self.open_batch]).map(|batch| batch.weight).sum()
+    }
+
     pub fn has_full_batch_waiting(&self) -> bool {
         self.appended_weight - self.started_weight >= self.get_full_batch_weight()
     }

@@ -75,6 +75,10 @@ fn build_mixed_workload() -> Workload {
     }
 }
 
+fn build_large_workload() -> Workload {
+    Workload { large_percent: 100, ..build_workload(1, 10) }
+}
+
 #[test]
 fn volumes_that_need_a_flooded_slow_disk_stay_writable() {
     let (writes, mixed) = (&build_workload(16, 600), &build_mixed_workload());
@@ -110,4 +114,22 @@ fn deep_queues_on_a_slow_disk_do_not_starve_other_volumes() {
     ];
     let waits = run_episode(1, &loads);
     assert!(waits[2..].iter().all(|wait| *wait < from_millis(3000)), "{waits:?}");
+}
+
+/// A volume's turns are further apart than its lease lasts.
+#[test]
+fn large_writes_that_wait_for_a_slow_disk_cause_no_takeover() {
+    let large = &build_large_workload();
+    let loads = [(A, [A, B, C], large), (F, [C, B, D], large)].repeat(5);
+    let waits = run_episode(1, &loads);
+    assert!(waits.iter().all(|wait| *wait < TIMEOUT), "{waits:?}");
+}
+
+#[test]
+fn large_writes_on_a_slow_disk_do_not_starve_small_ones() {
+    let (large, small) = (&build_large_workload(), &build_workload(16, 600));
+    let mut loads = vec![(A, [A, B, C], large); 6];
+    loads.push((D, [D, B, C], small));
+    let waits = run_episode(1, &loads);
+    assert!(waits.iter().all(|wait| *wait < TIMEOUT), "{waits:?}");
 }

@@ -5,7 +5,7 @@
 //! keeps few requests in flight, and its progress earns the *credit* that new data needs.
 //! See `journal/stalls.md`.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use qvol_core::BLOCK_BYTES;
 
@@ -20,19 +20,32 @@ const MAX_QUEUE_DEPTH: usize = 96;
 const MAX_REQUEST_TIME: Duration = Duration::from_millis(50);
 /// Below this limit, the disk is congested.
 const MIN_UNCONGESTED_DEPTH: usize = 3 * MIN_QUEUE_DEPTH;
+/// A sync takes the device several operations, so fewer are in flight.
+const CONGESTED_SYNC_DEPTH: usize = 2;
+/// The syncs of one replica's files take about as long as the sweep of this many changes.
+const SYNC_CHANGE_COUNT: usize = 48;
+/// Credit is earned in steps of this many changes, so that entries share WAL writes and leave most
+/// of the disk's operations to the sweep.
+const CREDIT_STEP_CHANGE_COUNT: usize = 32;
 const CHECKPOINT_COPY_COUNT: usize = 2;
 
 pub struct Congestion {
     depth_limit: usize,
     /// Negative after an entry that was larger than the credit.
     credit_bytes: i64,
+    uncredited_change_count: usize,
     /// When the WAL last started a batch, or had no full one waiting.
     pub wal_ready_time: Duration,
 }
 
 impl Default for Congestion {
     fn default() -> Self {
-        Self { depth_limit: MAX_QUEUE_DEPTH, credit_bytes: 0, wal_ready_time: Duration::ZERO }
+        Self {
+            depth_limit: MAX_QUEUE_DEPTH,
+            credit_bytes: 0,
+            uncredited_change_count: 0,
+            wal_ready_time: Duration::ZERO,
+        }
     }
 }
 
@@ -49,8 +62,7 @@ impl<D: Disk> Engine<D> {
     pub(super) fn get_sweep_queue_depth(&self) -> usize {
         let running = self.checkpointer.running.as_ref();
         if self.is_congested() && running.is_some_and(|running| running.sweep.is_syncing()) {
-            // One sync occupies the device for about as long as the minimum depth of writes.
-            return 1;
+            return CONGESTED_SYNC_DEPTH;
         }
         // A sweep starts with half a generation of headroom. The maximum applies below 0.35.
         let headroom = self.get_headroom().unwrap_or(0.0) / self.get_generation_weight() as f64;
@@ -77,7 +89,8 @@ impl<D: Disk> Engine<D> {
             self.checkpointer.running.is_none()
                 || self.congestion.credit_bytes >= payload_bytes as i64
         };
-        !self.is_congested() || (!self.wal.has_full_batch_waiting() && is_earned())
+        !self.is_congested()
+            || (self.wal.get_unsynced_weight() < self.wal.get_full_batch_weight() && is_earned())
     }
 
     /// One batch, so that a sweep's start or a short pause of the disk delays no write.
@@ -95,8 +108,13 @@ impl<D: Disk> Engine<D> {
     /// Follows the sweep of `change_count` changes. The free part of the WAL is shared evenly among
     /// the checkpoint's remaining work, so the credit never dries up, and the WAL never fills.
     pub(super) fn earn_credit_for_changes(&mut self, change_count: usize) {
-        // The final syncs count as a quarter of a generation.
-        let final_count = (self.get_generation_weight() / BLOCK_BYTES / 4) as usize;
+        self.congestion.uncredited_change_count += change_count;
+        if self.congestion.uncredited_change_count < CREDIT_STEP_CHANGE_COUNT {
+            return;
+        }
+        let change_count = mem::take(&mut self.congestion.uncredited_change_count);
+        // The checkpoint's writes count as one more replica.
+        let final_count = (self.state.replicas.len() + 1) * SYNC_CHANGE_COUNT;
         let remaining_count = self.get_sweep().get_unswept_count() + final_count;
         self.earn_credit(change_count, remaining_count);
     }

@@ -1,4 +1,4 @@
-//! Holds the entries that a congested disk has no credit for, and shares that credit among its replicas.
+//! Holds the entries that a congested disk has no credit for, and lets its replicas take turns.
 //!
 //! To the protocol, a queued entry is a delayed message, and a dropped one is lost.
 
@@ -12,8 +12,6 @@ use crate::{
 
 /// Beyond this, an entry is dropped, and its controller sends it again if the quorum needs it.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A larger entry counts as this much service, so that the writes behind it do not wait for long.
-const MAX_LEAD_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Hash)]
 struct QueuedEntry {
@@ -34,21 +32,21 @@ impl QueuedEntry {
 pub(super) struct EntryQueue {
     entries: BTreeMap<(ReplicaId, LogIndex), QueuedEntry>,
     queued_bytes: usize,
-    /// How far the service of each replica is ahead of the least served one.
-    lead_bytes: BTreeMap<ReplicaId, usize>,
+    /// The replica that had the last turn.
+    last_replica: Option<ReplicaId>,
 }
 
 impl EntryQueue {
     /// Returns since when each replica's first entry has waited.
     pub fn list_start_times(&self) -> impl Iterator<Item = Duration> {
-        self.list_first_entries().map(|queued| queued.queued_at)
+        let first = self.entries.values().next();
+        successors(first, |queued| self.find_first_after(queued.address.replica))
+            .map(|queued| queued.queued_at)
     }
 
-    fn list_first_entries(&self) -> impl Iterator<Item = &QueuedEntry> {
-        successors(self.entries.values().next(), |queued| {
-            let mut later = self.entries.range((queued.address.replica, LogIndex::MAX)..);
-            later.next().map(|(_, queued)| queued)
-        })
+    /// Returns the first entry of the next higher replica.
+    fn find_first_after(&self, replica: ReplicaId) -> Option<&QueuedEntry> {
+        self.entries.range((replica, LogIndex::MAX)..).next().map(|(_, queued)| queued)
     }
 
     pub fn contains(&self, replica: ReplicaId, index: LogIndex) -> bool {
@@ -72,17 +70,11 @@ impl EntryQueue {
         }
     }
 
-    /// Returns the first entry of the replica that has had the least service.
+    /// Returns the first entry of the replica whose turn it is.
     fn pop(&mut self) -> Option<QueuedEntry> {
-        let get_lead = |queued: &QueuedEntry| self.lead_bytes.get(&queued.address.replica).copied();
-        let queued = self.list_first_entries().min_by_key(|queued| get_lead(queued))?.clone();
-        if let Some(min_lead_bytes) = get_lead(&queued) {
-            self.lead_bytes.retain(|_, lead_bytes| {
-                *lead_bytes = lead_bytes.saturating_sub(min_lead_bytes);
-                *lead_bytes > 0
-            });
-        }
-        self.lead_bytes.insert(queued.address.replica, queued.get_bytes().min(MAX_LEAD_BYTES));
+        let next = self.last_replica.and_then(|replica| self.find_first_after(replica));
+        let queued = next.or(self.entries.values().next())?.clone();
+        self.last_replica = Some(queued.address.replica);
         self.drop_entries(queued.address.replica, queued.entry.index);
         Some(queued)
     }

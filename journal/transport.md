@@ -52,6 +52,9 @@ different connections, and TCP acknowledged each with a segment of its own, for 
 second. Now the side with the lower id waits for the answer to its own hello, or for a message on the other
 connection, whichever comes first ([figures](data-path.md#second-round)).
 
+If that dial then failed, the lower id reported the link as down, dropped its queue and dialed again, although the other
+connection was established. A dial back carries no message, so nothing else made it use that connection. Now it falls back on it.
+
 ## Handshake storms
 
 A small limit on concurrent handshakes lets a few paused peers block all dials for the length of the
@@ -84,3 +87,23 @@ makes the peer dial. The audit found stalls of 4.6 to 8.8 s, in steps of the dia
 that message need not have an answer. Now the peer dials whenever a message arrives on another channel than its
 own. It does not close the connection that it may still have, which could be a new one. That left stalls of 7 s;
 [stalls.md](stalls.md) continues.
+
+## Peers that go silent
+
+One `qvol volume move` waited 150 s after its host had lost power. The request had been acknowledged, so the client had
+nothing to send and got no reset, and its only timeout had to outlast the server's longest operation. The other sockets:
+
+| Wait | Before | Now |
+|---|---|---|
+| An admin change | 150 s | Keepalive, and a TLS handshake every 2 s: at most 12 s |
+| An admin query; peer links; etcd | Already bounded by their own timeouts | The same |
+| The admin server, within a body | For ever, with one of its 128 connections | 30 s, unless the client's kernel still answers |
+| `bench` and `check` with `--reconnect fast` | Failed at `--timeout` without reconnecting | Reconnect after 10 s |
+| The NBD server, with an unacknowledged reply | Keepalive does not run then, so the dead client stayed the writer (still after 90 s) | 30 s |
+
+The admin client needs both checks. A paused node's kernel answers keepalive, and a restarted node answers the handshake.
+HTTP/2's ping would do both, but the server would need a second protocol. A shorter timeout would fail slow creates.
+A change is not repeated, because its outcome is unknown. `--reconnect qemu` has no keepalive, like QEMU's default.
+
+The price on the NBD server: Linux applies the user timeout to a closed window too, so a TCP client that is stopped for 30 s
+with more replies waiting than its socket holds is disconnected.

@@ -276,7 +276,7 @@ pub enum FrontendMessage {
         write: Write,
     },
     /// Asks about a request that has had no answer. A repetition would add its data to the queue in
-    /// which the request or its reply may be waiting. See `journal/read-path.md`.
+    /// which the request or its reply may be waiting. See `journal/overload.md`.
     Check {
         number: u64,
     },

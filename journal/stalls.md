@@ -111,7 +111,8 @@ The simulator's model has one sync in flight. The gain on a real disk was not me
 ## A slow disk in the only majority
 
 One member is paused, and a second has a disk of 100 operations a second under a load of 3,000 writes. Writers waited
-for over 10 s. [The audit's finding 20](audit.md) has the traces and each build's waits. **No variant holds 10 s.**
+for over 10 s. [The audit's finding 20](audit.md) has the traces and each build's waits. Five variants were tried on real
+machines alone, at four minutes for six noisy samples each, and none held 10 s:
 
 | Variant | Result |
 |---|---|
@@ -119,15 +120,43 @@ for over 10 s. [The audit's finding 20](audit.md) has the traces and each build'
 | The sweep's depth follows its latency | WAL writes fell from 1.1 s to 0.18 s, but then the WAL filled |
 | And the disk refuses data without headroom | The WAL keeps room. Refused entries end the lease, so takeovers repeat |
 | And a reserve for entries that are sent again, which only a quorum's need causes | Still up to 15 s |
-| And a refusal defers votes as a slow sync does | Still up to 15 s. Kept, because the disk and its WAL stay responsive |
+| And a refusal defers votes as a slow sync does | Still up to 15 s |
 
-The remaining wait was not traced. From the code, there are three suspects. Every new entry is refused once, and the
-controller sends it again only after 1 s, which is also the lease. Recovered entries are never refused, so a takeover
-can use up the reserve. And the volumes share the sweep's 80 blocks a second in no order.
+So the simulator's disk got a queue with a limit on operations, in which a sync takes nine. `scenarios/slow_disk.rs` pauses
+the third host for 70 s, longer than a sweep takes. It showed the fault at once, and a variant now cost a minute. The table has the
+longest wait, over up to eight seeds. *Mixed* is seven volumes at depth 16 that need the disk. *Serial* is a writer at depth 1
+beside two at depth 256. Each row adds to the one above.
 
-The next design should let the controller mark the entries that its quorum needs, and queue those in the replica
-instead of refusing them. The simulator cannot show the fault, because its disk has latency but no limit on operations.
-That model comes first: each variant here cost four minutes on real machines, for six noisy samples.
+| Variant | Mixed, s | Serial, s | Why it was not enough |
+|---|---|---|---|
+| The last one above | 12 to 27 | 68 to 70 | 7 to 34 takeovers a minute |
+| Entries wait in a queue, and the sweep's progress earns credit for them | 4.7 to 12.4 | 2.5 to 52 | 8,000 blocks were accepted in the second before a sweep showed that the disk was slow |
+| A batch that waits 50 ms for the WAL shows congestion too | 5.0 to 10.4 | 2.1 to 2.4 | Eight final syncs at once made a WAL write take 2 s |
+| One final sync at a time | 7.4 to 9.8 | 1.9 to 2.4 | The syncs took 9 s, and earned a quarter of the usual credit |
+| The syncs share all the space that is left | 6.2 to 8.2 | 1.9 to 2.4 | With 40 replicas, too little was left: 16 s |
+| Two syncs at a time, and space kept for each replica's | 5.8 to 11.3 | | Each large entry is a durable write of its own; takeovers returned |
+| At most one batch is unsynced | 6.6 to 8.8 | | WAL writes took 45% of the operations |
+| Credit comes in steps of 32 changes (**kept**) | 4.9 to 7.8 | 2.1 | |
+| Turns by bytes, a large entry counting as 16 blocks or 64 (`e4ee24d`, reverted) | 6.3 to 11.3; 11.7 to 17.4 | 2.1 | The writes behind one large entry pay for it |
+
+The serial writer's 2 s are its controller's failover. With the default WAL, mixed waits 4.4 s.
+
+The plan had been for the controller to mark the entries that its quorum needs. That proved needless: a disk with a queue reports
+itself stalled, so controllers that can do without it skip it, and their next lease drops their entries from the queue.
+All three suspects of the earlier variants were in refusing and resending. The larger cause, the flood before detection, was not among them.
+
+Each part was also removed alone. Without the drop on a lease, mixed waits 26 s. Without the WAL's signal, serial waits 32 s.
+With one queue for all volumes, serial waits 12 s. Without the lease's extension while an entry is queued, ten volumes of large
+writes had 17 takeovers, or 1 once the unsynced data was bounded. Each of these fails a scenario.
+
+On a healthy disk, three alternating rounds of 4 s gave 1.04 times the old rate for zipf and uniform writes. 1 MiB writes gave 0.89 in those
+rounds, and 1.05 in five more; single runs range from 363 to 549 MiB/s on both builds.
+
+**The limit is now the disk's rate.** It takes about 100 blocks a second for all its volumes, so a request waits for the requests ahead of
+it: the two queues of 256 take 19 s, and at 33 operations a second mixed takes 16 s. A large write that bypasses the WAL pays credit
+for all its blocks, although it costs the disk about nine operations. Charging less would need a second bound, on memory.
+A restart repeats the running sweep, whose free space is partly spent, so the rate is lower until that sweep ends. A sweep that
+resumes would need its progress in the checkpoint.
 
 ## The rebuild of a lost host
 

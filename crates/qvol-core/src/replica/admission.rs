@@ -142,7 +142,7 @@ impl<S: Storage> ReplicaSet<S> {
         let resyncs = || self.replicas.values().filter_map(|replica| replica.resync.as_ref());
         let running_count = resyncs().filter(|resync| resync.is_running(now)).count();
         context.needs_fast_tick |= resyncs().next().is_some();
-        if self.disk.is_stalled(context) {
+        if self.disk.is_stalled(context) || !self.disk.storage.has_credit() {
             return None;
         }
         let mut targets: Vec<_> = self

@@ -86,7 +86,7 @@ move_replicas() {
     done
 }
 
-# Short runs, because a connection to a host that lost power can stay silent for ever.
+# Short runs, because one that has timed out in a long fault would end the load.
 run_background_load() {
     while sleep 0.1; do
         qvol bench "$@" --rate 3000 --reconnect fast --duration 10s --timeout 5s --no-read-back || true

@@ -12,7 +12,7 @@ qvol's. Polling removes them, and spends the CPU that the user wants for renderi
 |---|---|
 | Poll while recent sleeps were short, as the kernel's `haltpoll` does | Not built. A host at its peak sleeps for about 80 µs between independent writes, and would poll all the time for guests that do not wait |
 | The controller flags its entries | Not built. A replica sees the same pattern without a new field |
-| **A replica gets 32 entries in a row, each alone and within 1 ms of the last** | Kept |
+| **A replica gets 32 entries in a row, each alone and within 1 ms of the last** | Kept, and [widened later](stall-tails.md#slow-runs-at-depth-1) |
 | Yield while polling, and stop if that took long | Not built. Finding out costs a time slice, during which every volume of the node waits |
 | **Poll only while at most half of the cores have a runnable thread** | Kept |
 

@@ -39,5 +39,5 @@ to 4.68x is mostly Ceph's. The ratio to `baseline` shows qvol's share: from 1.14
 
 Depth 1 read 704 µs, against 500 before. Two comparisons with `89f4d0d` showed no clear regression. In six alternating
 runs of 2 s, the new build took 519 to 1,870 µs and the old 508 to 1,262 (medians 1,037 and 542). In eight more, with the
-order reversed, they took 446 to 671 and 450 to 1,885 (488 and 495). So both have slow runs, of unknown cause, and
+order reversed, they took 446 to 671 and 450 to 1,885 (488 and 495). So both have slow runs ([traced later](stall-tails.md#slow-runs-at-depth-1)), and
 their fast runs are at the [roofline](data-path.md) of about 450 µs.

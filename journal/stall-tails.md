@@ -25,7 +25,7 @@ The columns show how a slow disk adds up. A commit waits for the running WAL wri
 requests were writes to the hottest blocks, which also wait for the previous write to that block.
 
 The wrong guesses were all about the fault itself: the deferred third copy, skipping and resuming the member, the start of its
-resync, and the killed process's exit. None is in an episode over 30 ms. The scheduler's probe was late once, by 5 ms.
+resync, and the killed process's exit. None explains an episode over 30 ms. The scheduler's probe was late once, by 5 ms.
 A restart shows, at 17 to 23 ms, while the node reads its WAL from the shared disk in requests of 4 MiB. That stays,
 because a restart should be fast and a real host's peers have their own disks.
 
@@ -88,6 +88,42 @@ It now waits only for the removal of the old ballast.
 
 The loop runs in a worker thread, below the engine. The engine's paced punches know the load, but not which ranges of an
 orphaned file hold data. Not measured: XFS, and a mount without `discard`.
+
+## Slow runs at depth 1
+
+Some runs took about 700 µs a write, and others 450. The traced build counted each node's work in windows of 250 ms.
+
+| Mean of the windows | Windows | A write, µs | Peer's WAL write, µs | Controller's loop, µs a write | Waits that poll |
+|---|---|---|---|---|---|
+| 32 cores, no sweep, under 500 µs | 121 | 425 | 274 | 107 | 99% |
+| 32 cores, a sweep, over 700 µs | 13 | 893 | 461 | 302 | 15% |
+| 8 cores, no sweep, 450 to 500 µs | 12 | 476 | 307 | 112 | 98% |
+| 8 cores, no sweep, 850 to 1,200 µs | 30 | 979 | 463 | 233 | 8% |
+
+There are three causes.
+
+1. **A sweep.** At this rate one starts about every 6 s, so a run of 3 s has one or none. On the 32-core VM, runs took 391 to 453 µs without and
+   412 to 555 µs with one. The comparison's row follows the uniform writes, and starts during their sweeps. Not changed.
+2. **The machine.** With polling forced on, one build on the 8-core VM drifted from 326 to 767 µs within three minutes, and later reached 1,721.
+   A plain durable write stayed at 143 to 235 µs for 20 s right after such runs, and the loops' time in the run queue was 1 or 2 µs. So the wake-ups
+   of idle virtual cores are the suspect, which was not proven.
+3. **Polling turned itself off.** It needed 32 writes in a row under 1 ms, and each slower one halved the count. Without polling the slow
+   machine took about 1 ms, so it never started again. Page faults, hedges and the check for idle cores were wrong guesses: they did not
+   differ between the windows.
+
+Runs of 1.5 s on 8 cores, alternating, 20 of each in each series. Median and range in µs:
+
+| Rule | First series | Second series |
+|---|---|---|
+| Old | 1,022 (599 to 1,817) | 1,240 (938 to 1,756) |
+| A write of 1 to 3 ms subtracts 1 from the count | 689 (499 to 2,976) | |
+| **64 in a row under 3 ms, and one under 1 ms in the last 100 ms** | | 994 (637 to 1,725) |
+| Always poll, as a bound | 592 (463 to 1,096) | 846 (589 to 1,721) |
+
+The first new rule still failed once most writes were over 1 ms. The second was faster than the old one in 17 of 20 pairs. Only its build
+lacked the counters. On 32 cores, six untraced pairs gave 449 µs (412 to 589) against 492 (433 to 735) for `6a501ce`.
+
+The cost: a guest that paces single writes 1 to 3 ms apart, with jitter, now also has an idle core poll. Poisson writes still do not.
 
 ## Not built
 

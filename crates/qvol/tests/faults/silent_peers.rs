@@ -1,7 +1,6 @@
 //! Clients and servers whose peer goes silent, and sends no reset. These tests need root.
 
 use std::{
-    fs,
     process::Command,
     time::{Duration, Instant},
 };
@@ -46,13 +45,11 @@ fn check_move_fails(silence_node: impl FnOnce(&Network, &TestCluster, &NodeInfo)
         return;
     }
     let (network, cluster) = start_cluster();
-    cluster.run_dev(&["node", "kill", "node2", "node3"]);
+    cluster.control_nodes("kill", &["node2", "node3"]);
     let node = cluster.get_node("node1");
     let arguments = ["volume", "move", "disk", "--from", "node2", "--no-wait"];
     let mut command = cluster.spawn("move", &mut cluster.build_command(&arguments));
-    wait_until("node1 has the request", || {
-        fs::read_to_string(&node.log_file).unwrap().contains("admin request")
-    });
+    wait_until("node1 has the request", || node.read_log().contains("admin request"));
     silence_node(&network, &cluster, &node);
     let start = Instant::now();
     assert!(!command.wait_for_exit().success());
@@ -67,7 +64,7 @@ fn a_command_fails_soon_after_its_node_loses_power() {
 
 #[test]
 fn a_command_fails_soon_after_its_node_is_paused() {
-    check_move_fails(|_, cluster, _| drop(cluster.run_dev(&["node", "pause", "node1"])));
+    check_move_fails(|_, cluster, _| cluster.control_nodes("pause", &["node1"]));
 }
 
 #[test]

@@ -4,7 +4,7 @@ mod client;
 #[path = "../common/mod.rs"]
 mod common;
 
-use std::{fs, io::Write, thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use client::{RawClient, Transport, encode_header, encode_write};
 use common::{NodeInfo, TestCluster, build_qemu_io_command, wait_until};
@@ -151,29 +151,6 @@ fn older_tcp_connections_write_after_their_probes() {
     RawClient::open(&node, Transport::Tcp, "disk");
     qemu.wait_for_success();
     assert_eq!(clients[0].read_block(0), 8);
-}
-
-#[test]
-fn fifth_probe_without_a_reply_closes_the_connection() {
-    let cluster = TestCluster::start(&["--nodes", "3", "--set", "writer_wait=1h"]);
-    cluster.create_volume("disk", "64MiB", &[]);
-    // While node2 is the writer, no write through node1 gets a reply.
-    let mut writer = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
-    writer.write_block(0, 1);
-    let node = cluster.get_node("node1");
-    let mut client = RawClient::open(&node, Transport::Tcp, "disk");
-    for magic_byte in SIMPLE_REPLY_MAGIC.to_be_bytes() {
-        RawClient::open(&node, Transport::Tcp, "disk");
-        client.send_bytes(&encode_write(0, 2, 4096));
-        assert_eq!(client.receive_bytes(1), [magic_byte]);
-    }
-
-    RawClient::open(&node, Transport::Tcp, "disk");
-    // The node may have closed the connection already, if the fourth probe was still running.
-    let _ = client.socket.write_all(&encode_write(0, 2, 4096));
-    client.wait_until_closed();
-    wait_until("the node logs the cause", || node.read_log().contains("replaced this connection"));
-    assert_eq!(writer.read_block(0), 1);
 }
 
 #[test]

@@ -99,6 +99,13 @@ and resyncs until it is complete, while the others can answer. That costs a take
 third member is down. It is no proof: if the holder is unreachable at that moment too, the write is
 lost, and `docs/guarantees.md` says so.
 
+Seed 9009728, one of 100,000, showed that "remote replicas are caught" was wrong. A member's last batch rotted in a power loss,
+and the controller lost power 5 ms later, before it had saved that member's position. The member and the deferred third
+replica formed a quorum 33 µs before the holder's promise. Saving the position before the client's reply would cost a second
+sync for each write. So the rule now covers every replica that has restarted and has not been complete since. The 100 ms
+start with the quorum and not with the takeover, because promises are slow after a power loss, and they end as soon as
+all voters have promised. A scenario fails without either the takeover's half or the merge's. It is still no proof.
+
 ## Breaking each rule
 
 | Edit | Scenarios that fail |

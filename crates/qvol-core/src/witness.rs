@@ -49,10 +49,6 @@ impl DiskHistory {
         self.boots.last().map_or(0, |boot| boot.number)
     }
 
-    pub(crate) fn get_incarnation(&self) -> Option<Incarnation> {
-        self.boots.last().map(|boot| boot.incarnation)
-    }
-
     /// Adds a boot whose number is at least `min_number`, and above every earlier one.
     pub(crate) fn record_boot(
         &mut self,

@@ -61,13 +61,13 @@ impl Controller {
                 complete_copies,
             });
         }
-        let (mut sources, unwitnessed) = (Vec::new(), self.find_unwitnessed_member(context));
+        let mut sources = Vec::new();
         for voter in others().filter(|other| self.config.has_voter(other.member.replica)) {
             sources.push(voter.member);
-            if self.has_quorum(|other| {
-                (other.member == target.member || sources.contains(&other.member))
-                    && Some(other.member) != unwitnessed
-            }) {
+            let is_source = |member| member == target.member || sources.contains(&member);
+            if self.has_quorum(|other| is_source(other.member))
+                && self.may_merge(context, is_source)
+            {
                 return Some(ResyncOrder { sources, is_quorum: true, complete_copies });
             }
         }

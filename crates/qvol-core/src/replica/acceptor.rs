@@ -37,6 +37,8 @@ pub(super) struct Replica {
     pub is_promise_pending: bool,
     /// This process created the replica, so no rollback of the disk has affected it.
     pub is_new: bool,
+    /// See [`ReplicaReport::is_unverified`].
+    pub is_unverified: bool,
     pub durable_complete_index: LogIndex,
     pub resync: Option<Resync>,
     pub repair: RepairState,
@@ -56,6 +58,7 @@ impl Replica {
             election_delay: Duration::ZERO,
             is_promise_pending: false,
             is_new: false,
+            is_unverified: false,
             durable_complete_index: 0,
             resync: None,
             repair: RepairState::default(),
@@ -255,6 +258,7 @@ impl Replica {
             tail: disk.storage.get_tail(self.id),
             disk_history: disk.record.history.get_suffix(self.record.boot_number),
             witnessed,
+            is_unverified: self.is_unverified,
         };
         let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));
         // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
@@ -381,6 +385,9 @@ impl Replica {
         // The controller no longer waits for these.
         disk.entry_queue.drop_entries(self.id, lease.commit_index);
         disk.storage.commit_entries(self.id, lease.commit_index);
+        if lease.has_progress && disk.get_indexes(self.id).1 >= lease.commit_index {
+            self.is_unverified = false;
+        }
         self.follow_resync_order(context, disk, lease);
         let report = self.build_report(context, disk);
         if self.record.config.as_ref().is_some_and(|config| config.is_joint())
@@ -405,6 +412,7 @@ impl Replica {
             is_full: disk.storage.get_space().is_full,
             is_stalled: disk.is_stalled(context),
             has_corrupt_blocks: self.has_corrupt_blocks(disk),
+            is_unverified: self.is_unverified,
         }
     }
 

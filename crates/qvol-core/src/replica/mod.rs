@@ -96,8 +96,9 @@ impl<S: Storage> ReplicaSet<S> {
 
         let mut replicas = BTreeMap::new();
         for (id, record) in records.into_iter().filter_map(|(id, record)| Some((id, record?))) {
-            // A live controller gets one lease interval to claim the replica.
             let mut replica = Replica::new(id, record, context.now);
+            replica.is_unverified = true;
+            // A live controller gets one lease interval to claim the replica.
             if replica.record.promised.node != context.id {
                 replica.lease_expiry += LEASE_INTERVAL + SLOW_TICK;
             }

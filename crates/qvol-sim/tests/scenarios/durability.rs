@@ -379,6 +379,44 @@ fn a_write_survives_the_unwitnessed_loss_of_the_last_batch_on_the_controllers_di
 }
 
 #[test]
+fn a_write_survives_the_loss_of_a_members_last_batch_that_its_witness_did_not_save() {
+    // A's promise comes last, or else it reports the commit, and A's later replies are late.
+    for is_promise_late in [true, false] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(F);
+            cluster.run_for(from_millis(1100));
+            let snapshot = cluster.take_snapshot(B).unwrap();
+            cluster.intercept(Action::Drop, &[B], ANY, |message| {
+                matches!(message, Message::Heartbeat(heartbeat) if heartbeat.introduction.is_none())
+            });
+            let appends = cluster.intercept(Action::Drop, ANY, &[C], match_request!(Append { .. }));
+            let value = cluster.write(client, X);
+            if !is_promise_late {
+                cluster.write(client, Y);
+            }
+            cluster.cut_power(A);
+            cluster.restore_snapshot(snapshot);
+            cluster.remove_rules(&[appends]);
+            // Keeps A from becoming the controller, whose own replica would never be late.
+            cluster.intercept(Action::Drop, &[A], ANY, match_request!(PreVote { .. }));
+            let is_late = move |message: &Message| match is_promise_late {
+                true => match_reply!(Promise(_))(message),
+                false => match_reply!(Ack { .. } | Report(_) | QueryResult { .. })(message),
+            };
+            let late = cluster.intercept(Action::Hold, &[A], &[B, C], is_late);
+            cluster.start_node(A);
+            cluster.start_node(B);
+            let read = cluster.start_read(client, X);
+            cluster.wait_for_match(late);
+            cluster.run_for(from_millis(90));
+            cluster.remove_rules(&[late]);
+            assert_eq!(cluster.finish_read(read), value);
+            assert_eq!(cluster.get_counters(B).replicas_lost, 0, "the loss is undetected");
+        });
+    }
+}
+
+#[test]
 fn writes_fail_only_while_a_majority_is_full() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);

@@ -19,6 +19,7 @@ GROWTH_LIMITS = {
 # The pool of disk workers follows the load, so only its idle size shows a leak.
 IDLE_LIMITS = {"memory_kib": 48 * 1024, "worker_count": 8}
 MIN_SAMPLE_COUNT = 8
+MAX_SAMPLE_AGE_SECONDS = 60
 
 
 def group_by_name(samples: list[Sample]) -> dict[str, list[Sample]]:
@@ -59,6 +60,14 @@ def list_growth_violations(samples: list[Sample], names: list[str]) -> list[str]
             if last - second > limit:
                 violations.append(f"{key} of {name} rose from {second} to {last}")
     return violations
+
+
+def list_sampling_violations(samples: list[Sample], end_time: float) -> list[str]:
+    """If sampling stopped early, the quarters would cover only the start of the run."""
+    age = end_time - max((sample["time"] for sample in samples), default=0)
+    if age > MAX_SAMPLE_AGE_SECONDS:
+        return [f"the last sample was taken {age:.0f} s before the end of the load"]
+    return []
 
 
 def list_idle_violations(samples: list[Sample], replica_count: int) -> list[str]:

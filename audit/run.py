@@ -13,7 +13,13 @@ from pathlib import Path
 
 from checker import check_record
 from cluster import FRONTENDS, GROUP_IDS, NODES, Cluster
-from leaks import Sample, format_samples, list_growth_violations, list_idle_violations
+from leaks import (
+    Sample,
+    format_samples,
+    list_growth_violations,
+    list_idle_violations,
+    list_sampling_violations,
+)
 from nemesis import Nemesis
 from network import Network, can_create_namespace
 from recorder import Recorder
@@ -102,13 +108,14 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
 
 
 def list_leaks(nemesis: Nemesis, samples: list[Sample]) -> list[str]:
-    cluster = nemesis.cluster
+    cluster, end_time = nemesis.cluster, time.time()
     cluster.stop_background_load()
     time.sleep(IDLE_SECONDS)
     idle_samples = measure_processes(nemesis)
     print("idle:", *idle_samples, sep="\n")
     names = [f for f in FRONTENDS if f not in SOAK_KILLABLE_NODES]
     return [
+        *list_sampling_violations(samples, end_time),
         *list_growth_violations(samples, names),
         *list_idle_violations(idle_samples, 3 * len(cluster.volumes)),
     ]

@@ -10,6 +10,7 @@ from leaks import (
     IDLE_LIMITS,
     list_growth_violations,
     list_idle_violations,
+    list_sampling_violations,
 )
 
 
@@ -32,6 +33,11 @@ class LeakTest(unittest.TestCase):
     def test_a_restart_or_too_few_samples_fail(self):
         self.assertEqual(len(check_series("pid", [1] * 6 + [2] * 6)), 1)
         self.assertEqual(len(check_series("pid", [])), 1)
+
+    def test_sampling_that_stopped_early_fails(self):
+        samples = [{"time": 1000}, {"time": 1010}]
+        self.assertEqual(list_sampling_violations(samples, 1020), [])
+        self.assertEqual(len(list_sampling_violations(samples, 1100)), 1)
 
     def test_idle_resources_and_leftover_replicas_fail(self):
         sample = {"name": "node", "replica_count": 3} | IDLE_LIMITS

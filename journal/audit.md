@@ -162,8 +162,8 @@ None loses data or returns wrong data.
 17. **Product: a slow crossed dial closed healthy idle connections,** in the first version of the firewall fix.
 18. **Docs: a TCP connection is closed at its fifth probe in a row.** A later connection may already have resent
     the held writes, so releasing them after an earlier probe would be wrong. `docs/nbd.md` now says so.
-19. **Left: after crossed hellos, the lower id ignores the accepted connection if its own dial then fails.**
-    It redials, or uses that connection once a message arrives on it. Found by reading, and not reproduced.
+19. **Product, fixed in `a0fe780`: after crossed hellos, the lower id ignores the accepted connection if its own dial then fails.**
+    It redials, or uses that connection once a message arrives on it. Found by reading; see [transport.md](transport.md).
 
 Runs before the last fixes, with a debug build of `47d6537`:
 
@@ -191,7 +191,7 @@ The new paths ran. In 30 s of seeds 411 to 414, a probe counted 439, 17,461, 1,3
 2,660 to 13,573 calls of `io_submit`. The nodes of seed 414 had hedged 206 reads after 5 minutes. No run counted the
 dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 KiB.
 
-20. **Product, open: writes wait for over 10 s when a slow disk is in the only majority.** The fault is the fixed sequence's,
+20. **Product, narrowed in the fourth round: writes wait for over 10 s when a slow disk is in the only majority.** The fault is the fixed sequence's,
     from 36 to 56. It was repeated six times on each build; the table has the longest wait of a writer on `qvol attach`.
     Moves change which volumes have both hosts, and an episode of 1 s or less probably had none. So the second round's
     passes were chance, and one pass of the fixed sequence proves little.
@@ -213,7 +213,8 @@ dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 K
     the replica voted at once because its syncs were no longer slow.
 21. **Product: hedged reads add to an overload.** On `89f4d0d`, reads of 512 KiB made the hosts send 1.3 bytes for each byte
     read at depth 1, and 1.9 at depth 32. The final read-back, with no fault in force, caused failovers and the waits
-    in the table. `039a7c5` lets the hedge follow the latency; its two runs, of 10.9 and 2.6 s, do not show whether that suffices.
+    in the table. `039a7c5` lets the hedge follow the latency; its two runs, of 10.9 and 2.6 s, did not show whether that sufficed.
+    It did not: the larger cause was [repeated requests](overload.md). The read-back now waits 3 s at most.
 22. **Product, fixed by removing AIO in `6a501ce`: AIO writes can outlive the directory's lock.** A killed process waits for them only if it holds the last
     reference to its address space. A C program with the same calls and 2.1 s of queued writes kept its lock that long in 8
     of 8 kills. While another process read its `/proc/PID/smaps` or its memory in a loop, the lock was free at once in 16 of 16.
@@ -227,7 +228,7 @@ dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 K
 
 Node1 of seed 402 rose in every quarter (53, 63, 72 and 77 MiB), within the limit, and fell to 32 MiB when idle.
 A second reading of this round's changes to `retention.rs`, `backpressure.rs`, `stalls.rs`, `crash.rs` and `damage.rs` found each as
-strict as before, or stricter. No test checks that the fifth probe in a row closes a TCP connection, or the claim of finding 22.
+strict as before, or stricter. No test checked that the fifth probe in a row closes a TCP connection (`faults/reconnection.rs` does now), or the claim of finding 22.
 
 ## Runs after the third round's last fixes
 
@@ -246,7 +247,7 @@ Release builds, by another auditor who wrote none of the code. None returned wro
 The episodes ran with the store up and marked no outage, so the checker also reported the two direct clients of the paused
 host. Those are not counted. In the fixed sequence, the same fault cost the writers on `qvol attach` only 1.4 s, so probably
 none of their volumes had both hosts. Its moves stopped after 49, not about 110: one `qvol volume move` got no answer for
-150 s, from about the time that its host lost power.
+150 s, from about the time that its host lost power ([fixed since](transport.md)).
 
 A second reading of `ce5b599` and `e8e4b3b` found no safety problem. A refusal comes before any change and is never
 acknowledged, and it defers a vote by at most 2 s past the lease. It found three ways to starve, none of them traced:
@@ -281,6 +282,71 @@ and only their third replica moves. One episode on `6a501ce` failed with 10.9 s.
 
 **`recreate_volume` is new.** Its first version also cut the stale node off from its peers, and timed out: the command line
 still reached that node, which rightly refused the delete. It now pauses or kills the node.
+
+A second reader accepted all three, and noted that a soak passed if its sampling stopped early. That now fails. The check came after
+the soaks below, whose samples on `14ad76f` do span 30 minutes; a soak of 5 min (seed 803) passed with it, and nobody else has read it.
+Two notes remain: the blocks of a wholly discarded table page count as live, and `recreate_volume` hangs if its volume blocks.
+
+### Findings
+
+24. **Product, fixed in `14ad76f`: an acknowledged write was lost without an alert** (simulator seed 9009728 on `03a9b86`; the other
+    149,999 seeds passed). The write was on the controller's replica and one member, with the third copy deferred. 19 ms after the reply,
+    that member lost power and its last WAL batch rotted. 5 ms later the controller lost power, before it had saved the member's
+    position, and then the third host. The candidate cut the log with the two promises that lacked the write; the third came 33 µs later.
+    [known-limits.md](known-limits.md) has the fix. On `14ad76f` the seed's trace is the same up to those promises, and it passes.
+    The write is still lost if its holder is down or late, which `docs/guarantees.md` now states for every replica.
+25. **Product, a stated limit: restarting the slow host during finding 20's fault.** On `06d4e0e` writes resumed 3 s after the restart,
+    but at 1.3 a second for each volume instead of 12, and single requests waited up to 26.5 s. Probably the sweep starts again while the
+    WAL's free space is already spent. On `03a9b86` the longest wait was 10.3 s, from the kill. It was not run on `14ad76f`.
+26. **Product, a stated limit: the wait for a slow disk grows with its backlog.** `run_episode` of `scenarios/slow_disk.rs`, seed 1,
+    with other loads; the small writers are at depth 16. Turns by bytes were tried, and [were worse](stalls.md) for mixed loads.
+
+    | Longest wait, s | `06d4e0e` | `a577373` |
+    |---|---|---|
+    | A small writer beside 1, 3 and 6 writers of 256 to 512 KiB at depth 8 | 3.4, 7.2, 15.5 | 3.3, 5.7, 16.5 |
+    | 15 and 45 small writers | 13.2, 33.5 | 10.1, 41.7 |
+
+Reading `06d4e0e` and `14ad76f` found no safety problem. A queued entry passes every check when it runs, and a new promise drops the
+queue. A replica stays unverified until a lease reports progress, which needs the recovered entries on a quorum.
+
+### Second reading
+
+| Change | Verdict |
+|---|---|
+| Splits, renames and shared helpers in the simulator and the process tests | As strict or stricter. The assertions that `node_process.rs` dropped remain in `nbd_clients.rs` |
+| The flooded disk's test asks `has_credit` before it appends; the reserve's test left with the reserve | As strict: the same assertions, and the caller does the same |
+| New: `slow_disk.rs`, `silent_peers.rs`, the member's last batch | Sound. The large writers of `slow_disk.rs` are at depth 1, hence finding 26 |
+| New: `overload.rs`, whose limit went from 1.2 to 1.3 after a measurement of 1.19 | Accepted: it had not failed, and the builds without a fix give 1.73 or more |
+| Busy polling: Poisson writes count as alone only after a commit of 150 µs | Looser, with the behaviour. Not a fault test |
+
+### Runs
+
+Release builds. Each ran once. No run on real processes lost a write or returned wrong data. "Episodes" are those of finding 20,
+with each one's longest wait of any writer. Only the two clients of the paused host are excused, and only while it is paused.
+
+| Build | Run | Result | Longest wait, s |
+|---|---|---|---|
+| `06d4e0e` | Three episodes with the default WAL: a pause of 70 s, the cap 30 s before the pause, and 5 s after | Passed | 3.9, 3.3, 3.6 |
+| | The fixed sequence, and then finding 25's fault | **Failed** in that fault | 26.5 |
+| `8c89b9f` | Four episodes | Passed | 3.4, 4.0, 2.2, 2.8 |
+| `03a9b86` | 100,000 simulator seeds from 9,000,000 | **Failed**: finding 24 | 7.00 |
+| | 50,000 seeds on the engine, from 9,100,000 | Passed | 6.69 |
+| | Soaks of 30 min, seeds 701 and 702 (`--background-rate 3000`) | Passed | 4.1 |
+| | 10 min each: seeds 711 (defaults), 712 (`--background-rate 10000`), 713 (72 MiB, caches of 1 MiB) | Passed | 4.1 |
+| | The fixed sequence | Passed | 5.8 |
+| | Six episodes, store up | Passed | 3.9, 3.5, 2.8, 2.5, 2.4, 3.6 |
+| | Six episodes, store down | Passed | 2.7, 3.4, 2.7, 2.4, 3.9, 3.4 |
+| | Finding 25's fault | **Failed** | 10.3 |
+| `14ad76f` | 100,000 simulator seeds each from 9,000,000, 9,200,000 and 9,300,000 | Passed | 7.09, 6.98, 7.49 |
+| | Soaks of 30 min, seeds 801 and 802 (`--background-rate 3000`) | Passed | 4.0 |
+| | 10 min each: seeds 811 to 813, as 711 to 713; seed 814, only `lose_majority` | Passed | 4.1; 1.4 |
+| | The fixed sequence | Passed | 5.8 |
+| | Six episodes, store up | Passed | 2.7, 2.7, 2.5, 3.4, 2.0, 2.5 |
+| | Six episodes, store down | Passed | 3.6, 3.3, 3.4, 2.6, 3.4, 2.8 |
+| | 8 power losses of all hosts, 15 s apart; after 4 of them, host 3 stayed off | Passed | 2.5 |
+
+The controllers of `qvol attach`'s volumes stay on the slow host after the first episode of a run. So a measured writer lost its
+controller to the pause in only two of each build's twelve episodes.
 
 ## Final runs of the second round
 

@@ -41,3 +41,11 @@ Depth 1 read 704 µs, against 500 before. Two comparisons with `89f4d0d` showed 
 runs of 2 s, the new build took 519 to 1,870 µs and the old 508 to 1,262 (medians 1,037 and 542). In eight more, with the
 order reversed, they took 446 to 671 and 450 to 1,885 (488 and 495). So both have slow runs ([traced later](stall-tails.md#slow-runs-at-depth-1)), and
 their fast runs are at the [roofline](data-path.md) of about 450 µs.
+
+## The comparison of the first release
+
+`14ad76f`, three whole rounds with one build and nothing beside them. Zipf writes came to 6.54x, but only because Ceph fell
+from 9.6k in the first round to 7.1k in the other two; `baseline` was level, at 36.0k, and qvol 1.29 times that. Sequential
+writes met both their targets, with a range of 287 to 443 MiB/s that spans the earlier miss, so nothing is shown to have changed.
+CPU at 2,000 writes a second was 346 µs, against 301 in the last comparison, with `baseline` at 385 against 376. That was not traced.
+Depth 1 stayed at 666 µs, level with `baseline`, although a fresh cluster gives [about 450](stall-tails.md).

@@ -130,3 +130,5 @@ The cost: a guest that paces single writes 1 to 3 ms apart, with jitter, now als
 - Merging queued writes that overlap only in part would shorten the chains on hot blocks. It could save at most the step from 72 to 117 ms
   above, and only for a client that overlaps its own writes in flight.
 - A second WAL write beside a slow one would wait for the same device. The probe bounds the gain at 78 against 53 ms.
+
+The published run, of `14ad76f`, met the target narrowly: 99 ms for a replica that is cut off, 98 for a killed one, and 74 for the control.

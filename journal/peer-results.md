@@ -49,3 +49,8 @@ from 9.6k in the first round to 7.1k in the other two; `baseline` was level, at 
 writes met both their targets, with a range of 287 to 443 MiB/s that spans the earlier miss, so nothing is shown to have changed.
 CPU at 2,000 writes a second was 346 µs, against 301 in the last comparison, with `baseline` at 385 against 376. That was not traced.
 Depth 1 stayed at 666 µs, level with `baseline`, although a fresh cluster gives [about 450](stall-tails.md).
+
+The workloads came out up to 25% below those of `60b0112`, so `14ad76f` ran against `6a501ce` in three alternating rounds.
+Most of that is the machine: `6a501ce` was slower too, and the ranges of six `requests` rows overlap. Two rows were lower in every round, and both read:
+unaligned writes by 7% (24.3k against 26.0k), and 70% reads by 5% (96.8k against 102.3k). That was not traced; the read hedge changed
+between the two builds. CPU per write on XFS, 99 µs for `fd59f6e`, was 122 to 155 µs for `6a501ce` and 131 to 141 for `14ad76f`.

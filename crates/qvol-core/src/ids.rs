@@ -127,15 +127,3 @@ pub struct AttachmentId {
     pub incarnation: Incarnation,
     pub counter: u64,
 }
-
-/// Identifies an NBD client across its reconnections, so that a superseded VM stays fenced.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum ClientId {
-    /// A process on a Unix socket. `start_time` is field 22 of `/proc/PID/stat`.
-    Process { boot_id: String, pid: u32, start_time: u64 },
-    /// A TCP client: its source address, and the `ID` of an export name `NAME@ID`.
-    Remote { address: std::net::IpAddr, label: Option<String> },
-    /// A client on a Unix socket that names itself with `NAME@ID`. It outlives the connecting
-    /// process, which may be a proxy that serves only one connection.
-    Labeled { boot_id: String, label: String },
-}

@@ -155,7 +155,7 @@ impl Cluster {
         qvol_core::validate_name(name).map_err(ApiError::invalid)?;
         let mut catalog = self.get_catalog().await?;
         if !catalog.volumes.contains_key(name) {
-            match self.call(Call::FindVolume(name.to_owned()), LOOKUP_TIMEOUT).await {
+            match self.call(Call::FindVolume(name.into()), LOOKUP_TIMEOUT).await {
                 Ok(Reply::Location(location)) => {
                     Arc::make_mut(&mut catalog.volumes).insert(name.to_owned(), location);
                 }

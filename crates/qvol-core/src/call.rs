@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CatalogSnapshot, HostStatus, NameQuery, NodeId, ReplicaId, ResyncLimits, StoredName,
-    VolumeConfig, VolumeId, VolumeLocation, VolumeStatus,
+    VolumeConfig, VolumeId, VolumeLocation, VolumeSelector, VolumeStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -18,8 +18,9 @@ pub enum Call {
     /// Merges the hosts by version and replaces the volume locations. Returns [`Reply::Done`].
     SetCatalog(CatalogSnapshot),
     /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`], or
-    /// [`CallError::NotFound`] only if the name is known not to exist.
-    FindVolume(String),
+    /// [`CallError::NotFound`] only if the name is known not to exist. A selector with the id of a
+    /// deleted volume gets [`CallError::Deleted`].
+    FindVolume(VolumeSelector),
     /// Returns [`Reply::NameQueries`] once a lookup needs the store, whatever the timeout.
     TakeNameQueries,
     /// Each answer must come from a read that started after its query was taken. Returns

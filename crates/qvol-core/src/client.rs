@@ -76,4 +76,11 @@ pub enum OpenError {
     Undetermined,
     #[error("two volumes have this name, so neither is served; see `qvol status`")]
     AmbiguousName,
+    #[error(
+        "the volume with this id was deleted; if another has its name now, `qvol volume uri` \
+         prints the options for that one"
+    )]
+    DeletedVolume,
+    #[error("no volume has this name and id; `qvol volume uri` prints a volume's current options")]
+    UnknownVolumeId,
 }

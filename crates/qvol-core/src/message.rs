@@ -48,7 +48,7 @@ pub enum Message {
     Catalog(CatalogSnapshot),
     Locate(VolumeId),
     Location(Location),
-    /// Asks a host whether it holds a volume of this name. `token` ties the answer to one lookup.
+    /// Asks a host for its volumes of this name. `token` ties the answer to one lookup.
     FindName {
         name: String,
         token: u64,
@@ -56,7 +56,7 @@ pub enum Message {
     NameFound {
         name: String,
         token: u64,
-        location: Option<Location>,
+        locations: Vec<Location>,
         /// How many hosts the sender knows.
         host_count: usize,
     },

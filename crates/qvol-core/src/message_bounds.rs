@@ -19,9 +19,11 @@ impl Message {
                 positions.iter().map(|position| position.boot_number).fold(0, u64::max)
             }
             Self::TakeOver(config) => get_max_config_counter(config),
-            Self::Location(location) | Self::NameFound { location: Some(location), .. } => {
-                get_max_config_counter(&location.config)
-            }
+            Self::NameFound { locations, .. } => locations
+                .iter()
+                .map(|location| get_max_config_counter(&location.config))
+                .fold(0, u64::max),
+            Self::Location(location) => get_max_config_counter(&location.config),
             Self::CallHost { call: HostCall::ActivateVolume(config), .. } => {
                 get_max_config_counter(config)
             }

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use qvol_core::{Call, Channel, ClientId, ConnectionId, IoRequest, Message, Node, NodeId, Storage};
+use qvol_core::{
+    Call, Channel, ClientId, ConnectionId, IoRequest, Message, Node, NodeId, Storage,
+    VolumeSelector,
+};
 
 #[derive(Debug)]
 pub(crate) enum Input {
     Message(NodeId, Message),
     LinkUp(NodeId, Channel),
     LinkDown(NodeId, Channel),
-    Open(ConnectionId, String, ClientId),
+    Open(ConnectionId, VolumeSelector, ClientId),
     Request(ConnectionId, u64, IoRequest),
     Close(ConnectionId),
     Call(u64, Call, Duration),
@@ -22,7 +25,9 @@ impl Input {
             Self::Message(from, message) => node.handle_message(from, message),
             Self::LinkUp(peer, channel) => node.handle_link_up(peer, channel),
             Self::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
-            Self::Open(connection, name, client) => node.open_connection(connection, &name, client),
+            Self::Open(connection, selector, client) => {
+                node.open_connection(connection, selector, client)
+            }
             Self::Request(connection, cookie, request) => {
                 node.submit_request(connection, cookie, request)
             }

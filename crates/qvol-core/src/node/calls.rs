@@ -42,8 +42,11 @@ impl<S: Storage> Node<S> {
             _ => {
                 let wire_token = context.allocate_token();
                 let deadline = context.now.saturating_add(timeout);
-                let name =
-                    if let Call::FindVolume(name) = &call { Some(name.clone()) } else { None };
+                let selector = if let Call::FindVolume(selector) = &call {
+                    Some(selector.clone())
+                } else {
+                    None
+                };
                 self.calls.insert(
                     wire_token,
                     OutgoingCall {
@@ -54,8 +57,8 @@ impl<S: Storage> Node<S> {
                         epoch: None,
                     },
                 );
-                return match name {
-                    Some(name) => self.start_lookup(&name, Waiter::Call(wire_token)),
+                return match selector {
+                    Some(selector) => self.start_lookup(selector, Waiter::Call(wire_token)),
                     None => self.advance_call(wire_token),
                 };
             }

@@ -1,6 +1,6 @@
 //! Routes each message to the role that it addresses.
 
-use super::{Node, lookup::Waiter};
+use super::Node;
 use crate::{
     FrontendMessage, Location, Message, NameQuery, NodeId, QueryResult, ReplicaAddress,
     ReplicaReply, SessionAddress, Storage, VolumeId, controller::Controller,
@@ -19,8 +19,8 @@ impl<S: Storage> Node<S> {
                 self.frontend.handle_message(context, from, address, message);
             }
             Message::Location(location) => self.handle_location(from, location),
-            Message::NameFound { name, token, location, host_count } => {
-                self.handle_name_found(from, &name, token, location, host_count)
+            Message::NameFound { name, token, locations, host_count } => {
+                self.handle_name_found(from, &name, token, locations, host_count)
             }
             Message::StoredNameFound { name, token, stored } => {
                 self.handle_stored_name(&name, token, stored)
@@ -211,8 +211,8 @@ impl<S: Storage> Node<S> {
         let is_news = context.routes.learn(from, &location, context.now);
         if is_deleted {
             self.candidates.remove(&volume);
-            for (connection, client, name) in self.frontend.handle_deletion(context, volume) {
-                self.start_lookup(&name, Waiter::Connection(connection, client));
+            for (connection, ..) in self.frontend.handle_deletion(context, volume) {
+                self.start_connection_lookup(connection);
             }
         }
         if is_news {

@@ -10,7 +10,7 @@ use std::{
 use super::Node;
 use crate::{
     CallError, ClientId, ConnectionId, Event, Location, Message, NodeId, OpenError, REPLICA_COUNT,
-    Reply, Storage, StoredName, VolumeConfig, VolumeId, VolumeLocation,
+    Reply, Storage, StoredName, VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
@@ -37,7 +37,7 @@ type LookupResult = Result<Arc<VolumeConfig>, OpenError>;
 
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Waiter {
-    Connection(ConnectionId, ClientId),
+    Connection(ConnectionId),
     Call(u64),
 }
 
@@ -80,14 +80,25 @@ impl Lookup {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Lookups {
-    by_name: BTreeMap<String, Lookup>,
+    by_selector: BTreeMap<VolumeSelector, Lookup>,
+    /// Kept until the connection closes, because a deletion restarts the lookup of a handshake.
+    connections: BTreeMap<ConnectionId, (VolumeSelector, ClientId)>,
     next_query_at: Duration,
     pub is_dirty: bool,
 }
 
 impl Lookups {
+    pub fn add_connection(&mut self, id: ConnectionId, selector: VolumeSelector, client: ClientId) {
+        self.connections.insert(id, (selector, client));
+    }
+
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        self.connections.remove(&id);
+        self.remove_waiters(|waiter| matches!(waiter, Waiter::Connection(other) if *other == id));
+    }
+
     pub fn remove_waiters(&mut self, predicate: impl Fn(&Waiter) -> bool) {
-        self.by_name.retain(|_, lookup| {
+        self.by_selector.retain(|_, lookup| {
             lookup.waiters.retain(|waiter| !predicate(waiter));
             lookup.late_waiters.retain(|waiter| !predicate(waiter));
             !lookup.waiters.is_empty() || !lookup.late_waiters.is_empty()
@@ -96,19 +107,30 @@ impl Lookups {
 
     /// Returns the lookup that an answer with `token` is for, and marks it to be advanced.
     fn find_lookup(&mut self, name: &str, token: u64) -> Option<&mut Lookup> {
-        let lookup = self.by_name.get_mut(name).filter(|lookup| lookup.token == token)?;
+        let lookup = self
+            .by_selector
+            .range_mut(VolumeSelector::from(name)..)
+            .take_while(|(selector, _)| selector.name == name)
+            .map(|(_, lookup)| lookup)
+            .find(|lookup| lookup.token == token)?;
         self.is_dirty = true;
         Some(lookup)
     }
 }
 
 impl<S: Storage> Node<S> {
-    pub(super) fn start_lookup(&mut self, name: &str, waiter: Waiter) {
-        if crate::validate_name(name).is_err() {
+    pub(super) fn start_connection_lookup(&mut self, connection: ConnectionId) {
+        if let Some((selector, _)) = self.lookups.connections.get(&connection) {
+            self.start_lookup(selector.clone(), Waiter::Connection(connection));
+        }
+    }
+
+    pub(super) fn start_lookup(&mut self, selector: VolumeSelector, waiter: Waiter) {
+        if crate::validate_name(&selector.name).is_err() {
             return self.finish_lookup(waiter, Err(OpenError::UnknownVolume));
         }
         let context = &mut self.context;
-        let lookup = self.lookups.by_name.entry(name.to_owned()).or_insert_with(|| Lookup {
+        let lookup = self.lookups.by_selector.entry(selector).or_insert_with(|| Lookup {
             token: context.allocate_token(),
             started_at: context.now,
             hinted_at: context.now,
@@ -120,9 +142,9 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn advance_lookups(&mut self) {
-        for (name, mut lookup) in std::mem::take(&mut self.lookups.by_name) {
-            let Some(result) = self.advance_lookup(&name, &mut lookup) else {
-                self.lookups.by_name.insert(name, lookup);
+        for (selector, mut lookup) in std::mem::take(&mut self.lookups.by_selector) {
+            let Some(result) = self.advance_lookup(&selector, &mut lookup) else {
+                self.lookups.by_selector.insert(selector, lookup);
                 continue;
             };
             if result.is_ok() {
@@ -132,38 +154,55 @@ impl<S: Storage> Node<S> {
                 .waiters
                 .into_iter()
                 .for_each(|waiter| self.finish_lookup(waiter, result.clone()));
-            lookup.late_waiters.into_iter().for_each(|waiter| self.start_lookup(&name, waiter));
+            lookup
+                .late_waiters
+                .into_iter()
+                .for_each(|waiter| self.start_lookup(selector.clone(), waiter));
         }
     }
 
     /// Returns the volumes that may have `name` and are not known to be deleted, and their hosts.
     fn list_candidates(
         &mut self,
-        name: &str,
+        selector: &VolumeSelector,
         lookup: &Lookup,
     ) -> (BTreeSet<VolumeId>, BTreeSet<NodeId>) {
         let context = &mut self.context;
         let configs = self.replicas.get_configs().chain(context.routes.get_configs());
-        let configs: Vec<_> = configs.filter(|config| config.name == name).collect();
+        let configs: Vec<_> = configs.filter(|config| selector.matches_config(config)).collect();
         let superseded: Vec<_> =
             configs.iter().filter_map(|config| config.recovered_from).collect();
         let mut hints =
             Vec::from_iter(configs.iter().map(|config| VolumeLocation::from(&***config)));
-        hints.extend(context.directory.get_catalog().volumes.get(name).cloned());
+        hints.extend(context.directory.get_catalog().volumes.get(&selector.name).cloned());
         if let Some((StoredName::Present(location), _)) = &lookup.stored {
             hints.push(location.clone());
         }
-        hints.retain(|hint| !superseded.contains(&hint.volume));
+        hints.retain(|hint| selector.allows_id(hint.volume) && !superseded.contains(&hint.volume));
         hints.retain(|hint| !context.routes.add_hint(hint, context.now).is_deleted);
         let volumes = hints.iter().map(|hint| hint.volume).collect();
         (volumes, hints.into_iter().flat_map(|hint| hint.nodes).collect())
     }
 
     /// Returns `Some` when the lookup is over.
-    fn advance_lookup(&mut self, name: &str, lookup: &mut Lookup) -> Option<LookupResult> {
-        let (candidates, hinted_nodes) = self.list_candidates(name, lookup);
+    fn advance_lookup(
+        &mut self,
+        selector: &VolumeSelector,
+        lookup: &mut Lookup,
+    ) -> Option<LookupResult> {
+        let name = selector.name.as_str();
+        let (candidates, hinted_nodes) = self.list_candidates(selector, lookup);
+        let pinned_route = selector.id.and_then(|volume| self.context.routes.get(volume));
+        if pinned_route.is_some_and(|route| route.is_deleted) {
+            return Some(Err(OpenError::DeletedVolume));
+        }
         if candidates.is_empty() {
-            return self.advance_unhinted_lookup(name, lookup).map(Err);
+            return self.advance_unhinted_lookup(name, lookup).map(|error| match error {
+                OpenError::UnknownVolume if selector.id.is_some() => {
+                    Err(OpenError::UnknownVolumeId)
+                }
+                _ => Err(error),
+            });
         }
         let now = self.context.now;
         lookup.hinted_at = now;
@@ -275,15 +314,17 @@ impl<S: Storage> Node<S> {
 
     fn finish_lookup(&mut self, waiter: Waiter, result: LookupResult) {
         match (waiter, result) {
-            (Waiter::Connection(connection, client), Ok(config)) => {
-                self.frontend.add_connection(&mut self.context, connection, client, config);
+            (Waiter::Connection(connection), Ok(config)) => {
+                let Some((_, client)) = self.lookups.connections.get(&connection) else { return };
+                self.frontend.add_connection(&mut self.context, connection, client.clone(), config);
             }
-            (Waiter::Connection(connection, _), Err(error)) => {
+            (Waiter::Connection(connection), Err(error)) => {
                 self.context.events.push_back(Event::Opened { connection, result: Err(error) });
             }
             (Waiter::Call(token), result) => {
                 let result = result.map_err(|error| match error {
-                    OpenError::UnknownVolume => CallError::NotFound,
+                    OpenError::UnknownVolume | OpenError::UnknownVolumeId => CallError::NotFound,
+                    OpenError::DeletedVolume => CallError::Deleted,
                     OpenError::Undetermined => CallError::Busy(error.to_string()),
                     OpenError::AmbiguousName => CallError::Refused(error.to_string()),
                 });
@@ -297,7 +338,7 @@ impl<S: Storage> Node<S> {
         from: NodeId,
         name: &str,
         token: u64,
-        location: Option<Location>,
+        locations: Vec<Location>,
         host_count: usize,
     ) {
         if let Some(lookup) = self.lookups.find_lookup(name, token) {
@@ -307,7 +348,7 @@ impl<S: Storage> Node<S> {
         if host_count > self.context.directory.get_catalog().hosts.len() {
             self.pull_catalog(from);
         }
-        if let Some(location) = location {
+        for location in locations {
             self.handle_location(from, location);
         }
     }

@@ -13,17 +13,14 @@ use std::{
 };
 
 use self::{
-    calls::OutgoingCall,
-    gossip::Gossip,
-    lookup::{Lookups, Waiter},
-    name_queries::StoreQueries,
+    calls::OutgoingCall, gossip::Gossip, lookup::Lookups, name_queries::StoreQueries,
     timers::Timers,
 };
 use crate::{
     CallResult, CatalogSnapshot, Channel, ClientId, ConnectionId, HostInfo, IoError, IoReply,
-    IoRequest, Message, NodeId, OpenError, Settings, Storage, VolumeId, context::Context,
-    controller::Controller, directory::Directory, frontend::Frontend, replica::ReplicaSet,
-    takeover::Candidate,
+    IoRequest, Message, NodeId, OpenError, Settings, Storage, VolumeId, VolumeSelector,
+    context::Context, controller::Controller, directory::Directory, frontend::Frontend,
+    replica::ReplicaSet, takeover::Candidate,
 };
 
 /// A longer gap between two polls means that the process was paused, and counts as only this much.
@@ -246,9 +243,15 @@ impl<S: Storage> Node<S> {
         }
     }
 
-    /// `name` excludes any `@ID`. Always followed by [`Node::close_connection`], even if it fails.
-    pub fn open_connection(&mut self, connection: ConnectionId, name: &str, client: ClientId) {
-        self.start_lookup(name, Waiter::Connection(connection, client));
+    /// Always followed by [`Node::close_connection`], even if it fails.
+    pub fn open_connection(
+        &mut self,
+        connection: ConnectionId,
+        selector: VolumeSelector,
+        client: ClientId,
+    ) {
+        self.lookups.add_connection(connection, selector, client);
+        self.start_connection_lookup(connection);
     }
 
     /// `cookie` is only echoed. The caller bounds the number and bytes of unanswered requests.
@@ -260,9 +263,7 @@ impl<S: Storage> Node<S> {
     /// NBD_CMD_DISC, wait for the answers first. After a hangup, call this before the next
     /// [`Node::poll`], and submit nothing that is still unread.
     pub fn close_connection(&mut self, connection: ConnectionId) {
-        self.lookups.remove_waiters(
-            |waiter| matches!(waiter, Waiter::Connection(other, _) if *other == connection),
-        );
+        self.lookups.remove_connection(connection);
         self.frontend.remove_connection(&self.context, connection);
         self.context.events.retain(|event| {
             !matches!(event, Event::Opened { connection: other, .. } | Event::Completed { connection: other, .. } if *other == connection)

@@ -21,11 +21,10 @@ impl<S: Storage> Node<S> {
         let controlled = self.controllers.values().map(|controller| controller.get_config());
         let configs =
             controlled.chain(self.replicas.get_configs()).filter(|config| config.name == name);
-        let locations = configs.filter_map(|config| self.get_location(config.volume));
-        let location =
-            locations.max_by_key(|location| (!location.config.is_deleted, location.has_controller));
+        let volumes: BTreeSet<_> = configs.map(|config| config.volume).collect();
+        let locations = volumes.iter().filter_map(|volume| self.get_location(*volume)).collect();
         let host_count = self.context.directory.get_catalog().hosts.len();
-        self.context.send(from, Message::NameFound { name, token, location, host_count });
+        self.context.send(from, Message::NameFound { name, token, locations, host_count });
     }
 
     pub(super) fn enqueue_store_query(&mut self, query: NameQuery) {

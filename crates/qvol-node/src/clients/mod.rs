@@ -275,7 +275,7 @@ impl Clients {
         }
         self.open_count += 1;
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
-        node.open_connection(id, &connection.volume_name, connection.client.clone());
+        node.open_connection(id, connection.volume_name.as_str().into(), connection.client.clone());
         let account = Account::new(self.usage.clone(), volume_usage);
         // The close of a Unix socket is never late.
         if matches!(connection.client, ClientId::Remote { .. }) {

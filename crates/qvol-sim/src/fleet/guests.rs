@@ -96,7 +96,11 @@ impl Fleet {
         for volume in self.list_guests(host) {
             let boot_id = format!("{host}/{}", self.hosts[host].boot_count);
             let client = ClientId::Process { boot_id, pid: volume as u32, start_time: 0 };
-            let input = Input::Open(ConnectionId(volume as u64), format!("volume{volume}"), client);
+            let input = Input::Open(
+                ConnectionId(volume as u64),
+                format!("volume{volume}").as_str().into(),
+                client,
+            );
             self.schedule_input(self.get_time(), host, input);
         }
     }

@@ -208,7 +208,10 @@ impl World {
             ));
             self.clients[client].connection = Some(connection);
             let name = self.volumes[volume].name.clone();
-            self.push_input(node, Input::Open(connection, name, self.get_client_id(client)));
+            self.push_input(
+                node,
+                Input::Open(connection, name.as_str().into(), self.get_client_id(client)),
+            );
         }
     }
 

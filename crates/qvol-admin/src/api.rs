@@ -51,6 +51,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(list_hosts))
         .routes(routes!(get_nbd_listeners))
         .routes(routes!(start_drain, cancel_drain))
+        .routes(routes!(declare_copy_exact))
         .routes(routes!(check_stop))
         .routes(routes!(set_resync_limits))
         .split_for_parts();
@@ -317,6 +318,16 @@ async fn start_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResul
 #[utoipa::path(delete, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK, description = "Success")))]
 async fn cancel_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
     service.execute_intent(Operation::CancelDrain(path.name)).await
+}
+
+/// Lets the replicas of a copied data directory vote again. Writes can be lost unless it is exact.
+#[utoipa::path(post, path = "/v1/hosts/{name}/exact-copy", params(Name), request_body = ExactCopyRequest, responses((status = OK, description = "Success")))]
+async fn declare_copy_exact(
+    State(service): Shared,
+    Path(path): Path<Name>,
+    Body(request): Body<ExactCopyRequest>,
+) -> ApiResult<()> {
+    disk_copies::declare_copy_exact(&service.cluster, &path.name, request).await
 }
 
 /// Says whether every volume keeps a majority of complete replicas without these hosts.

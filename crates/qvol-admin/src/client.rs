@@ -135,6 +135,10 @@ impl Client {
         self.send(method, &format_path("hosts", host, "/drain")?, None::<()>)
     }
 
+    pub fn declare_copy_exact(&self, host: &str, request: ExactCopyRequest) -> ApiResult<()> {
+        self.send(Method::POST, &format_path("hosts", host, "/exact-copy")?, Some(request))
+    }
+
     pub fn check_stop(&self, selection: &HostSelection) -> ApiResult<StopVerdict> {
         self.send(Method::POST, "/v1/ok-to-stop", Some(selection))
     }

@@ -34,7 +34,7 @@ const MAX_SURVEY_DURATION: Duration = Duration::from_secs(4);
 /// Covers a read of the store, and the time that hosts have to contradict it.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(900);
 /// For calls that write to a host's disk.
-const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
+pub const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Cluster {

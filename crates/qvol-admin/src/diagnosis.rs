@@ -53,8 +53,10 @@ impl Problem {
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
             | NameConflict => Severity::Critical,
-            HostUnreachable | HostFull | ReplacementSuspended | StoreUnavailable
-            | WriterDisplaced | DrainBlocked | VolumeDegraded => Severity::Warning,
+            HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | ReplacementSuspended
+            | StoreUnavailable | WriterDisplaced | DrainBlocked | VolumeDegraded => {
+                Severity::Warning
+            }
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
@@ -247,7 +249,11 @@ pub fn diagnose_drain(host: &HostReport, hosts: &[HostReport]) -> Option<Problem
 /// Reports what only one node can know: its clients' stalls and its diverged replicas.
 fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
     let node = &status.host.name;
-    let mut problems = Vec::new();
+    let mut problems: Vec<Problem> =
+        disk_copies::diagnose_disk(node, &disk_copies::describe_disk(status))
+            .into_iter()
+            .map(|(kind, cause, action)| Problem::new(kind, format!("host {node}"), cause, action))
+            .collect();
     for attachment in &status.attachments {
         let name = &attachment.name;
         if attachment.is_displaced {

@@ -8,6 +8,7 @@ mod api;
 mod client;
 mod cluster;
 mod diagnosis;
+mod disk_copies;
 mod error;
 mod intents;
 mod latency;

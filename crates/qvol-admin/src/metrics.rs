@@ -159,7 +159,12 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
     };
     let conditions = [
         ("intact", count_replicas(|condition| *condition == ReplicaCondition::Intact)),
-        ("lost", count_replicas(|condition| matches!(condition, ReplicaCondition::Lost(_)))),
+        (
+            "lost",
+            count_replicas(|condition| {
+                matches!(condition, ReplicaCondition::Lost(_) | ReplicaCondition::Copied)
+            }),
+        ),
         ("diverged", count_replicas(|condition| *condition == ReplicaCondition::Diverged)),
     ];
     writer.write_gauges("replicas", "Replicas on this host.", "condition", conditions)?;

@@ -64,6 +64,7 @@ pub fn plan_recovery(survey: &Survey, name: &str) -> ApiResult<Recovery> {
         survivor_damage: match &survivor.condition {
             ReplicaCondition::Intact => None,
             ReplicaCondition::Lost(reason) => Some(reason.clone()),
+            ReplicaCondition::Copied => Some("it was copied without a clean stop".into()),
             ReplicaCondition::Diverged => Some("it diverged from the other replicas".into()),
         },
         discarded_nodes: other_replicas.map(|(node, _)| survey.get_name(*node)).collect(),

@@ -1,6 +1,6 @@
 //! The JSON bodies of the admin API. `--json` prints the same shapes.
 
-use qvol_core::{MemberState, VolumeState};
+use qvol_core::{MarkerState, MemberState, VolumeState};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -86,6 +86,25 @@ pub struct HostReport {
     pub capacity_bytes: Option<u64>,
     pub free_bytes: Option<u64>,
     pub resync_limits: Option<ResyncLimitsReport>,
+    pub disk: Option<DiskReport>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DiskReport {
+    /// Identifies this start of the node on this disk.
+    pub boot_number: u64,
+    /// `separate_file_system`, `same_file_system` as the data directory, or `unwritable`.
+    #[schema(value_type = String)]
+    pub marker: MarkerState,
+    /// The replicas that do not vote because the data directory was copied without a clean stop.
+    pub copied_replica_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExactCopyRequest {
+    /// From the host's `disk`. The request is refused if the node has restarted since.
+    pub boot_number: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -226,6 +245,8 @@ pub enum ProblemKind {
     NameConflict,
     HostUnreachable,
     HostFull,
+    DiskCopied,
+    MarkerUnwritable,
     ReplacementSuspended,
     StoreUnavailable,
     WriterDisplaced,

@@ -180,9 +180,8 @@ impl Survey {
         let fault = match (own_status.map(|status| &status.condition), controller_view) {
             _ if !has_answered => None,
             (Some(ReplicaCondition::Diverged), _) => Some(ReplicaFault::Diverged),
-            (Some(ReplicaCondition::Lost(_)), _) | (_, Some(MemberState::Lost)) => {
-                Some(ReplicaFault::Lost)
-            }
+            (Some(ReplicaCondition::Lost(_) | ReplicaCondition::Copied), _)
+            | (_, Some(MemberState::Lost)) => Some(ReplicaFault::Lost),
             (_, Some(MemberState::Full)) => Some(ReplicaFault::Full),
             // A learner may have been created after its host answered.
             (None, None) if is_voter => Some(ReplicaFault::Lost),
@@ -317,6 +316,7 @@ fn describe_host(
         uptime_seconds: status.map(|status| status.uptime.as_secs()),
         capacity_bytes: status.map(|status| status.space.capacity_bytes),
         free_bytes: status.map(|status| status.space.free_bytes),
+        disk: status.map(disk_copies::describe_disk),
         resync_limits: status.map(|status| ResyncLimitsReport {
             concurrency: status.resync_limits.concurrency,
             max_bytes_per_second: status.resync_limits.max_rate.0,

@@ -157,7 +157,7 @@ impl From<&HostStatus> for HostReport {
             let state = match replica.condition {
                 ReplicaCondition::Intact if replica.resync.is_some() => ReplicaState::Resyncing,
                 ReplicaCondition::Intact => ReplicaState::Intact,
-                ReplicaCondition::Lost(_) => ReplicaState::Lost,
+                ReplicaCondition::Lost(_) | ReplicaCondition::Copied => ReplicaState::Lost,
                 ReplicaCondition::Diverged => ReplicaState::Diverged,
             };
             Some(ReplicaReport { name: config.name.clone(), state, record: config.into() })

@@ -62,6 +62,11 @@ pub enum HostCall {
     },
     /// Tombstones a volume that a recovery superseded, and deletes its replicas here.
     TombstoneVolume(VolumeId),
+    /// Lets the [`crate::ReplicaCondition::Copied`] replicas vote again, unless the host has started
+    /// again since [`HostStatus::boot_number`] was read.
+    DeclareCopyExact {
+        boot_number: u64,
+    },
     SetDraining(bool),
     /// Overrides the configured limits, across restarts. `None` returns to them.
     SetResyncLimits(Option<ResyncLimits>),

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DiskSpace, HostInfo, LogIndex, Member, NodeId, ReplicaId, ResyncLimits, VolumeConfig, VolumeId,
+    DiskSpace, HostInfo, LogIndex, MarkerState, Member, NodeId, ReplicaId, ResyncLimits,
+    VolumeConfig, VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,6 +14,9 @@ pub struct HostStatus {
     pub host: HostInfo,
     pub uptime: Duration,
     pub space: DiskSpace,
+    /// Identifies this start on this disk.
+    pub boot_number: u64,
+    pub marker: MarkerState,
     /// The volumes whose controller runs here.
     pub volumes: Vec<VolumeStatus>,
     pub replicas: Vec<ReplicaStatus>,
@@ -84,6 +88,9 @@ pub enum ReplicaCondition {
     Lost(String),
     /// Holds commits that the volume's history lacks. Its data is kept until the volume is deleted.
     Diverged,
+    /// Its data directory was copied without a clean stop, so it may be an old backup. It is treated
+    /// as lost, unless the operator declares the copy exact.
+    Copied,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -13,8 +13,9 @@ fn two_configs_with_one_stamp_cause_no_message_loop() {
         seed: 1,
         start_time: Duration::ZERO,
         catalog: CatalogSnapshot::default(),
+        evidence: Default::default(),
     };
-    let mut node = Node::new(options, MemoryStorage::default());
+    let mut node = Node::new(options, MemoryStorage::default()).unwrap();
     let build_config = |replica_id| {
         let voter = Member { replica: ReplicaId(replica_id), node: NodeId(1) };
         let config = VolumeConfig::new(VolumeId(1), "disk".into(), 4096, vec![voter]);

@@ -19,6 +19,7 @@ use crate::{
     clients::{self, Clients},
     handle::{Callback, MAX_CALL_COUNT, build_overload_error},
     idle_cores::IdleCores,
+    marker_files::{MarkerWriter, load_evidence},
 };
 
 const WAKER_TOKEN: usize = clients::TOKENS.end;
@@ -42,6 +43,7 @@ pub struct EventLoop<S> {
     /// The calls in progress, by token.
     callbacks: Slab<Callback>,
     catalog_writer: Option<CatalogWriter>,
+    marker_writer: Option<MarkerWriter>,
     /// The catalog whose addresses the links have.
     linked_catalog: CatalogSnapshot,
     /// The origin of the node's time, and of the times below.
@@ -76,8 +78,11 @@ impl<S: Storage> EventLoop<S> {
         if let Some(catalog) = options.catalog_cache.as_deref().and_then(load_catalog) {
             options.node.catalog = catalog;
         }
+        if let Some(marker) = &options.marker {
+            options.node.evidence = load_evidence(marker)?;
+        }
         let links = Links::new(options.links, registry, LINK_TOKENS)?;
-        let node = Node::new(options.node, storage);
+        let node = Node::new(options.node, storage).map_err(io::Error::other)?;
         if node.get_id() != links.get_id() {
             return Err(io::Error::other(format!(
                 "the node's id is {}, but its certificate was issued for {}; check the node's name",
@@ -95,6 +100,7 @@ impl<S: Storage> EventLoop<S> {
             links,
             callbacks: Slab::new(),
             catalog_writer: options.catalog_cache.map(CatalogWriter::start).transpose()?,
+            marker_writer: options.marker.map(MarkerWriter::start).transpose()?,
             linked_catalog: CatalogSnapshot::default(),
             start_time: Instant::now(),
             next_metrics_time: Duration::ZERO,
@@ -129,6 +135,9 @@ impl<S: Storage> EventLoop<S> {
             {
                 break;
             }
+        }
+        if let Some((writer, position)) = self.marker_writer.zip(self.node.get_disk_position()) {
+            writer.save_clean_stop(position);
         }
         if let Some(writer) = self.catalog_writer {
             writer.finish(self.node.get_catalog());
@@ -223,6 +232,11 @@ impl<S: Storage> EventLoop<S> {
     }
 
     fn handle_node_events(&mut self, now: Duration) {
+        if let Some(writer) = &mut self.marker_writer
+            && let Some(position) = self.node.get_disk_position()
+        {
+            writer.save_start(position);
+        }
         while let Some(event) = self.node.pop_event() {
             match event {
                 Event::Send { to, message } => self.links.send(to, message),
@@ -264,6 +278,12 @@ impl<S: Storage> EventLoop<S> {
         self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
         if let Some(writer) = &mut self.catalog_writer {
             writer.save_if_due(now, self.node.get_catalog());
+        }
+        if let Some(writer) = &mut self.marker_writer
+            && let Some(position) = self.node.get_disk_position()
+        {
+            writer.save_progress(position);
+            self.node.set_marker_state(writer.get_state());
         }
         let link_metrics = self.links.get_metrics();
         let client_metrics = self.clients.get_metrics();

@@ -10,8 +10,9 @@ mod clients;
 mod event_loop;
 mod handle;
 mod idle_cores;
+mod marker_files;
 mod options;
 
 pub use event_loop::EventLoop;
 pub use handle::Handle;
-pub use options::{NbdOptions, Options};
+pub use options::{MarkerOptions, NbdOptions, Options};

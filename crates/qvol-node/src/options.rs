@@ -16,6 +16,14 @@ pub struct Options {
     pub nbd: NbdOptions,
     /// The file that keeps the catalog across restarts. A standalone frontend has none.
     pub catalog_cache: Option<PathBuf>,
+    /// Supplies `node.evidence`. A standalone frontend has none.
+    pub marker: Option<MarkerOptions>,
+}
+
+pub struct MarkerOptions {
+    /// Belongs to this node alone, and is outside its data directory.
+    pub directory: PathBuf,
+    pub wal_path: PathBuf,
 }
 
 #[derive(Debug)]

@@ -40,6 +40,7 @@ fn start_loop(directory: &Path, nbd: NbdOptions) -> (Handle, JoinHandle<()>) {
             seed: 1,
             start_time: Duration::ZERO,
             catalog: CatalogSnapshot::default(),
+            evidence: Default::default(),
         },
         links: LinkOptions {
             credentials,
@@ -49,6 +50,7 @@ fn start_loop(directory: &Path, nbd: NbdOptions) -> (Handle, JoinHandle<()>) {
         },
         nbd,
         catalog_cache: Some(directory.join("catalog")),
+        marker: None,
     };
     let (sender, receiver) = mpsc::channel();
     let thread = thread::spawn(move || {

@@ -43,6 +43,8 @@ impl Fleet {
                     version: 1,
                 },
                 uptime: Duration::from_secs(3600),
+                boot_number: 1,
+                marker: Default::default(),
                 space: DiskSpace { capacity_bytes: 12 << 40, free_bytes: 3 << 40, is_full: false },
                 volumes: Vec::new(),
                 replicas: Vec::new(),

@@ -125,11 +125,15 @@ impl Cluster {
             seed: self.rng.u64(..),
             start_time: self.now,
             catalog,
+            evidence: Default::default(),
         };
         let agent = Agent::new(get_node_id(index), self.rng.u64(..), self.now);
         let host = &mut self.hosts[index];
-        host.process =
-            Some(Process { node: Node::new(options, storage), agent, start_time: self.now });
+        host.process = Some(Process {
+            node: Node::new(options, storage).unwrap(),
+            agent,
+            start_time: self.now,
+        });
         host.start_count += 1;
         self.poll_host(index);
     }

@@ -54,8 +54,13 @@ impl Hash for Host {
 impl Host {
     pub fn new(node: u64) -> Self {
         let mut context = create_context(node);
-        let mut replicas =
-            ReplicaSet::open(&mut context, MemoryStorage::default(), Default::default());
+        let mut replicas = ReplicaSet::open(
+            &mut context,
+            MemoryStorage::default(),
+            Default::default(),
+            &Default::default(),
+        )
+        .unwrap();
         let incarnation = Some(context.incarnation);
         (0..20).for_each(|peer| {
             replicas.handle_witness_report(&mut context, NodeId(peer), incarnation, &[])

@@ -165,6 +165,8 @@ impl<S: Storage> Node<S> {
             host: context.directory.get_own_host()?.clone(),
             uptime: self.external_now,
             space: self.replicas.get_storage().get_space(),
+            boot_number: self.replicas.get_boot_number(),
+            marker: self.marker_state,
             volumes: self
                 .controllers
                 .values()

@@ -17,10 +17,10 @@ use self::{
     timers::Timers,
 };
 use crate::{
-    CallResult, CatalogSnapshot, Channel, ClientId, ConnectionId, HostInfo, IoError, IoReply,
-    IoRequest, Message, NodeId, OpenError, Settings, Storage, VolumeId, VolumeSelector,
-    context::Context, controller::Controller, directory::Directory, frontend::Frontend,
-    replica::ReplicaSet, takeover::Candidate,
+    CallResult, CatalogSnapshot, Channel, ClientId, ConnectionId, DiskEvidence, DiskPosition,
+    HostInfo, IoError, IoReply, IoRequest, MarkerState, Message, NodeId, OpenError, RecordError,
+    Settings, Storage, VolumeId, VolumeSelector, context::Context, controller::Controller,
+    directory::Directory, frontend::Frontend, replica::ReplicaSet, takeover::Candidate,
 };
 
 /// A longer gap between two polls means that the process was paused, and counts as only this much.
@@ -44,6 +44,7 @@ pub struct NodeOptions {
     pub start_time: Duration,
     /// The copy saved after the last [`Event::CatalogChanged`], or an empty one.
     pub catalog: CatalogSnapshot,
+    pub evidence: DiskEvidence,
 }
 
 /// What the caller must do on the node's behalf.
@@ -77,22 +78,23 @@ pub struct Node<S> {
     calls: BTreeMap<u64, OutgoingCall>,
     gossip: Gossip,
     timers: Timers,
+    marker_state: MarkerState,
     start_time: Duration,
     /// The caller's time, which includes pauses.
     external_now: Duration,
 }
 
 impl<S: Storage> Node<S> {
-    /// Starts from the recovered `storage`, with `now` at zero.
-    pub fn new(options: NodeOptions, storage: S) -> Self {
-        let NodeOptions { role, settings, seed, start_time, catalog } = options;
+    /// Starts from the recovered `storage`, with `now` at zero. An error has changed nothing.
+    pub fn new(options: NodeOptions, storage: S) -> Result<Self, RecordError> {
+        let NodeOptions { role, settings, seed, start_time, catalog, evidence } = options;
         let (id, preferred_controller) = match &role {
             Role::Host(host) => (host.get_id(), Some(host.get_id())),
             Role::Frontend { id, preferred_controller } => (*id, *preferred_controller),
         };
         let mut context = Context::new(id, settings, seed, Directory::new(catalog));
         context.unix_time = start_time.as_secs();
-        let replicas = ReplicaSet::open(&mut context, storage, start_time);
+        let replicas = ReplicaSet::open(&mut context, storage, start_time, &evidence)?;
         context.is_restarted = replicas.get_configs().next().is_some();
         if let Role::Host(host) = role {
             let host = HostInfo { is_draining: replicas.is_draining(), ..host };
@@ -100,7 +102,7 @@ impl<S: Storage> Node<S> {
         }
         let mut frontend = Frontend::default();
         frontend.preferred_controller = preferred_controller;
-        Self {
+        Ok(Self {
             context,
             frontend,
             replicas,
@@ -112,9 +114,10 @@ impl<S: Storage> Node<S> {
             calls: BTreeMap::new(),
             gossip: Gossip::default(),
             timers: Timers::default(),
+            marker_state: MarkerState::default(),
             start_time,
             external_now: Duration::ZERO,
-        }
+        })
     }
 
     pub fn get_id(&self) -> NodeId {
@@ -304,6 +307,17 @@ impl<S: Storage> Node<S> {
         self.controllers
             .values()
             .all(|controller| controller.list_successors(&self.context).is_empty())
+    }
+
+    /// Returns the position for a [`crate::DiskMarker`], once this start is durable. Whenever its
+    /// `boot_number` is new, the caller must save it durably before it acts on another event.
+    pub fn get_disk_position(&self) -> Option<DiskPosition> {
+        self.replicas.get_published_position()
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_marker_state(&mut self, state: MarkerState) {
+        self.marker_state = state;
     }
 
     pub fn get_storage(&self) -> &S {

@@ -75,6 +75,11 @@ impl Replica {
         self.record.condition == ReplicaCondition::Intact
     }
 
+    /// Whether the replica is intact, or the operator can still declare it so.
+    pub fn may_vote_again(&self) -> bool {
+        self.is_intact() || self.record.condition == ReplicaCondition::Copied
+    }
+
     /// Returns the replica's own host if its disk was copied or moved here. No request names it here,
     /// and it stays as it is, so that a wrong host name or a swapped disk can be put right.
     pub fn get_foreign_node(&self, context: &Context) -> Option<NodeId> {
@@ -102,14 +107,14 @@ impl Replica {
         ReplicaAddress { volume: self.record.volume, replica: self.id, epoch: self.record.promised }
     }
 
-    /// Ends the replica's votes and answers for good.
+    /// Ends the replica's votes and answers.
     pub fn set_condition(
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
         condition: ReplicaCondition,
     ) {
-        if !self.is_intact() {
+        if !self.may_vote_again() || self.record.condition == condition {
             return;
         }
         let volume = self.record.config.as_ref().map(|config| config.name.as_str());

@@ -104,13 +104,12 @@ impl<S: Storage> Disk<S> {
         }
     }
 
-    /// Adds this incarnation to the disk's history. Positions are published once that is durable.
+    /// Adds this incarnation to the disk's history. The next sync waiter publishes it.
     pub fn record_boot(&mut self, context: &Context, min_number: u64) {
         let recovered = self.storage.get_durable_position();
         self.record.history.record_boot(min_number, context.incarnation, recovered);
         self.published_position = None;
         self.save_node_record();
-        self.run_after_sync(context, AfterSync::Publish);
     }
 
     /// Forgets the replies that wait for a sync, because what they would acknowledge is in doubt.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::{ReplicaSet, acceptor::Replica};
+use super::{ReplicaSet, acceptor::Replica, disk::AfterSync};
 use crate::{
     DiskPosition, Heartbeat, Incarnation, Message, NodeId, ReplicaAddress, ReplicaCondition,
     ReplicaRequest, Storage,
@@ -138,7 +138,7 @@ impl<S: Storage> ReplicaSet<S> {
     /// `witness` saw and the disk lacks. Witnesses repeat their evidence, so this is idempotent.
     fn handle_rollback(&mut self, context: &mut Context, witness: NodeId, lost_boot_number: u64) {
         let is_affected = |replica: &Replica| {
-            replica.is_intact() && replica.record.boot_number <= lost_boot_number
+            replica.may_vote_again() && replica.record.boot_number <= lost_boot_number
         };
         if lost_boot_number < self.disk.record.history.get_boot_number()
             && !self.replicas.values().any(is_affected)
@@ -157,6 +157,7 @@ impl<S: Storage> ReplicaSet<S> {
         }
         // The witness drops its evidence at the next position, which waits until the above is durable.
         self.disk.record_boot(context, lost_boot_number + 1);
+        self.disk.run_after_sync(context, AfterSync::Publish);
         for replica in self.replicas.values_mut().filter(|replica| is_affected(replica)) {
             replica.record.boot_number = self.disk.record.history.get_boot_number();
             replica.save(&mut self.disk);

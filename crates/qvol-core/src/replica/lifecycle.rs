@@ -46,6 +46,7 @@ impl<S: Storage> ReplicaSet<S> {
                 self.recover_replica(context, replica, new_volume)?;
             }
             HostCall::TombstoneVolume(volume) => self.record_volume_deletion(volume),
+            HostCall::DeclareCopyExact { boot_number } => self.declare_copy_exact(boot_number)?,
             HostCall::SetDraining(is_draining) => {
                 self.disk.record.is_draining = is_draining;
                 self.disk.save_node_record();
@@ -71,6 +72,20 @@ impl<S: Storage> ReplicaSet<S> {
             }
         }
         Ok(Reply::Done)
+    }
+
+    fn declare_copy_exact(&mut self, boot_number: u64) -> Result<(), CallError> {
+        if boot_number != self.get_boot_number() {
+            let reason = "the node has restarted since the request was made; check it, and repeat";
+            return Err(CallError::Refused(reason.to_owned()));
+        }
+        for replica in self.replicas.values_mut() {
+            if replica.record.condition == ReplicaCondition::Copied {
+                replica.record.condition = ReplicaCondition::Intact;
+                replica.save(&mut self.disk);
+            }
+        }
+        Ok(())
     }
 
     pub fn create_replica(

@@ -20,22 +20,22 @@ use std::{
     time::Duration,
 };
 
+pub use self::records::RecordError;
 use self::{
     acceptor::Replica,
     admission::QueuedScan,
     disk::{AfterSync, Disk, QueryOwner},
     gate::Gate,
-    records::{NodeRecord, ReplicaRecord, decode_record},
+    records::{NodeRecord, Records},
     scrub::Scrubber,
     throttle::{Direction, Throttle},
 };
 use crate::{
-    BlockRun, DiskHistory, DiskId, DiskPosition, Epoch, Location, LogIndex, Message, NodeId,
-    QueryResult, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
-    ReplicaRequest, ReplicaStatus, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
+    BlockRun, DiskEvidence, DiskHistory, DiskId, DiskPosition, Epoch, Location, LogIndex, Message,
+    NodeId, QueryResult, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest,
+    ReplicaStatus, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
     context::{Context, LatencyKind},
     timing::{LEASE_INTERVAL, SLOW_TICK},
-    witness::Witnesses,
 };
 
 #[derive(Clone, Debug)]
@@ -59,23 +59,14 @@ pub(crate) struct ReplicaSet<S> {
 
 impl<S: Storage> ReplicaSet<S> {
     /// `start_time` is the wall clock, since 1970.
-    pub fn open(context: &mut Context, mut storage: S, start_time: Duration) -> Self {
-        let mut node_record = None;
-        let mut witnesses = Witnesses::default();
-        let mut tombstones = BTreeMap::new();
-        let mut records: BTreeMap<ReplicaId, Option<ReplicaRecord>> = BTreeMap::new();
-        for (key, bytes) in storage.list_records() {
-            match key {
-                RecordKey::Node => node_record = decode_record(key, &bytes),
-                RecordKey::Witness(node) => {
-                    witnesses.restore(node, decode_record(key, &bytes).unwrap_or_default());
-                }
-                RecordKey::Replica(id) => drop(records.insert(id, decode_record(key, &bytes))),
-                RecordKey::Tombstone(volume) => {
-                    tombstones.extend(decode_record(key, &bytes).map(|config| (volume, config)));
-                }
-            }
-        }
+    pub fn open(
+        context: &mut Context,
+        mut storage: S,
+        start_time: Duration,
+        evidence: &DiskEvidence,
+    ) -> Result<Self, RecordError> {
+        let Records { node: node_record, witnesses, replicas: records, tombstones } =
+            Records::load(&storage)?;
         // A crash can separate a replica from its record, at its creation or at its deletion.
         let stored: BTreeSet<ReplicaId> = storage.list_replicas().into_iter().collect();
         for id in stored.iter().filter(|id| !records.contains_key(id)) {
@@ -92,10 +83,13 @@ impl<S: Storage> ReplicaSet<S> {
         let mut disk = Disk::new(storage, node_record, witnesses);
         // With a correct clock, a boot after a rollback has a higher number than every lost boot.
         // A wrong clock only makes late evidence disqualify replicas that it could have spared.
-        disk.record_boot(context, start_time.as_millis() as u64);
+        let marker = evidence.find_marker(&disk.record.history);
+        let marked_number = marker.map_or(0, |marker| marker.position.boot_number);
+        disk.record_boot(context, (start_time.as_millis() as u64).max(marked_number + 1));
+        let doubt = evidence.find_doubt(&disk.record.history, disk.record.wal_identity);
 
         let mut replicas = BTreeMap::new();
-        for (id, record) in records.into_iter().filter_map(|(id, record)| Some((id, record?))) {
+        for (id, record) in records {
             let mut replica = Replica::new(id, record, context.now);
             replica.is_unverified = true;
             // A live controller gets one lease interval to claim the replica.
@@ -106,9 +100,16 @@ impl<S: Storage> ReplicaSet<S> {
                 let reason = "the replica's data is missing, or belongs to another disk".to_owned();
                 replica.set_condition(context, &mut disk, ReplicaCondition::Lost(reason));
             }
+            if let Some(condition) = &doubt {
+                replica.set_condition(context, &mut disk, condition.clone());
+            }
             replica.restore_invariants(context, &mut disk);
             replicas.insert(id, replica);
         }
+        // The new identity and the next marker erase the evidence, so they follow the doubt.
+        disk.record.wal_identity = evidence.wal_identity;
+        disk.save_node_record();
+        disk.run_after_sync(context, AfterSync::Publish);
         let mut set = Self {
             disk,
             replicas,
@@ -124,7 +125,7 @@ impl<S: Storage> ReplicaSet<S> {
         };
         set.gate = Gate::new(set.list_peers().filter(|node| *node != context.id).collect());
         set.process_completions(context);
-        set
+        Ok(set)
     }
 
     pub fn get_storage(&self) -> &S {
@@ -141,6 +142,10 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub fn get_published_position(&self) -> Option<DiskPosition> {
         self.disk.get_published_position()
+    }
+
+    pub fn get_boot_number(&self) -> u64 {
+        self.disk.record.history.get_boot_number()
     }
 
     pub fn is_draining(&self) -> bool {

@@ -1,18 +1,21 @@
 //! The protocol's durable records. They are JSON, so that a later release can add fields.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rangemap::RangeSet;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
+use serde_json::from_slice;
 
 use crate::{
-    DiskHistory, DiskId, Epoch, LogIndex, RecordKey, ReplicaCondition, ResyncLimits, Storage,
-    VolumeConfig, VolumeId,
+    DiskHistory, DiskId, Epoch, LogIndex, RecordKey, ReplicaCondition, ReplicaId, ResyncLimits,
+    Storage, VolumeConfig, VolumeId, WalIdentity, witness::Witnesses,
 };
 
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub(super) struct NodeRecord {
     pub history: DiskHistory,
+    /// As of the last start. Version 0.1.0 recorded none.
+    pub wal_identity: Option<WalIdentity>,
     pub is_draining: bool,
     pub resync_limits: Option<ResyncLimits>,
 }
@@ -60,8 +63,44 @@ pub(super) fn save_record(storage: &mut impl Storage, key: RecordKey, value: &im
     storage.put_record(key, bytes.into());
 }
 
-pub(super) fn decode_record<T: DeserializeOwned>(key: RecordKey, bytes: &[u8]) -> Option<T> {
-    serde_json::from_slice(bytes)
-        .inspect_err(|error| tracing::error!(?key, %error, "ignoring an undecodable record"))
-        .ok()
+/// Guessing at such a record could discard a promise or a replica, so the node does not start.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the stored record {key:?} does not decode ({cause}); a later version of qvol probably wrote it, \
+     so start that version"
+)]
+pub struct RecordError {
+    key: RecordKey,
+    cause: serde_json::Error,
+}
+
+/// All records of one disk.
+#[derive(Default)]
+pub(super) struct Records {
+    pub node: Option<NodeRecord>,
+    pub witnesses: Witnesses,
+    pub replicas: BTreeMap<ReplicaId, ReplicaRecord>,
+    pub tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
+}
+
+impl Records {
+    pub fn load(storage: &impl Storage) -> Result<Self, RecordError> {
+        let mut records = Self::default();
+        for (key, bytes) in storage.list_records() {
+            records.insert(key, &bytes).map_err(|cause| RecordError { key, cause })?;
+        }
+        Ok(records)
+    }
+
+    fn insert(&mut self, key: RecordKey, bytes: &[u8]) -> serde_json::Result<()> {
+        match key {
+            RecordKey::Node => self.node = Some(from_slice(bytes)?),
+            RecordKey::Witness(node) => self.witnesses.restore(node, from_slice(bytes)?),
+            RecordKey::Replica(id) => drop(self.replicas.insert(id, from_slice(bytes)?)),
+            RecordKey::Tombstone(volume) => {
+                drop(self.tombstones.insert(volume, from_slice(bytes)?))
+            }
+        }
+        Ok(())
+    }
 }

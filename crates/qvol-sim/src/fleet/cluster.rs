@@ -198,10 +198,11 @@ impl Fleet {
             seed: self.rng.u64(..),
             start_time: now,
             catalog,
+            evidence: Default::default(),
         };
         host.boot_count += 1;
         host.process = Some(Box::new(Process {
-            node: Node::new(options, disk),
+            node: Node::new(options, disk).expect("the records decode"),
             agent: Agent::new(host.id, self.rng.u64(..), now),
             agent_deadline: now,
             inbox: Vec::new(),

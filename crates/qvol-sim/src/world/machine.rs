@@ -89,10 +89,11 @@ impl World {
             seed: self.rng.u64(..),
             start_time: UNIX_START_TIME + now,
             catalog: machine.catalog.clone(),
+            evidence: Default::default(),
         };
         machine.has_power = true;
         machine.process = Some(Box::new(Process {
-            node: Node::new(options, ObservedStorage::new(backend)),
+            node: Node::new(options, ObservedStorage::new(backend)).expect("the records decode"),
             inbox: Vec::new(),
             links: BTreeMap::new(),
             is_paused: false,

@@ -75,6 +75,7 @@ impl AttachArgs {
                 ..NbdOptions::default()
             },
             catalog_cache: None,
+            marker: None,
         };
         let event_loop = EventLoop::new(options, MemoryStorage::default(), None)?;
         let node = event_loop.get_handle();

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, bail, ensure};
 use qvol_admin::{
-    Client, HostReport, HostSelection, ProblemKind, ResyncLimitsRequest, StopVerdict,
-    diagnose_drain,
+    Client, ExactCopyRequest, HostReport, HostSelection, ProblemKind, ResyncLimitsRequest,
+    StopVerdict, diagnose_drain,
 };
 
 use super::admin::*;
@@ -31,6 +31,11 @@ enum HostCommand {
         #[arg(long, conflicts_with = "cancel")]
         no_wait: bool,
     },
+    /// Let the replicas of a copied data directory vote again
+    ///
+    /// Only for a copy that began after the node had stopped, and after which the original was never
+    /// used. Declaring an older backup exact loses acknowledged writes.
+    DeclareExact { name: String },
     /// Exit with 0 if every volume keeps a majority of complete replicas without these hosts
     #[command(arg_required_else_help = true)]
     OkToStop(Selection),
@@ -91,6 +96,23 @@ impl HostArgs {
                     _ => (wait_for_drain(&client, &name)?, "is drained and holds no replica"),
                 };
                 output.print_report(&host, |_| format!("{name} {effect}"))
+            }
+            HostCommand::DeclareExact { name } => {
+                let host = find_host(&client.list_hosts()?, &name)?;
+                let disk =
+                    host.disk.with_context(|| format!("{name} does not answer; start its node"))?;
+                ensure!(
+                    disk.copied_replica_count > 0,
+                    "no replica on {name} waits for this; a disk that is known to lack writes cannot \
+                     be declared exact, see `qvol status`"
+                );
+                client.declare_copy_exact(
+                    &name,
+                    ExactCopyRequest { boot_number: disk.boot_number },
+                )?;
+                output.print_report(&find_host(&client.list_hosts()?, &name)?, |_| {
+                    format!("{} replicas on {name} vote again", disk.copied_replica_count)
+                })
             }
             HostCommand::OkToStop(selection) => {
                 let verdict = client.check_stop(&selection.into())?;

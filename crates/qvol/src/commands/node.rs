@@ -6,7 +6,7 @@ use anyhow::Context;
 use qvol_admin::ServerOptions;
 use qvol_catalog::Catalog;
 use qvol_core::HostInfo;
-use qvol_node::{EventLoop, NbdOptions, Options};
+use qvol_node::{EventLoop, MarkerOptions, NbdOptions, Options};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Role},
@@ -65,6 +65,10 @@ impl NodeArgs {
                 ..NbdOptions::default()
             },
             catalog_cache: Some(host.data_directory.join("catalog")),
+            marker: Some(MarkerOptions {
+                directory: host.state_directory.join(&identity.name),
+                wal_path: host.data_directory.join("wal"),
+            }),
         };
         let disk_descriptor = storage.get_disk().as_raw_fd();
         let event_loop = EventLoop::new(options, storage, Some(disk_descriptor))?;

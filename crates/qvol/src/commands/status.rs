@@ -1,6 +1,7 @@
 //! `qvol status`: the whole cluster on one screen.
 
 use qvol_admin::{HostState, IntentReport, Problem, StatusReport};
+use qvol_core::MarkerState;
 
 use super::admin::*;
 use crate::config::Config;
@@ -136,7 +137,15 @@ fn format_hosts(status: &StatusReport) -> String {
     ]);
     let free_bytes = status.hosts.iter().filter_map(|host| host.free_bytes).sum();
     let capacity_bytes = status.hosts.iter().filter_map(|host| host.capacity_bytes).sum();
-    format!("{counts}; {} of {} free", format_size(free_bytes), format_size(capacity_bytes))
+    let text =
+        format!("{counts}; {} of {} free", format_size(free_bytes), format_size(capacity_bytes));
+    let disks = status.hosts.iter().filter_map(|host| host.disk);
+    match disks.filter(|disk| disk.marker == MarkerState::SameFileSystem).count() {
+        0 => text,
+        count => format!(
+            "{text}\n         {count} with `state_directory` on the data disk, whose rollback it cannot reveal"
+        ),
+    }
 }
 
 fn format_resyncs(status: &StatusReport) -> String {

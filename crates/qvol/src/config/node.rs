@@ -17,12 +17,16 @@ use super::Size;
 
 pub const DEFAULT_PEER_PORT: u16 = 7400;
 const DEFAULT_ADMIN_PORT: u16 = 7401;
+/// The default for the system's config, since the service cannot write beside that.
+const SYSTEM_STATE_DIRECTORY: &str = "/var/lib/qvol-state";
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
     pub rack: String,
     pub data_directory: PathBuf,
+    /// Holds the markers that reveal a restored `data_directory`, so it belongs on another disk.
+    pub state_directory: PathBuf,
     /// The name or address at which other machines reach this host. The default is the listener's
     /// address or, if that is a wildcard, the node's name.
     pub advertise_host: Option<String>,
@@ -91,6 +95,7 @@ impl Default for NodeConfig {
         Self {
             rack: String::new(),
             data_directory: "/var/lib/qvol".into(),
+            state_directory: "state".into(),
             advertise_host: None,
             peer_listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
             admin_listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_ADMIN_PORT).into(),
@@ -121,11 +126,20 @@ impl Default for NodeConfig {
 
 impl NodeConfig {
     /// Checks `table`, and resolves its relative paths against `directory`.
-    pub fn from_table(table: toml::Table, directory: &Path) -> anyhow::Result<Self> {
+    pub fn from_table(mut table: toml::Table, directory: &Path) -> anyhow::Result<Self> {
+        if directory == Path::new(super::SYSTEM_DIRECTORY) {
+            table.entry("state_directory").or_insert(SYSTEM_STATE_DIRECTORY.into());
+        }
         let mut config: Self = table.try_into()?;
         config.check_values()?;
         config.data_directory = directory.join(&config.data_directory);
+        config.state_directory = directory.join(&config.state_directory);
         config.nbd_socket = directory.join(&config.nbd_socket);
+        ensure!(
+            !config.state_directory.starts_with(&config.data_directory),
+            "`state_directory` is {:?}, inside `data_directory`; put it on another file system",
+            config.state_directory
+        );
         Ok(config)
     }
 
@@ -150,9 +164,11 @@ impl NodeConfig {
             "`third_copy_delay` is {:?}; it must be at most 100ms and half of `failure_timeout`",
             self.third_copy_delay
         );
-        for (key, path) in
-            [("data_directory", &self.data_directory), ("nbd_socket", &self.nbd_socket)]
-        {
+        for (key, path) in [
+            ("data_directory", &self.data_directory),
+            ("state_directory", &self.state_directory),
+            ("nbd_socket", &self.nbd_socket),
+        ] {
             ensure!(!path.as_os_str().is_empty(), "`{key}` is empty; it must be a path");
             ensure!(
                 !path.starts_with("~"),

@@ -44,5 +44,6 @@ pub fn build_node_options(role: Role, config: &NodeConfig) -> NodeOptions {
         seed: RandomState::new().hash_one(start_time),
         start_time,
         catalog: CatalogSnapshot::default(),
+        evidence: Default::default(),
     }
 }

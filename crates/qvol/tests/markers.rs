@@ -1,0 +1,187 @@
+//! What a node concludes at start from its data directory and its marker, without any peer.
+
+mod common;
+
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use common::*;
+use qvol_core::{RecordKey, Storage};
+use qvol_storage::{Engine, EngineOptions, FileDisk, FileDiskOptions};
+
+const NODES: [&str; 3] = ["node1", "node2", "node3"];
+const VOLUME: &str = "vm";
+
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start(&["--nodes", "3", "--set", "wal_size=2MiB"]);
+    cluster.create_volume(VOLUME, "16MiB", &NODES);
+    run_qemu_io(&cluster.get_uri("node1", VOLUME), &["write -P 1 0 64k"]);
+    cluster.wait_until_healthy(VOLUME);
+    cluster
+}
+
+/// Files that `to` already has keep their inodes, as after the rollback of a block-level snapshot.
+fn copy_files(from: &Path, to: &Path) {
+    run_command(Command::new("cp").args(["-aT", "--sparse=always"]).arg(from).arg(to));
+}
+
+fn replace_with_copy(directory: &Path) {
+    let original = directory.with_extension("original");
+    fs::rename(directory, &original).unwrap();
+    copy_files(&original, directory);
+}
+
+fn list_problem_kinds(cluster: &TestCluster) -> Vec<String> {
+    let status = cluster.run_json(&["status"]);
+    let problems = status["problems"].as_array().unwrap();
+    problems.iter().map(|problem| problem["kind"].as_str().unwrap().to_owned()).collect()
+}
+
+fn list_lost_nodes(cluster: &TestCluster) -> Vec<String> {
+    let volume = cluster.show_volume(VOLUME);
+    let lost = volume["replicas"].as_array().unwrap().iter().filter(|one| one["fault"] == "lost");
+    let mut nodes = Vec::from_iter(lost.map(|one| one["node"].as_str().unwrap().to_owned()));
+    nodes.sort();
+    nodes
+}
+
+#[track_caller]
+fn assert_serves_without_doubt(cluster: &TestCluster) {
+    run_qemu_io(&cluster.get_uri("node2", VOLUME), &["read -P 1 0 64k", "write -P 2 1M 4k"]);
+    cluster.wait_until_healthy(VOLUME);
+    for node in cluster.list_nodes() {
+        assert!(!node.read_log().contains("stops voting"), "{}", node.read_log());
+    }
+}
+
+#[test]
+fn snapshot_of_a_running_node_is_noticed_alone_and_cannot_be_declared_exact() {
+    let cluster = start_cluster();
+    let (directory, backup) =
+        (cluster.get_node("node1").data_dir, cluster.get_directory().join("backup"));
+    cluster.control_nodes("pause", &["node1"]);
+    copy_files(&directory, &backup);
+    cluster.control_nodes("resume", &["node1"]);
+    run_qemu_io(&cluster.get_uri("node1", VOLUME), &["write -P 3 0 64k"]);
+    cluster.wait_until_healthy(VOLUME);
+    cluster.control_nodes("stop", &NODES);
+
+    copy_files(&backup, &directory);
+    // The doubt must outlive the marker that caused it.
+    for _ in 0..2 {
+        cluster.control_nodes("start", &["node1"]);
+        assert_eq!(list_lost_nodes(&cluster), ["node1"]);
+        assert_contains(&cluster.run_failing(&["host", "declare-exact", "node1"]), "cannot");
+        cluster.control_nodes("kill", &["node1"]);
+    }
+    cluster.control_nodes("start", &NODES);
+    run_qemu_io(&cluster.get_uri("node1", VOLUME), &["read -P 3 0 64k"]);
+    cluster.wait_until_healthy(VOLUME);
+}
+
+#[test]
+fn backup_from_a_clean_stop_is_noticed_after_a_later_start() {
+    let cluster = start_cluster();
+    let (directory, backup) =
+        (cluster.get_node("node1").data_dir, cluster.get_directory().join("backup"));
+    cluster.control_nodes("stop", &["node1"]);
+    copy_files(&directory, &backup);
+    cluster.control_nodes("start", &["node1"]);
+    cluster.wait_until_healthy(VOLUME);
+    cluster.control_nodes("kill", &NODES);
+
+    copy_files(&backup, &directory);
+    cluster.control_nodes("start", &["node1"]);
+    assert_eq!(list_lost_nodes(&cluster), ["node1"]);
+}
+
+#[test]
+fn directories_moved_after_a_clean_stop_keep_voting() {
+    let cluster = start_cluster();
+    cluster.control_nodes("stop", &NODES);
+    cluster.list_nodes().iter().for_each(|node| replace_with_copy(&node.data_dir));
+    cluster.control_nodes("start", &NODES);
+    assert_serves_without_doubt(&cluster);
+
+    cluster.control_nodes("kill", &NODES);
+    cluster.control_nodes("start", &NODES);
+    assert_serves_without_doubt(&cluster);
+}
+
+#[test]
+fn directories_copied_after_a_crash_wait_until_they_are_declared_exact() {
+    let cluster = start_cluster();
+    cluster.control_nodes("kill", &NODES);
+    cluster.list_nodes()[..2].iter().for_each(|node| replace_with_copy(&node.data_dir));
+    cluster.control_nodes("start", &NODES);
+    let mut reader = cluster.spawn(
+        "reader",
+        &mut build_qemu_io_command(&cluster.get_uri("node3", VOLUME), &["read -P 1 0 64k"]),
+    );
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(reader.is_running(), "{}", reader.read_log());
+    assert_eq!(list_lost_nodes(&cluster), ["node1", "node2"]);
+    assert!(list_problem_kinds(&cluster).contains(&"disk_copied".to_owned()));
+    assert_contains(&cluster.run(&["status"]), "qvol host declare-exact node1");
+
+    cluster.run(&["host", "declare-exact", "node1"]);
+    run_qemu_io(&cluster.get_uri("node3", VOLUME), &["read -P 1 0 64k"]);
+    wait_until("node2's replica is replaced", || list_problem_kinds(&cluster).is_empty());
+}
+
+#[test]
+fn missing_or_unwritable_markers_cause_no_doubt() {
+    let cluster = start_cluster();
+    assert_contains(&cluster.run(&["status"]), "3 with `state_directory` on the data disk");
+    cluster.control_nodes("kill", &NODES);
+    let state_directory = cluster.get_directory().join("state");
+    fs::remove_dir_all(&state_directory).unwrap();
+    fs::write(&state_directory, "not a directory").unwrap();
+    cluster.control_nodes("start", &NODES);
+    assert_serves_without_doubt(&cluster);
+    wait_until("every node reports its marker", || {
+        list_problem_kinds(&cluster) == ["marker_unwritable"; 3]
+    });
+}
+
+/// Replaces the value of the first record that `is_selected`, and returns the old value.
+fn replace_record(directory: &Path, is_selected: fn(RecordKey) -> bool, value: Bytes) -> Bytes {
+    let disk = FileDisk::open(directory, FileDiskOptions::default()).unwrap();
+    let options = EngineOptions { wal_bytes: 2 << 20, ..EngineOptions::default() };
+    let mut engine = Engine::open(disk, options).unwrap();
+    let records = engine.list_records();
+    let (key, old_value) = records.into_iter().find(|(key, _)| is_selected(*key)).unwrap();
+    engine.put_record(key, value);
+    let (position, start_time) = (engine.request_sync(), Instant::now());
+    wait_until("the record is durable", || {
+        engine.submit();
+        engine.complete(start_time.elapsed());
+        engine.get_durable_position() >= position
+    });
+    old_value
+}
+
+#[test]
+fn undecodable_record_stops_the_node_and_changes_nothing() {
+    let cluster = start_cluster();
+    cluster.control_nodes("stop", &NODES);
+    let node = cluster.get_node("node1");
+    let selectors: [fn(RecordKey) -> bool; 2] =
+        [|key| key == RecordKey::Node, |key| matches!(key, RecordKey::Replica(_))];
+    for is_selected in selectors {
+        let future_value = Bytes::from_static(br#"{"format": "of a later version"}"#);
+        let old_value = replace_record(&node.data_dir, is_selected, future_value.clone());
+        let mut command = cluster.build_command(&["node", "--credentials"]);
+        let mut process = cluster.spawn("refused", command.arg(&node.credentials_dir));
+        wait_until("the node exits", || !process.is_running());
+        assert_contains(&process.read_log(), "does not decode");
+        assert_eq!(replace_record(&node.data_dir, is_selected, old_value), future_value);
+    }
+    cluster.control_nodes("start", &NODES);
+    assert_serves_without_doubt(&cluster);
+}

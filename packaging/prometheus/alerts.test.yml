@@ -53,6 +53,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'qvol_incidents{instance="a"}', values: '0 1' }
+    alert_rule_test:
+      - { alertname: QvolIncident, eval_time: 0m }
+      - alertname: QvolIncident
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations:
+              summary: a has found a violated invariant or a loss of state.
+
+  - interval: 1m
+    input_series:
       - { series: 'qvol_volume_writer_displaced{instance="a",volume="vm"}', values: '1x2' }
     alert_rule_test:
       - { alertname: QvolWriterDisplaced, eval_time: 0m }

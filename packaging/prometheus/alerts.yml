@@ -26,6 +26,12 @@ groups:
         annotations:
           summary: A replica on {{ $labels.instance }} holds acknowledged writes that its volume lacks.
 
+      - alert: QvolIncident
+        expr: qvol_incidents > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found a violated invariant or a loss of state."
+
       - alert: QvolWriterDisplaced
         expr: qvol_volume_writer_displaced > 0
         for: 1m

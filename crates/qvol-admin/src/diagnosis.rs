@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use qvol_core::{HostStatus, REPLICA_COUNT, ReplicaCondition, VolumeState};
+use qvol_core::{HostStatus, Incident, IncidentKind, REPLICA_COUNT, ReplicaCondition, VolumeState};
 
 use crate::{
     survey::{Survey, SurveyedVolume},
@@ -52,7 +52,7 @@ impl Problem {
         use ProblemKind::*;
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
-            | NameConflict => Severity::Critical,
+            | StateLost | InvariantViolated | NameConflict => Severity::Critical,
             HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | ReplacementSuspended
             | StoreUnavailable | WriterDisplaced | DrainBlocked | VolumeDegraded => {
                 Severity::Warning
@@ -282,7 +282,29 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
             "a disk was rolled back; check the guest's data (runbook: QvolReplicaDiverged)".into(),
         ));
     }
+    problems.extend(status.incidents.iter().map(|incident| diagnose_incident(status, incident)));
     problems
+}
+
+fn diagnose_incident(status: &HostStatus, incident: &Incident) -> Problem {
+    let (node, Incident { volume, kind, description }) = (&status.host.name, incident);
+    let mut configs = status.replicas.iter().filter_map(|replica| replica.config.as_ref());
+    let config = configs.find(|config| config.volume == *volume);
+    let subject = format!("volume {}", config.map_or(volume.to_string(), |c| c.name.clone()));
+    match kind {
+        IncidentKind::InvariantViolated => Problem::new(
+            ProblemKind::InvariantViolated,
+            subject,
+            format!("{node} has stopped its replica and controller: {description}"),
+            format!("this is a bug: report it with the log of {node}, then restart that node"),
+        ),
+        IncidentKind::StateLost => Problem::new(
+            ProblemKind::StateLost,
+            subject,
+            format!("{description}; reads may have returned old data"),
+            format!("check the guest's data, then restart {node} to clear this problem"),
+        ),
+    }
 }
 
 fn diagnose_suspension(survey: &Survey) -> Option<Problem> {

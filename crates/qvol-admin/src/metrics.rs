@@ -176,6 +176,7 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
         ("disk_full", "1 if only the reserve is left.", host.space.is_full.into()),
         ("draining", "1 if the host admits no new replica.", host.host.is_draining.into()),
         ("replacement_suspended", "1 if so many peers are down that absence starts no replacement.", host.is_replacement_suspended.into()),
+        ("incidents", "Violated invariants and losses of state that this node has found since its start.", host.incidents.len() as u64),
         ("resyncs_running", "Resyncs into this host that are copying.", count_resyncs(true)),
         ("resyncs_waiting", "Resyncs into this host that wait for admission.", count_resyncs(false)),
     ];
@@ -255,6 +256,7 @@ fn write_counters(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Resu
         ("repaired_blocks", "Corrupt blocks rewritten from another replica.", totals.blocks_repaired),
         ("replicas_lost", "Replicas found wiped, rolled back or damaged.", totals.replicas_lost),
         ("replacements_started", "Replica replacements that controllers here started.", totals.replacements_started),
+        ("invariant_violations", "Failed checks of the protocol's invariants. Each stops one volume on this node.", totals.invariant_violations),
     ];
     counters.into_iter().try_for_each(|(name, help, value)| writer.write_counter(name, help, value))
 }

@@ -242,6 +242,8 @@ pub enum ProblemKind {
     DataCorrupt,
     RequestStalled,
     ReplicaDiverged,
+    StateLost,
+    InvariantViolated,
     NameConflict,
     HostUnreachable,
     HostFull,

@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Channel, Counters, Epoch, Event, Incarnation, Member, Message, NodeId, ReplicaRequest,
-    Settings, VolumeId, deferred::DeferredMessages, directory::Directory, peers::Peers,
-    routes::Routes,
+    Channel, Counters, Epoch, Event, Incarnation, IncidentKind, Member, Message, NodeId,
+    ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages, directory::Directory,
+    incident::Incidents, peers::Peers, routes::Routes,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,7 @@ pub(crate) struct Context {
     pub unix_time: u64,
     pub rng: fastrand::Rng,
     pub counters: Counters,
+    pub incidents: Incidents,
     pub directory: Directory,
     pub routes: Routes,
     pub peers: Peers,
@@ -67,6 +68,7 @@ impl Context {
             last_token: rng.u64(..1 << 62),
             rng,
             counters: Counters::default(),
+            incidents: Incidents::default(),
             directory,
             routes: Routes::default(),
             peers: Peers::default(),
@@ -83,6 +85,9 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
+        if self.incidents.is_blocked(&message) {
+            return;
+        }
         if to == self.id {
             self.loopback.push_back(message);
         } else {
@@ -95,7 +100,9 @@ impl Context {
 
     /// Sends `message` to another node with the next one on [`Channel::Data`], or after a delay.
     pub fn defer(&mut self, to: NodeId, message: Message) {
-        if self.deferred.push(to, message, self.now + self.settings.third_copy_delay) {
+        if !self.incidents.is_blocked(&message)
+            && self.deferred.push(to, message, self.now + self.settings.third_copy_delay)
+        {
             self.send_deferred(to);
         }
     }
@@ -113,6 +120,13 @@ impl Context {
         request: ReplicaRequest,
     ) {
         self.send(member.node, Message::for_member(volume, epoch, member, request));
+    }
+
+    /// Follows a failed `check_invariant!`.
+    #[cold]
+    pub fn stop_volume(&mut self, volume: VolumeId, description: String) {
+        self.counters.invariant_violations += 1;
+        self.incidents.record(volume, IncidentKind::InvariantViolated, description);
     }
 
     pub fn get_elapsed(&self, since: Duration) -> Duration {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DiskSpace, HostInfo, LogIndex, MarkerState, Member, NodeId, ReplicaId, ResyncLimits,
+    DiskSpace, HostInfo, Incident, LogIndex, MarkerState, Member, NodeId, ReplicaId, ResyncLimits,
     VolumeConfig, VolumeId,
 };
 
@@ -26,6 +26,7 @@ pub struct HostStatus {
     pub resync_limits: ResyncLimits,
     /// So many peers are down, or were within `replace_delay`, that absence starts no replacement.
     pub is_replacement_suspended: bool,
+    pub incidents: Vec<Incident>,
     pub counters: Counters,
 }
 
@@ -150,4 +151,5 @@ pub struct Counters {
     pub blocks_repaired: u64,
     pub replicas_lost: u64,
     pub replacements_started: u64,
+    pub invariant_violations: u64,
 }

@@ -6,6 +6,7 @@ use crate::{
     DiskPosition, Entry, Epoch, LogIndex, Member, Message, NodeId, Promise, ReplicaAddress,
     ReplicaId, ReplicaReply, ReplicaRequest, Stamp, VolumeConfig,
     context::Context,
+    incident::check_invariant,
     timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL},
 };
 
@@ -264,6 +265,15 @@ impl Candidate {
         };
         let complete_index =
             promises().map(|promise| promise.complete_index).filter(is_quorum_complete).max();
+        let (epoch, stamp) = (self.epoch, self.config.stamp);
+        if !check_invariant!(
+            context,
+            self.config.volume,
+            epoch > stamp.epoch,
+            "{epoch:?} would take over from the config {stamp:?}, which is not older"
+        ) {
+            return None;
+        }
         let mut config = VolumeConfig::clone(&self.config);
         config.epoch_history.start_epoch(self.epoch, cut);
         config.epoch_history.prune(complete_index.unwrap_or(0));

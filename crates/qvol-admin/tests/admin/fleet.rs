@@ -52,6 +52,7 @@ impl Fleet {
                 deleted_volumes: Vec::new(),
                 resync_limits: ResyncLimits::default(),
                 is_replacement_suspended: false,
+                incidents: Vec::new(),
                 counters: Counters::default(),
             };
             (get_node_id(index), status)

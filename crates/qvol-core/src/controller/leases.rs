@@ -8,6 +8,7 @@ impl Controller {
     pub fn has_progress(&self, context: &Context) -> bool {
         let timeout = context.settings.failure_timeout;
         self.is_serving()
+            && !context.incidents.is_stopped(self.config.volume)
             && self.has_quorum(|follower| follower.is_reachable(context))
             && self.get_commit_delay(context) < timeout
             && (self.is_config_settled() || context.get_elapsed(self.config_proposed_at) < timeout)

@@ -144,6 +144,7 @@ impl Controller {
     /// Whether the controller should be dropped, with all that it holds. Only frontends retry.
     pub fn is_finished(&self, context: &Context) -> bool {
         self.is_deposed
+            || context.incidents.is_stopped(self.config.volume)
             || (self.config.is_deleted && self.is_config_settled())
             || context.get_elapsed(self.quorum_heard_at) > RESIGN_TIMEOUT
     }
@@ -331,6 +332,9 @@ impl Controller {
 
     /// Resumes whatever the inputs since the last call have unblocked.
     pub fn flush(&mut self, context: &mut Context) {
+        if context.incidents.is_stopped(self.config.volume) {
+            return;
+        }
         self.advance_commit(context);
         self.admit_writes(context);
         self.flush_confirmations(context);

@@ -7,9 +7,10 @@ use super::{
     follower::{ENTRY_OVERHEAD_BYTES, Follower},
 };
 use crate::{
-    Entry, IoReply, LogIndex, Message, NodeId, Operation, ReplicaReport, ReplicaRequest, Stamp,
-    VolumeConfig,
+    Entry, IoReply, LogIndex, Member, Message, NodeId, Operation, ReplicaReport, ReplicaRequest,
+    Stamp, VolumeConfig,
     context::{Context, LatencyKind},
+    incident::check_invariant,
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
@@ -44,6 +45,14 @@ fn send_entry(
     let message = Message::for_member(config.volume, config.stamp.epoch, follower.member, request);
     let send = if follower.is_deferred { Context::defer } else { Context::send };
     send(context, follower.member.node, message);
+}
+
+/// Whether one controller may propose `new` after `old`.
+fn is_valid_step(old: &VolumeConfig, new: &VolumeConfig) -> bool {
+    new.stamp > old.stamp
+        && new.size_bytes >= old.size_bytes
+        && new.epoch_history == old.epoch_history
+        && (new.voters == old.voters || (old.is_joint() && new.voters == old.next_voters))
 }
 
 impl Controller {
@@ -110,10 +119,23 @@ impl Controller {
         description: Option<String>,
         change: impl FnOnce(&mut VolumeConfig),
     ) {
-        debug_assert!(self.is_config_settled());
         let mut config = VolumeConfig::clone(&self.config);
         config.stamp.generation += 1;
         change(&mut config);
+        let (volume, stamp) = (config.volume, self.config.stamp);
+        if !check_invariant!(
+            context,
+            volume,
+            self.is_config_settled(),
+            "a config was proposed before {stamp:?} was committed"
+        ) || !check_invariant!(
+            context,
+            volume,
+            is_valid_step(&self.config, &config),
+            "the config after {stamp:?} skips the joint step, shrinks the volume or rewrites its history"
+        ) {
+            return;
+        }
         if let Some(description) = description {
             config.record_event(context.unix_time, description);
         }
@@ -219,6 +241,25 @@ impl Controller {
             && self.has_quorum(|follower| follower.acknowledged.contains(&(self.commit_index + 1)))
             && let Some(pending) = self.log.pop_front()
         {
+            let Entry { epoch, index, .. } = pending.entry;
+            let has_entry = |member: Member| {
+                self.followers.iter().any(|follower| {
+                    follower.member.replica == member.replica
+                        && !follower.is_lost
+                        && follower.acknowledged.contains(&index)
+                })
+            };
+            if !check_invariant!(
+                context,
+                self.config.volume,
+                index == self.commit_index + 1
+                    && self.config.epoch_history.is_valid(epoch, index)
+                    && self.config.has_quorum(has_entry),
+                "entry {index} of {epoch:?} would commit after index {} out of order, outside the history or without a quorum",
+                self.commit_index
+            ) {
+                return;
+            }
             self.commit_index += 1;
             self.log_bytes -= pending.get_bytes();
             context.counters.entries_committed += 1;

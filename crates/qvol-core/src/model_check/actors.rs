@@ -31,6 +31,7 @@ fn create_context(node: u64) -> Context {
 }
 
 fn drain_messages(context: &mut Context) -> Vec<(NodeId, Message)> {
+    assert_eq!(context.incidents.list_all(), []);
     context.loopback.clear();
     let to_message =
         |event| if let Event::Send { to, message } = event { Some((to, message)) } else { None };

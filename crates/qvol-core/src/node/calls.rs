@@ -177,6 +177,7 @@ impl<S: Storage> Node<S> {
             deleted_volumes: self.replicas.list_deleted_volumes(),
             resync_limits: self.replicas.get_resync_limits(context),
             is_replacement_suspended: context.is_replacement_suspended(),
+            incidents: self.list_incidents(),
             counters: context.counters.clone(),
         })
     }

@@ -12,6 +12,9 @@ impl<S: Storage> Node<S> {
         if !message.has_valid_counters() {
             return tracing::debug!(%from, "dropping a message with a counter above MAX_COUNTER");
         }
+        if self.context.incidents.is_blocked(&message) {
+            return;
+        }
         let is_host = self.is_host();
         let context = &mut self.context;
         match message {
@@ -211,6 +214,7 @@ impl<S: Storage> Node<S> {
         let is_news = context.routes.learn(from, &location, context.now);
         if is_deleted {
             self.candidates.remove(&volume);
+            context.incidents.remove_volume(volume);
             for (connection, ..) in self.frontend.handle_deletion(context, volume) {
                 self.start_connection_lookup(connection);
             }

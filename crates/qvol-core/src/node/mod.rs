@@ -18,9 +18,10 @@ use self::{
 };
 use crate::{
     CallResult, CatalogSnapshot, Channel, ClientId, ConnectionId, DiskEvidence, DiskPosition,
-    HostInfo, IoError, IoReply, IoRequest, MarkerState, Message, NodeId, OpenError, RecordError,
-    Settings, Storage, VolumeId, VolumeSelector, context::Context, controller::Controller,
-    directory::Directory, frontend::Frontend, replica::ReplicaSet, takeover::Candidate,
+    HostInfo, Incident, IoError, IoReply, IoRequest, MarkerState, Message, NodeId, OpenError,
+    RecordError, Settings, Storage, VolumeId, VolumeSelector, context::Context,
+    controller::Controller, directory::Directory, frontend::Frontend, replica::ReplicaSet,
+    takeover::Candidate,
 };
 
 /// A longer gap between two polls means that the process was paused, and counts as only this much.
@@ -318,6 +319,10 @@ impl<S: Storage> Node<S> {
     /// Only sets what the status reports.
     pub fn set_marker_state(&mut self, state: MarkerState) {
         self.marker_state = state;
+    }
+
+    pub fn list_incidents(&self) -> Vec<Incident> {
+        self.context.incidents.list_all()
     }
 
     pub fn get_storage(&self) -> &S {

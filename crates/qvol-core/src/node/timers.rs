@@ -132,7 +132,9 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn start_candidacy(&mut self, config: &VolumeConfig, handover_from: Option<Epoch>) {
-        if !self.context.is_stopping && self.candidates.len() < MAX_CANDIDATE_COUNT {
+        let is_stopped =
+            self.context.is_stopping || self.context.incidents.is_stopped(config.volume);
+        if !is_stopped && self.candidates.len() < MAX_CANDIDATE_COUNT {
             let candidate = self.candidates.entry(config.volume);
             candidate
                 .or_insert_with(|| Candidate::new(&self.context, config, handover_from))

@@ -12,7 +12,8 @@ use super::{
 use crate::{
     BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query,
     RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport,
-    ReplicaRequest, Storage, VolumeConfig, context::Context, is_valid_range, timing::from_millis,
+    ReplicaRequest, Storage, VolumeConfig, context::Context, incident::check_invariant,
+    is_valid_range, timing::from_millis,
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -42,6 +43,7 @@ pub(super) struct Replica {
     pub durable_complete_index: LogIndex,
     pub resync: Option<Resync>,
     pub repair: RepairState,
+    reported_commit_index: LogIndex,
     /// Entries accepted in this poll. They share one sync and one acknowledgement.
     unacknowledged: Vec<Range<LogIndex>>,
     serial_writes: SerialWrites,
@@ -62,6 +64,7 @@ impl Replica {
             durable_complete_index: 0,
             resync: None,
             repair: RepairState::default(),
+            reported_commit_index: 0,
             unacknowledged: Vec::new(),
             serial_writes: SerialWrites::default(),
         }
@@ -182,7 +185,7 @@ impl Replica {
             ReplicaRequest::Append { entry, commit_index } => {
                 return self.handle_append(context, disk, entry, commit_index);
             }
-            ReplicaRequest::Lease(lease) => return Some(self.handle_lease(context, disk, *lease)),
+            ReplicaRequest::Lease(lease) => return self.handle_lease(context, disk, *lease),
             ReplicaRequest::Confirm { round } => return Some(ReplicaReply::Confirmed { round }),
             ReplicaRequest::Query { token, commit_index, query }
             | ReplicaRequest::Scan { token, commit_index, query, .. } => {
@@ -285,6 +288,17 @@ impl Replica {
         if config.stamp.epoch != address.epoch || config.volume != address.volume {
             return;
         }
+        let stamp = config.stamp;
+        let is_unique =
+            self.record.config.as_ref().is_none_or(|own| own.stamp != stamp || *own == config);
+        if !check_invariant!(
+            context,
+            config.volume,
+            is_unique,
+            "two configs have the stamp {stamp:?}"
+        ) {
+            return;
+        }
         if self.record.config.as_ref().is_none_or(|own| own.stamp < config.stamp) {
             let (commit_index, _) = disk.get_indexes(self.id);
             if self.record.config.as_ref().is_some_and(|own| {
@@ -306,6 +320,16 @@ impl Replica {
         disk: &mut Disk<impl Storage>,
         config: Arc<VolumeConfig>,
     ) {
+        let (stamp, promised) = (config.stamp, self.record.promised);
+        let old_stamp = self.record.config.as_ref().map(|own| own.stamp);
+        if !check_invariant!(
+            context,
+            config.volume,
+            old_stamp < Some(stamp) && stamp.epoch <= promised,
+            "the config {stamp:?} would follow {old_stamp:?} under the promise {promised:?}"
+        ) {
+            return;
+        }
         self.record.config = Some(config);
         self.save(disk);
         self.restore_invariants(context, disk);
@@ -346,8 +370,23 @@ impl Replica {
         commit_index: LogIndex,
     ) -> Option<ReplicaReply> {
         let index = entry.index;
-        let history = &self.record.config.as_ref()?.epoch_history;
+        let VolumeConfig { stamp, epoch_history: history, .. } = &**self.record.config.as_ref()?;
         if !history.is_valid(entry.epoch, index) || !entry.operation.is_well_formed() {
+            return None;
+        }
+        let (epoch, promised) = (entry.epoch, self.record.promised);
+        let stored_epoch = disk.storage.get_tail_epoch(self.id, index);
+        if !check_invariant!(
+            context,
+            self.record.volume,
+            stamp.epoch == promised && epoch <= promised,
+            "entry {index} of {epoch:?} would be stored under the config {stamp:?} and the promise {promised:?}"
+        ) || !check_invariant!(
+            context,
+            self.record.volume,
+            stored_epoch.is_none_or(|stored| stored == epoch),
+            "index {index} has valid entries of {stored_epoch:?} and of {epoch:?}"
+        ) {
             return None;
         }
         if !self.holds_entry(disk, &entry) {
@@ -379,7 +418,7 @@ impl Replica {
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
         lease: Lease,
-    ) -> ReplicaReply {
+    ) -> Option<ReplicaReply> {
         if lease.has_progress {
             self.has_served = true;
             self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
@@ -390,6 +429,17 @@ impl Replica {
         // The controller no longer waits for these.
         disk.entry_queue.drop_entries(self.id, lease.commit_index);
         disk.storage.commit_entries(self.id, lease.commit_index);
+        let (commit_index, complete_index) = disk.get_indexes(self.id);
+        let min_index = lease.commit_index.max(complete_index).max(self.reported_commit_index);
+        if !check_invariant!(
+            context,
+            self.record.volume,
+            commit_index >= min_index,
+            "the commit index has fallen from {min_index} to {commit_index}"
+        ) {
+            return None;
+        }
+        self.reported_commit_index = commit_index;
         if lease.has_progress && disk.get_indexes(self.id).1 >= lease.commit_index {
             self.is_unverified = false;
         }
@@ -404,7 +454,7 @@ impl Replica {
                 AfterSync::MarkDurablyComplete { replica: self.id, index },
             );
         }
-        ReplicaReply::Report(report)
+        Some(ReplicaReply::Report(report))
     }
 
     pub fn build_report(&self, context: &Context, disk: &Disk<impl Storage>) -> ReplicaReport {

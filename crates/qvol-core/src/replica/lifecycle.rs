@@ -196,7 +196,8 @@ impl<S: Storage> ReplicaSet<S> {
             }
         }
         let is_obsolete = |replica: &Replica| {
-            let is_removed = replica.record.condition != ReplicaCondition::Diverged
+            let is_removed = !context.incidents.is_stopped(config.volume)
+                && replica.record.condition != ReplicaCondition::Diverged
                 && !config.has_member(replica.id)
                 && config.get_retained(replica.id).is_none()
                 && replica.record.config.as_ref().is_some_and(|own| own.stamp <= config.stamp);

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use qvol_core::{
-    CatalogSnapshot, Channel, Event, Message, Node, NodeId, NodeOptions, ReplicaReply, Role,
+    CatalogSnapshot, Channel, Event, IncidentKind, Message, Node, NodeId, NodeOptions,
+    ReplicaReply, Role,
 };
 
 use super::{ClientIndex, NodeIndex, Task, World, links::Link};
@@ -152,6 +153,9 @@ impl World {
         let has_input = !process.inbox.is_empty();
         process.inbox.drain(..).for_each(|input| input.deliver_to(node));
         node.poll();
+        for incident in node.list_incidents() {
+            assert!(incident.kind != IncidentKind::InvariantViolated, "n{index}: {incident:?}");
+        }
         for (replica, observation) in node.get_storage_mut().observations.drain(..) {
             self.ledger.record(replica, observation);
         }

@@ -1,0 +1,132 @@
+//! A violated invariant stops one volume on the node, and nothing else.
+
+use std::{sync::Arc, time::Duration};
+
+use qvol_core::*;
+
+const CONTROLLER: NodeId = NodeId(7);
+const EPOCH: Epoch = Epoch { number: 1, node: CONTROLLER, incarnation: Incarnation(1) };
+
+/// One host, whose replicas the test drives as their controller.
+struct Host(Node<MemoryStorage>);
+
+impl Host {
+    fn new() -> Self {
+        let options = NodeOptions {
+            role: Role::Host(HostInfo::new("host".into(), String::new())),
+            settings: Settings::default(),
+            seed: 1,
+            evidence: DiskEvidence::default(),
+            start_time: Duration::ZERO,
+            catalog: CatalogSnapshot::default(),
+        };
+        Self(Node::new(options, MemoryStorage::default()).unwrap())
+    }
+
+    /// Returns the messages that `message` causes.
+    fn send_message(&mut self, message: Message) -> Vec<Message> {
+        self.0.handle_message(CONTROLLER, message);
+        self.0.poll();
+        let mut messages = Vec::new();
+        for event in Vec::from_iter(std::iter::from_fn(|| self.0.pop_event())) {
+            match event {
+                Event::Send { message: Message::Heartbeat(heartbeat), .. } => {
+                    let incarnation = Some(heartbeat.incarnation);
+                    let report = Message::WitnessReport { incarnation, positions: Vec::new() };
+                    messages.extend(self.send_message(report));
+                }
+                Event::Send { message, .. } => messages.push(message),
+                _ => {}
+            }
+        }
+        messages
+    }
+
+    fn call_host(&mut self, call: HostCall) -> Reply {
+        let replies = self.send_message(Message::CallHost { token: 1, call });
+        let to_result = |message| match message {
+            Message::CallReply { result, .. } => Some(result),
+            _ => None,
+        };
+        replies.into_iter().find_map(to_result).unwrap().unwrap()
+    }
+
+    /// Returns the config of a new volume, which its replica has adopted.
+    fn create_volume(&mut self, volume: VolumeId) -> VolumeConfig {
+        let call = HostCall::CreateReplica { volume, required_bytes: 0 };
+        let Reply::Replica(replica) = self.call_host(call) else { panic!("no replica") };
+        let voters = vec![Member { replica, node: self.0.get_id() }];
+        let mut config = VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, voters);
+        config.stamp = Stamp { epoch: EPOCH, generation: 1 };
+        config.epoch_history.start_epoch(EPOCH, 0);
+        assert!(self.is_answered(&config, ReplicaRequest::Configure(Arc::new(config.clone()))));
+        config
+    }
+
+    fn is_answered(&mut self, config: &VolumeConfig, request: ReplicaRequest) -> bool {
+        let replica = config.voters[0].replica;
+        let address = ReplicaAddress { volume: config.volume, replica, epoch: EPOCH };
+        let replies = self.send_message(Message::ToReplica(address, request));
+        replies.iter().any(|reply| matches!(reply, Message::FromReplica(..)))
+    }
+}
+
+fn build_append(epoch: Epoch, index: LogIndex) -> ReplicaRequest {
+    let operation = Operation::Zero { first_block: 0, block_count: 1 };
+    ReplicaRequest::Append { entry: Entry { epoch, index, operation }, commit_index: 0 }
+}
+
+fn check_only_one_volume_stops(expected: &str, violate: impl Fn(&mut Host, &VolumeConfig)) {
+    let mut host = Host::new();
+    let [stopped, other] = [1, 2].map(|id| host.create_volume(VolumeId(id)));
+    assert!(host.is_answered(&stopped, build_append(EPOCH, 1)));
+    violate(&mut host, &stopped);
+
+    assert!(!host.is_answered(&stopped, build_append(EPOCH, 2)));
+    assert!(!host.is_answered(&stopped, ReplicaRequest::Confirm { round: 1 }));
+    assert!(host.is_answered(&other, build_append(EPOCH, 1)));
+    // Its data outlasts its replacement.
+    let config = Arc::new(VolumeConfig { voters: Vec::new(), ..stopped });
+    let location = Location { config, is_committed: true, has_controller: true };
+    host.send_message(Message::Location(location));
+
+    let Reply::Host(status) = host.call_host(HostCall::GetStatus) else { panic!("no status") };
+    assert_eq!((status.counters.invariant_violations, status.replicas.len()), (1, 2));
+    let [incident] = &status.incidents[..] else { panic!("{:?}", status.incidents) };
+    assert_eq!((incident.volume, incident.kind), (VolumeId(1), IncidentKind::InvariantViolated));
+    assert!(incident.description.contains(expected), "{incident:?}");
+}
+
+#[test]
+fn two_configs_with_one_stamp_stop_only_their_volume() {
+    check_only_one_volume_stops("two configs have the stamp", |host, config| {
+        let other = Arc::new(VolumeConfig { size_bytes: 8192, ..config.clone() });
+        assert!(!host.is_answered(config, ReplicaRequest::Configure(other)));
+    });
+}
+
+#[test]
+fn an_entry_from_above_the_promise_stops_only_its_volume() {
+    check_only_one_volume_stops("would be stored under", |host, config| {
+        let later_epoch = Epoch { number: 2, ..EPOCH };
+        let mut next = config.clone();
+        next.stamp.generation += 1;
+        next.epoch_history.start_epoch(later_epoch, 5);
+        assert!(host.is_answered(config, ReplicaRequest::Configure(Arc::new(next))));
+        assert!(!host.is_answered(config, build_append(later_epoch, 6)));
+    });
+}
+
+#[test]
+fn a_commit_index_that_falls_stops_only_its_volume() {
+    check_only_one_volume_stops("has fallen from 1 to 0", |host, config| {
+        let build_lease = |commit_index| {
+            let lease = Lease { has_progress: true, is_idle: false, commit_index, resync: None };
+            ReplicaRequest::Lease(Box::new(lease))
+        };
+        let old_storage = host.0.get_storage().clone();
+        assert!(host.is_answered(config, build_lease(1)));
+        *host.0.get_storage_mut() = old_storage;
+        assert!(!host.is_answered(config, build_lease(0)));
+    });
+}

@@ -26,4 +26,4 @@ pub use diagnosis::{diagnose_drain, diagnose_volume};
 pub use error::*;
 pub use report::*;
 pub use server::{ServerOptions, serve};
-pub use uri::{Endpoint, Export};
+pub use uri::{Bus, Endpoint, GuestDisk};

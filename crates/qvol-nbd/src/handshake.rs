@@ -20,6 +20,8 @@ pub enum TlsPolicy {
 pub struct Export {
     pub size_bytes: u64,
     pub is_read_only: bool,
+    /// Whether one client may write through several connections at once.
+    pub allows_multi_connection: bool,
 }
 
 /// Why an export is not served, with a message for the user.
@@ -165,7 +167,7 @@ impl Handshake {
         FLAG_HAS_FLAGS
             | FLAG_SEND_FLUSH
             | FLAG_SEND_FUA
-            | FLAG_CAN_MULTI_CONN
+            | if export.allows_multi_connection { FLAG_CAN_MULTI_CONN } else { 0 }
             | if export.is_read_only { FLAG_READ_ONLY } else { write_flags }
             | if self.has_structured_replies { FLAG_SEND_DF } else { 0 }
     }

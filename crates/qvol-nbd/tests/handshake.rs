@@ -9,7 +9,8 @@ use qvol_nbd::{
     Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal, TlsPolicy, wire::*,
 };
 
-const EXPORT: Export = Export { size_bytes: 1 << 30, is_read_only: false };
+const EXPORT: Export =
+    Export { size_bytes: 1 << 30, is_read_only: false, allows_multi_connection: true };
 
 struct Server {
     handshake: Handshake,

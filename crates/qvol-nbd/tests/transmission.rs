@@ -11,7 +11,8 @@ use qvol_nbd::{
 };
 
 const SIZE: u64 = 1 << 30;
-const EXPORT: Export = Export { size_bytes: SIZE, is_read_only: false };
+const EXPORT: Export =
+    Export { size_bytes: SIZE, is_read_only: false, allows_multi_connection: true };
 
 fn build_header(command_type: u16, flags: u16, offset: u64, length: u32) -> RequestHeader {
     RequestHeader { flags, command_type, cookie: offset ^ 0x55, offset, length }

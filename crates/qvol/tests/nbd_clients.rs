@@ -61,9 +61,10 @@ fn nbdinfo_sees_the_features_and_the_list() {
     for uri in [cluster.get_uri("node1", "disk"), cluster.get_tcp_uri("node2", "disk@vm-7")] {
         let info = run_json_tool(&["nbdinfo", "--json", &uri]);
         let export = &info["exports"][0];
-        for feature in ["df", "fast_zero", "flush", "fua", "multi_conn", "trim", "zero"] {
+        for feature in ["df", "fast_zero", "flush", "fua", "trim", "zero"] {
             assert_eq!(export[format!("can_{feature}")], true, "{feature} in {info}");
         }
+        assert_eq!(export["can_multi_conn"], !uri.contains('@'), "{info}");
         assert_eq!(export["export-size"], 1 << 30);
         assert_eq!(export["block_size_minimum"], 1);
         assert_eq!(export["block_size_maximum"], 32 * MIB);
@@ -74,8 +75,7 @@ fn nbdinfo_sees_the_features_and_the_list() {
     let names: Vec<_> = exports.iter().map(|export| &export["export-name"]).collect();
     assert_eq!(names, ["disk", "other"]);
 
-    for (name, expected) in [("missing", "qvol volume list"), ("disk@", "NAME@ID"), ("", "NAME@ID")]
-    {
+    for (name, expected) in [("missing", "qvol volume list"), ("disk@", "[@ID]"), ("", "[@ID]")] {
         let uri = cluster.get_uri("node1", name);
         assert_contains(&run_failing_tool(&["qemu-img", "info", &uri]), expected);
     }

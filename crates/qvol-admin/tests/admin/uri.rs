@@ -1,31 +1,47 @@
 //! Escaping in URIs, QEMU options and XML. `qvol`'s tests pass them to real clients.
 
-use qvol_admin::{Endpoint, Export};
+use qvol_admin::{Bus, Endpoint, GuestDisk};
+use qvol_core::VolumeId;
 
 use crate::assert_contains;
 
+fn build_disk(endpoint: Endpoint) -> GuestDisk {
+    let (volume_name, client_id) = ("vm".into(), "guest1".into());
+    GuestDisk { volume_name, volume_id: VolumeId(255), client_id, endpoint, bus: Bus::Virtio }
+}
+
 #[test]
 fn socket_path_stays_one_value_in_every_format() {
-    let endpoint = Endpoint::Unix { path: "/run/a,b c&'<%41/nbd.sock".into() };
-    let export = Export { volume: "vm".into(), client_id: Some("guest1".into()), endpoint };
+    let disk = build_disk(Endpoint::Unix { path: "/run/a,b c&'<%41/nbd.sock".into() });
 
     let expected_uri = "nbd+unix:///vm@guest1?socket=/run/a%2Cb%20c%26%27%3C%2541/nbd.sock";
-    assert_eq!(export.format_uri(), expected_uri);
+    assert_eq!(disk.endpoint.format_uri("vm@guest1"), expected_uri);
     let expected_options =
-        "server.path=/run/a,,b c&'<%41/nbd.sock,export=vm@guest1,reconnect-delay=";
-    assert_contains(&export.list_qemu_arguments()[1], expected_options);
+        "server.path=/run/a,,b c&'<%41/nbd.sock,export=vm:00000000000000ff@guest1,reconnect-delay=";
+    assert_contains(&disk.list_qemu_arguments()[1], expected_options);
+    assert_eq!(disk.format_qemu_command_line().split([' ', '\'']).count(), 4);
     assert_contains(
-        &export.format_libvirt_xml("vda"),
+        &disk.format_libvirt_xml("vda", true),
         "socket='/run/a,b c&#38;&#39;&#60;%41/nbd.sock'",
     );
 }
 
 #[test]
 fn ipv6_host_has_brackets_only_in_the_uri() {
-    let endpoint = Endpoint::parse_tcp("[::1]:10809").unwrap();
-    let export = Export { volume: "vm".into(), client_id: None, endpoint };
+    let disk = build_disk(Endpoint::parse_tcp("[::1]:10809", None).unwrap());
 
-    assert_eq!(export.format_uri(), "nbd://[::1]:10809/vm");
-    assert_contains(&export.list_qemu_arguments()[1], "server.host=::1,server.port=10809");
-    assert_contains(&export.format_libvirt_xml("vda"), "<host name='::1' port='10809'/>");
+    assert_eq!(disk.endpoint.format_uri("vm"), "nbd://[::1]:10809/vm");
+    assert_contains(&disk.list_qemu_arguments()[1], "server.host=::1,server.port=10809");
+    assert_contains(&disk.format_libvirt_xml("vda", true), "<host name='::1' port='10809'/>");
+}
+
+#[test]
+fn long_names_with_one_prefix_get_distinct_serials_that_fit_the_device() {
+    let serials = ["1", "2"].map(|suffix| {
+        let disk = build_disk(Endpoint::Unix { path: "/nbd.sock".into() });
+        let disk = GuestDisk { volume_name: "a".repeat(62) + suffix, ..disk };
+        let device = disk.list_qemu_arguments().remove(3);
+        device.split(',').find_map(|option| option.strip_prefix("serial=")).unwrap().to_owned()
+    });
+    assert!(serials[0] != serials[1] && serials[0].len() <= 20, "{serials:?}");
 }

@@ -3,13 +3,14 @@
 use std::{io, sync::Arc, time::Duration};
 
 use mio::{Registry, Token};
-use qvol_core::{ClientId, ConnectionId, Node, OpenError, Storage, validate_name};
+use qvol_core::{ClientId, ConnectionId, Node, OpenError, Storage, VolumeSelector};
 use qvol_nbd::{Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal};
 use rustls::ServerConfig;
 
 use super::{
     ExportPolicy,
     budget::Account,
+    export_name::ExportName,
     identity::Peer,
     listener::Accepted,
     requests::{Requests, Wait},
@@ -67,8 +68,8 @@ pub struct Connection {
     peer: Peer,
     /// `peer`, with the `ID` of the export name last asked for.
     pub client: ClientId,
-    /// The volume last asked for, without any `@ID`.
-    pub volume_name: String,
+    /// The volume last asked for.
+    pub volume: VolumeSelector,
     pub listener_index: usize,
     pub is_scheduled: bool,
     input: Input,
@@ -95,9 +96,9 @@ impl Connection {
             handshake: Handshake::new(accepted.tls_policy, &mut output),
             output,
             phase: Phase::Negotiating,
-            client: accepted.peer.get_client(None),
+            client: accepted.peer.get_client(&ExportName::default()),
             peer: accepted.peer,
-            volume_name: String::new(),
+            volume: VolumeSelector::default(),
             listener_index,
             is_scheduled: false,
             input: Input::default(),
@@ -248,22 +249,17 @@ impl Connection {
         Ok(!self.has_undecoded_input)
     }
 
-    /// Sets the volume and the client's label from `export_name`, which is `NAME` or `NAME@ID`.
+    /// Sets the volume and the client's identity from `export_name`.
     fn select_volume(&mut self, export_name: &str, policy: &ExportPolicy) -> Result<(), Refusal> {
-        let (name, id) = match export_name.split_once('@') {
-            Some((name, id)) => (name, Some(id)),
-            None => (export_name, None),
-        };
-        for part in [name].into_iter().chain(id) {
-            validate_name(part).map_err(|error| {
-                Refusal::Unknown(format!("the export name must be NAME or NAME@ID; {error}"))
-            })?;
-        }
+        let export: ExportName = export_name.parse().map_err(|error| {
+            Refusal::Unknown(format!("the export name must be NAME[:VOLUME_ID][@ID]; {error}"))
+        })?;
+        let name = &export.volume.name;
         if !policy.allows(name) {
             return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
         }
-        self.volume_name = name.to_owned();
-        self.client = self.peer.get_client(id);
+        self.client = self.peer.get_client(&export);
+        self.volume = export.volume;
         Ok(())
     }
 
@@ -279,8 +275,12 @@ impl Connection {
             return Err(io::Error::other("the node opened a connection twice").into());
         };
         let result = result
-            .map(|size_bytes| Export { size_bytes, is_read_only: policy.is_read_only })
-            .map_err(|error| Refusal::Unknown(format!("volume {:?}: {error}", self.volume_name)));
+            .map(|size_bytes| Export {
+                size_bytes,
+                is_read_only: policy.is_read_only,
+                allows_multi_connection: !self.client.has_id(),
+            })
+            .map_err(|error| Refusal::Unknown(format!("volume \"{}\": {error}", self.volume)));
         match self.handshake.answer_open(result, &mut self.output) {
             Ok(Some(session)) => {
                 self.phase = Phase::Serving(Requests::new(id, session, account));

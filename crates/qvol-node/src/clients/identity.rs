@@ -1,118 +1,222 @@
-//! Identifies local client processes, so that a superseded VM stays fenced while it lives.
+//! Identifies local client processes, and proves that they have exited.
 
-use std::{fs, io, net::IpAddr, os::fd::AsFd, os::unix::fs::MetadataExt};
-
-use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
-use qvol_core::ClientId;
-use rustix::{
-    io::Errno,
-    process::{Pid, test_kill_process},
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    net::IpAddr,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
 };
 
-/// Stands for a pid in another namespace, or a start time that `/proc` hides. Such clients may share
-/// an identity, which fences too many of them rather than too few.
-const UNKNOWN: u32 = 0;
+use nix::sys::socket::{
+    getsockopt,
+    sockopt::{PeerCredentials, PeerPidfd},
+};
+use qvol_core::{ClientId, NamespacedPid, ProcessId};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno,
+    process::{Pid, PidfdFlags, pidfd_open, test_kill_process},
+};
+
+use super::export_name::ExportName;
+
+/// Before pidfs, which came with Linux 6.9, all pidfds share one inode.
+const PIDFS_MAGIC: u64 = 0x5049_4446;
+/// Each costs a descriptor. Forgetting a process only keeps its fence until a handover.
+const MAX_WATCHED_COUNT: usize = 1024;
 
 #[derive(Debug)]
 pub struct ProcessTable {
     boot_id: String,
-    /// `boot_id` and this process's pid namespace: the scope in which a pid has meaning.
-    pid_scope: String,
+    pid_namespace: u64,
+    /// Whether `/proc` shows true start times, under the pids of `pid_namespace`.
+    is_procfs_usable: bool,
+    /// The pidfds, by inode, of clients that have no pid in `pid_namespace`, as when the server runs
+    /// in a container.
+    watched: BTreeMap<u64, OwnedFd>,
 }
 
 impl ProcessTable {
     pub fn open() -> io::Result<Self> {
-        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned();
-        let namespace = fs::metadata("/proc/self/ns/pid")?.ino();
-        Ok(Self { pid_scope: format!("{boot_id}/{namespace}"), boot_id })
+        let status = fs::read_to_string("/proc/self/status")?;
+        // An outer namespace's `/proc` lists one pid for each level.
+        let is_own_procfs = (status.lines().find_map(|line| line.strip_prefix("NSpid:")))
+            .is_none_or(|pids| pids.split_whitespace().count() == 1);
+        // A time namespace shifts every start time that its processes read.
+        let offsets = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+        let is_time_shifted =
+            offsets.lines().any(|line| line.split_whitespace().skip(1).any(|value| value != "0"));
+        Ok(Self {
+            boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned(),
+            pid_namespace: fs::metadata("/proc/self/ns/pid")?.ino(),
+            is_procfs_usable: is_own_procfs && !is_time_shifted,
+            watched: BTreeMap::new(),
+        })
     }
 
     /// Returns the process that connected the Unix socket `socket`.
-    pub fn identify_peer(&self, socket: impl AsFd) -> io::Result<Peer> {
-        let pid = getsockopt(&socket, PeerCredentials)?.pid() as u32;
-        let start_time = match read_start_time(pid) {
-            Ok(start_time) => start_time,
-            Err(error) if is_hidden(&error) => UNKNOWN.into(),
-            // A transient error such as EMFILE must not give a fenced client a new identity.
-            Err(error) => return Err(error),
+    pub fn identify_peer(&mut self, socket: impl AsFd) -> io::Result<Peer> {
+        let number = getsockopt(&socket, PeerCredentials)?.pid() as u32;
+        let pid = (number != 0).then_some(NamespacedPid { namespace: self.pid_namespace, number });
+        let pidfd = open_peer_pidfd(socket)?;
+        let process = ProcessId {
+            boot_id: self.boot_id.clone(),
+            pidfs_inode: pidfd.as_ref().map(|(inode, _)| *inode),
+            pid,
+            start_time: self.read_start_time(number)?,
         };
-        let process = ClientId::Process { boot_id: self.pid_scope.clone(), pid, start_time };
-        Ok(Peer::Local { process, boot_id: self.boot_id.clone() })
+        if let (None, Some((inode, pidfd))) = (pid, pidfd) {
+            self.watch_process(inode, pidfd);
+        }
+        Ok(Peer::Local(process))
     }
 
-    /// Whether `client` is a process of this machine that has certainly exited.
+    /// Makes room by forgetting the oldest process that has exited, or else the oldest.
+    fn watch_process(&mut self, inode: u64, pidfd: OwnedFd) {
+        self.watched.insert(inode, pidfd);
+        if self.watched.len() > MAX_WATCHED_COUNT {
+            match self.watched.iter().find(|(_, pidfd)| has_exited(pidfd)) {
+                Some((&inode, _)) => _ = self.watched.remove(&inode),
+                None => _ = self.watched.pop_first(),
+            }
+        }
+    }
+
+    /// Whether `client` is a process of this machine that has certainly exited. A process that
+    /// merely cannot be seen from here is not dead.
     pub fn is_dead(&self, client: &ClientId) -> bool {
-        let ClientId::Process { boot_id, pid, start_time } = client else { return false };
-        let Some(process) = i32::try_from(*pid).ok().and_then(Pid::from_raw) else { return false };
-        let is_pid_reused = || {
-            *start_time != u64::from(UNKNOWN)
-                && read_start_time(*pid).is_ok_and(|current_time| current_time != *start_time)
+        let Some(process) = client.get_process().filter(|other| other.boot_id == self.boot_id)
+        else {
+            return false;
         };
-        *boot_id == self.pid_scope
-            && (test_kill_process(process) == Err(Errno::SRCH) || is_pid_reused())
+        if let Some(pidfd) = process.pidfs_inode.and_then(|inode| self.watched.get(&inode)) {
+            return has_exited(pidfd);
+        }
+        let Some(NamespacedPid { namespace, number }) = process.pid else { return false };
+        let Some(pid) = i32::try_from(number).ok().and_then(Pid::from_raw) else { return false };
+        let is_pid_reused = || {
+            let start_time = self.read_start_time(number).ok().flatten();
+            start_time.zip(process.start_time).is_some_and(|(current, old)| current != old)
+        };
+        namespace == self.pid_namespace
+            && (test_kill_process(pid) == Err(Errno::SRCH)
+                // Unlike a signal, a pidfd shows the exit of a process that is not yet reaped.
+                || pidfd_open(pid, PidfdFlags::empty()).is_ok_and(|pidfd| has_exited(&pidfd))
+                || is_pid_reused())
+    }
+
+    /// Returns field 22 of `/proc/PID/stat`, or `None` if it is hidden.
+    fn read_start_time(&self, pid: u32) -> io::Result<Option<u64>> {
+        use io::ErrorKind::{NotFound, PermissionDenied};
+        if !self.is_procfs_usable {
+            return Ok(None);
+        }
+        let bytes = match fs::read(format!("/proc/{pid}/stat")) {
+            Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => return Ok(None),
+            result => result?,
+        };
+        // Field 2, the name in parentheses, may contain any bytes.
+        String::from_utf8_lossy(&bytes)
+            .rsplit_once(')')
+            .and_then(|(_, fields)| fields.split_whitespace().nth(22 - 3)?.parse().ok())
+            .map(Some)
+            .ok_or_else(|| io::Error::other(format!("/proc/{pid}/stat has no start time")))
     }
 }
 
 /// What a socket tells of its client.
 pub enum Peer {
-    Local { process: ClientId, boot_id: String },
+    Local(ProcessId),
     Remote(IpAddr),
 }
 
 impl Peer {
-    /// Returns the client's identity. `label` is the `ID` of an export name `NAME@ID`.
-    pub fn get_client(&self, label: Option<&str>) -> ClientId {
-        match (self, label.map(str::to_owned)) {
+    /// Returns the identity of the client that asks for `export`.
+    pub fn get_client(&self, export: &ExportName) -> ClientId {
+        match (self, export.label.clone()) {
             (&Self::Remote(address), label) => ClientId::Remote { address, label },
-            // Scoped to the machine, because a guest that is started elsewhere has the same label.
-            (Self::Local { boot_id, .. }, Some(label)) => {
-                ClientId::Labeled { boot_id: boot_id.clone(), label }
+            // With `NAME@ID` the process may be a proxy, whose exit proves nothing.
+            (Self::Local(process), Some(label)) if export.volume.id.is_none() => {
+                ClientId::Labeled { boot_id: process.boot_id.clone(), label }
             }
-            (Self::Local { process, .. }, None) => process.clone(),
+            (Self::Local(process), label) => ClientId::Local { process: process.clone(), label },
         }
     }
 }
 
-fn is_hidden(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
+/// Returns the pidfd of the peer of `socket` with its inode, if the kernel has pidfs.
+fn open_peer_pidfd(socket: impl AsFd) -> io::Result<Option<(u64, OwnedFd)>> {
+    use nix::errno::Errno::{EMFILE, ENFILE, ENOMEM};
+    let pidfd = match getsockopt(&socket, PeerPidfd) {
+        Ok(pidfd) => pidfd,
+        // A transient error must not make a client indistinguishable from others.
+        Err(error @ (EMFILE | ENFILE | ENOMEM)) => return Err(error.into()),
+        // The kernel is older than 6.5, or the process has been reaped.
+        Err(_) => return Ok(None),
+    };
+    let is_pidfs = u64::try_from(rustix::fs::fstatfs(&pidfd)?.f_type) == Ok(PIDFS_MAGIC);
+    Ok(is_pidfs.then_some((rustix::fs::fstat(&pidfd)?.st_ino, pidfd)))
 }
 
-/// Returns field 22 of `/proc/PID/stat`. Field 2, the name in parentheses, may contain any bytes.
-fn read_start_time(pid: u32) -> io::Result<u64> {
-    let bytes = fs::read(format!("/proc/{pid}/stat"))?;
-    String::from_utf8_lossy(&bytes)
-        .rsplit_once(')')
-        .and_then(|(_, fields)| fields.split_whitespace().nth(22 - 3)?.parse().ok())
-        .ok_or_else(|| io::Error::other(format!("/proc/{pid}/stat has no start time")))
+fn has_exited(pidfd: &OwnedFd) -> bool {
+    let mut descriptors = [PollFd::new(pidfd, PollFlags::IN)];
+    poll(&mut descriptors, Some(&Timespec::default())).is_ok()
+        && descriptors[0].revents().contains(PollFlags::IN)
 }
 
 #[cfg(test)]
 mod tests {
     use std::{os::unix::net::UnixStream, process::Command};
 
+    use rustix::process::{WaitId, WaitIdOptions, waitid};
+
     use super::*;
 
-    #[test]
-    fn only_a_local_process_that_exited_is_dead() {
-        let table = ProcessTable::open().unwrap();
-        let build_client = |boot_id: &str, pid, start_time| ClientId::Process {
-            boot_id: boot_id.into(),
-            pid,
-            start_time,
-        };
+    fn identify_self(table: &mut ProcessTable) -> ProcessId {
         let (socket, _peer) = UnixStream::pair().unwrap();
-        let own_pid = std::process::id();
-        let own_start_time = read_start_time(own_pid).unwrap();
-        let own_client = table.identify_peer(&socket).unwrap().get_client(None);
-        assert_eq!(own_client, build_client(&table.pid_scope, own_pid, own_start_time));
-        assert!(!table.is_dead(&own_client));
-        assert!(table.is_dead(&build_client(&table.pid_scope, own_pid, own_start_time + 1)));
-        assert!(!table.is_dead(&build_client(&table.pid_scope, UNKNOWN, UNKNOWN.into())));
+        let Peer::Local(process) = table.identify_peer(&socket).unwrap() else { unreachable!() };
+        process
+    }
 
+    fn is_dead(table: &ProcessTable, process: ProcessId) -> bool {
+        table.is_dead(&ClientId::Local { process, label: None })
+    }
+
+    #[test]
+    fn a_live_process_is_dead_only_if_it_reuses_the_pid() {
+        let mut table = ProcessTable::open().unwrap();
+        let own = identify_self(&mut table);
+        assert_eq!(own.pid.unwrap().number, std::process::id());
+        assert!(!is_dead(&table, own.clone()));
+        assert!(!is_dead(&table, ProcessId { pid: None, start_time: None, ..own.clone() }));
+        let predecessor = ProcessId { start_time: Some(own.start_time.unwrap() - 1), ..own };
+        assert!(is_dead(&table, predecessor.clone()));
+        table.is_procfs_usable = false;
+        assert!(!is_dead(&table, predecessor));
+    }
+
+    #[test]
+    fn an_exit_is_proven_only_by_a_pidfd_or_by_a_pid_of_this_namespace() {
+        let mut table = ProcessTable::open().unwrap();
         let mut child = Command::new("true").spawn().unwrap();
-        let start_time = read_start_time(child.id()).unwrap();
+        let pidfd = pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).unwrap();
+        let pid = NamespacedPid { namespace: table.pid_namespace, number: child.id() };
+        let process =
+            ProcessId { boot_id: table.boot_id.clone(), pid: Some(pid), ..ProcessId::default() };
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::PidFd(pidfd.as_fd()), options).unwrap();
+        assert!(is_dead(&table, process.clone()));
         child.wait().unwrap();
-        assert!(table.is_dead(&build_client(&table.pid_scope, child.id(), start_time)));
-        assert!(!table.is_dead(&build_client("another machine", child.id(), start_time)));
+        assert!(is_dead(&table, process.clone()));
+        assert!(!is_dead(&table, ProcessId { boot_id: "other".into(), ..process.clone() }));
+
+        let pid = Some(NamespacedPid { namespace: pid.namespace + 1, ..pid });
+        let foreign = ProcessId { pid, pidfs_inode: Some(7), ..process };
+        assert!(!is_dead(&table, foreign.clone()));
+        table.watch_process(7, pidfd);
+        assert!(is_dead(&table, foreign));
     }
 }

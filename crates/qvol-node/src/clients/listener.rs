@@ -56,7 +56,7 @@ impl Listener {
     ///
     /// After a failure such as EMFILE the listener counts as drained, so that the loop does not
     /// spin. The caller sets `is_readable` again later.
-    pub fn accept(&mut self, processes: &ProcessTable) -> Option<io::Result<Accepted>> {
+    pub fn accept(&mut self, processes: &mut ProcessTable) -> Option<io::Result<Accepted>> {
         let result = match &self.socket {
             ListenerSocket::Unix(listener) => listener.accept().map(|(socket, _)| {
                 let peer = processes.identify_peer(&socket)?;

@@ -2,6 +2,7 @@
 
 mod budget;
 mod connection;
+mod export_name;
 mod identity;
 mod listener;
 mod probe;
@@ -16,7 +17,7 @@ use std::{
 };
 
 use mio::{Registry, Token, event::Event};
-use qvol_core::{ClientId, ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage};
+use qvol_core::{ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage};
 use slab::Slab;
 
 use self::{
@@ -226,7 +227,7 @@ impl Clients {
                 if !listener.is_readable {
                     break;
                 }
-                if let Some(result) = listener.accept(&self.processes)
+                if let Some(result) = listener.accept(&mut self.processes)
                     && let Err(error) =
                         result.and_then(|accepted| self.add_connection(accepted, listener_index))
                 {
@@ -264,7 +265,7 @@ impl Clients {
         }
         let mut volume_usage = Usage::default();
         for (_, other) in &self.connections {
-            if other.volume_name == connection.volume_name
+            if other.volume.name == connection.volume.name
                 && let Some((_, account)) = other.get_attachment()
             {
                 if other.is_finishing_requests() {
@@ -275,10 +276,10 @@ impl Clients {
         }
         self.open_count += 1;
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
-        node.open_connection(id, connection.volume_name.as_str().into(), connection.client.clone());
+        node.open_connection(id, connection.volume.clone(), connection.client.clone());
         let account = Account::new(self.usage.clone(), volume_usage);
         // The close of a Unix socket is never late.
-        if matches!(connection.client, ClientId::Remote { .. }) {
+        if connection.client.is_remote() {
             self.probe_earlier_connections(index);
         }
         self.connections[index].phase = Phase::Opening(id, account);
@@ -287,10 +288,10 @@ impl Clients {
     /// Probes the connections that the one at `index` may replace.
     fn probe_earlier_connections(&mut self, index: usize) {
         let connection = &self.connections[index];
-        let (client, volume_name) = (connection.client.clone(), connection.volume_name.clone());
+        let (client, volume_name) = (connection.client.clone(), connection.volume.name.clone());
         for (_, other) in &mut self.connections {
             if let Phase::Serving(requests) = &mut other.phase
-                && (&other.client, &other.volume_name) == (&client, &volume_name)
+                && (&other.client, &other.volume.name) == (&client, &volume_name)
             {
                 requests.probe.require();
             }
@@ -336,11 +337,11 @@ impl Clients {
             node.close_connection(id);
             self.needs_poll = true;
         }
-        let (client, volume) = (&connection.client, &connection.volume_name);
+        let (client, volume) = (&connection.client, &connection.volume.name);
         if let CloseReason::Disconnected = reason {
-            tracing::debug!(?client, volume, "an NBD client disconnected");
+            tracing::debug!(%client, volume, "an NBD client disconnected");
         } else {
-            tracing::warn!(?client, volume, %reason, "closed an NBD connection");
+            tracing::warn!(%client, volume, %reason, "closed an NBD connection");
             self.metrics.rejected_connection_count += 1;
         }
         connection.stream.close(&self.registry);

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use qvol_admin::{Client, CreateRequest, Endpoint, Export};
+use qvol_admin::{Client, CreateRequest, Endpoint};
 use qvol_check::{
     NbdUri,
     check::{self, Load, LoadOptions, PhaseStatistics, Recorder, RecorderOptions},
@@ -257,10 +257,6 @@ impl Demo {
 
 fn list_uris(socket: &Path) -> anyhow::Result<Vec<NbdUri>> {
     let endpoint = Endpoint::Unix { path: socket.to_string_lossy().into_owned() };
-    let build_uri = |name: &&str| {
-        let export =
-            Export { volume: name.to_string(), client_id: None, endpoint: endpoint.clone() };
-        export.format_uri().parse().map_err(anyhow::Error::msg)
-    };
+    let build_uri = |name: &&str| endpoint.format_uri(name).parse().map_err(anyhow::Error::msg);
     VOLUME_NAMES.iter().map(build_uri).collect()
 }

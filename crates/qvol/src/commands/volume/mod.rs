@@ -70,7 +70,7 @@ impl VolumeArgs {
             VolumeCommand::Show { name } => {
                 output.print_report(&client.get_volume(&name)?, show::format_volume)
             }
-            VolumeCommand::Uri(arguments) => arguments.run(&client, output),
+            VolumeCommand::Uri(arguments) => arguments.run(config, &client, output),
             VolumeCommand::Resize { name, size } => {
                 client.resize_volume(&name, size)?;
                 print_change(

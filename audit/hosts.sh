@@ -59,7 +59,7 @@ run_node() {
 
 wipe_disk() {
     find "$1/data" -mindepth 1 -delete
-    qvol --config "$1/qvol.toml" format
+    qvol --config "$1/qvol.toml" format --plain-directory
 }
 
 create_volumes() {

@@ -39,6 +39,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .merge(page::build_router().into());
     let (full, mut document) = (read_only.clone())
         .routes(routes!(get_node))
+        .routes(routes!(get_certificates))
         .routes(routes!(get_status))
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(get_volume, delete_volume))
@@ -63,7 +64,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
 fn add_error_responses(document: &mut openapi::OpenApi) {
     let content = openapi::Content::new(Some(openapi::Ref::from_schema_name("ApiError")));
     let response = openapi::ResponseBuilder::new()
-        .description("400, 404, 409 or 503, with the cause and the next step")
+        .description("400, 403, 404, 409 or 503, with the cause and the next step")
         .content("application/json", content)
         .build();
     for item in document.paths.paths.values_mut() {
@@ -132,7 +133,7 @@ async fn get_metrics(State(service): Shared) -> impl IntoResponse {
         host: service.cluster.get_host_status(service.cluster.node.get_node_id()).await,
         event_loop: (service.get_loop_metrics)(),
         store: service.catalog.get_health(),
-        certificate_expiry: (service.get_certificate_expiry)(),
+        certificate_expiry: service.credentials.get_expiry(),
     };
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     let text = snapshot.encode_text().map_err(|error| ApiError::unavailable(error.to_string()));
@@ -157,6 +158,12 @@ async fn get_node(State(service): Shared) -> JsonResult<String> {
     let catalog = service.cluster.get_catalog().await?;
     let node = service.cluster.node.get_node_id();
     Ok(Json(catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone())))
+}
+
+/// The CAs that this node uses, and the certificates of the clients that are connected to it.
+#[utoipa::path(get, path = "/v1/node/certificates", responses((status = OK, description = "Success", body = CertificateReport)))]
+async fn get_certificates(State(service): Shared) -> Json<CertificateReport> {
+    Json(CertificateReport::from(&service.credentials))
 }
 
 /// The store, hosts, volumes by state, resyncs, and what needs attention.

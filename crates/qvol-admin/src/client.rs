@@ -67,6 +67,10 @@ impl Client {
         self.get("/v1/node")
     }
 
+    pub fn get_certificates(&self) -> ApiResult<CertificateReport> {
+        self.get("/v1/node/certificates")
+    }
+
     pub fn get_status(&self) -> ApiResult<StatusReport> {
         self.get("/v1/status")
     }

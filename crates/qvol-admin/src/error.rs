@@ -14,6 +14,8 @@ use utoipa::ToSchema;
 pub enum ErrorKind {
     /// Status 400.
     Invalid,
+    /// Status 403: the role of the caller's certificate does not allow the request.
+    Forbidden,
     /// Status 404.
     NotFound,
     /// Status 409: the cluster's state does not allow the request.
@@ -71,6 +73,7 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = match self.kind {
             ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::Forbidden => StatusCode::FORBIDDEN,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
             ErrorKind::Refused => StatusCode::CONFLICT,
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,

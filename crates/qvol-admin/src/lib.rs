@@ -5,6 +5,8 @@
 #![forbid(unsafe_code)]
 
 mod api;
+mod authorization;
+mod certificates;
 mod client;
 mod cluster;
 mod diagnosis;
@@ -12,6 +14,7 @@ mod disk_copies;
 mod error;
 mod intents;
 mod latency;
+mod listener;
 mod maintenance;
 mod metrics;
 mod page;
@@ -21,6 +24,7 @@ mod server;
 mod survey;
 mod uri;
 
+pub use certificates::{CertificateReport, ConnectedClient};
 pub use client::Client;
 pub use diagnosis::{diagnose_drain, diagnose_volume};
 pub use error::*;

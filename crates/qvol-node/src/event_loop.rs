@@ -81,6 +81,7 @@ impl<S: Storage> EventLoop<S> {
         if let Some(marker) = &options.marker {
             options.node.evidence = load_evidence(marker)?;
         }
+        let clients = Clients::new(options.nbd, options.links.credentials.clone(), registry)?;
         let links = Links::new(options.links, registry, LINK_TOKENS)?;
         let node = Node::new(options.node, storage).map_err(io::Error::other)?;
         if node.get_id() != links.get_id() {
@@ -93,7 +94,7 @@ impl<S: Storage> EventLoop<S> {
         let waker = Waker::new(registry, Token(WAKER_TOKEN))?;
         let mut event_loop = Self {
             events: Events::with_capacity(MAX_EVENT_COUNT),
-            clients: Clients::new(options.nbd, registry)?,
+            clients,
             handle: HandleGuard(Handle::new(node.get_id(), waker)),
             poll,
             node,

@@ -11,7 +11,7 @@ use rustls::{
 };
 
 use crate::{
-    credentials::{Credentials, Role},
+    credentials::{Credentials, Permission},
     error::ConnectionError,
     record::{KeySchedule, RecordLayer},
 };
@@ -28,7 +28,7 @@ pub struct PeerConfigs {
 impl PeerConfigs {
     pub fn new(credentials: &Credentials) -> Self {
         let mut client = Arc::unwrap_or_clone(credentials.build_client_config());
-        let mut server = credentials.build_server_config(&[Role::Host, Role::Frontend]);
+        let mut server = credentials.build_server_config(Permission::RunFrontend);
         client.enable_secret_extraction = true;
         server.enable_secret_extraction = true;
         Self { client: client.into(), server: server.into() }

@@ -11,9 +11,11 @@ pub mod frame;
 mod handshake;
 mod keepalive;
 mod links;
+mod pending;
 mod record;
 mod stream;
 
 pub use error::ConnectionError;
 pub use keepalive::set_silence_timeout;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links};
+pub use pending::PendingConnections;

@@ -32,8 +32,8 @@ const WRITE_BATCH_BYTES: usize = 256 << 10;
 
 /// What a stream receives, in this order.
 pub enum Input {
-    /// The TLS handshake authenticated the peer.
-    Authenticated(Identity),
+    /// The TLS handshake authenticated the peer, with these certificates.
+    Authenticated(Identity, Vec<CertificateDer<'static>>),
     Hello(Hello),
     Message(Message),
     /// The peer closes an idle connection.
@@ -43,7 +43,6 @@ pub enum Input {
 struct Session {
     records: RecordLayer,
     frames: FrameDecoder,
-    peer_chain: Vec<CertificateDer<'static>>,
     has_received_hello: bool,
 }
 
@@ -113,10 +112,6 @@ impl Stream {
 
     pub fn is_blocked(&self) -> bool {
         !self.unsent.is_empty()
-    }
-
-    pub fn get_peer_chain(&self) -> Option<&[CertificateDer<'static>]> {
-        Some(&self.session.as_ref()?.peer_chain)
     }
 
     /// Reads once into `buffer` and appends to `inputs`, which are valid even after an error.
@@ -223,10 +218,9 @@ impl Stream {
             let (records, peer_chain) = handshake.finish()?;
             let identity =
                 Identity::from_certificate(&peer_chain[0]).map_err(ConnectionError::Identity)?;
-            inputs.push(Input::Authenticated(identity));
+            inputs.push(Input::Authenticated(identity, peer_chain));
             let frames = FrameDecoder::default();
-            self.session =
-                Some(Box::new(Session { records, frames, peer_chain, has_received_hello: false }));
+            self.session = Some(Box::new(Session { records, frames, has_received_hello: false }));
         } else {
             self.handshake = Some(handshake);
         }

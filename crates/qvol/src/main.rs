@@ -42,7 +42,7 @@ enum Command {
     /// Install the invitation on standard input; the first time, also format the data directory
     Join(commands::join::JoinArgs),
     /// Format this host's data directory if it is empty, such as after a disk was replaced
-    Format,
+    Format(commands::format::FormatArgs),
     /// Issue client certificates and rotate the CA
     #[command(subcommand)]
     Cert(commands::cert::CertCommand),
@@ -74,7 +74,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Init(arguments) => arguments.run(config_path),
         Command::Invite(arguments) => arguments.run(&load_config()?),
         Command::Join(arguments) => arguments.run(config_path),
-        Command::Format => commands::format::run(&load_config()?),
+        Command::Format(arguments) => arguments.run(&load_config()?),
         Command::Cert(command) => command.run(&load_config()?),
         Command::Config(arguments) => arguments.run(&load_config()?),
         Command::Demo(arguments) => arguments.run(),

@@ -184,7 +184,7 @@ fn repeated_join_neither_formats_nor_renames_the_host() {
     fs::remove_dir_all(&data_directory).unwrap();
     run_command(&mut deployment.build_join_command("alpha", "alpha"));
     assert!(!data_directory.exists());
-    deployment.run("alpha", &["format"]);
+    deployment.run("alpha", &["format", "--plain-directory"]);
     assert!(data_directory.exists());
 
     let error = run_failing_command(&mut deployment.build_join_command("alpha", "beta"));
@@ -204,7 +204,7 @@ fn format_syncs_the_parent_of_the_directory_that_it_creates() {
     let deployment = Deployment::create();
     run_command(&mut deployment.build_join_command("alpha", "alpha"));
     fs::remove_dir_all(deployment.get_path("alpha/data")).unwrap();
-    let format = deployment.build_command("alpha", &["format"]);
+    let format = deployment.build_command("alpha", &["format", "--plain-directory"]);
     let mut strace = Command::new("strace");
     strace.args(["-y", "-e", "trace=fsync"]).arg(format.get_program()).args(format.get_args());
     strace.envs(format.get_envs().filter_map(|(name, value)| Some((name, value?))));

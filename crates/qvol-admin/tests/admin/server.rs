@@ -5,7 +5,7 @@ use std::{
     process::Command,
     sync::{Arc, Mutex, MutexGuard},
     thread,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use qvol_admin::{Client, ServerOptions};
@@ -61,7 +61,7 @@ impl TestServer {
             node: node.clone(),
             catalog: Catalog::start(&store_config, cluster, catalog_node).unwrap(),
             listener,
-            tls_config: issue_credentials(&directory, Role::Host).build_admin_server_config(),
+            credentials: issue_credentials(&directory, Role::Host),
             read_only_listener: Some(read_only_listener),
             // Each call finds one more write of 2 ms.
             get_loop_metrics: Arc::new(move || {
@@ -69,7 +69,6 @@ impl TestServer {
                 metrics.writes.latency.record(Duration::from_millis(2));
                 metrics.clone()
             }),
-            get_certificate_expiry: Arc::new(SystemTime::now),
         };
         let (shutdown, shutdown_receiver) = oneshot::channel();
         thread::spawn(move || {

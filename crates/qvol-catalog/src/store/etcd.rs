@@ -11,19 +11,22 @@ use std::{
 use futures::{StreamExt, future::BoxFuture, stream};
 use qvol_core::ClusterId;
 use tonic::{
-    Code, Request, Status,
+    Request, Status,
     client::Grpc,
     codegen::http::uri::PathAndQuery,
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity},
 };
 use tonic_prost::ProstCodec;
 
-use super::{etcd_protocol::*, *};
+use super::{etcd_history::Compactor, etcd_protocol::*, *};
 
 /// Below [`STORE_TIMEOUT`], so that a member that does not answer is noticed here.
 const MEMBER_TIMEOUT: Duration = STORE_TIMEOUT.saturating_sub(Duration::from_millis(100));
 /// A watch response holds up to 1,000 revisions of any size.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+/// Starts the keys of every qvol cluster.
+pub(super) const ROOT_PREFIX: &str = "/qvol/";
 
 pub(super) struct EtcdStore {
     endpoints: Vec<Endpoint>,
@@ -31,6 +34,7 @@ pub(super) struct EtcdStore {
     /// Starts every key of this cluster.
     namespace: String,
     connection: Mutex<Connection>,
+    compactor: Compactor,
 }
 
 struct Connection {
@@ -64,7 +68,8 @@ impl EtcdStore {
         // Spreads a fleet's connections over the members.
         let number = std::process::id() as usize;
         let connection = Mutex::new(Connection { number, channel: None });
-        Ok(Self { endpoints, tls, namespace: format!("/qvol/{cluster}/"), connection })
+        let namespace = format!("{ROOT_PREFIX}{cluster}/");
+        Ok(Self { endpoints, tls, namespace, connection, compactor: Compactor::default() })
     }
 
     fn lock_connection(&self) -> MutexGuard<'_, Connection> {
@@ -139,6 +144,7 @@ impl EtcdStore {
                     key: self.encode_key((&format!("{after_key}\0")).max(&prefix)),
                     range_end: self.encode_prefix_end(&prefix),
                     limit: limit as u64,
+                    ..Default::default()
                 })];
             }
             StoreRequest::Commit(Transaction { guards, writes }) => {
@@ -148,7 +154,9 @@ impl EtcdStore {
             StoreRequest::ReadChanges { prefix, after, through } => {
                 return self.read_changes(client, &prefix, after, through).await;
             }
-            StoreRequest::Compact(revision) => return compact_history(client, revision).await,
+            StoreRequest::Compact(revision) => {
+                return self.compactor.compact_history(client, revision).await;
+            }
         }
         let path = PathAndQuery::from_static("/etcdserverpb.KV/Txn");
         let response = client.unary(Request::new(transaction), path, ProstCodec::default()).await?;
@@ -243,22 +251,6 @@ impl Store for EtcdStore {
     fn execute(&self, request: StoreRequest) -> BoxFuture<'_, StoreResult> {
         Box::pin(self.execute_within(request, MEMBER_TIMEOUT))
     }
-}
-
-async fn compact_history(
-    mut client: Grpc<Channel>,
-    revision: Revision,
-) -> Result<StoreResult, Status> {
-    let path = PathAndQuery::from_static("/etcdserverpb.KV/Compact");
-    let request = Request::new(CompactionRequest { revision });
-    let revision =
-        match client.unary(request, path, ProstCodec::<_, CompactionResponse>::default()).await {
-            Ok(response) => response.into_inner().header.revision,
-            // Another client has compacted further, or the store was restored.
-            Err(status) if status.code() == Code::OutOfRange => revision,
-            Err(status) => return Err(status),
-        };
-    Ok(Ok(StoreReply { revision, entries: Vec::new() }))
 }
 
 fn get_root_cause(error: &(dyn Error + 'static)) -> String {

@@ -29,6 +29,11 @@ pub struct RangeRequest {
     pub range_end: Vec<u8>,
     #[prost(uint64, tag = "3")]
     pub limit: u64,
+    /// 0 reads the current revision.
+    #[prost(uint64, tag = "4")]
+    pub revision: u64,
+    #[prost(bool, tag = "8")]
+    pub keys_only: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

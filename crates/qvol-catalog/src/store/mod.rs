@@ -1,6 +1,7 @@
 //! A linearizable key-value store with revisions: the subset of etcd that the catalog needs.
 
 mod etcd;
+mod etcd_history;
 mod etcd_protocol;
 mod lock_storm;
 mod memory;
@@ -49,6 +50,7 @@ pub enum StoreRequest {
     },
     Commit(Transaction),
     /// Frees the history before this revision. Ignores a future one, which a restore can leave.
+    /// Leaves the history of an etcd that another program uses.
     Compact(Revision),
 }
 

@@ -2,8 +2,9 @@
 
 mod etcd_cluster;
 
-use std::{collections::BTreeMap, net::Ipv4Addr, sync::Mutex};
+use std::{collections::BTreeMap, net::Ipv4Addr, process::Command, sync::Mutex};
 
+use base64::prelude::*;
 use etcd_cluster::{EtcdCluster, wait_until_writable, write_certificates};
 use futures::future::{BoxFuture, join_all};
 use qvol_catalog::*;
@@ -193,6 +194,33 @@ async fn etcd_keeps_the_contract_over_tls_and_needs_the_right_certificates() {
             text,
         );
     }
+}
+
+#[tokio::test]
+async fn etcd_is_compacted_only_while_no_other_program_has_keys_in_it() {
+    let etcd = EtcdCluster::start(1, false).await;
+    let store = etcd.get_config().open(CLUSTER).unwrap();
+    // The other program uses etcd's JSON gateway. Returns whether its request succeeds.
+    let call_gateway = |method: &str, key: &str, revision: Revision| {
+        let body = format!(r#"{{"key":"{}","revision":{revision}}}"#, BASE64_STANDARD.encode(key));
+        let mut curl = Command::new("curl");
+        curl.args(["--fail", "--noproxy", "*", "--data", &body]);
+        curl.arg(format!("{}/v3/kv/{method}", etcd.endpoints[0])).output().unwrap().status.success()
+    };
+    let is_compactable = async || {
+        let old_revision = commit(&*store, &[("key", Some("1"))]).await;
+        let revision = commit(&*store, &[("key", Some("2"))]).await;
+        store.execute(StoreRequest::Compact(revision)).await.unwrap();
+        !call_gateway("range", "key", old_revision)
+    };
+    for foreign_key in ["/other/key", "/qvol", "/qvol0", "registry"] {
+        assert!(call_gateway("put", foreign_key, 0));
+        assert!(!is_compactable().await, "{foreign_key}");
+        assert!(call_gateway("deleterange", foreign_key, 0));
+    }
+    // Another qvol cluster expects compaction.
+    commit(&*etcd.get_config().open(ClusterId(2)).unwrap(), &[("key", Some("1"))]).await;
+    assert!(is_compactable().await);
 }
 
 #[tokio::test]

@@ -43,7 +43,7 @@ impl<S: Storage> Node<S> {
                 self.handle_frontend_message(from, address, message)
             }
             Message::ToFrontend(address, _) => context.send(address.attachment.frontend, message),
-            Message::TakeOver(config) => self.start_candidacy(&config, Some(config.stamp.epoch)),
+            Message::TakeOver(config) => self.handle_takeover_request(from, config),
 
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
             Message::WitnessReport { incarnation, positions } => {
@@ -133,11 +133,13 @@ impl<S: Storage> Node<S> {
     ) {
         let context = &mut self.context;
         let is_relayed = from != address.attachment.frontend;
-        if is_relayed && !context.directory.get_catalog().hosts.contains_key(&from) {
+        let is_known_host = |node| context.directory.get_catalog().hosts.contains_key(&node);
+        if is_relayed && !is_known_host(from) {
             return;
         }
         if address.epoch.node != context.id {
-            if !is_relayed {
+            // Each new destination costs the transport memory.
+            if !is_relayed && is_known_host(address.epoch.node) {
                 context.send(address.epoch.node, Message::ToController(address, message));
             }
             return;

@@ -3,6 +3,7 @@
 mod calls;
 mod dispatch;
 mod gossip;
+mod invitations;
 mod lookup;
 mod name_queries;
 mod timers;

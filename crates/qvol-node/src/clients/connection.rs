@@ -70,7 +70,6 @@ pub struct Connection {
     pub client: ClientId,
     /// The volume last asked for.
     pub volume: VolumeSelector,
-    pub listener_index: usize,
     pub is_scheduled: bool,
     input: Input,
     handshake: Handshake,
@@ -84,12 +83,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn register(
-        accepted: Accepted,
-        listener_index: usize,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<Self> {
+    pub fn register(accepted: Accepted, registry: &Registry, token: Token) -> io::Result<Self> {
         let mut output = Output::default();
         Ok(Self {
             stream: Stream::register(accepted.socket, registry, token)?,
@@ -99,7 +93,6 @@ impl Connection {
             client: accepted.peer.get_client(&ExportName::default()),
             peer: accepted.peer,
             volume: VolumeSelector::default(),
-            listener_index,
             is_scheduled: false,
             input: Input::default(),
             tls_config: accepted.tls_config,

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::TcpListener,
+    net::{IpAddr, TcpListener},
     os::{
         fd::{AsFd, AsRawFd, OwnedFd},
         unix::net::UnixListener,
@@ -31,12 +31,13 @@ pub enum ListenerSocket {
 pub struct Listener {
     socket: ListenerSocket,
     pub is_readable: bool,
-    pub connection_count: usize,
 }
 
 pub struct Accepted {
     pub socket: OwnedFd,
     pub peer: Peer,
+    /// `None` on the Unix socket.
+    pub address: Option<IpAddr>,
     pub tls_policy: TlsPolicy,
     pub tls_config: Option<Arc<ServerConfig>>,
 }
@@ -49,7 +50,7 @@ impl Listener {
         };
         ioctl_fionbio(descriptor, true)?;
         registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { socket, is_readable: true, connection_count: 0 })
+        Ok(Self { socket, is_readable: true })
     }
 
     /// Returns the next connection, or why it was closed at once.
@@ -61,7 +62,13 @@ impl Listener {
             ListenerSocket::Unix(listener) => listener.accept().map(|(socket, _)| {
                 let peer = processes.identify_peer(&socket)?;
                 let tls_policy = TlsPolicy::Unavailable;
-                Ok(Accepted { socket: socket.into(), peer, tls_policy, tls_config: None })
+                Ok(Accepted {
+                    socket: socket.into(),
+                    peer,
+                    address: None,
+                    tls_policy,
+                    tls_config: None,
+                })
             }),
             ListenerSocket::Tcp { socket, allowed_networks, tls } => {
                 socket.accept().map(|(socket, address)| {
@@ -76,6 +83,7 @@ impl Listener {
                     Ok(Accepted {
                         socket: socket.into(),
                         peer: Peer::Remote(address),
+                        address: Some(address),
                         tls_policy,
                         tls_config: tls.clone(),
                     })

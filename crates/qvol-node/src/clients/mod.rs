@@ -1,5 +1,6 @@
 //! The NBD listeners and connections of a node, served in turn.
 
+mod admission;
 mod budget;
 mod connection;
 mod export_name;
@@ -18,9 +19,11 @@ use std::{
 
 use mio::{Registry, Token, event::Event};
 use qvol_core::{ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage};
+use qvol_transport::credentials::Credentials;
 use slab::Slab;
 
 use self::{
+    admission::Admission,
     budget::{Account, Usage},
     connection::{CloseReason, Connection, Phase, Readiness},
     identity::ProcessTable,
@@ -56,7 +59,7 @@ pub struct Clients {
     /// The connections that have something to read or send, or that are blocked.
     scheduled: VecDeque<usize>,
     policy: ExportPolicy,
-    max_connections: usize,
+    admission: Admission,
     processes: ProcessTable,
     usage: Usage,
     open_count: u64,
@@ -67,7 +70,11 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(options: NbdOptions, registry: &Registry) -> io::Result<Self> {
+    pub fn new(
+        options: NbdOptions,
+        credentials: Credentials,
+        registry: &Registry,
+    ) -> io::Result<Self> {
         let NbdOptions { allowed_networks, tls_config: tls, .. } = options;
         let unix_socket = options.unix_listener.map(ListenerSocket::Unix);
         let tcp_socket = options.tcp_listener.map(|socket| ListenerSocket::Tcp {
@@ -87,7 +94,7 @@ impl Clients {
                 allowed_volumes: options.allowed_volumes,
                 is_read_only: options.is_read_only,
             },
-            max_connections: options.max_connections.into(),
+            admission: Admission::new(credentials, options.max_connections.into()),
             processes: ProcessTable::open()?,
             usage: Usage::default(),
             open_count: 0,
@@ -125,7 +132,7 @@ impl Clients {
     pub fn receive(&mut self, node: &mut Node<impl Storage>, now: Duration) {
         self.needs_poll = false;
         if self.is_accepting {
-            self.accept_connections();
+            self.accept_connections(node);
         }
         // Who goes first changes, because the first has the first claim on the budget.
         self.scheduled.rotate_left(usize::from(self.scheduled.len() > 1));
@@ -206,6 +213,9 @@ impl Clients {
     /// Called once a second: applies timeouts, retries failed accepts and unfences dead clients.
     pub fn run_housekeeping(&mut self, node: &mut Node<impl Storage>) {
         self.listeners.iter_mut().for_each(|listener| listener.is_readable = true);
+        for (index, error) in self.admission.list_untrusted() {
+            self.close_connection(index, &error.into(), node);
+        }
         let indexes: Vec<_> = self.connections.iter().map(|(index, _)| index).collect();
         for index in indexes {
             self.schedule(index);
@@ -220,7 +230,7 @@ impl Clients {
         }
     }
 
-    fn accept_connections(&mut self) {
+    fn accept_connections(&mut self, node: &mut Node<impl Storage>) {
         for listener_index in 0..self.listeners.len() {
             for _ in 0..MAX_ACCEPTS_PER_ITERATION {
                 let listener = &mut self.listeners[listener_index];
@@ -229,7 +239,7 @@ impl Clients {
                 }
                 if let Some(result) = listener.accept(&mut self.processes)
                     && let Err(error) =
-                        result.and_then(|accepted| self.add_connection(accepted, listener_index))
+                        result.and_then(|accepted| self.add_connection(accepted, node))
                 {
                     tracing::warn!(%error, "refused an NBD connection");
                     self.metrics.rejected_connection_count += 1;
@@ -238,21 +248,18 @@ impl Clients {
         }
     }
 
-    fn add_connection(&mut self, accepted: Accepted, listener_index: usize) -> io::Result<()> {
-        let listener = &mut self.listeners[listener_index];
-        if listener.connection_count >= self.max_connections {
-            let limit = self.max_connections;
-            return Err(io::Error::other(format!("the limit of {limit} connections is reached")));
-        }
+    fn add_connection(
+        &mut self,
+        accepted: Accepted,
+        node: &mut Node<impl Storage>,
+    ) -> io::Result<()> {
         let index = self.connections.vacant_key();
-        self.connections.insert(Connection::register(
-            accepted,
-            listener_index,
-            &self.registry,
-            Token(index),
-        )?);
-        listener.connection_count += 1;
+        let peer_address = accepted.address;
+        self.connections.insert(Connection::register(accepted, &self.registry, Token(index))?);
         self.schedule(index);
+        if let Some((index, error)) = self.admission.insert(index, peer_address) {
+            self.close_connection(index, &error.into(), node);
+        }
         Ok(())
     }
 
@@ -263,6 +270,11 @@ impl Clients {
         if !matches!(connection.phase, Phase::OpenRequested) {
             return;
         }
+        self.admission.record_open(
+            index,
+            connection.stream.get_peer_chain(),
+            &connection.volume.name,
+        );
         let mut volume_usage = Usage::default();
         for (_, other) in &self.connections {
             if other.volume.name == connection.volume.name
@@ -332,7 +344,7 @@ impl Clients {
     ) {
         let connection = self.connections.remove(index);
         self.scheduled.retain(|other| *other != index);
-        self.listeners[connection.listener_index].connection_count -= 1;
+        self.admission.remove(index);
         if let Some((id, _)) = connection.get_attachment() {
             node.close_connection(id);
             self.needs_poll = true;

@@ -14,7 +14,7 @@ use rustix::{
     ioctl::{Getter, Opcode, ioctl},
     net::{RecvFlags, SendAncillaryBuffer, SendFlags},
 };
-use rustls::{ServerConfig, ServerConnection};
+use rustls::{ServerConfig, ServerConnection, pki_types::CertificateDer};
 
 /// rustls alone would read the socket 4 KiB at a time.
 const TLS_READ_BYTES: usize = 64 << 10;
@@ -89,6 +89,10 @@ impl Stream {
     pub fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
         self.tls = Some(Box::new(ServerConnection::new(config).map_err(io::Error::other)?));
         Ok(())
+    }
+
+    pub fn get_peer_chain(&self) -> Option<&[CertificateDer<'static>]> {
+        self.tls.as_ref()?.peer_certificates()
     }
 
     pub fn handle_event(&mut self, event: &Event) {

@@ -26,8 +26,10 @@ const MAX_NAME_BYTES: usize = 64;
 /// key. The file's other certificates are CAs that are still trusted during a rotation.
 pub struct Authority {
     cluster: ClusterId,
+    name: String,
     issuer: Issuer<'static, KeyPair>,
     bundle: String,
+    certificate_lifetime: Duration,
 }
 
 impl Authority {
@@ -60,8 +62,10 @@ impl Authority {
             .ok_or_else(|| reject_bundle(format!("no certificate in it matches {CA_KEY_FILE}")))?;
         Ok(Self {
             cluster: identity::parse_cluster(&certificate).map_err(reject_bundle)?,
+            name: identity::parse_authority_name(&certificate).map_err(reject_bundle)?,
             issuer: Issuer::from_ca_cert_der(&certificate, key)?,
             bundle: files::read_text(&bundle_path)?,
+            certificate_lifetime: CERTIFICATE_LIFETIME,
         })
     }
 
@@ -74,6 +78,16 @@ impl Authority {
 
     pub fn get_cluster_id(&self) -> ClusterId {
         self.cluster
+    }
+
+    /// Returns the CA's name, which differs from that of every other CA.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Applies to the certificates that this value issues from now on.
+    pub fn set_certificate_lifetime(&mut self, seconds: u32) {
+        self.certificate_lifetime = Duration::seconds(seconds.into());
     }
 
     /// Writes a new key, its certificate and the CA bundle to `output_directory`, replacing any
@@ -90,7 +104,7 @@ impl Authority {
             let reason = "it must have 1 to 64 bytes and no control characters";
             return Err(CredentialsError::InvalidName { name: name.to_owned(), reason });
         }
-        let mut parameters = build_parameters(self.cluster, name, CERTIFICATE_LIFETIME);
+        let mut parameters = build_parameters(self.cluster, name, self.certificate_lifetime);
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.as_str());
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.use_authority_key_identifier_extension = true;
@@ -98,7 +112,7 @@ impl Authority {
         parameters.key_usages =
             vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::KeyEncipherment];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if role == Role::Host {
+        if role.has_permission(Permission::RunNode) {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             parameters.subject_alt_names =
                 CertificateParams::new(list_server_names(name, alternative_names)?)?

@@ -8,28 +8,35 @@ use std::{
 use qvol_core::{ClusterId, NodeId};
 use ring::digest;
 use rustls::pki_types::CertificateDer;
-use x509_parser::x509::AttributeTypeAndValue;
+use x509_parser::x509::{AttributeTypeAndValue, X509Name};
 
+use super::Permission;
+
+/// [`Role::has_permission`] says what each may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// `qvol node`. The only role that may be a TLS server.
+    /// `qvol node`.
     Host,
     /// `qvol attach`.
     Frontend,
     /// A client of the admin API.
     Admin,
+    /// A client of the admin API that only reads, such as Prometheus.
+    Monitor,
     /// A client of NBD over TLS.
     NbdClient,
 }
 
 impl Role {
-    pub const ALL: [Self; 4] = [Self::Host, Self::Frontend, Self::Admin, Self::NbdClient];
+    pub const ALL: [Self; 5] =
+        [Self::Host, Self::Frontend, Self::Admin, Self::Monitor, Self::NbdClient];
 
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Host => "host",
             Self::Frontend => "frontend",
             Self::Admin => "admin",
+            Self::Monitor => "monitor",
             Self::NbdClient => "nbd-client",
         }
     }
@@ -51,26 +58,26 @@ pub struct Identity {
 impl Identity {
     /// Reads the subject of `certificate`, without verifying it.
     pub fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self, String> {
-        parse_certificate(certificate).map(|(identity, _)| identity)
+        parse_certificate(certificate).map(|leaf| leaf.identity)
     }
 
     /// Returns the id of a process with this certificate: a host's if `instance` is `None`, and
     /// otherwise a standalone frontend's, which also depends on `instance`.
     pub fn get_node_id(&self, instance: Option<&str>) -> Result<NodeId, String> {
-        match (self.role, instance) {
-            (Role::Host, None) => Ok(NodeId::from_name(&self.name)),
-            (Role::Host | Role::Frontend, Some(instance)) => {
-                // The peer chooses `instance`, so with a CRC it could take another frontend's id.
-                let input = format!("{}\0{}\0{instance}", self.role, self.name);
-                let hash = digest::digest(&digest::SHA256, input.as_bytes());
-                let prefix = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
-                Ok(NodeId(u64::from_le_bytes(*prefix) | NodeId::FRONTEND_BIT))
-            }
-            (_, None) => Err(format!("a node needs a host certificate, but this is {self}")),
-            (_, Some(_)) => {
-                Err(format!("a frontend needs a frontend or host certificate, but this is {self}"))
-            }
+        let (process, permission) = match instance {
+            None => ("node", Permission::RunNode),
+            Some(_) => ("frontend", Permission::RunFrontend),
+        };
+        if !self.role.has_permission(permission) {
+            let roles = permission.format_roles();
+            return Err(format!("a {process} needs a {roles} certificate, but this is {self}"));
         }
+        let Some(instance) = instance else { return Ok(NodeId::from_name(&self.name)) };
+        // The peer chooses `instance`, so with a CRC it could take another frontend's id.
+        let input = format!("{}\0{}\0{instance}", self.role, self.name);
+        let hash = digest::digest(&digest::SHA256, input.as_bytes());
+        let prefix = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        Ok(NodeId(u64::from_le_bytes(*prefix) | NodeId::FRONTEND_BIT))
     }
 }
 
@@ -80,8 +87,16 @@ impl fmt::Display for Identity {
     }
 }
 
-/// Returns the subject and the expiry time of a certificate that is not a CA's.
-pub(super) fn parse_certificate(der: &[u8]) -> Result<(Identity, SystemTime), String> {
+/// A certificate that is not a CA's.
+#[derive(Debug)]
+pub(super) struct Leaf {
+    pub identity: Identity,
+    /// The name of the CA that signed it.
+    pub authority: String,
+    pub expiry: SystemTime,
+}
+
+pub(super) fn parse_certificate(der: &[u8]) -> Result<Leaf, String> {
     let (_, certificate) =
         x509_parser::parse_x509_certificate(der).map_err(|error| error.to_string())?;
     let subject = certificate.subject();
@@ -91,7 +106,19 @@ pub(super) fn parse_certificate(der: &[u8]) -> Result<(Identity, SystemTime), St
     let name = get_first_text(subject.iter_common_name()).ok_or("the subject has no CN")?;
     let seconds = certificate.validity().not_after.timestamp().try_into().unwrap_or(0);
     let identity = Identity { cluster: parse_cluster(der)?, role, name: name.to_owned() };
-    Ok((identity, SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)))
+    let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+    Ok(Leaf { identity, authority: get_common_name(certificate.issuer()), expiry })
+}
+
+/// Returns the name of the CA whose own certificate is `der`.
+pub(super) fn parse_authority_name(der: &[u8]) -> Result<String, String> {
+    let (_, certificate) =
+        x509_parser::parse_x509_certificate(der).map_err(|error| error.to_string())?;
+    Ok(get_common_name(certificate.subject()))
+}
+
+fn get_common_name(name: &X509Name<'_>) -> String {
+    get_first_text(name.iter_common_name()).unwrap_or_default().to_owned()
 }
 
 pub(super) fn parse_cluster(der: &[u8]) -> Result<ClusterId, String> {

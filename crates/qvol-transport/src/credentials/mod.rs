@@ -7,6 +7,8 @@
 mod authority;
 mod files;
 mod identity;
+mod peer;
+mod permission;
 mod tls;
 
 use std::{
@@ -26,7 +28,10 @@ use rustls::{
 pub use self::{
     authority::Authority,
     identity::{Identity, Role},
+    peer::{ConnectedPeer, PeerCertificate},
+    permission::Permission,
 };
+use self::{identity::Leaf, peer::PeerTable};
 
 pub const CA_CERTIFICATE_FILE: &str = "ca-cert.pem";
 pub const CA_KEY_FILE: &str = "ca-key.pem";
@@ -63,15 +68,17 @@ impl CredentialsError {
 #[derive(Debug)]
 struct Snapshot {
     reload_count: u64,
-    identity: Identity,
-    expiry: SystemTime,
+    /// The number of reloads that have removed a CA.
+    withdrawal_count: u64,
+    leaf: Leaf,
+    authority_names: Vec<String>,
     certified_key: Arc<CertifiedKey>,
     roots: Arc<RootCertStore>,
     client_verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl Snapshot {
-    fn load(directory: &Path, reload_count: u64) -> Result<Self, CredentialsError> {
+    fn load(directory: &Path, previous: Option<&Self>) -> Result<Self, CredentialsError> {
         let ca_path = directory.join(CA_CERTIFICATE_FILE);
         let certificate_path = directory.join(CERTIFICATE_FILE);
         let key_path = directory.join(KEY_FILE);
@@ -79,7 +86,11 @@ impl Snapshot {
             |reason: String| CredentialsError::invalid_file(&certificate_path, reason);
 
         let mut roots = RootCertStore::empty();
+        let mut authority_names = Vec::new();
         for root in files::read_certificates(&ca_path)? {
+            let name = identity::parse_authority_name(&root);
+            authority_names
+                .push(name.map_err(|error| CredentialsError::invalid_file(&ca_path, error))?);
             roots.add(root).map_err(|error| CredentialsError::invalid_file(&ca_path, error))?;
         }
         let roots = Arc::new(roots);
@@ -93,17 +104,21 @@ impl Snapshot {
         client_verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map_err(
             |error| reject_certificate(format!("{error} under {CA_CERTIFICATE_FILE}; reissue it")),
         )?;
-        let (identity, expiry) =
-            identity::parse_certificate(&chain[0]).map_err(reject_certificate)?;
+        let leaf = identity::parse_certificate(&chain[0]).map_err(reject_certificate)?;
         let certified_key = CertifiedKey::from_der(chain, files::read_key(&key_path)?, &provider)
             .map_err(|error| {
             let reason = format!("it is not the key of {CERTIFICATE_FILE} ({error})");
             CredentialsError::invalid_file(&key_path, reason)
         })?;
+        let withdrawal_count = previous.map_or(0, |previous| {
+            let has_kept_all = previous.roots.roots.iter().all(|root| roots.roots.contains(root));
+            previous.withdrawal_count + u64::from(!has_kept_all)
+        });
         Ok(Self {
-            reload_count,
-            identity,
-            expiry,
+            reload_count: previous.map_or(0, |previous| previous.reload_count + 1),
+            withdrawal_count,
+            leaf,
+            authority_names,
             certified_key: certified_key.into(),
             roots,
             client_verifier,
@@ -117,22 +132,23 @@ impl Snapshot {
 pub struct Credentials {
     directory: Arc<Path>,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
+    peers: Arc<PeerTable>,
 }
 
 impl Credentials {
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
-        let snapshot = Arc::new(RwLock::new(Arc::new(Snapshot::load(directory, 0)?)));
-        Ok(Self { directory: directory.into(), snapshot })
+        let snapshot = Arc::new(RwLock::new(Arc::new(Snapshot::load(directory, None)?)));
+        Ok(Self { directory: directory.into(), snapshot, peers: Arc::default() })
     }
 
     /// Reads the directory again. After an error the previous credentials stay in use.
     pub fn reload(&self) -> Result<(), CredentialsError> {
-        let snapshot = Snapshot::load(&self.directory, self.get_reload_count() + 1)?;
+        let snapshot = Snapshot::load(&self.directory, Some(&self.get_snapshot()))?;
         let identity = self.get_identity();
-        if snapshot.identity != identity {
+        if snapshot.leaf.identity != identity {
             return Err(CredentialsError::invalid_file(
                 &self.directory.join(CERTIFICATE_FILE),
-                format!("it names {}, but this process is {identity}", snapshot.identity),
+                format!("it names {}, but this process is {identity}", snapshot.leaf.identity),
             ));
         }
         *self.snapshot.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(snapshot);
@@ -144,19 +160,21 @@ impl Credentials {
     }
 
     pub fn get_identity(&self) -> Identity {
-        self.get_snapshot().identity.clone()
+        self.get_snapshot().leaf.identity.clone()
     }
 
     /// Returns the time at which the certificate expires.
     pub fn get_expiry(&self) -> SystemTime {
-        self.get_snapshot().expiry
+        self.get_snapshot().leaf.expiry
     }
 
-    /// Checks that `chain`, leaf first, is valid now under the trusted CAs.
-    pub(crate) fn verify_chain(&self, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {
-        let (leaf, issuers) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
-        self.get_snapshot().client_verifier.verify_client_cert(leaf, issuers, UnixTime::now())?;
-        Ok(())
+    /// Returns the name of the CA that signed the certificate.
+    pub fn get_authority_name(&self) -> String {
+        self.get_snapshot().leaf.authority.clone()
+    }
+
+    pub fn list_trusted_authority_names(&self) -> Vec<String> {
+        self.get_snapshot().authority_names.clone()
     }
 
     pub(crate) fn get_reload_count(&self) -> u64 {

@@ -24,7 +24,7 @@ use rustls::{
     version::TLS13,
 };
 
-use super::{Credentials, Identity, Role};
+use super::{Credentials, Identity, Permission};
 
 pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
@@ -40,19 +40,20 @@ pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 });
 
 impl Credentials {
-    /// Returns the config of the admin API, which admits admins and hosts.
+    /// Returns the config of the admin API, which must itself check each request that is no read.
     pub fn build_admin_server_config(&self) -> Arc<ServerConfig> {
-        Arc::new(self.build_server_config(&[Role::Admin, Role::Host]))
+        Arc::new(self.build_server_config(Permission::ReadStatus))
     }
 
-    /// Returns the config of NBD_OPT_STARTTLS, which admits NBD clients, admins and hosts.
+    /// Returns the config of NBD_OPT_STARTTLS.
     pub fn build_nbd_server_config(&self) -> Arc<ServerConfig> {
-        Arc::new(self.build_server_config(&[Role::NbdClient, Role::Admin, Role::Host]))
+        Arc::new(self.build_server_config(Permission::UseNbd))
     }
 
     /// Returns a config that accepts any host of this cluster, whatever server name was dialed.
     pub fn build_client_config(&self) -> Arc<ClientConfig> {
-        let policy = Arc::new(Policy { credentials: self.clone(), peer_roles: &[Role::Host] });
+        let policy =
+            Arc::new(Policy { credentials: self.clone(), permission: Permission::RunNode });
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3 suites")
@@ -63,8 +64,8 @@ impl Credentials {
         Arc::new(config)
     }
 
-    pub(crate) fn build_server_config(&self, peer_roles: &'static [Role]) -> ServerConfig {
-        let policy = Arc::new(Policy { credentials: self.clone(), peer_roles });
+    pub(crate) fn build_server_config(&self, permission: Permission) -> ServerConfig {
+        let policy = Arc::new(Policy { credentials: self.clone(), permission });
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3 suites")
@@ -90,23 +91,26 @@ impl std::fmt::Debug for Refusal {
     }
 }
 
-/// Presents our certificate, and admits this cluster's certificates of `peer_roles`.
+/// Presents our certificate, and admits this cluster's certificates whose role has `permission`.
 #[derive(Debug)]
 struct Policy {
     credentials: Credentials,
-    peer_roles: &'static [Role],
+    permission: Permission,
 }
 
 impl Policy {
     fn check_identity(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
-        let cluster = self.credentials.get_snapshot().identity.cluster;
+        let cluster = self.credentials.get_snapshot().leaf.identity.cluster;
         let reason = match Identity::from_certificate(certificate) {
             Err(reason) => reason,
             Ok(peer) if peer.cluster != cluster => {
                 format!("the peer is {peer}, but this is cluster {cluster}")
             }
-            Ok(peer) if !self.peer_roles.contains(&peer.role) => {
-                format!("the peer is {peer}, but this port admits only {:?}", self.peer_roles)
+            Ok(peer) if !peer.role.has_permission(self.permission) => {
+                format!(
+                    "the peer is {peer}, but its role must be {}",
+                    self.permission.format_roles()
+                )
             }
             Ok(_) => return Ok(()),
         };

@@ -36,43 +36,31 @@ impl Links {
         address: SocketAddr,
         is_dialed: bool,
     ) -> Result<usize, ConnectionError> {
-        self.limit_handshakes(is_dialed);
         let token = self.tokens.start + 1 + self.connections.vacant_key();
         if !self.tokens.contains(&token) {
             return Err(ConnectionError::Protocol("the limit on connections is reached"));
         }
         stream.register(&self.registry, Token(token))?;
-        Ok(self.connections.insert(Connection {
+        let index = self.connections.insert(Connection {
             stream,
             address,
             is_dialed,
             seed: None,
             link: None,
             identity: None,
+            certificate: None,
+            reload_count: self.credentials.get_reload_count(),
             state: ConnectionState::Opening,
             deadline: self.now + HANDSHAKE_TIMEOUT,
             opened_at: self.now,
             received_at: self.now,
             is_readable: false,
             is_writable: false,
-        }))
-    }
-
-    /// Makes room for one more handshake by closing the oldest, which is the least likely to end.
-    fn limit_handshakes(&mut self, is_dialed: bool) {
-        if self.connections.len() < MAX_PENDING_HANDSHAKES {
-            return;
-        }
-        let pending = self.connections.iter().filter(|(_, connection)| {
-            connection.state == ConnectionState::Opening && connection.is_dialed == is_dialed
         });
-        let pending =
-            Vec::from_iter(pending.map(|(index, connection)| (connection.deadline, index)));
-        if pending.len() >= MAX_PENDING_HANDSHAKES
-            && let Some(&(_, oldest)) = pending.iter().min()
-        {
+        if let Some(oldest) = self.pending[usize::from(is_dialed)].insert(index) {
             self.close_connection(oldest, Some(ConnectionError::Evicted));
         }
+        Ok(index)
     }
 
     /// A dialer learns here whom it reached. It says hello only if it has no other connection to
@@ -81,8 +69,11 @@ impl Links {
         &mut self,
         index: usize,
         identity: Identity,
+        chain: &[CertificateDer<'static>],
     ) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
+        connection.certificate =
+            Some(self.credentials.track_peer(chain, connection.address.ip(), None)?);
         let identity = connection.identity.insert(identity);
         if !connection.is_dialed {
             return Ok(());
@@ -143,6 +134,7 @@ impl Links {
         let connection = &mut self.connections[index];
         connection.link = Some(key);
         connection.state = ConnectionState::Established(id);
+        self.pending[usize::from(is_dialed)].remove_if(|pending| *pending == index);
         connection.deadline = self.now + IDLE_TIMEOUT;
         let link = self.peers.get_or_insert_link(key);
         if !is_dialed {
@@ -197,6 +189,7 @@ impl Links {
     /// `error` is `None` if the connection is merely not needed.
     pub(super) fn close_connection(&mut self, index: usize, error: Option<ConnectionError>) {
         let Some(connection) = self.connections.try_remove(index) else { return };
+        self.pending[usize::from(connection.is_dialed)].remove_if(|pending| *pending == index);
         let error = error.filter(|_| !matches!(connection.state, ConnectionState::Closing(_)));
         if let Some(seed) = connection.seed {
             self.seeds[seed].is_dialing = false;
@@ -280,20 +273,6 @@ impl Links {
             if let Some(key) = connection.link.take() {
                 self.detach_connection(index, key, false);
             }
-        }
-    }
-
-    /// After a reload, closes the connections whose peer's CA is no longer trusted.
-    pub(super) fn close_untrusted_connections(&mut self) {
-        let reload_count = self.credentials.get_reload_count();
-        if mem::replace(&mut self.checked_reload_count, reload_count) == reload_count {
-            return;
-        }
-        let untrusted = self.connections.iter().filter_map(|(index, connection)| {
-            Some((index, self.credentials.verify_chain(connection.stream.get_peer_chain()?).err()?))
-        });
-        for (index, error) in Vec::from_iter(untrusted) {
-            self.close_connection(index, Some(error.into()));
         }
     }
 }

@@ -5,6 +5,7 @@
 //! order: the one that was established first, or the lower id's if the two hellos crossed.
 //! It changes only after a failure or a silence.
 
+mod certificates;
 mod dial;
 mod lifecycle;
 mod log;
@@ -26,13 +27,15 @@ use std::{
 
 use mio::{Interest, Registry, Token, event::Event};
 use qvol_core::{Channel, Incarnation, Message, NodeId};
+use rustls::pki_types::CertificateDer;
 use slab::Slab;
 
 use self::{dial::Seed, log::FailureLog, peer::*, resolver::Resolver};
 use crate::{
-    credentials::{Credentials, Identity},
+    credentials::{Credentials, Identity, PeerCertificate},
     error::ConnectionError,
     handshake::PeerConfigs,
+    pending::{MAX_PENDING_COUNT, PendingConnections},
     stream::{Input, Stream},
 };
 
@@ -40,8 +43,6 @@ use crate::{
 /// a reboot storm does not see its handshakes abandoned and repeated.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The limit in each direction. It exceeds a fleet, so dead peers cannot starve live ones.
-const MAX_PENDING_HANDSHAKES: usize = 1024;
 /// A step takes up to 0.3 ms, so a storm of handshakes delays guest I/O by about 2 ms at most.
 const HANDSHAKE_STEPS_PER_ITERATION: usize = 8;
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -100,8 +101,6 @@ pub struct Links {
     incarnation: Incarnation,
     instance: Option<String>,
     credentials: Credentials,
-    /// The number of reloads that the open connections were last checked against.
-    checked_reload_count: u64,
     configs: PeerConfigs,
     registry: Registry,
     /// The first is the listener's. Connection `index` has the token `index + 1` after it.
@@ -109,6 +108,8 @@ pub struct Links {
     listener: Option<mio::net::TcpListener>,
     is_listener_ready: bool,
     connections: Slab<Connection>,
+    /// The connections before their hello: the accepted ones, and the dialed ones.
+    pending: [PendingConnections<usize>; 2],
     peers: Peers,
     seeds: Vec<Seed>,
     resolver: Resolver,
@@ -138,6 +139,9 @@ struct Connection {
     /// The link that refers to this connection.
     link: Option<LinkKey>,
     identity: Option<Identity>,
+    certificate: Option<PeerCertificate>,
+    /// That of our own credentials when the connection was opened.
+    reload_count: u64,
     state: ConnectionState,
     /// When the current state times out. Traffic moves it on while established.
     deadline: Instant,
@@ -180,7 +184,6 @@ impl Links {
             id,
             incarnation: Incarnation(random.u64(..)),
             instance,
-            checked_reload_count: credentials.get_reload_count(),
             configs: PeerConfigs::new(&credentials),
             credentials,
             registry: registry.try_clone()?,
@@ -188,6 +191,7 @@ impl Links {
             is_listener_ready: false,
             tokens,
             connections: Slab::new(),
+            pending: [MAX_PENDING_COUNT; 2].map(PendingConnections::new),
             peers: Peers::default(),
             seeds: seeds.into_iter().map(Seed::new).collect(),
             resolver: Resolver::default(),
@@ -338,6 +342,7 @@ impl Links {
         // Retries an accept that failed, for example for lack of descriptors.
         self.accept_connections();
         self.close_untrusted_connections();
+        self.expire_connections_before_reload();
         self.close_expired_connections();
         self.request_overdue_dial_backs();
         self.dial_seeds();

@@ -41,7 +41,9 @@ impl Links {
         }
         for input in inputs.drain(..) {
             match input {
-                Input::Authenticated(identity) => self.handle_identity(index, identity)?,
+                Input::Authenticated(identity, chain) => {
+                    self.handle_identity(index, identity, &chain)?
+                }
                 Input::Hello(hello) => self.handle_hello(index, hello)?,
                 Input::Message(message) => self.handle_message(index, message)?,
                 Input::CloseNotify => self.close_connection(index, None),

@@ -1,20 +1,17 @@
 //! `qvol cert`: issues client certificates and rotates the CA.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use clap::{Subcommand, ValueEnum};
-use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Identity, Role};
+use qvol_transport::credentials::{Authority, Identity, Role};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-use super::print_text;
-use crate::{
-    config::Config,
-    files::{self, PUBLIC_MODE},
+use super::{
+    print_text,
+    rotation::{RotationArgs, open_client_authority},
 };
+use crate::config::Config;
 
 #[derive(Subcommand)]
 pub enum CertCommand {
@@ -27,28 +24,20 @@ pub enum CertCommand {
         #[arg(long, value_name = "DIR")]
         output_directory: PathBuf,
     },
-    /// Replace the CA in three steps; reissue every certificate after each of them
-    RotateCa { step: RotationStep },
+    /// Replace the CA in three steps, each of which says what to do next
+    RotateCa(RotationArgs),
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum ClientRole {
     /// For `qvol volume`, `qvol host` and `qvol status`
     Admin,
+    /// For Prometheus, and for the commands that change nothing
+    Monitor,
     /// For `qvol attach`
     Frontend,
     /// For QEMU and libnbd over TCP
     NbdClient,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-pub enum RotationStep {
-    /// Create the new CA and trust both
-    Prepare,
-    /// Sign with the new CA
-    Activate,
-    /// Stop trusting the old CA
-    Finish,
 }
 
 impl CertCommand {
@@ -57,67 +46,17 @@ impl CertCommand {
             Self::Issue { role, name, output_directory } => {
                 let role = match role {
                     ClientRole::Admin => Role::Admin,
+                    ClientRole::Monitor => Role::Monitor,
                     ClientRole::Frontend => Role::Frontend,
                     ClientRole::NbdClient => Role::NbdClient,
                 };
-                open_authority(config)?.issue(role, &name, &[], &output_directory)?;
+                open_client_authority(config)?.issue(role, &name, &[], &output_directory)?;
                 print_text(format!(
                     "Wrote the {role} certificate to {}.",
                     output_directory.display()
-                ))?;
+                ))
             }
-            Self::RotateCa { step } => {
-                rotate_authority(config, step)?;
-                super::init::create_authority(config)?;
-                print_text(
-                    "Done. Now repeat `qvol invite | qvol join` for every host, and `qvol cert \
-                     issue` for every client.",
-                )?;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn rotate_authority(config: &Config, step: RotationStep) -> anyhow::Result<()> {
-    const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
-    let authority = open_authority(config)?;
-    let directory = config.get_ca_directory();
-    let next_directory = directory.join("next");
-    let bundle_path = directory.join(CA_CERTIFICATE_FILE);
-    let next_bundle_path = next_directory.join(CA_CERTIFICATE_FILE);
-    let is_prepared = next_directory.join(CA_KEY_FILE).exists();
-    match step {
-        RotationStep::Prepare => {
-            if !is_prepared {
-                let _ = fs::remove_file(&next_bundle_path);
-                authority.create_successor(&next_directory)?;
-            }
-            files::write_atomically(
-                &bundle_path,
-                &files::read_text(&next_bundle_path)?,
-                PUBLIC_MODE,
-            )
-        }
-        RotationStep::Activate => {
-            ensure!(
-                is_prepared
-                    && files::read_text(&bundle_path)? == files::read_text(&next_bundle_path)?,
-                "no new CA is prepared; run `qvol cert rotate-ca prepare` first"
-            );
-            fs::rename(next_directory.join(CA_KEY_FILE), directory.join(CA_KEY_FILE))?;
-            fs::File::open(&directory)?.sync_all()?;
-            Ok(fs::remove_dir_all(next_directory)?)
-        }
-        RotationStep::Finish => {
-            ensure!(!is_prepared, "the new CA is unused; run `qvol cert rotate-ca activate` first");
-            let bundle = files::read_text(&bundle_path)?;
-            let newest = bundle.split(END_OF_CERTIFICATE).next().unwrap_or_default();
-            files::write_atomically(
-                &bundle_path,
-                &format!("{newest}{END_OF_CERTIFICATE}\n"),
-                PUBLIC_MODE,
-            )
+            Self::RotateCa(arguments) => arguments.run(config),
         }
     }
 }

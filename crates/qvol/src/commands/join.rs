@@ -15,6 +15,7 @@ use toml_edit::{DocumentMut, Item, Table, value};
 
 use super::{
     cert::{open_authority, read_identity},
+    format::FormatArgs,
     print_text,
 };
 use crate::{
@@ -111,6 +112,8 @@ pub struct JoinArgs {
     /// Where to install qvol.toml and the credentials [default: that of --config, or /etc/qvol]
     #[arg(long = "dir", value_name = "DIR")]
     directory: Option<PathBuf>,
+    #[command(flatten)]
+    format: FormatArgs,
 }
 
 impl JoinArgs {
@@ -135,7 +138,9 @@ impl JoinArgs {
                 host_directory.display()
             );
         } else {
-            disk::format_if_empty(config.get_node(&identity.name), identity.cluster)?;
+            let host = config.get_node(&identity.name);
+            self.format.check_first_mount(&host.data_directory)?;
+            disk::format_if_empty(host, identity.cluster)?;
         }
 
         for (path, pem) in

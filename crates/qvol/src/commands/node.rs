@@ -81,12 +81,8 @@ impl NodeArgs {
                 .context("invalid [store] in the config")?,
             node: client.clone(),
             listener: admin_listener,
-            tls_config: credentials.build_admin_server_config(),
+            credentials: credentials.clone(),
             read_only_listener: status_listener.transpose()?,
-            get_certificate_expiry: Arc::new({
-                let credentials = credentials.clone();
-                move || credentials.get_expiry()
-            }),
             get_loop_metrics: Arc::new(move || client.get_metrics()),
         };
         Supervisor { node, credentials, log_monitor }.spawn(async {

@@ -10,7 +10,7 @@ use qvol_transport::durable_files;
 use crate::{config::NodeConfig, files};
 
 /// Names the cluster whose replicas the directory holds.
-const CLUSTER_FILE: &str = "cluster-id";
+pub const CLUSTER_FILE: &str = "cluster-id";
 
 /// Locks and recovers the data directory. With `may_format`, an empty one is formatted first.
 pub fn open_storage(

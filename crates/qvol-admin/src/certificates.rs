@@ -1,0 +1,53 @@
+//! What a CA rotation must know of one node.
+
+use std::collections::BTreeSet;
+
+use qvol_transport::credentials::{Credentials, Role};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CertificateReport {
+    /// The name of the host in the node's certificate.
+    pub name: String,
+    /// The name of the CA that signed the node's certificate.
+    pub authority: String,
+    pub trusted_authorities: Vec<String>,
+    /// The NBD clients and frontends that are connected with a certificate of their own.
+    pub clients: BTreeSet<ConnectedClient>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct ConnectedClient {
+    /// `nbd-client` or `frontend`.
+    pub role: String,
+    /// The name in its certificate.
+    pub name: String,
+    /// Its IP address.
+    pub address: String,
+    /// The volume that an NBD client has open.
+    pub volume: Option<String>,
+    /// The name of the CA that signed its certificate.
+    pub authority: String,
+}
+
+impl From<&Credentials> for CertificateReport {
+    fn from(credentials: &Credentials) -> Self {
+        let peers = credentials.list_connected_peers().into_iter();
+        let clients =
+            peers.filter(|peer| matches!(peer.identity.role, Role::NbdClient | Role::Frontend));
+        let clients = clients.map(|peer| ConnectedClient {
+            role: peer.identity.role.to_string(),
+            name: peer.identity.name,
+            address: peer.address.to_string(),
+            volume: peer.volume,
+            authority: peer.authority,
+        });
+        Self {
+            name: credentials.get_identity().name,
+            authority: credentials.get_authority_name(),
+            trusted_authorities: credentials.list_trusted_authority_names(),
+            clients: clients.collect(),
+        }
+    }
+}

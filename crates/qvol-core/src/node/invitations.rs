@@ -1,0 +1,43 @@
+//! Requests to take a volume over. A frontend passes on its controller's invitation, but nothing
+//! proves that, so its config must not keep an election from starting or succeeding.
+
+use std::sync::Arc;
+
+use super::Node;
+use crate::{NodeId, REPLICA_COUNT, Storage, VolumeConfig};
+
+/// Leaves nearly all of a node's limit on candidacies to elections and to other hosts.
+const MAX_FRONTEND_CANDIDATE_COUNT: usize = 4096;
+/// Each voter is sent pre-votes.
+const MAX_VOTER_COUNT: usize = 2 * REPLICA_COUNT;
+
+impl<S: Storage> Node<S> {
+    pub(super) fn handle_takeover_request(&mut self, from: NodeId, config: Arc<VolumeConfig>) {
+        let handover_from = Some(config.stamp.epoch);
+        let config =
+            if from.is_frontend() { self.choose_safe_config(&config) } else { Some(config) };
+        if let Some(config) = config {
+            self.start_candidacy(&config, handover_from);
+        }
+    }
+
+    /// Returns the config that says whom to ask, for a takeover that a frontend has requested.
+    fn choose_safe_config(&self, claimed: &VolumeConfig) -> Option<Arc<VolumeConfig>> {
+        if self.candidates.len() >= MAX_FRONTEND_CANDIDATE_COUNT {
+            return None;
+        }
+        // A candidacy outlives its timeout while an election is due here, and keeps that election from starting.
+        let controlled =
+            self.controllers.get(&claimed.volume).map(|controller| controller.get_config());
+        let held = self.replicas.get_configs().filter(|config| config.volume == claimed.volume);
+        if let Some(config) = held.chain(controlled).max_by_key(|config| config.stamp) {
+            return Some(config.clone());
+        }
+        let VolumeConfig { volume, voters, .. } = claimed;
+        let hosts = &self.context.directory.get_catalog().hosts;
+        let is_plausible = voters.len() <= MAX_VOTER_COUNT
+            && voters.iter().all(|member| hosts.contains_key(&member.node));
+        // The first voter that answers supplies the rest.
+        is_plausible.then(|| Arc::new(VolumeConfig::new(*volume, String::new(), 0, voters.clone())))
+    }
+}

@@ -1,0 +1,108 @@
+//! The certificates of open connections, which TLS itself checks only in the handshake.
+
+use std::{
+    net::IpAddr,
+    sync::{Mutex, MutexGuard},
+};
+
+use slab::Slab;
+
+use super::*;
+
+/// The other end of one open connection.
+#[derive(Clone, Debug)]
+pub struct ConnectedPeer {
+    pub identity: Identity,
+    /// The name of the CA that signed its certificate.
+    pub authority: String,
+    pub address: IpAddr,
+    /// The volume that an NBD client has open.
+    pub volume: Option<String>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct PeerTable(Mutex<Slab<ConnectedPeer>>);
+
+impl PeerTable {
+    fn lock(&self) -> MutexGuard<'_, Slab<ConnectedPeer>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The certificate that a connection's handshake accepted. [`Credentials::list_connected_peers`]
+/// lists it until it is dropped.
+pub struct PeerCertificate {
+    credentials: Credentials,
+    table_key: usize,
+    role: Role,
+    chain: Vec<CertificateDer<'static>>,
+    expiry: SystemTime,
+    /// The [`Snapshot::withdrawal_count`] under which `chain` is known to be trusted.
+    withdrawal_count: u64,
+}
+
+impl Credentials {
+    /// `chain` is that of a completed handshake, leaf first.
+    pub fn track_peer(
+        &self,
+        chain: &[CertificateDer<'static>],
+        address: IpAddr,
+        volume: Option<&str>,
+    ) -> Result<PeerCertificate, rustls::Error> {
+        let leaf = chain.first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        let Leaf { identity, authority, expiry } =
+            identity::parse_certificate(leaf).map_err(rustls::Error::General)?;
+        let role = identity.role;
+        let peer = ConnectedPeer { identity, authority, address, volume: volume.map(Into::into) };
+        Ok(PeerCertificate {
+            credentials: self.clone(),
+            table_key: self.peers.lock().insert(peer),
+            role,
+            chain: chain.to_vec(),
+            expiry,
+            // The handshake may have preceded the last withdrawal.
+            withdrawal_count: 0,
+        })
+    }
+
+    pub fn list_connected_peers(&self) -> Vec<ConnectedPeer> {
+        self.peers.lock().iter().map(|(_, peer)| peer.clone()).collect()
+    }
+}
+
+impl PeerCertificate {
+    pub fn get_role(&self) -> Role {
+        self.role
+    }
+
+    /// Fails if the certificate's CA is no longer trusted, whether or not the certificate has
+    /// expired. It verifies a signature only after a reload has removed a CA.
+    pub fn check_trust(&mut self) -> Result<(), rustls::Error> {
+        let snapshot = self.credentials.get_snapshot();
+        if self.withdrawal_count != snapshot.withdrawal_count {
+            let time = SystemTime::now().min(self.expiry).duration_since(SystemTime::UNIX_EPOCH);
+            let time = UnixTime::since_unix_epoch(time.unwrap_or_default());
+            snapshot.client_verifier.verify_client_cert(&self.chain[0], &self.chain[1..], time)?;
+            self.withdrawal_count = snapshot.withdrawal_count;
+        }
+        Ok(())
+    }
+
+    pub fn has_expired(&self) -> bool {
+        SystemTime::now() > self.expiry
+    }
+
+    /// Fails if the certificate is no longer trusted, or has expired.
+    pub fn check_validity(&mut self) -> Result<(), rustls::Error> {
+        if self.has_expired() {
+            return Err(rustls::CertificateError::Expired.into());
+        }
+        self.check_trust()
+    }
+}
+
+impl Drop for PeerCertificate {
+    fn drop(&mut self) {
+        self.credentials.peers.lock().remove(self.table_key);
+    }
+}

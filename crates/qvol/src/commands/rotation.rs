@@ -1,0 +1,215 @@
+//! Replaces the CA in steps, each of which waits for the hosts and clients that it would lock out.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use qvol_admin::{CertificateReport, Client, HostReport, HostState};
+use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Role};
+
+use super::{
+    admin::{connect_client, poll_until},
+    cert::open_authority,
+    init::create_authority,
+    print_text,
+};
+use crate::{
+    config::Config,
+    files::{self, PUBLIC_MODE},
+};
+
+#[derive(clap::Args)]
+pub struct RotationArgs {
+    step: RotationStep,
+    /// Do not wait for the hosts and connected clients that this step locks out
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RotationStep {
+    /// Create the new CA, trust both, and sign clients' certificates with the new one
+    Prepare,
+    /// Sign hosts' certificates with the new CA too
+    Activate,
+    /// Stop trusting the old CA
+    Finish,
+}
+
+impl RotationArgs {
+    pub fn run(self, config: &Config) -> anyhow::Result<()> {
+        let authority = open_authority(config)?;
+        let next_step = match self.step {
+            RotationStep::Prepare => prepare_rotation(config, &authority)?,
+            RotationStep::Activate => self.activate_successor(config)?,
+            RotationStep::Finish => self.finish_rotation(config, &authority)?,
+        };
+        create_authority(config)?;
+        print_text(format!(
+            "Done. Now repeat `qvol invite | qvol join` for every host. {next_step}"
+        ))
+    }
+
+    fn activate_successor(&self, config: &Config) -> anyhow::Result<&'static str> {
+        let successor = open_successor(config)?
+            .context("no new CA is prepared; run `qvol cert rotate-ca prepare` first")?;
+        self.wait_for_cluster(config, &successor, |report| is_trusted(report, &successor))?;
+        let (directory, next_directory) = (config.get_ca_directory(), get_next_directory(config));
+        fs::rename(next_directory.join(CA_KEY_FILE), directory.join(CA_KEY_FILE))?;
+        fs::File::open(&directory)?.sync_all()?;
+        fs::remove_dir_all(next_directory)?;
+        Ok("Then run `qvol cert rotate-ca finish`.")
+    }
+
+    fn finish_rotation(
+        &self,
+        config: &Config,
+        authority: &Authority,
+    ) -> anyhow::Result<&'static str> {
+        const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
+        ensure!(
+            !get_next_directory(config).join(CA_KEY_FILE).exists(),
+            "the new CA is unused; run `qvol cert rotate-ca activate` first"
+        );
+        self.wait_for_cluster(config, authority, |report| {
+            report.authority == authority.get_name()
+        })?;
+        let bundle_path = config.get_ca_directory().join(CA_CERTIFICATE_FILE);
+        let bundle = files::read_text(&bundle_path)?;
+        let newest = bundle.split(END_OF_CERTIFICATE).next().unwrap_or_default();
+        files::write_atomically(
+            &bundle_path,
+            &format!("{newest}{END_OF_CERTIFICATE}\n"),
+            PUBLIC_MODE,
+        )?;
+        Ok("Then reissue every client's certificate, so that it too stops trusting the old CA.")
+    }
+
+    /// Waits until every host `is_host_ready`, and every connected client is of `new_authority`.
+    fn wait_for_cluster(
+        &self,
+        config: &Config,
+        new_authority: &Authority,
+        is_host_ready: impl Fn(&CertificateReport) -> bool,
+    ) -> anyhow::Result<()> {
+        if self.force {
+            return Ok(());
+        }
+        wait_until_unblocked("--force locks them out instead", || {
+            let reports = collect_reports(config)
+                .context("cannot list the connected clients; --force rotates without that")?;
+            let mut blockers = Vec::new();
+            for (host, report) in reports {
+                let Some(report) = report else {
+                    blockers.push(format!("host {host} does not answer: start it"));
+                    continue;
+                };
+                if !is_host_ready(&report) {
+                    blockers.push(describe_outdated_host(&host));
+                }
+                let clients = report.clients.into_iter();
+                for client in clients.filter(|client| client.authority != new_authority.get_name())
+                {
+                    let usage = match &client.volume {
+                        Some(volume) => format!(
+                            "has {volume} open on {host}: reissue its certificate, then restart or \
+                             migrate it"
+                        ),
+                        None => format!("is connected to {host}: reissue its certificate"),
+                    };
+                    blockers.push(format!(
+                        "{} {:?} at {} {usage}",
+                        client.role, client.name, client.address
+                    ));
+                }
+            }
+            Ok(blockers)
+        })
+    }
+}
+
+fn prepare_rotation(config: &Config, authority: &Authority) -> anyhow::Result<&'static str> {
+    let next_directory = get_next_directory(config);
+    let next_bundle_path = next_directory.join(CA_CERTIFICATE_FILE);
+    if !next_directory.join(CA_KEY_FILE).exists() {
+        let _ = fs::remove_file(&next_bundle_path);
+        authority.create_successor(&next_directory)?;
+    }
+    let bundle_path = config.get_ca_directory().join(CA_CERTIFICATE_FILE);
+    files::write_atomically(&bundle_path, &files::read_text(&next_bundle_path)?, PUBLIC_MODE)?;
+    Ok("Then repeat `qvol cert issue` for every client, and run `qvol cert rotate-ca activate`.")
+}
+
+/// Returns the CA that signs clients' certificates. After `prepare` that is the new one, so that a
+/// guest, whose QEMU loads its certificates once, restarts once for the whole rotation.
+pub fn open_client_authority(config: &Config) -> anyhow::Result<Authority> {
+    let Some(successor) = open_successor(config)? else { return open_authority(config) };
+    wait_until_unblocked("they would refuse the certificate", || {
+        // A host that is down refuses nobody, and `activate` waits for it.
+        let reports = collect_reports(config).unwrap_or_default().into_iter();
+        let outdated = reports.filter(|(_, report)| {
+            report.as_ref().is_some_and(|report| !is_trusted(report, &successor))
+        });
+        Ok(outdated.map(|(host, _)| describe_outdated_host(&host)).collect())
+    })?;
+    Ok(successor)
+}
+
+fn get_next_directory(config: &Config) -> PathBuf {
+    config.get_ca_directory().join("next")
+}
+
+/// Returns the new CA, between a complete `prepare` and `activate`.
+fn open_successor(config: &Config) -> anyhow::Result<Option<Authority>> {
+    let directory = get_next_directory(config);
+    let is_prepared = directory.join(CA_KEY_FILE).exists()
+        && files::read_text(&config.get_ca_directory().join(CA_CERTIFICATE_FILE))?
+            == files::read_text(&directory.join(CA_CERTIFICATE_FILE))?;
+    Ok(is_prepared.then(|| Authority::open(&directory)).transpose()?)
+}
+
+fn is_trusted(report: &CertificateReport, authority: &Authority) -> bool {
+    report.trusted_authorities.iter().any(|name| name == authority.get_name())
+}
+
+fn describe_outdated_host(host: &str) -> String {
+    format!("host {host} has old certificates: repeat its `qvol invite | qvol join`")
+}
+
+/// Returns each host's name, with its report if it answers. Omits drained hosts that are down,
+/// which are retired.
+fn collect_reports(config: &Config) -> anyhow::Result<Vec<(String, Option<CertificateReport>)>> {
+    let tls_config = config.load_credentials(Role::Admin)?.build_client_config();
+    let fetch_report = |host: &HostReport| {
+        let client = Client::new(vec![host.admin_address.clone()], tls_config.clone()).ok()?;
+        client.get_certificates().ok().filter(|report| report.name == host.name)
+    };
+    let mut reports = Vec::new();
+    for host in connect_client(config)?.list_hosts()? {
+        if host.state != HostState::Unreachable {
+            reports.push((host.name.clone(), fetch_report(&host)));
+        } else if !host.is_draining || host.replica_count > 0 {
+            reports.push((host.name, None));
+        }
+    }
+    Ok(reports)
+}
+
+/// Polls until `list_blockers` returns none, and prints them whenever they change.
+fn wait_until_unblocked(
+    remark: &str,
+    list_blockers: impl Fn() -> anyhow::Result<Vec<String>>,
+) -> anyhow::Result<()> {
+    let mut printed_blockers = Vec::new();
+    poll_until(|| {
+        let blockers = list_blockers()?;
+        if blockers.is_empty() {
+            return Ok(Some(()));
+        }
+        if blockers != printed_blockers {
+            eprintln!("Waiting for these ({remark}):\n  {}", blockers.join("\n  "));
+            printed_blockers = blockers;
+        }
+        Ok(None)
+    })
+}

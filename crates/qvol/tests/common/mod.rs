@@ -6,10 +6,11 @@ mod commands;
 mod process;
 
 use std::{
-    io::{self, Write},
     thread,
     time::{Duration, Instant},
 };
+
+pub use qvol_testing::report_skipped;
 
 pub use self::{cluster::*, commands::*, process::*};
 
@@ -29,11 +30,4 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "timeout after {WAIT_TIMEOUT:?}: {description}");
         thread::sleep(Duration::from_millis(50));
     }
-}
-
-/// Reports that the current test is skipped, because the machine lacks `requirement`.
-pub fn report_skipped(requirement: &str) {
-    // Not `eprintln!`, whose output the test harness hides for a test that passes.
-    let name = thread::current().name().unwrap_or_default().to_owned();
-    io::stderr().write_all(format!("SKIPPED: {name} needs {requirement}\n").as_bytes()).unwrap();
 }

@@ -13,10 +13,14 @@ use crate::{common::*, scenario::*};
 pub const TRACEABLE_DISKS: &str = "io_backend=threads";
 const FIRST_GROUP_ID: u32 = 61_000;
 
+pub fn can_inject_faults() -> bool {
+    geteuid().is_root()
+        && Command::new("unshare").args(["--net", "true"]).output().unwrap().status.success()
+}
+
 /// Returns whether the test can run, and reports it as skipped if not.
 pub fn check_root() -> bool {
-    let is_allowed = geteuid().is_root()
-        && Command::new("unshare").args(["--net", "true"]).output().unwrap().status.success();
+    let is_allowed = can_inject_faults();
     if !is_allowed {
         report_skipped("root and network namespaces");
     }

@@ -143,6 +143,8 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
                 format!("start {}; if gone for good, run {recover}", unreachable.join(" or "))
             } else if !full.is_empty() {
                 format!("free space on {}", full.join(" or "))
+            } else if volume.replicas.iter().any(|r| r.fault == Some(ReplicaFault::Diverged)) {
+                format!("no majority of the replicas agrees; choose a copy with {recover}")
             } else if lost.len() * 2 >= volume.replicas.len() {
                 format!("a majority of the disks lost data; run {recover}")
             } else {

@@ -143,6 +143,17 @@ pub struct BlockRun {
     pub content: BlockContent,
 }
 
+impl From<Entry> for BlockRun {
+    fn from(Entry { index, operation, .. }: Entry) -> Self {
+        let Range { start, end } = operation.get_blocks();
+        let content = match operation {
+            Operation::Write { data, .. } => BlockContent::Data(data),
+            Operation::Zero { .. } => BlockContent::Zero,
+        };
+        Self { first_block: start, block_count: end - start, version: index, content }
+    }
+}
+
 impl BlockRun {
     pub fn get_blocks(&self) -> Range<u64> {
         self.first_block..self.first_block.saturating_add(self.block_count)

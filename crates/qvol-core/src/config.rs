@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentId, BLOCK_SIZE, ClientId, Epoch, LogIndex, NodeId, ReplicaId, Stamp, VolumeId,
+    AttachmentId, BLOCK_SIZE, ClientId, EpochArchive, EpochHistory, LogIndex, NodeId, ReplicaId,
+    Stamp, VolumeId,
 };
 
 /// The number of voters that a volume has, and returns to after `qvol volume recover`.
@@ -56,43 +57,6 @@ pub struct Writer {
     pub clients: Vec<ClientId>,
 }
 
-/// Says which epoch's entry is valid at each index: `(epoch, first index)`, both increasing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct EpochHistory(pub Vec<(Epoch, LogIndex)>);
-
-impl EpochHistory {
-    /// Epochs kept regardless of pruning, so that a returning replica can detect divergence.
-    const MIN_EPOCH_COUNT: usize = 8;
-
-    /// Returns the epoch whose entry is valid at `index`, or `None` below the pruned history.
-    pub fn get_epoch(&self, index: LogIndex) -> Option<Epoch> {
-        self.0.iter().rev().find(|(_, first_index)| *first_index <= index).map(|(epoch, _)| *epoch)
-    }
-
-    pub fn is_valid(&self, epoch: Epoch, index: LogIndex) -> bool {
-        self.get_epoch(index) == Some(epoch)
-    }
-
-    /// Whether the histories disagree at the committed `index`, which takes an unwitnessed rollback.
-    pub fn is_diverged_from(&self, other: &Self, index: LogIndex) -> bool {
-        matches!((self.get_epoch(index), other.get_epoch(index)), (Some(own), Some(their)) if own != their)
-    }
-
-    /// Invalidates every entry past `cut`, and gives those indexes to `epoch`.
-    pub fn start_epoch(&mut self, epoch: Epoch, cut: LogIndex) {
-        self.0.retain(|(_, first_index)| *first_index <= cut);
-        self.0.push((epoch, cut + 1));
-    }
-
-    /// Forgets old epochs that end at or below `complete_index`, through which a quorum must be
-    /// durably complete.
-    pub fn prune(&mut self, complete_index: LogIndex) {
-        while self.0.len() > Self::MIN_EPOCH_COUNT && self.0[1].1 <= complete_index + 1 {
-            self.0.remove(0);
-        }
-    }
-}
-
 /// A change to a volume, kept for `qvol volume show`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ConfigEvent {
@@ -122,6 +86,8 @@ pub struct VolumeConfig {
     pub writer_generation: u64,
     pub fenced_clients: Vec<ClientId>,
     pub epoch_history: EpochHistory,
+    #[serde(default)]
+    pub epoch_archives: Vec<EpochArchive>,
     /// The most recent takeovers and membership changes, oldest first.
     pub events: Vec<ConfigEvent>,
     /// Takeovers after a failure, in close succession. Each doubles the wait before the controller

@@ -11,9 +11,8 @@ use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
 
 use crate::{
-    BLOCK_BYTES, BlockContent, BlockRun, DiskSpace, Entry, Epoch, Extent, LogIndex, Operation,
-    Progress, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent,
-    WalPosition,
+    BLOCK_BYTES, BlockContent, BlockRun, DiskSpace, Entry, Epoch, Extent, LogIndex, Progress,
+    Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
 };
 
 /// A block's version and content. Data is a single block, so only the other kinds span a range.
@@ -175,19 +174,8 @@ impl Storage for MemoryStorage {
         while let Some(first) =
             state.tail.first_entry().filter(|first| *first.key() <= commit_index)
         {
-            let Entry { index, operation, .. } = first.remove();
-            let blocks = operation.get_blocks();
-            let content = match operation {
-                Operation::Write { data, .. } => BlockContent::Data(data),
-                Operation::Zero { .. } => BlockContent::Zero,
-            };
-            let block_count = blocks.end - blocks.start;
-            state.store_run(&BlockRun {
-                first_block: blocks.start,
-                block_count,
-                version: index,
-                content,
-            });
+            let (index, entry) = first.remove_entry();
+            state.store_run(&entry.into());
             state.progress.insert_applied(index..index + 1);
             self.is_dirty = true;
         }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AttachmentId, BlockRun, CallResult, CatalogSnapshot, ClientId, DiskHistory, DiskPosition,
     Entry, Epoch, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
-    Operation, Patch, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, StoredName, VolumeCall,
-    VolumeConfig, VolumeId,
+    Operation, Patch, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, StoredName,
+    VersionList, VolumeCall, VolumeConfig, VolumeId,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -157,11 +157,20 @@ pub enum ReplicaRequest {
         query: Query,
         complete_copies: u8,
     },
+    /// Another member's scrubber asks for the versions of a non-empty prefix of `blocks`.
+    ListVersions {
+        token: u64,
+        blocks: Range<u64>,
+    },
     Repair(Vec<BlockRun>),
-    /// Reads a retained replica, under any epoch: it holds only committed blocks, and gets no more.
+    /// Reads a replica that is retained or in doubt, under any epoch: it holds only committed blocks,
+    /// and gets no more. The reply counts toward no quorum.
     ReadRetained {
         token: u64,
         blocks: Range<u64>,
+        /// These two tell a replica in doubt, which adopts no config, which of its tail is committed.
+        config: Arc<VolumeConfig>,
+        commit_index: LogIndex,
     },
 }
 
@@ -215,6 +224,15 @@ pub enum ReplicaReply {
     },
     /// These blocks fail their checksum here.
     Corrupt(Range<u64>),
+    Versions {
+        token: u64,
+        versions: VersionList,
+    },
+    /// This replica or `peer` claims to be complete, and has older versions of `blocks` than the other.
+    Outdated {
+        blocks: Range<u64>,
+        peer: Member,
+    },
     /// The request's epoch is below `promised`.
     Refused {
         promised: Epoch,
@@ -222,7 +240,8 @@ pub enum ReplicaReply {
     },
     /// The replica has not adopted a config of the request's epoch.
     NeedsConfig,
-    /// The host has no such replica, or one that may have lost acknowledged state. This is final.
+    /// The host has no such replica, or one that is in doubt, or whose commits are not in the
+    /// epoch's history. For the epoch, this is final.
     Lost,
 }
 
@@ -356,10 +375,11 @@ impl Message {
     pub fn get_channel(&self) -> Channel {
         use {ReplicaReply as Reply, ReplicaRequest as Request};
         match self {
-            Self::ToReplica(_, Request::Scan { .. })
+            Self::ToReplica(_, Request::Scan { .. } | Request::ListVersions { .. })
             | Self::FromReplica(
                 _,
                 Reply::ScanRefused { .. }
+                | Reply::Versions { .. }
                 | Reply::QueryResult { result: QueryResult::Changes { .. }, .. },
             ) => Channel::Resync,
             Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
@@ -385,6 +405,9 @@ impl Message {
         let body_bytes = match self {
             Self::ToReplica(_, ReplicaRequest::Append { entry, .. }) => measure_entry(entry),
             Self::ToReplica(_, ReplicaRequest::Repair(runs)) => measure_runs(runs),
+            Self::FromReplica(_, ReplicaReply::Versions { versions, .. }) => {
+                versions.estimate_bytes()
+            }
             Self::FromReplica(_, ReplicaReply::Promise(promise)) => {
                 CONFIG_BYTES + promise.tail.iter().map(measure_entry).sum::<usize>()
             }
@@ -433,9 +456,9 @@ impl Message {
 }
 
 impl ReplicaRequest {
-    /// Whether the request comes from a resync target, and not from the epoch's own node.
+    /// Whether the request comes from a resync target or a scrubber, and not from the epoch's own node.
     pub fn is_scan(&self) -> bool {
-        matches!(self, Self::Scan { .. })
+        matches!(self, Self::Scan { .. } | Self::ListVersions { .. })
     }
 }
 

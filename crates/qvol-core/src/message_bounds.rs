@@ -37,7 +37,8 @@ fn get_max_config_counter(config: &VolumeConfig) -> u64 {
     let history = config.epoch_history.0.iter().map(|(epoch, index)| epoch.number.max(*index));
     let counters = [config.stamp.epoch.number, config.stamp.generation, config.writer_generation];
     let retained = config.retained.iter().map(|retained| retained.commit_index);
-    history.chain(counters).chain(retained).fold(0, u64::max)
+    let archived = config.epoch_archives.iter().map(|archive| archive.get_last_index());
+    history.chain(counters).chain(retained).chain(archived).fold(0, u64::max)
 }
 
 fn get_max_request_counter(request: &ReplicaRequest) -> u64 {

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    DiskPosition, Entry, Epoch, LogIndex, Member, Message, NodeId, Promise, ReplicaAddress,
-    ReplicaId, ReplicaReply, ReplicaRequest, Stamp, VolumeConfig,
+    DiskPosition, Entry, Epoch, Location, LogIndex, Member, Message, NodeId, Promise,
+    ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, Stamp, VolumeConfig,
     context::Context,
     incident::check_invariant,
     timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL},
@@ -24,9 +24,17 @@ const FAILOVER_STREAK_SECONDS: u64 = 120;
 
 #[derive(Clone, Debug, Hash)]
 enum Phase {
-    PreVote { granted_at: BTreeMap<ReplicaId, Duration> },
-    Prepare { promises: BTreeMap<ReplicaId, (NodeId, Promise)> },
+    PreVote {
+        granted_at: BTreeMap<ReplicaId, Duration>,
+    },
+    /// `diverged` has the promises of replicas whose commits are not in the config's history.
+    Prepare {
+        promises: Promises,
+        diverged: Promises,
+    },
 }
+
+type Promises = BTreeMap<ReplicaId, (NodeId, Promise)>;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Candidate {
@@ -116,7 +124,7 @@ impl Candidate {
     }
 
     fn get_promise(&self, member: Member) -> Option<&Promise> {
-        let Phase::Prepare { promises } = &self.phase else { return None };
+        let Phase::Prepare { promises, .. } = &self.phase else { return None };
         promises.get(&member.replica).map(|(_, promise)| promise)
     }
 
@@ -143,7 +151,7 @@ impl Candidate {
                 self.adopt_config(config);
                 self.start_prepare_if_granted(context);
             }
-            (ReplicaReply::Promise(promise), Phase::Prepare { promises }) => {
+            (ReplicaReply::Promise(promise), Phase::Prepare { promises, .. }) => {
                 if witnessed
                     .iter()
                     .any(|position| promise.disk_history.is_contradicted_by(position))
@@ -155,6 +163,7 @@ impl Candidate {
                 promises.insert(address.replica, (from, *promise));
                 self.adopt_config(config);
                 self.drop_contradicted_promises(context);
+                self.resolve_divergence(context);
                 if let Some(takeover) = self.build_takeover(context) {
                     return Some(takeover);
                 }
@@ -190,16 +199,15 @@ impl Candidate {
                 .is_some_and(|at| context.get_elapsed(*at) < GRANT_LIFETIME)
         }) {
             self.epoch = context.allocate_epoch(self.highest_number);
-            self.phase = Phase::Prepare { promises: BTreeMap::new() };
+            self.phase = Phase::Prepare { promises: Promises::new(), diverged: Promises::new() };
             self.phase_started_at = context.now;
             self.backoff.reset();
         }
     }
 
-    /// Drops each promise that comes from a disk which another member saw in a later state, or from a
-    /// replica whose commits are not in the config's history.
+    /// Drops each promise that comes from a disk which another member saw in a later state.
     fn drop_contradicted_promises(&mut self, context: &mut Context) {
-        let Phase::Prepare { promises } = &mut self.phase else { return };
+        let Phase::Prepare { promises, .. } = &mut self.phase else { return };
         let witnessed: Vec<(NodeId, DiskPosition)> =
             promises.values().flat_map(|(_, promise)| promise.witnessed.iter().copied()).collect();
         promises.retain(|_, (node, promise)| {
@@ -210,19 +218,43 @@ impl Candidate {
                 })
                 .map(|(_, position)| *position)
                 .collect();
-            if !evidence.is_empty() {
+            let is_valid = evidence.is_empty();
+            if !is_valid {
                 send_evidence(context, *node, evidence);
-                return false;
             }
-            let history = &promise.config.epoch_history;
-            !history.is_diverged_from(&self.config.epoch_history, promise.commit_index)
+            is_valid
         });
+    }
+
+    /// Excludes each promise whose commits are not in the config's history. If those promises are a
+    /// quorum of a history of their own, that history continues instead.
+    fn resolve_divergence(&mut self, context: &mut Context) {
+        let Phase::Prepare { promises, diverged } = &mut self.phase else { return };
+        let is_diverged = |promise: &Promise, config: &VolumeConfig| {
+            promise.config.is_diverged_from(config, promise.commit_index)
+        };
+        for (replica, (node, promise)) in
+            promises.extract_if(.., |_, (_, promise)| is_diverged(promise, &self.config))
+        {
+            // Its status then says why the volume may be waiting.
+            let config = self.config.clone();
+            let location = Location { config, is_committed: false, has_controller: false };
+            context.send(node, Message::Location(location));
+            diverged.insert(replica, (node, promise));
+        }
+        let configs = diverged.values().map(|(_, promise)| &promise.config);
+        let Some(config) = configs.max_by_key(|config| config.stamp).cloned() else { return };
+        diverged.retain(|_, (_, promise)| !is_diverged(promise, &config));
+        if config.has_quorum(|member| diverged.contains_key(&member.replica)) {
+            *promises = std::mem::take(diverged);
+            self.config = config;
+        }
     }
 
     /// Returns `None` until a quorum has promised.
     fn build_takeover(&mut self, context: &mut Context) -> Option<Takeover> {
-        let Phase::Prepare { promises } = &self.phase else { return None };
-        let promises = || promises.values().map(|(_, promise)| promise);
+        let Phase::Prepare { promises: promises_by_replica, .. } = &self.phase else { return None };
+        let promises = || promises_by_replica.values().map(|(_, promise)| promise);
         let commit_index = promises().map(|promise| promise.commit_index).max()?;
         let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
         let mut valid: BTreeMap<LogIndex, &Entry> = promises()
@@ -276,7 +308,9 @@ impl Candidate {
         }
         let mut config = VolumeConfig::clone(&self.config);
         config.epoch_history.start_epoch(self.epoch, cut);
-        config.epoch_history.prune(complete_index.unwrap_or(0));
+        config.prune_history(complete_index.unwrap_or(0), |replica| {
+            Some(promises_by_replica.get(&replica)?.1.commit_index)
+        });
 
         let previous_epoch = std::mem::replace(&mut config.stamp.epoch, self.epoch);
         config.stamp.generation += 1;

@@ -42,7 +42,7 @@ pub(super) struct Membership {
     /// While joint: every entry above this index is committed on a majority of the next voters.
     pub barrier: u64,
     is_aborting: bool,
-    /// A retained replica that its host has reported lost.
+    /// A retained replica that its host no longer has, or that has diverged.
     pub lost_retained: Option<ReplicaId>,
 }
 
@@ -67,7 +67,11 @@ impl Controller {
         if !self.is_config_settled() || self.config.is_deleted || !self.has_progress(context) {
             return;
         }
-        if self.config.is_joint() {
+        if let Some(replica) = self.find_obsolete_archive() {
+            self.propose_config(context, None, |config| {
+                config.epoch_archives.retain(|archive| archive.replica != replica);
+            });
+        } else if self.config.is_joint() {
             self.advance_joint(context);
         } else if let Some(learner) = self.config.learners.first().copied() {
             self.advance_learner(context, learner);
@@ -85,7 +89,20 @@ impl Controller {
         }
     }
 
-    /// Returns a retained replica that is lost, or has no intact block that a voter lacks.
+    /// Returns a replica that has left, or has applied the entries that its archive covers.
+    fn find_obsolete_archive(&self) -> Option<ReplicaId> {
+        let is_obsolete = |replica: &ReplicaId| match self
+            .followers
+            .iter()
+            .find(|follower| follower.member.replica == *replica)
+        {
+            Some(follower) => follower.stamp.epoch == self.get_epoch(),
+            None => self.config.get_retained(*replica).is_none(),
+        };
+        self.config.epoch_archives.iter().map(|archive| archive.replica).find(is_obsolete)
+    }
+
+    /// Returns a retained replica that is gone, or has no intact block that a voter lacks.
     fn find_obsolete_retained(&self) -> Option<RetainedReplica> {
         let is_obsolete = |retained: &RetainedReplica| {
             let is_repaired = |follower: &Follower| {
@@ -103,7 +120,6 @@ impl Controller {
     /// Returns `outgoing` if it may hold the only intact copy of a block that `incoming` has copied.
     fn plan_retention(&self, outgoing: Member, incoming: Member) -> Option<RetainedReplica> {
         let is_needed = self.get_follower(incoming)?.report?.has_corrupt_blocks
-            && !self.get_follower(outgoing)?.is_lost
             && self.config.retained.len() < MAX_RETAINED_COUNT;
         is_needed
             .then_some(RetainedReplica { member: outgoing, commit_index: self.membership.barrier })

@@ -12,6 +12,11 @@ pub(super) fn is_exact_cover(runs: &[BlockRun], blocks: &Range<u64>) -> bool {
     end == Some(blocks.end)
 }
 
+/// Returns the run that has `block`, which `runs` cover.
+pub(super) fn find_run(runs: &[BlockRun], block: u64) -> Option<&BlockRun> {
+    runs.get(runs.partition_point(|run| run.get_blocks().end <= block))
+}
+
 /// Returns, for each of `blocks`, the highest version in `replies`, intact if any copy of it is. A
 /// corrupt block wins over an older one, which must never be served in its stead.
 pub(super) fn merge_runs<'a>(
@@ -19,9 +24,7 @@ pub(super) fn merge_runs<'a>(
     blocks: Range<u64>,
 ) -> Vec<BlockRun> {
     let find_newest = |block: u64| {
-        let candidates = replies
-            .clone()
-            .filter_map(|runs| runs.get(runs.partition_point(|run| run.get_blocks().end <= block)));
+        let candidates = replies.clone().filter_map(|runs| find_run(runs, block));
         let newest = candidates.max_by_key(|run| (run.version, !run.is_corrupt()))?;
         Some(newest.slice(block..block + 1))
     };

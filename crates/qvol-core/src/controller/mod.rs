@@ -219,6 +219,9 @@ impl Controller {
         };
         let follower = &mut self.followers[index];
         match reply {
+            ReplicaReply::QueryResult { .. } if follower.is_lost => {
+                return self.handle_retained_reply(context, member, reply);
+            }
             _ if follower.is_lost => return,
             ReplicaReply::Lost => {
                 follower.is_lost = true;
@@ -253,7 +256,10 @@ impl Controller {
             ReplicaReply::QueryResult { token, is_complete, result } => {
                 self.handle_query_result(context, index, token, is_complete, result);
             }
-            ReplicaReply::Corrupt(blocks) => self.handle_corruption(context, member, blocks),
+            ReplicaReply::Corrupt(blocks) => self.start_repairs(context, [member; 2], blocks),
+            ReplicaReply::Outdated { blocks, peer } => {
+                self.start_repairs(context, [member, peer], blocks)
+            }
             ReplicaReply::NeedsLease => {
                 self.record_activity(context.now);
                 self.send_lease(context, index);

@@ -6,7 +6,7 @@ use super::{
     Controller,
     deferral::HEDGE_FACTOR,
     follower::Follower,
-    merge::{cut_extents, cut_segments, is_exact_cover, merge_runs},
+    merge::{cut_extents, cut_segments, find_run, is_exact_cover, merge_runs},
 };
 use crate::{
     AttachmentId, BlockRun, IoError, IoReply, LogIndex, MAX_ENTRY_BLOCKS, Member, MemberState,
@@ -38,8 +38,8 @@ pub(super) enum Purpose {
     Client { attachment: AttachmentId, number: u64, bytes: Range<u64>, round: u64 },
     /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
     Patch { number: u64, patch: Patch },
-    /// Goes on until the member that reported corruption has answered.
-    Repair { reporter: Member, started_at: Duration },
+    /// Goes on until `suspects` have answered: the member that reported corruption, or two that differ.
+    Repair { suspects: [Member; 2], started_at: Duration },
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -156,10 +156,10 @@ impl Controller {
         self.start_read(context, query, Purpose::Client { attachment, number, bytes, round });
     }
 
-    pub(super) fn handle_corruption(
+    pub(super) fn start_repairs(
         &mut self,
         context: &mut Context,
-        reporter: Member,
+        suspects: [Member; 2],
         blocks: Range<u64>,
     ) {
         let end = blocks.end.min(self.config.get_block_count());
@@ -168,7 +168,7 @@ impl Controller {
                 break;
             }
             let query = Query::Blocks(first_block..end.min(first_block + MAX_ENTRY_BLOCKS));
-            self.start_read(context, query, Purpose::Repair { reporter, started_at: context.now });
+            self.start_read(context, query, Purpose::Repair { suspects, started_at: context.now });
         }
     }
 
@@ -187,7 +187,7 @@ impl Controller {
         };
         let token = context.allocate_token();
         let member = match read.purpose {
-            Purpose::Repair { reporter, .. } => Some(reporter),
+            Purpose::Repair { suspects, .. } => Some(suspects[0]),
             _ => choose_member(context, &self.followers, &read),
         };
         if let Some(member) = member {
@@ -256,9 +256,13 @@ impl Controller {
             let has_reply = |member| read.has_reply(member);
             read.config.has_quorum(has_reply) && self.may_merge(context, has_reply)
         };
-        let has_reporter =
-            !matches!(read.purpose, Purpose::Repair { reporter, .. } if !read.has_reply(reporter));
-        if has_all_writes && has_reporter {
+        let has_suspects = match read.purpose {
+            Purpose::Repair { suspects, .. } => {
+                suspects.iter().all(|member| read.has_reply(*member))
+            }
+            _ => true,
+        };
+        if has_all_writes && has_suspects {
             let merged =
                 merge_runs(read.replies.iter().map(|reply| &reply.runs[..]), read.get_blocks());
             let has_all_replies = self
@@ -287,15 +291,26 @@ impl Controller {
         self.reads.insert(token, read);
     }
 
-    /// Asks the retained replicas for blocks that no member has intact. Returns whether `read` waits.
+    /// Returns the replicas that have no vote, and may have the only intact copy of a block.
+    fn list_repair_sources(&self) -> impl Iterator<Item = Member> {
+        let lost = self.followers.iter().filter(|follower| follower.is_lost);
+        let retained = self.config.retained.iter().map(|retained| retained.member);
+        lost.map(|follower| follower.member).chain(retained)
+    }
+
+    /// Asks the repair sources for blocks that no member has intact. Returns whether `read` waits.
     fn ask_retained(&self, context: &mut Context, token: u64, read: &mut Read) -> bool {
         let asked_at = *read.retained_asked_at.get_or_insert(context.now);
         let mut is_waiting = false;
-        for retained in &self.config.retained {
-            if !read.has_reply(retained.member) && context.get_elapsed(asked_at) < RETAINED_TIMEOUT
-            {
-                let request = ReplicaRequest::ReadRetained { token, blocks: read.get_blocks() };
-                self.send_to_member(context, retained.member, request);
+        for member in self.list_repair_sources() {
+            if !read.has_reply(member) && context.get_elapsed(asked_at) < RETAINED_TIMEOUT {
+                let request = ReplicaRequest::ReadRetained {
+                    token,
+                    blocks: read.get_blocks(),
+                    config: read.config.clone(),
+                    commit_index: read.commit_index,
+                };
+                self.send_to_member(context, member, request);
                 is_waiting = true;
             }
         }
@@ -308,7 +323,7 @@ impl Controller {
         member: Member,
         reply: ReplicaReply,
     ) {
-        if !self.config.retained.iter().any(|retained| retained.member == member) {
+        if !self.list_repair_sources().any(|source| source == member) {
             return;
         }
         match reply {
@@ -329,14 +344,14 @@ impl Controller {
 
     fn send_repairs(&self, context: &mut Context, read: &Read, merged: &[BlockRun]) {
         for reply in &read.replies {
-            let corrupt: Vec<Range<u64>> = reply
-                .runs
-                .iter()
-                .filter(|run| run.is_corrupt())
-                .map(BlockRun::get_blocks)
-                .collect();
+            // Each run of `merged` is one block.
             let is_repair = |run: &&BlockRun| {
-                !run.is_corrupt() && corrupt.iter().any(|blocks| blocks.contains(&run.first_block))
+                let is_defective = |stored: &BlockRun| {
+                    let is_claimed = reply.is_complete && run.version <= read.commit_index;
+                    stored.is_corrupt() || (is_claimed && stored.version < run.version)
+                };
+                !run.is_corrupt()
+                    && find_run(&reply.runs, run.first_block).is_some_and(is_defective)
             };
             let repairs: Vec<BlockRun> = merged.iter().filter(is_repair).cloned().collect();
             if !repairs.is_empty() {
@@ -344,8 +359,8 @@ impl Controller {
                 tracing::warn!(
                     volume = self.config.name,
                     host,
-                    ?corrupt,
-                    "repairing corrupt blocks"
+                    blocks = ?read.get_blocks(),
+                    "repairing corrupt or outdated blocks"
                 );
                 self.send_to_member(context, reply.member, ReplicaRequest::Repair(repairs));
             }

@@ -188,7 +188,7 @@ fn remove_histories(mut status: HostStatus) -> HostStatus {
     for config in replica_configs.chain(status.volumes.iter_mut().map(|volume| &mut volume.config))
     {
         let config = Arc::make_mut(config);
-        (config.events, config.epoch_history) = Default::default();
+        (config.events, config.epoch_history, config.epoch_archives) = Default::default();
     }
     status
 }

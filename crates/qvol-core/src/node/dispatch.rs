@@ -96,6 +96,9 @@ impl<S: Storage> Node<S> {
             | ReplicaReply::QueryResult { result: QueryResult::Changes { .. }, .. } => {
                 return self.replicas.handle_scan_reply(context, address, reply);
             }
+            ReplicaReply::Versions { token, versions } => {
+                return self.replicas.finish_comparison(context, *token, versions);
+            }
             ReplicaReply::Ack { disk_position, .. } if from != context.id => {
                 self.replicas.record_witness(from, *disk_position)
             }

@@ -38,6 +38,12 @@ pub(super) struct Replica {
     pub is_promise_pending: bool,
     /// This process created the replica, so no rollback of the disk has affected it.
     pub is_new: bool,
+    /// The promise that this process recovered, until the replica is complete under a later epoch.
+    pub recovered_promise: Option<Epoch>,
+    /// The storage has lost some of the replica's mutations, so its indexes and config may not match.
+    pub is_damaged: bool,
+    /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
+    pub is_contradicted: bool,
     /// See [`ReplicaReport::is_unverified`].
     pub is_unverified: bool,
     pub durable_complete_index: LogIndex,
@@ -60,6 +66,9 @@ impl Replica {
             election_delay: Duration::ZERO,
             is_promise_pending: false,
             is_new: false,
+            recovered_promise: None,
+            is_damaged: false,
+            is_contradicted: false,
             is_unverified: false,
             durable_complete_index: 0,
             resync: None,
@@ -117,7 +126,9 @@ impl Replica {
         disk: &mut Disk<impl Storage>,
         condition: ReplicaCondition,
     ) {
-        if !self.may_vote_again() || self.record.condition == condition {
+        // `Diverged` overrides every other condition, because it keeps the data.
+        let may_change = self.may_vote_again() || condition == ReplicaCondition::Diverged;
+        if !may_change || self.record.condition == condition {
             return;
         }
         let volume = self.record.config.as_ref().map(|config| config.name.as_str());
@@ -163,14 +174,19 @@ impl Replica {
             // A pending replica has no vote.
             ReplicaRequest::PreVote { .. } => {}
             ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
+            // The controller does without this replica, and replaces it if it has a majority.
+            ReplicaRequest::Configure(config) if self.is_diverged_from(disk, &config) => {
+                self.is_contradicted = true;
+                return Some(ReplicaReply::Lost);
+            }
             ReplicaRequest::Configure(config) => {
                 self.handle_config(context, disk, address, config);
                 // Ahead of the acknowledgement, or the new controller would append entries that
                 // this disk refuses, and force another takeover.
-                let is_full = self.is_intact() && disk.storage.get_space().is_full;
+                let is_full = disk.storage.get_space().is_full;
                 return is_full.then(|| ReplicaReply::Report(self.build_report(context, disk)));
             }
-            ReplicaRequest::ReadRetained { token, blocks } => {
+            ReplicaRequest::ReadRetained { token, blocks, .. } => {
                 let commit_index = self.get_retention()?.commit_index;
                 self.start_query(
                     context,
@@ -190,6 +206,9 @@ impl Replica {
             ReplicaRequest::Query { token, commit_index, query }
             | ReplicaRequest::Scan { token, commit_index, query, .. } => {
                 self.start_query(context, disk, (from, address), token, commit_index, query);
+            }
+            ReplicaRequest::ListVersions { token, blocks } => {
+                self.start_version_query(context, disk, from, address, token, blocks);
             }
             ReplicaRequest::Repair(runs) => {
                 let block_count: u64 = runs.iter().map(|run| run.block_count).sum();
@@ -278,6 +297,17 @@ impl Replica {
         }
     }
 
+    /// Whether the replica has committed an entry that the history of the newer `config` lacks.
+    pub fn is_diverged_from(&self, disk: &Disk<impl Storage>, config: &VolumeConfig) -> bool {
+        let (commit_index, _) = disk.get_indexes(self.id);
+        !self.is_damaged
+            && self.record.config.as_ref().is_some_and(|own| {
+                own.volume == config.volume
+                    && own.stamp < config.stamp
+                    && own.is_diverged_from(config, commit_index)
+            })
+    }
+
     pub fn handle_config(
         &mut self,
         context: &mut Context,
@@ -300,12 +330,6 @@ impl Replica {
             return;
         }
         if self.record.config.as_ref().is_none_or(|own| own.stamp < config.stamp) {
-            let (commit_index, _) = disk.get_indexes(self.id);
-            if self.record.config.as_ref().is_some_and(|own| {
-                own.epoch_history.is_diverged_from(&config.epoch_history, commit_index)
-            }) {
-                return self.set_condition(context, disk, ReplicaCondition::Diverged);
-            }
             if address.epoch > self.record.promised {
                 self.raise_promise(context, disk, address.epoch);
             }
@@ -331,6 +355,7 @@ impl Replica {
             return;
         }
         self.record.config = Some(config);
+        self.is_contradicted = false;
         self.save(disk);
         self.restore_invariants(context, disk);
     }
@@ -340,9 +365,13 @@ impl Replica {
     pub fn restore_invariants(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
         let Some(config) = &self.record.config else { return };
         for entry in disk.storage.get_tail(self.id) {
-            if !config.epoch_history.is_valid(entry.epoch, entry.index) {
+            if config.find_epoch(entry.index) != Some(entry.epoch) {
                 disk.storage.drop_entry(self.id, entry.index);
             }
+        }
+        // The controller removes an archive once this config is acknowledged.
+        for archive in &config.epoch_archives {
+            disk.storage.commit_entries(self.id, archive.get_last_index());
         }
         // A member on the controller's node is likely to fail with it, so it takes no rank.
         let rank = config
@@ -421,6 +450,7 @@ impl Replica {
     ) -> Option<ReplicaReply> {
         if lease.has_progress {
             self.has_served = true;
+            self.is_contradicted = false;
             self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
         } else if disk.entry_queue.contains(self.id, lease.commit_index + 1) {
             // The controller waits for this disk, and a successor would only start that wait again.
@@ -442,6 +472,10 @@ impl Replica {
         self.reported_commit_index = commit_index;
         if lease.has_progress && disk.get_indexes(self.id).1 >= lease.commit_index {
             self.is_unverified = false;
+            if self.recovered_promise.take_if(|epoch| *epoch < self.record.promised).is_some() {
+                self.record.continued_boot_number = disk.record.history.get_boot_number();
+                self.save(disk);
+            }
         }
         self.follow_resync_order(context, disk, lease);
         let report = self.build_report(context, disk);

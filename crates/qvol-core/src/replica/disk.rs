@@ -11,8 +11,8 @@ use super::{
     records::{NodeRecord, save_record},
 };
 use crate::{
-    DiskPosition, LogIndex, Message, NodeId, Query, RecordKey, ReplicaAddress, ReplicaId, Stamp,
-    Storage, WalPosition, context::Context, timing::from_millis, witness::Witnesses,
+    BlockRun, DiskPosition, LogIndex, Message, NodeId, Query, RecordKey, ReplicaAddress, ReplicaId,
+    Stamp, Storage, WalPosition, context::Context, timing::from_millis, witness::Witnesses,
 };
 
 /// Beyond these, a request goes unanswered, and its sender retries or asks another replica.
@@ -60,7 +60,7 @@ struct SyncWaiter {
     action: AfterSync,
 }
 
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Debug, Hash)]
 pub(super) enum QueryOwner {
     /// `scan_bytes` is the size limit of a resync's chunk, and `None` for a read.
     Peer {
@@ -69,6 +69,21 @@ pub(super) enum QueryOwner {
         token: u64,
         is_complete: bool,
         scan_bytes: Option<u32>,
+    },
+    /// A controller reads a replica in doubt, as the last source for corrupt blocks.
+    Repair {
+        node: NodeId,
+        address: ReplicaAddress,
+        token: u64,
+        tail_runs: Vec<BlockRun>,
+    },
+    /// Another replica's scrubber compares its versions, from `first_block` on.
+    Comparison {
+        node: NodeId,
+        address: ReplicaAddress,
+        token: u64,
+        first_block: u64,
+        complete_index: LogIndex,
     },
     Scrubber,
 }

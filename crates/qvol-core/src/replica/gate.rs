@@ -7,8 +7,8 @@ use std::{
 
 use super::{ReplicaSet, acceptor::Replica, disk::AfterSync};
 use crate::{
-    DiskPosition, Heartbeat, Incarnation, Message, NodeId, ReplicaAddress, ReplicaCondition,
-    ReplicaRequest, Storage,
+    DiskPosition, Heartbeat, Incarnation, IncidentKind, Message, NodeId, ReplicaAddress,
+    ReplicaCondition, ReplicaRequest, Storage,
     context::Context,
     timing::{Backoff, LEASE_INTERVAL, from_millis},
 };
@@ -136,6 +136,9 @@ impl<S: Storage> ReplicaSet<S> {
 
     /// Disqualifies the replicas that may have existed in the boot `lost_boot_number`, whose state
     /// `witness` saw and the disk lacks. Witnesses repeat their evidence, so this is idempotent.
+    ///
+    /// A replica keeps its vote if the volume has already continued from the rolled-back state. Its
+    /// removal would restore no write, and the majority that still agrees may need it.
     fn handle_rollback(&mut self, context: &mut Context, witness: NodeId, lost_boot_number: u64) {
         let is_affected = |replica: &Replica| {
             replica.may_vote_again() && replica.record.boot_number <= lost_boot_number
@@ -147,12 +150,25 @@ impl<S: Storage> ReplicaSet<S> {
         }
         self.disk.cancel_sync_waiters();
         let host = context.directory.get_host_name(witness);
-        let condition =
-            ReplicaCondition::Lost(format!("the disk lacks writes that host {host} saw"));
+        let own_host = context.directory.get_host_name(context.id);
         for replica in self.replicas.values_mut() {
             replica.is_promise_pending = false;
-            if is_affected(replica) && !replica.is_new {
-                replica.set_condition(context, &mut self.disk, condition.clone());
+            if !is_affected(replica) || replica.is_new {
+                continue;
+            }
+            if replica.record.continued_boot_number > lost_boot_number {
+                let description = format!(
+                    "the disk of {own_host} was rolled back, and its replica counted in a majority before {host} showed that"
+                );
+                context.incidents.record(
+                    replica.record.volume,
+                    IncidentKind::StateLost,
+                    description,
+                );
+                self.scrubber.request_full_comparison(replica.id);
+            } else {
+                let reason = format!("the disk lacks writes that host {host} saw");
+                replica.set_condition(context, &mut self.disk, ReplicaCondition::Lost(reason));
             }
         }
         // The witness drops its evidence at the next position, which waits until the above is durable.

@@ -8,7 +8,10 @@ impl<S: Storage> ReplicaSet<S> {
     pub fn shorten_idle_lease(&mut self, context: &mut Context, volume: VolumeId) {
         let max_expiry = context.now + context.settings.failure_timeout;
         for replica in self.replicas.values_mut() {
-            if replica.record.volume == volume && replica.lease_expiry > max_expiry {
+            if replica.record.volume == volume
+                && replica.is_intact()
+                && replica.lease_expiry > max_expiry
+            {
                 replica.lease_expiry = max_expiry;
                 let address = replica.get_address();
                 let request = Message::FromReplica(address, ReplicaReply::NeedsLease);

@@ -190,6 +190,14 @@ impl<S: Storage> ReplicaSet<S> {
     /// Deletes the replicas that `location` proves to be obsolete, unless it retains them.
     pub fn retire_replicas(&mut self, context: &mut Context, location: &Location) {
         let config = &location.config;
+        for replica in self.replicas.values_mut() {
+            if replica.is_diverged_from(&self.disk, config) {
+                replica.is_contradicted = true;
+                if location.is_committed && !config.has_member(replica.id) {
+                    replica.set_condition(context, &mut self.disk, ReplicaCondition::Diverged);
+                }
+            }
+        }
         for retained in config.retained.iter().filter(|_| location.is_committed) {
             if let Some(replica) = self.replicas.get_mut(&retained.member.replica) {
                 replica.adopt_retention(context, &mut self.disk, config);
@@ -246,7 +254,12 @@ impl<S: Storage> ReplicaSet<S> {
             .is_none_or(|known| (known.is_deleted, known.stamp) < (config.is_deleted, config.stamp))
         {
             let tombstone = VolumeConfig {
-                epoch_history: EpochHistory::default(),
+                // A replica that the config removes checks its own commits against the history.
+                epoch_history: if config.is_deleted {
+                    EpochHistory::default()
+                } else {
+                    config.epoch_history.clone()
+                },
                 events: Vec::new(),
                 ..config.clone()
             };

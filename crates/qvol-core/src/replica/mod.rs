@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod admission;
+mod comparison;
 mod disk;
 mod entry_queue;
 mod gate;
@@ -20,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+pub use self::comparison::VersionList;
 pub use self::records::RecordError;
 use self::{
     acceptor::Replica,
@@ -27,6 +29,7 @@ use self::{
     disk::{AfterSync, Disk, QueryOwner},
     gate::Gate,
     records::{NodeRecord, Records},
+    retention::overlay_runs,
     scrub::Scrubber,
     throttle::{Direction, Throttle},
 };
@@ -92,6 +95,7 @@ impl<S: Storage> ReplicaSet<S> {
         for (id, record) in records {
             let mut replica = Replica::new(id, record, context.now);
             replica.is_unverified = true;
+            replica.recovered_promise = Some(replica.record.promised);
             // A live controller gets one lease interval to claim the replica.
             if replica.record.promised.node != context.id {
                 replica.lease_expiry += LEASE_INTERVAL + SLOW_TICK;
@@ -250,6 +254,9 @@ impl<S: Storage> ReplicaSet<S> {
                 self.needs_admission |= !had_resync && replica.resync.is_some();
                 reply
             }
+            Some(replica) if replica.record.volume == address.volume => {
+                replica.handle_request_in_doubt(context, &mut self.disk, from, address, request)
+            }
             _ => Some(ReplicaReply::Lost),
         };
         if let Some(reply) = reply {
@@ -323,6 +330,7 @@ impl<S: Storage> ReplicaSet<S> {
                 }
                 StorageEvent::ReplicaDamaged { replica, reason } => {
                     if let Some(replica) = self.replicas.get_mut(&replica) {
+                        replica.is_damaged = true;
                         replica.set_condition(
                             context,
                             &mut self.disk,
@@ -422,6 +430,20 @@ impl<S: Storage> ReplicaSet<S> {
                 let reply = ReplicaReply::QueryResult { token, is_complete, result };
                 context.send(node, Message::FromReplica(address, reply));
             }
+            Some(QueryOwner::Repair { node, address, token, tail_runs }) => {
+                let Ok(QueryResult::Blocks(runs)) = result else { return };
+                let result = QueryResult::Blocks(overlay_runs(&runs, &tail_runs));
+                let reply = ReplicaReply::QueryResult { token, is_complete: false, result };
+                context.send(node, Message::FromReplica(address, reply));
+            }
+            Some(QueryOwner::Comparison { node, address, token, first_block, complete_index }) => {
+                let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
+                if self.replicas.get(&address.replica).is_some_and(Replica::is_intact) {
+                    let versions = VersionList::new(first_block..next_block, complete_index, &runs);
+                    let reply = ReplicaReply::Versions { token, versions };
+                    context.send(node, Message::FromReplica(address, reply));
+                }
+            }
             Some(QueryOwner::Scrubber) => self.finish_scrub_query(context, result),
             None => {}
         }
@@ -443,6 +465,9 @@ impl<S: Storage> ReplicaSet<S> {
                     Some(node) => {
                         let host = context.directory.get_host_name(node);
                         ReplicaCondition::Lost(format!("the disk is from host {host}"))
+                    }
+                    None if replica.is_contradicted && !replica.has_controller(context.now) => {
+                        ReplicaCondition::Diverged
                     }
                     // No takeover may be possible, and then `qvol volume recover` must be.
                     None if replica.is_intact() && has_unreadable_entry(replica) => {

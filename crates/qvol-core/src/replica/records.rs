@@ -27,6 +27,10 @@ pub(super) struct ReplicaRecord {
     pub disk: DiskId,
     /// The boot of that disk which created the replica.
     pub boot_number: u64,
+    /// The last boot in which the replica became complete under a new epoch. The volume has then
+    /// continued from whatever that boot recovered.
+    #[serde(default)]
+    pub continued_boot_number: u64,
     pub promised: Epoch,
     /// `None` while the replica is pending.
     pub config: Option<Arc<VolumeConfig>>,
@@ -42,6 +46,7 @@ impl ReplicaRecord {
             volume,
             disk: history.get_disk(),
             boot_number: history.get_boot_number(),
+            continued_boot_number: 0,
             promised: Epoch::default(),
             config,
             condition: ReplicaCondition::Intact,

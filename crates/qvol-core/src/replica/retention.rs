@@ -3,10 +3,15 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use super::{ReplicaSet, acceptor::Replica, disk::Disk};
+use super::{
+    ReplicaSet,
+    acceptor::Replica,
+    disk::{Disk, QueryOwner},
+};
 use crate::{
-    BlockRun, ReplicaAddress, RetainedReplica, Storage, VolumeConfig, WalPosition,
-    context::Context, timing::Backoff,
+    BlockRun, MAX_ENTRY_BLOCKS, NodeId, Query, ReplicaAddress, ReplicaCondition, ReplicaReply,
+    ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition, context::Context,
+    is_overlapping, is_valid_range, timing::Backoff,
 };
 
 /// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
@@ -34,12 +39,48 @@ impl Replica {
         disk: &mut Disk<impl Storage>,
         config: &Arc<VolumeConfig>,
     ) {
-        // A tombstone's config has no history, and would invalidate the whole tail.
-        if self.is_intact() && self.get_retention().is_none() && !config.epoch_history.0.is_empty()
+        // A tombstone of version 0.1.0 has no history, and would invalidate the whole tail.
+        if self.is_intact()
+            && !self.is_contradicted
+            && self.get_retention().is_none()
+            && !config.epoch_history.0.is_empty()
         {
             let address = ReplicaAddress { epoch: config.stamp.epoch, ..self.get_address() };
             self.handle_config(context, disk, address, config.clone());
         }
+    }
+
+    /// Refuses everything but [`ReplicaRequest::ReadRetained`], and changes nothing. Each block that
+    /// the replica still has is committed, with its version and checksum, whatever else it has lost.
+    pub fn handle_request_in_doubt(
+        &self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        node: NodeId,
+        address: ReplicaAddress,
+        request: ReplicaRequest,
+    ) -> Option<ReplicaReply> {
+        let ReplicaRequest::ReadRetained { token, blocks, config, commit_index } = request else {
+            return Some(ReplicaReply::Lost);
+        };
+        if self.record.condition == ReplicaCondition::Diverged
+            || self.is_diverged_from(disk, &config)
+            || disk.storage.get_progress(self.id).is_none()
+        {
+            return Some(ReplicaReply::Lost);
+        }
+        if is_valid_range(&blocks) && blocks.end - blocks.start <= MAX_ENTRY_BLOCKS {
+            let tail = disk.storage.get_tail(self.id).into_iter().filter(|entry| {
+                entry.index <= commit_index
+                    && config.find_epoch(entry.index) == Some(entry.epoch)
+                    && entry.operation.is_well_formed()
+                    && is_overlapping(&entry.operation.get_blocks(), &blocks)
+            });
+            let tail_runs = tail.map(BlockRun::from).collect();
+            let owner = QueryOwner::Repair { node, address, token, tail_runs };
+            disk.start_query(context, self.id, Query::Blocks(blocks), owner);
+        }
+        None
     }
 
     pub fn has_corrupt_blocks(&self, disk: &Disk<impl Storage>) -> bool {
@@ -93,6 +134,15 @@ impl Replica {
             self.save(disk);
         }
     }
+}
+
+/// Returns each block of `stored`, or its version in `tail_runs` if that is no lower.
+pub(super) fn overlay_runs(stored: &[BlockRun], tail_runs: &[BlockRun]) -> Vec<BlockRun> {
+    let find_newest = |block: u64| {
+        let runs = stored.iter().chain(tail_runs).filter(|run| run.get_blocks().contains(&block));
+        Some(runs.max_by_key(|run| run.version)?.slice(block..block + 1))
+    };
+    stored.iter().flat_map(BlockRun::get_blocks).filter_map(find_newest).collect()
 }
 
 fn list_corrupt_blocks(runs: &[BlockRun]) -> impl Iterator<Item = Range<u64>> {

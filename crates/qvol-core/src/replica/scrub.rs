@@ -1,12 +1,21 @@
 //! Reads every written block in the background, so that bit rot is repaired while good copies exist.
+//! Each chunk's versions are then compared with those of another voter.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use rangemap::RangeSet;
 
-use super::{ReplicaSet, disk::QueryOwner, throttle::ByteBudget};
+use super::{
+    ReplicaSet,
+    acceptor::Replica,
+    comparison::VersionList,
+    disk::{Disk, QueryOwner},
+    throttle::ByteBudget,
+};
 use crate::{
-    BLOCK_BYTES, BlockRun, Query, QueryResult, ReplicaId, Storage, StorageError, context::Context,
+    BLOCK_BYTES, BlockRun, IncidentKind, LogIndex, MAX_ENTRY_BLOCKS, Member, Message, NodeId,
+    Query, QueryResult, REPLICA_COUNT, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest,
+    Storage, StorageError, context::Context, is_valid_range,
 };
 
 /// The background scrub reads at most one chunk in each slow tick.
@@ -17,6 +26,9 @@ const MAX_BURST: Duration = Duration::from_millis(20);
 const PASS_DELAY: Duration = Duration::from_secs(300);
 /// The time that repairs get before their chunk is scanned again.
 const REPAIR_DELAY: Duration = Duration::from_millis(100);
+/// A job stops comparing once its peer has let this many requests in a row time out.
+const MAX_TIMEOUT_COUNT: u8 = 3;
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 const ALL_BLOCKS: Range<u64> = 0..crate::MAX_VOLUME_BLOCKS;
 
 #[derive(Clone, Debug, Hash)]
@@ -25,21 +37,38 @@ struct ScrubJob {
     /// What is left to scan, as far as it lies within the volume.
     blocks: Range<u64>,
     is_requested: bool,
-    /// The corrupt blocks that the last scan from `blocks.start` found, if it found any.
-    corrupt_count: Option<u64>,
+    /// Compares with the voter that is this far after the replica in the config. With 1 on every
+    /// voter, each pair of three is compared once.
+    peer_offset: Option<usize>,
+    timeout_count: u8,
+    /// The corrupt or outdated blocks that the last scan from `blocks.start` found, if it found any.
+    defect_count: Option<u64>,
 }
 
 impl ScrubJob {
-    fn new(replica: ReplicaId, blocks: Range<u64>, is_requested: bool) -> Self {
-        Self { replica, blocks, is_requested, corrupt_count: None }
+    fn new(replica: ReplicaId, is_requested: bool) -> Self {
+        let (blocks, peer_offset) = (ALL_BLOCKS, Some(1));
+        Self { replica, blocks, is_requested, peer_offset, timeout_count: 0, defect_count: None }
     }
+}
+
+#[derive(Clone, Debug, Hash)]
+enum Step {
+    /// The fields are the replica's values at the start of the query.
+    Reading { copy_count: u64, complete_index: LogIndex },
+    Comparing {
+        token: u64,
+        peer: Member,
+        versions: VersionList,
+        corrupt_count: u64,
+        started_at: Duration,
+    },
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Scrubber {
     jobs: VecDeque<ScrubJob>,
-    /// The job whose query is running, and its replica's `copy_count` at the start.
-    running: Option<(ScrubJob, u64)>,
+    running: Option<(ScrubJob, Step)>,
     budget: ByteBudget,
     idle_since: Duration,
 }
@@ -48,13 +77,58 @@ impl Scrubber {
     /// Scrubs `replica` next, at the resync rate.
     pub fn request_scrub(&mut self, replica: ReplicaId) {
         self.jobs.retain(|job| job.replica != replica);
-        self.request_blocks(replica, ALL_BLOCKS);
+        self.jobs.push_front(ScrubJob::new(replica, true));
         self.budget = ByteBudget::default();
     }
 
-    /// Scrubs `blocks` of `replica` next, at the resync rate.
+    /// As [`Self::request_scrub`], once for each other voter.
+    pub fn request_full_comparison(&mut self, replica: ReplicaId) {
+        self.request_scrub(replica);
+        for peer_offset in (2..REPLICA_COUNT).map(Some) {
+            self.jobs.push_front(ScrubJob { peer_offset, ..ScrubJob::new(replica, true) });
+        }
+    }
+
+    /// Verifies the checksums of `blocks` of `replica` next, at the resync rate.
     pub fn request_blocks(&mut self, replica: ReplicaId, blocks: Range<u64>) {
-        self.jobs.push_front(ScrubJob::new(replica, blocks, true));
+        self.jobs.push_front(ScrubJob {
+            blocks,
+            peer_offset: None,
+            ..ScrubJob::new(replica, true)
+        });
+    }
+
+    /// Queues `job` again, after a scan up to `next_block` that found `defect_count` defective blocks.
+    fn finish_chunk(
+        &mut self,
+        now: Duration,
+        mut job: ScrubJob,
+        next_block: u64,
+        defect_count: u64,
+    ) {
+        // A busy controller or a full WAL drops repairs, so a chunk is scanned until it stops improving.
+        if defect_count > 0 && job.defect_count.is_none_or(|old_count| defect_count < old_count) {
+            job.defect_count = Some(defect_count);
+            self.budget.postpone(now + REPAIR_DELAY);
+        } else {
+            (job.blocks.start, job.defect_count) = (next_block, None);
+        }
+        self.resume_job(job);
+    }
+
+    fn resume_job(&mut self, job: ScrubJob) {
+        let requested_count = self.jobs.iter().take_while(|job| job.is_requested).count();
+        self.jobs.insert(if job.is_requested { 0 } else { requested_count }, job);
+    }
+
+    /// Repeats a chunk whose peer does not answer.
+    fn expire_comparison(&mut self, context: &Context) {
+        let is_expired = |(_, step): &mut (ScrubJob, Step)| matches!(step, Step::Comparing { started_at, .. } if context.get_elapsed(*started_at) > COMPARISON_TIMEOUT);
+        if let Some((mut job, _)) = self.running.take_if(is_expired) {
+            job.timeout_count += 1;
+            job.peer_offset.take_if(|_| job.timeout_count >= MAX_TIMEOUT_COUNT);
+            self.resume_job(job);
+        }
     }
 
     pub fn has_requested_job(&self, replica: ReplicaId) -> bool {
@@ -63,9 +137,42 @@ impl Scrubber {
     }
 }
 
+fn build_query(blocks: Range<u64>) -> Query {
+    Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes: CHUNK_BYTES }
+}
+
+impl Replica {
+    /// Returns the voter that is `offset` after this one, if both can have the same config.
+    fn find_scrub_peer(&self, context: &Context, offset: usize) -> Option<Member> {
+        let voters = &self.record.config.as_ref()?.voters;
+        let own_index = voters.iter().position(|voter| voter.replica == self.id)?;
+        let peer = voters[(own_index + offset) % voters.len()];
+        (peer.replica != self.id && self.has_controller(context.now)).then_some(peer)
+    }
+
+    /// Answers [`ReplicaRequest::ListVersions`].
+    pub fn start_version_query(
+        &self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        node: NodeId,
+        address: ReplicaAddress,
+        token: u64,
+        blocks: Range<u64>,
+    ) {
+        if is_valid_range(&blocks) {
+            let (first_block, complete_index) = (blocks.start, disk.get_indexes(self.id).1);
+            let owner =
+                QueryOwner::Comparison { node, address, token, first_block, complete_index };
+            disk.start_query(context, self.id, build_query(blocks), owner);
+        }
+    }
+}
+
 impl<S: Storage> ReplicaSet<S> {
     pub(super) fn advance_scrub(&mut self, context: &mut Context) {
         let scrubber = &mut self.scrubber;
+        scrubber.expire_comparison(context);
         if scrubber.running.is_some() || !scrubber.budget.is_available(context.now) {
             return;
         }
@@ -77,7 +184,7 @@ impl<S: Storage> ReplicaSet<S> {
                 // In random order, so that frequent restarts do not leave the same replicas out.
                 let mut replicas: Vec<ReplicaId> = self.replicas.keys().copied().collect();
                 context.rng.shuffle(&mut replicas);
-                let to_job = |replica| ScrubJob::new(replica, ALL_BLOCKS, false);
+                let to_job = |replica| ScrubJob::new(replica, false);
                 scrubber.jobs.extend(replicas.into_iter().map(to_job));
             }
             return;
@@ -91,10 +198,10 @@ impl<S: Storage> ReplicaSet<S> {
         if blocks.is_empty() {
             return;
         }
-        let query =
-            Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes: CHUNK_BYTES };
-        if self.disk.start_query(context, job.replica, query, QueryOwner::Scrubber) {
-            scrubber.running = Some((job, replica.repair.copy_count));
+        let (copy_count, complete_index) =
+            (replica.repair.copy_count, self.disk.get_indexes(replica.id).1);
+        if self.disk.start_query(context, job.replica, build_query(blocks), QueryOwner::Scrubber) {
+            scrubber.running = Some((job, Step::Reading { copy_count, complete_index }));
         }
     }
 
@@ -103,13 +210,19 @@ impl<S: Storage> ReplicaSet<S> {
         context: &mut Context,
         result: Result<QueryResult, StorageError>,
     ) {
-        let Some((mut job, copy_count)) = self.scrubber.running.take() else { return };
+        let Some((job, Step::Reading { copy_count, complete_index })) =
+            self.scrubber.running.take()
+        else {
+            return;
+        };
         let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
         let Some(replica) = self.replicas.get_mut(&job.replica) else { return };
         replica.report_corrupt_blocks(context, &runs);
         if replica.repair.copy_count == copy_count {
             replica.record_repairs(&mut self.disk, job.blocks.start..next_block, &runs);
         }
+        let peer = job.peer_offset.and_then(|offset| replica.find_scrub_peer(context, offset));
+        let address = replica.get_address();
         let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
         context.counters.scrubbed_bytes += bytes;
         let rate = match job.is_requested {
@@ -120,17 +233,70 @@ impl<S: Storage> ReplicaSet<S> {
         self.scrubber.budget.charge(bytes.max(BLOCK_BYTES), rate.as_u64());
         self.needs_admission |= job.is_requested;
         context.needs_fast_tick |= job.is_requested;
-        // A busy controller or a full WAL drops repairs, so a chunk is scanned until it stops improving.
         let corrupt_count =
             runs.iter().filter(|run| run.is_corrupt()).map(|run| run.block_count).sum();
-        if corrupt_count > 0 && job.corrupt_count.is_none_or(|old_count| corrupt_count < old_count)
-        {
-            job.corrupt_count = Some(corrupt_count);
-            self.scrubber.budget.postpone(context.now + REPAIR_DELAY);
-        } else {
-            (job.blocks.start, job.corrupt_count) = (next_block, None);
+        let Some(peer) = peer else {
+            return self.scrubber.finish_chunk(context.now, job, next_block, corrupt_count);
+        };
+        let (token, blocks) = (context.allocate_token(), job.blocks.start..next_block);
+        let versions = VersionList::new(blocks.clone(), complete_index, &runs);
+        let request = ReplicaRequest::ListVersions { token, blocks };
+        context.send_to_replica(address.volume, address.epoch, peer, request);
+        let step =
+            Step::Comparing { token, peer, versions, corrupt_count, started_at: context.now };
+        self.scrubber.running = Some((job, step));
+    }
+
+    /// Takes a [`ReplicaReply::Versions`]. Reports any difference, and has outdated blocks repaired.
+    pub fn finish_comparison(
+        &mut self,
+        context: &mut Context,
+        reply_token: u64,
+        peer_versions: &VersionList,
+    ) {
+        let is_awaited = |(_, step): &mut (ScrubJob, Step)| matches!(step, Step::Comparing { token, .. } if *token == reply_token);
+        let Some((mut job, Step::Comparing { peer, versions, corrupt_count, .. })) =
+            self.scrubber.running.take_if(is_awaited)
+        else {
+            return;
+        };
+        let Some(replica) = self.replicas.get(&job.replica).filter(|replica| replica.is_intact())
+        else {
+            return;
+        };
+        let address = replica.get_address();
+        let differences = versions.find_differences(peer_versions);
+        for (blocks, finding) in [
+            (
+                &differences.conflicting,
+                "have different data under one version, until it is overwritten",
+            ),
+            (&differences.outdated, "have different versions, of which the newer is restored"),
+        ] {
+            if let Some(blocks) = blocks.first() {
+                let [host, peer_host] =
+                    [context.id, peer.node].map(|node| context.directory.get_host_name(node));
+                let offset = blocks.start * BLOCK_BYTES;
+                let description =
+                    format!("at byte {offset}, the replicas on {host} and {peer_host} {finding}");
+                context.incidents.record(address.volume, IncidentKind::StateLost, description);
+            }
         }
-        let requested_count = self.scrubber.jobs.iter().take_while(|job| job.is_requested).count();
-        self.scrubber.jobs.insert(if job.is_requested { 0 } else { requested_count }, job);
+        // The controller reads whole pieces, so neighboring blocks share a message.
+        let pieces = differences.outdated.iter().map(|blocks| {
+            blocks.start - blocks.start % MAX_ENTRY_BLOCKS
+                ..blocks.end.next_multiple_of(MAX_ENTRY_BLOCKS)
+        });
+        for blocks in RangeSet::from_iter(pieces) {
+            let reply = ReplicaReply::Outdated { blocks, peer };
+            context.send(address.epoch.node, Message::FromReplica(address, reply));
+        }
+        let outdated_count: u64 =
+            differences.outdated.iter().map(|blocks| blocks.end - blocks.start).sum();
+        let next_block =
+            peer_versions.get_blocks().end.min(versions.get_blocks().end).max(job.blocks.start + 1);
+        job.timeout_count = 0;
+        self.needs_admission |= job.is_requested;
+        self.scrubber.finish_chunk(context.now, job, next_block, corrupt_count + outdated_count);
     }
 }

@@ -10,29 +10,35 @@ const REPLACE_DELAY: Duration = Duration::from_secs(30);
 /// Longer than a learner's wait for a repair, or the longest interval between two attempts at one.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(90);
 
+/// Leaves the only intact copy of X on C, which is stopped. `settle_time` is how long C runs
+/// after the write: without any, X is only in its tail.
+fn leave_only_copy_on_c(cluster: &mut Cluster, settle_time: Duration) -> (ClientIndex, Value) {
+    let client = cluster.attach_writer(A);
+    let resync = cluster.block_resync(&[B]);
+    let value = cluster.write_without(&[B], client, X);
+    cluster.run_for(settle_time);
+    assert_eq!(cluster.get_tail(cluster.get_member(C)).is_empty(), !settle_time.is_zero());
+    cluster.cut_power(C);
+    // While X is in A's WAL, a restart would repair it.
+    for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
+        cluster.write(client, Y);
+    }
+    cluster.run_for(from_millis(500));
+    let member = cluster.get_member(A);
+    cluster.corrupt_block(member, X);
+    cluster.remove_rules(&[resync]);
+    (client, value)
+}
+
 /// Runs `scenario` after C, which has the only intact copy of X, has lost power and been replaced.
-/// `settle_time` is how long C runs after the write: without any, X is only in its tail.
 fn run_after_replacement(
     settle_time: Duration,
     scenario: impl Fn(&mut Cluster, ClientIndex, Value),
 ) {
     let settings = Settings { replace_delay: REPLACE_DELAY, ..Settings::default() };
     run_scenario_with(WorldOptions { settings, ..build_options() }, |cluster| {
-        let client = cluster.attach_writer(A);
-        let resync = cluster.block_resync(&[B]);
-        let value = cluster.write_without(&[B], client, X);
-        cluster.run_for(settle_time);
-        assert_eq!(cluster.get_tail(cluster.get_member(C)).is_empty(), !settle_time.is_zero());
         let outgoing = cluster.get_member(C);
-        cluster.cut_power(C);
-        // While X is in A's WAL, a restart would repair it.
-        for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
-            cluster.write(client, Y);
-        }
-        cluster.run_for(from_millis(500));
-        let member = cluster.get_member(A);
-        cluster.corrupt_block(member, X);
-        cluster.remove_rules(&[resync]);
+        let (client, value) = leave_only_copy_on_c(cluster, settle_time);
         cluster.run_until(REPAIR_TIMEOUT * 2, |world| {
             !world.get_config(VOLUME).has_member(outgoing.replica)
         });
@@ -135,5 +141,81 @@ fn a_replaced_voter_is_released_when_its_disk_is_wiped() {
         cluster.start_node(C);
         wait_for_release(cluster);
         cluster.write(client, X);
+    });
+}
+
+/// Each takeover adds an epoch with a write to the history.
+fn run_takeovers(cluster: &mut Cluster, client: ClientIndex, count: usize) {
+    for _ in 0..count {
+        cluster.restart(A);
+        cluster.write(client, Z);
+    }
+    assert!(cluster.get_config(VOLUME).epoch_history.0.len() <= 17);
+}
+
+#[test]
+fn the_tail_of_a_replaced_voter_outlasts_any_number_of_takeovers() {
+    run_after_replacement(Duration::ZERO, |cluster, client, value| {
+        run_takeovers(cluster, client, 40);
+        cluster.start_node(C);
+        cluster.run_for(from_millis(5000));
+        assert_eq!(cluster.read(client, X), value);
+        wait_for_release(cluster);
+        cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).epoch_archives.is_empty());
+    });
+}
+
+#[test]
+fn the_tail_of_an_absent_voter_outlasts_any_number_of_takeovers() {
+    run_scenario(|cluster| {
+        let (client, value) = leave_only_copy_on_c(cluster, Duration::ZERO);
+        run_takeovers(cluster, client, 40);
+        cluster.start_node(C);
+        assert_eq!(cluster.read(client, X), value);
+        cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).epoch_archives.is_empty());
+    });
+}
+
+/// Starts C in doubt, with the only intact copy of X.
+fn start_only_copy_in_doubt(cluster: &mut Cluster) -> (ClientIndex, Value) {
+    let (client, value) = leave_only_copy_on_c(cluster, from_millis(500));
+    let isolation = cluster.partition(&[C], &[A, B]);
+    cluster.start_node(C);
+    cluster.run_for(from_millis(1000));
+    let snapshot = cluster.take_snapshot(C).unwrap();
+    cluster.restart(C);
+    let witnessed = cluster.intercept(Action::Watch, &[C], &[A], |message| {
+        matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disk_position.is_some())
+    });
+    cluster.intercept(Action::Drop, ANY, &[C], match_request!(Query { .. } | Scan { .. }));
+    cluster.remove_rules(&isolation);
+    cluster.wait_for_match(witnessed);
+    cluster.run_for(from_millis(10));
+    cluster.restore_snapshot(snapshot);
+    cluster.start_node(C);
+    (client, value)
+}
+
+#[test]
+fn a_read_uses_the_only_intact_copy_on_a_replica_in_doubt() {
+    run_scenario(|cluster| {
+        let (client, value) = start_only_copy_in_doubt(cluster);
+        assert_eq!(cluster.read(client, X), value);
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+    });
+}
+
+#[test]
+fn a_replica_in_doubt_with_the_only_intact_copy_outlasts_its_replacement() {
+    run_scenario(|cluster| {
+        let reads = cluster.intercept(Action::Drop, ANY, &[C], match_request!(ReadRetained { .. }));
+        let outgoing = cluster.get_member(C);
+        let (client, value) = start_only_copy_in_doubt(cluster);
+        cluster.run_until(REPAIR_TIMEOUT * 2, |world| {
+            !world.get_config(VOLUME).has_member(outgoing.replica)
+        });
+        cluster.run_for(TIMEOUT);
+        cluster.remove_rules(&[reads]);
+        assert_eq!(cluster.read(client, X), value);
     });
 }

@@ -17,7 +17,7 @@ fn list_epochs(cluster: &Cluster, rule: RuleId) -> BTreeSet<Epoch> {
 
 /// Moves the controller between `nodes` often enough for the epoch history to be pruned.
 fn alternate_controller(cluster: &mut Cluster, nodes: [NodeIndex; 2]) {
-    for node in nodes.repeat(6) {
+    for node in nodes.repeat(10) {
         let client = cluster.attach_writer(node);
         cluster.remove_client(client);
     }

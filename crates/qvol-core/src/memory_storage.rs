@@ -112,6 +112,11 @@ impl MemoryStorage {
         std::hash::Hash::hash(&self.replicas.get(&replica), hasher);
     }
 
+    #[cfg(test)]
+    pub(crate) fn report_damage(&mut self, replica: ReplicaId) {
+        self.events.push_back(StorageEvent::ReplicaDamaged { replica, reason: "test".to_owned() });
+    }
+
     /// Makes a written block fail its checksum. Returns false if the block holds no data.
     pub fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool {
         let Some(state) = self.replicas.get_mut(&replica) else { return false };

@@ -44,11 +44,14 @@ pub struct Host {
     context: Context,
     replicas: ReplicaSet<MemoryStorage>,
     pub member: Member,
+    /// The disk has been rolled back.
+    pub has_lost_state: bool,
 }
 
 impl Hash for Host {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.replicas.hash_replica_state(hasher);
+        self.has_lost_state.hash(hasher);
     }
 }
 
@@ -67,12 +70,27 @@ impl Host {
             replicas.handle_witness_report(&mut context, NodeId(peer), incarnation, &[])
         });
         let replica = replicas.create_replica(&mut context, VOLUME, 0).unwrap();
-        Self { context, replicas, member: Member { replica, node: NodeId(node) } }
+        Self {
+            context,
+            replicas,
+            member: Member { replica, node: NodeId(node) },
+            has_lost_state: false,
+        }
     }
 
     pub fn activate(&mut self, config: &VolumeConfig) {
         let call = HostCall::ActivateVolume(Box::new(config.clone()));
         self.replicas.handle_call(&mut self.context, call).unwrap();
+    }
+
+    /// Returns the host after a later rollback to its current state, which the storage may notice.
+    pub fn roll_back(&self, is_noticed: bool) -> Self {
+        let mut host = Self { has_lost_state: true, ..self.clone() };
+        if is_noticed {
+            host.replicas.get_storage_mut().report_damage(host.member.replica);
+            host.replicas.process_completions(&mut host.context);
+        }
+        host
     }
 
     /// Returns the messages that the host sends in response.
@@ -96,8 +114,8 @@ impl Host {
         }
     }
 
-    pub fn is_intact(&self) -> bool {
-        self.replicas.list_statuses(&self.context)[0].condition == ReplicaCondition::Intact
+    pub fn is_diverged(&self) -> bool {
+        self.replicas.list_statuses(&self.context)[0].condition == ReplicaCondition::Diverged
     }
 
     /// Returns the applied blocks below `block_count` with their versions.

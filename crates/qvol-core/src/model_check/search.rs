@@ -32,6 +32,10 @@ pub struct Bounds {
     pub has_abort: bool,
     /// An epoch starts only after the one before has crashed, which makes far fewer states.
     pub is_sequential: bool,
+    /// At any time, one of these hosts may lose everything since the initial state.
+    pub rollback_hosts: &'static [usize],
+    /// Leaves out the rule under test: the rolled-back replica is not in doubt, and goes on voting.
+    pub is_rollback_unnoticed: bool,
 }
 
 /// How many states there are, and how many show what the test is about.
@@ -42,6 +46,10 @@ pub struct Coverage {
     pub takeover_count: usize,
     /// The last epoch serves with the fourth host as a plain voter.
     pub moved_count: usize,
+    /// The last epoch serves, and a write is acknowledged that only one host still holds.
+    pub single_copy_count: usize,
+    /// The last epoch serves without a voter that lost its state, and a write is acknowledged.
+    pub replaced_count: usize,
 }
 
 /// Stores each distinct value once, so that a state is a few small numbers.
@@ -97,6 +105,8 @@ struct Search {
     leases: FastMap<(u32, usize, [u32; HOST_COUNT]), (u32, u32)>,
     actions: FastMap<(u32, Action), u32>,
     holdings: FastMap<u32, Rc<Holdings>>,
+    /// The index of each host that may be rolled back, and its state afterwards.
+    rollbacks: Vec<(usize, u32)>,
 }
 
 impl Search {
@@ -153,6 +163,13 @@ impl Search {
 
     fn list_successors(&mut self, state: State) -> Vec<State> {
         let mut successors = Vec::new();
+        if !state.hosts.iter().any(|id| self.hosts.get(*id).has_lost_state) {
+            for (host_index, host) in &self.rollbacks {
+                let mut next = state;
+                next.hosts[*host_index] = *host;
+                successors.push(next);
+            }
+        }
         for (index, max_write_count) in self.bounds.write_counts.iter().enumerate() {
             let id = state.proposers[index];
             let proposer = self.proposers.get(id);
@@ -219,7 +236,7 @@ impl Search {
     fn get_holdings(&mut self, id: u32) -> Rc<Holdings> {
         let host = self.hosts.get(id);
         let inspect = || {
-            assert!(host.is_intact(), "a replica found its commits missing from the history");
+            assert!(!host.is_diverged(), "a replica found its commits missing from the history");
             Rc::new((host.list_applied(MAX_PROPOSER_COUNT as u64 * 2), host.get_tail()))
         };
         self.holdings.entry(id).or_insert_with(inspect).clone()
@@ -245,6 +262,9 @@ impl Search {
             "two writes are committed at one index: {committed:?}"
         );
 
+        let lost_host = state.hosts.iter().position(|id| self.hosts.get(*id).has_lost_state);
+        let is_lost = |member: &Member| Some(member.node.0 as usize) == lost_host;
+        let mut has_single_copy = false;
         let newest =
             proposers.iter().rev().find_map(|proposer| proposer.committed_config.as_ref()).unwrap();
         for entry in &acknowledged {
@@ -256,8 +276,11 @@ impl Search {
                 let (applied, tail) = &*holdings[member.node.0 as usize];
                 !applied.contains(&get_version(entry)) && !tail.contains(entry)
             };
+            has_single_copy |=
+                newest.get_members().filter(|member| !lacks_entry(*member)).count() == 1;
+            // That no quorum relies on the lost replica is left to the assertions above.
             assert!(
-                !newest.has_quorum(lacks_entry),
+                !newest.has_quorum(|member| lacks_entry(member) && !is_lost(&member)),
                 "a quorum of {newest:?} lacks the acknowledged {entry:?}"
             );
         }
@@ -266,6 +289,10 @@ impl Search {
         coverage.takeover_count += usize::from(
             is_last && acknowledged.iter().any(|entry| entry.epoch < newest.stamp.epoch),
         );
+        coverage.single_copy_count += usize::from(is_last && has_single_copy);
+        let is_replaced =
+            lost_host.is_some_and(|index| index < 3) && !newest.voters.iter().any(is_lost);
+        coverage.replaced_count += usize::from(is_last && is_replaced && !acknowledged.is_empty());
         coverage.moved_count +=
             usize::from(is_last && newest.voters.iter().any(|member| member.node == NodeId(3)));
     }
@@ -300,6 +327,11 @@ impl Search {
                 );
             }
         }
+        for index in self.bounds.rollback_hosts {
+            let host =
+                self.hosts.get(state.hosts[*index]).roll_back(!self.bounds.is_rollback_unnoticed);
+            self.rollbacks.push((*index, self.hosts.intern(host)));
+        }
         self.run_action(state, 0, Action::ForgetRequests)
     }
 
@@ -330,6 +362,7 @@ pub fn explore_states(bounds: Bounds) -> Coverage {
         leases: FastMap::default(),
         actions: FastMap::default(),
         holdings: FastMap::default(),
+        rollbacks: Vec::new(),
     };
     let mut unexplored = vec![search.create_initial_state()];
     let mut visited = HashSet::<State, FxBuildHasher>::from_iter([unexplored[0]]);

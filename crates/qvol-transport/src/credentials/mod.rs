@@ -67,7 +67,8 @@ impl CredentialsError {
 /// The contents of a credentials directory at one time.
 #[derive(Debug)]
 struct Snapshot {
-    reload_count: u64,
+    /// The number of reloads that have loaded a certificate of another CA.
+    rotation_count: u64,
     /// The number of reloads that have removed a CA.
     withdrawal_count: u64,
     leaf: Leaf,
@@ -110,12 +111,15 @@ impl Snapshot {
             let reason = format!("it is not the key of {CERTIFICATE_FILE} ({error})");
             CredentialsError::invalid_file(&key_path, reason)
         })?;
+        let rotation_count = previous.map_or(0, |previous| {
+            previous.rotation_count + u64::from(previous.leaf.authority != leaf.authority)
+        });
         let withdrawal_count = previous.map_or(0, |previous| {
             let has_kept_all = previous.roots.roots.iter().all(|root| roots.roots.contains(root));
             previous.withdrawal_count + u64::from(!has_kept_all)
         });
         Ok(Self {
-            reload_count: previous.map_or(0, |previous| previous.reload_count + 1),
+            rotation_count,
             withdrawal_count,
             leaf,
             authority_names,
@@ -177,8 +181,8 @@ impl Credentials {
         self.get_snapshot().authority_names.clone()
     }
 
-    pub(crate) fn get_reload_count(&self) -> u64 {
-        self.get_snapshot().reload_count
+    pub(crate) fn get_rotation_count(&self) -> u64 {
+        self.get_snapshot().rotation_count
     }
 
     fn get_snapshot(&self) -> Arc<Snapshot> {

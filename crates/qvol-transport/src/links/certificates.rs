@@ -12,14 +12,14 @@ impl Links {
         }
     }
 
-    /// Makes a frontend's connections from before its last reload time out, which loses no message.
-    /// A CA rotation waits until the hosts have seen the frontend's new certificate.
-    pub(super) fn expire_connections_before_reload(&mut self) {
-        let reload_count = self.credentials.get_reload_count();
+    /// Makes a frontend that has loaded a certificate of a new CA close its connections as if they
+    /// were idle, and dial again: a CA rotation waits until the hosts see that certificate.
+    pub(super) fn expire_connections_before_rotation(&mut self) {
+        let rotation_count = self.credentials.get_rotation_count();
         for (_, connection) in &mut self.connections {
             if self.id.is_frontend()
                 && connection.is_established()
-                && connection.reload_count != reload_count
+                && connection.rotation_count != rotation_count
             {
                 connection.deadline = self.now;
             }

@@ -49,7 +49,7 @@ impl Links {
             link: None,
             identity: None,
             certificate: None,
-            reload_count: self.credentials.get_reload_count(),
+            rotation_count: self.credentials.get_rotation_count(),
             state: ConnectionState::Opening,
             deadline: self.now + HANDSHAKE_TIMEOUT,
             opened_at: self.now,

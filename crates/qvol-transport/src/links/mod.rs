@@ -141,7 +141,7 @@ struct Connection {
     identity: Option<Identity>,
     certificate: Option<PeerCertificate>,
     /// That of our own credentials when the connection was opened.
-    reload_count: u64,
+    rotation_count: u64,
     state: ConnectionState,
     /// When the current state times out. Traffic moves it on while established.
     deadline: Instant,
@@ -342,7 +342,7 @@ impl Links {
         // Retries an accept that failed, for example for lack of descriptors.
         self.accept_connections();
         self.close_untrusted_connections();
-        self.expire_connections_before_reload();
+        self.expire_connections_before_rotation();
         self.close_expired_connections();
         self.request_overdue_dial_backs();
         self.dial_seeds();

@@ -82,7 +82,7 @@ impl RotationArgs {
             &format!("{newest}{END_OF_CERTIFICATE}\n"),
             PUBLIC_MODE,
         )?;
-        Ok("Then reissue every client's certificate, so that it too stops trusting the old CA.")
+        Ok("Then copy ca-cert.pem to the clients, so that they too stop trusting the old CA.")
     }
 
     /// Waits until every host `is_host_ready`, and every connected client is of `new_authority`.

@@ -258,7 +258,7 @@ async fn hand_over_volume(
         find_host(&survey.catalog, &to).or_else(|error| attached_id.ok_or(error))
     };
     let to = request.to.map(find_frontend).transpose()?;
-    service.call_controller(&name, "hand over", VolumeCall::Handover { to }).await
+    service.call_controller(&name, "hand over", VolumeCall::Handover { to, client: None }).await
 }
 
 /// Starts to verify every replica of a volume against its checksums.

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogSnapshot, HostStatus, NameQuery, NodeId, ReplicaId, ResyncLimits, StoredName,
+    CatalogSnapshot, ClientId, HostStatus, NameQuery, NodeId, ReplicaId, ResyncLimits, StoredName,
     VolumeConfig, VolumeId, VolumeLocation, VolumeSelector, VolumeStatus,
 };
 
@@ -90,10 +90,12 @@ pub enum VolumeCall {
     },
     /// Abandons the membership change in progress.
     AbortMove,
-    /// Drains and releases the writer, clears the fenced clients, and for a while lets only `to`
-    /// (or, without it, any other frontend) become the writer.
+    /// Fences the writer, and gives the role to `client`, whose fence ends. Without `client`, that is
+    /// the sole fenced client connected to the frontend `to`. If there is none, the role is reserved
+    /// for `to` for a while.
     Handover {
         to: Option<NodeId>,
+        client: Option<ClientId>,
     },
     /// Refused while a frontend has the volume open, unless `force` is set. Returns [`Reply::Done`]
     /// or, if the volume is already deleted, [`CallError::Deleted`].

@@ -1,13 +1,40 @@
 //! The requests that the frontend takes from NBD connections.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Extent;
+use crate::{ClientId, Extent, NodeId, SessionAddress, VolumeId};
 
 /// Chosen by the caller, and never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct OpenedVolume {
+    pub volume: VolumeId,
+    pub size_bytes: u64,
+}
+
+/// What the end of a connection says about its client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CloseKind {
+    /// The client sent NBD_CMD_DISC, and its requests are answered.
+    Disconnected,
+    /// The client's side closed the socket. A client without an ID thereby releases the writer role.
+    ProvenClosed,
+    /// The connection timed out, or the server closed it. The client keeps the writer role.
+    Lost,
+}
+
+/// A controller's question whether recorded clients are dead. See [`crate::Node::answer_client_check`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ClientCheck {
+    pub(crate) next_hop: NodeId,
+    pub(crate) address: SessionAddress,
+    pub(crate) clients: Arc<[ClientId]>,
+}
 
 /// Offsets and lengths are in bytes, of any alignment. There is no flush: an answered write is durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

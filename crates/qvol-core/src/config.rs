@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentId, BLOCK_SIZE, ClientId, EpochArchive, EpochHistory, LogIndex, NodeId, ReplicaId,
-    Stamp, VolumeId,
+    BLOCK_SIZE, ConnectionNumber, EpochArchive, EpochHistory, Fence, LogIndex, NodeId, ReplicaId,
+    Stamp, VolumeId, Writer,
 };
 
 /// The number of voters that a volume has, and returns to after `qvol volume recover`.
@@ -50,13 +50,6 @@ pub struct RetainedReplica {
     pub commit_index: LogIndex,
 }
 
-/// The one attachment that may write, and the clients that write through it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Writer {
-    pub attachment: AttachmentId,
-    pub clients: Vec<ClientId>,
-}
-
 /// A change to a volume, kept for `qvol volume show`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ConfigEvent {
@@ -84,7 +77,11 @@ pub struct VolumeConfig {
     pub writer: Option<Writer>,
     /// Counts changes of `writer` and `fenced_clients`; frontends compare and swap on it.
     pub writer_generation: u64,
-    pub fenced_clients: Vec<ClientId>,
+    #[serde(deserialize_with = "crate::writer::deserialize_fences")]
+    pub fenced_clients: Vec<Fence>,
+    /// No connection at or below this number writes, except the writer's.
+    #[serde(default)]
+    pub connection_floor: ConnectionNumber,
     pub epoch_history: EpochHistory,
     #[serde(default)]
     pub epoch_archives: Vec<EpochArchive>,

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Channel, Counters, Epoch, Event, Incarnation, IncidentKind, Member, Message, NodeId,
+    Channel, Counters, DiskId, Epoch, Event, Incarnation, IncidentKind, Member, Message, NodeId,
     ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages, directory::Directory,
     incident::Incidents, peers::Peers, routes::Routes,
 };
@@ -27,6 +27,8 @@ pub(crate) struct LatencySample {
 pub(crate) struct Context {
     pub id: NodeId,
     pub incarnation: Incarnation,
+    /// Of the host's disk. The default in a standalone frontend.
+    pub disk: DiskId,
     pub settings: Settings,
     /// Monotonic, and nearly still while the process is paused, so that a resumed node does not
     /// take its own silence for that of its peers.
@@ -61,6 +63,7 @@ impl Context {
         Self {
             id,
             incarnation: Incarnation(rng.u64(..)),
+            disk: DiskId::default(),
             settings,
             now: Duration::ZERO,
             unix_time: 0,

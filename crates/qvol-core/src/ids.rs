@@ -121,7 +121,9 @@ pub struct Stamp {
 }
 
 /// One frontend's use of one volume, shared by its connections to that volume.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct AttachmentId {
     pub frontend: NodeId,
     pub incarnation: Incarnation,

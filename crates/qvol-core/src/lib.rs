@@ -37,6 +37,7 @@ mod storage;
 mod takeover;
 mod timing;
 mod witness;
+mod writer;
 
 pub use block::*;
 pub use call::*;
@@ -61,3 +62,4 @@ pub use settings::*;
 pub use status::*;
 pub use storage::*;
 pub use witness::{DiskHistory, DiskPosition};
+pub use writer::*;

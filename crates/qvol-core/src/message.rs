@@ -5,10 +5,10 @@ use std::{ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentId, BlockRun, CallResult, CatalogSnapshot, ClientId, DiskHistory, DiskPosition,
-    Entry, Epoch, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
-    Operation, Patch, Query, QueryResult, ReplicaId, Reply, Segment, Stamp, StoredName,
-    VersionList, VolumeCall, VolumeConfig, VolumeId,
+    AttachmentId, BlockRun, CallResult, CatalogSnapshot, Claim, ClientId, ConnectionNumber,
+    Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch, HostCall, HostInfo, Incarnation,
+    IoError, IoReply, LogIndex, Member, NodeId, Operation, Patch, Query, QueryResult, ReplicaId,
+    Reply, Segment, Stamp, StoredName, VersionList, VolumeCall, VolumeConfig, VolumeId,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -281,12 +281,16 @@ pub struct SessionAddress {
     pub volume: VolumeId,
     pub epoch: Epoch,
     pub attachment: AttachmentId,
+    /// Of the newest config that the sender has. A claim takes effect only under this one.
+    pub writer_generation: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FrontendMessage {
     /// The attachment's repeated state. Answered by [`ControllerMessage::Status`].
-    Report(Box<AttachmentReport>),
+    Report(Arc<AttachmentReport>),
+    /// Answers [`ControllerMessage::CheckClients`].
+    DeadClients(Vec<ClientId>),
     Read {
         number: u64,
         kind: ReadKind,
@@ -319,28 +323,43 @@ pub enum Write {
     Patch(Patch),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AttachmentReport {
-    pub is_open: bool,
     pub preferred_controller: Option<NodeId>,
-    /// A request takes effect only if this is still the config's `writer_generation`.
-    pub writer_generation: u64,
-    pub request: Option<WriterRequest>,
+    /// Tells a host that has restarted from another machine that has joined under its name.
+    pub disk: DiskId,
+    /// Empty once the attachment is closed.
+    pub clients: Vec<ConnectedClient>,
+    /// A token for each handshake that waits for [`ControllerMessage::Numbered`].
+    pub unnumbered_connections: Vec<u64>,
+    pub departures: Vec<Departure>,
+    pub claims: Vec<Claim>,
+}
+
+impl AttachmentReport {
+    pub(crate) fn has_requests(&self) -> bool {
+        !(self.unnumbered_connections.is_empty()
+            && self.departures.is_empty()
+            && self.claims.is_empty())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum WriterRequest {
-    /// Become or stay the writer, with these clients.
-    Acquire(Vec<ClientId>),
-    /// The writer has no write in flight, and starts none.
-    Release,
-    /// These fenced clients are known to be dead.
-    Unfence(Vec<ClientId>),
+pub struct ConnectedClient {
+    pub client: ClientId,
+    /// Its kernel has answered on none of its connections for `writer_timeout`.
+    pub is_silent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ControllerMessage {
     Status(SessionStatus),
+    Numbered {
+        token: u64,
+        number: ConnectionNumber,
+    },
+    /// Asks which of these clients are dead. The attachment need not exist any more.
+    CheckClients(Arc<[ClientId]>),
     Reply {
         number: u64,
         result: Result<IoReply, IoError>,
@@ -356,8 +375,6 @@ pub enum ControllerMessage {
 pub struct SessionStatus {
     /// The committed config.
     pub config: Arc<VolumeConfig>,
-    /// A handover asks the writer to drain and release.
-    pub must_release: bool,
     /// The frontend's preferred node may take over.
     pub is_invitation: bool,
 }
@@ -384,8 +401,13 @@ impl Message {
             ) => Channel::Resync,
             Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
             | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_) | Reply::NeedsLease)
-            | Self::ToController(_, FrontendMessage::Report(_))
-            | Self::ToFrontend(_, ControllerMessage::Status(_)) => Channel::Control,
+            | Self::ToController(_, FrontendMessage::Report(_) | FrontendMessage::DeadClients(_))
+            | Self::ToFrontend(
+                _,
+                ControllerMessage::Status(_)
+                | ControllerMessage::Numbered { .. }
+                | ControllerMessage::CheckClients(_),
+            ) => Channel::Control,
             Self::ToReplica(..)
             | Self::FromReplica(..)
             | Self::ToController(..)

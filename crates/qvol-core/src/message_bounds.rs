@@ -1,7 +1,8 @@
 //! Checks the counters in a peer's message once, so that no role's arithmetic on them overflows.
 
 use crate::{
-    ControllerMessage, HostCall, MAX_COUNTER, Message, ReplicaReply, ReplicaRequest, VolumeConfig,
+    ControllerMessage, FrontendMessage, HostCall, MAX_CLIENT_COUNT, MAX_COUNTER, Message,
+    ReplicaReply, ReplicaRequest, VolumeConfig,
 };
 
 impl Message {
@@ -14,6 +15,16 @@ impl Message {
             Self::FromReplica(_, reply) => get_max_reply_counter(reply),
             Self::ToFrontend(_, ControllerMessage::Status(status)) => {
                 get_max_config_counter(&status.config)
+            }
+            Self::ToController(_, FrontendMessage::Report(report))
+                if report.clients.len().max(report.unnumbered_connections.len())
+                    > MAX_CLIENT_COUNT
+                    || report.departures.len().max(report.claims.len()) > MAX_CLIENT_COUNT =>
+            {
+                return false;
+            }
+            Self::ToController(_, FrontendMessage::DeadClients(clients)) => {
+                return clients.len() <= MAX_CLIENT_COUNT;
             }
             Self::WitnessReport { positions, .. } => {
                 positions.iter().map(|position| position.boot_number).fold(0, u64::max)

@@ -242,8 +242,14 @@ impl<S: Storage> EventLoop<S> {
             match event {
                 Event::Send { to, message } => self.links.send(to, message),
                 Event::Opened { connection, result } => {
-                    self.clients.finish_open(connection, result, &mut self.node);
+                    let size_bytes = result.map(|opened| opened.size_bytes);
+                    self.clients.finish_open(connection, size_bytes, &mut self.node);
                 }
+                Event::Close { connection } => {
+                    self.clients.close_superseded(connection, &mut self.node)
+                }
+                Event::Probe { connection } => self.clients.start_probe(connection),
+                Event::CheckClients(check) => self.clients.check_clients(check, &mut self.node),
                 Event::Completed { connection, cookie, result } => {
                     self.clients.complete_request(connection, cookie, result, &mut self.node, now);
                 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use qvol_core::{
-    Call, Channel, ClientId, ConnectionId, IoRequest, Message, Node, NodeId, Storage,
-    VolumeSelector,
+    Call, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, IoRequest, Message, Node,
+    NodeId, Storage, VolumeSelector,
 };
 
 #[derive(Debug)]
@@ -14,7 +14,10 @@ pub(crate) enum Input {
     LinkDown(NodeId, Channel),
     Open(ConnectionId, VolumeSelector, ClientId),
     Request(ConnectionId, u64, IoRequest),
-    Close(ConnectionId),
+    Close(ConnectionId, CloseKind),
+    FinishProbe(ConnectionId),
+    /// With the clients that have exited.
+    AnswerCheck(ClientCheck, Vec<ClientId>),
     Call(u64, Call, Duration),
     Shutdown,
 }
@@ -31,7 +34,11 @@ impl Input {
             Self::Request(connection, cookie, request) => {
                 node.submit_request(connection, cookie, request)
             }
-            Self::Close(connection) => node.close_connection(connection),
+            Self::Close(connection, kind) => node.close_connection(connection, kind),
+            Self::FinishProbe(connection) => node.finish_probe(connection),
+            Self::AnswerCheck(check, dead_clients) => {
+                node.answer_client_check(check, |client| dead_clients.contains(client))
+            }
             Self::Call(token, call, timeout) => node.start_call(token, call, timeout),
             Self::Shutdown => node.start_shutdown(),
         }

@@ -7,8 +7,8 @@ use std::{
 
 use qvol_catalog::{records::*, *};
 use qvol_core::{
-    CatalogSnapshot, ClientId, ConnectionId, Event, HostInfo, MemoryStorage, Message, Node, NodeId,
-    NodeOptions, Role, Settings,
+    CatalogSnapshot, ClientId, CloseKind, ConnectionId, Event, HostInfo, MemoryStorage, Message,
+    Node, NodeId, NodeOptions, Role, Settings,
 };
 
 pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -185,7 +185,7 @@ impl Cluster {
     }
 
     pub fn detach_volume(&mut self, index: usize) {
-        self.get_process(index).node.close_connection(ConnectionId(1));
+        self.get_process(index).node.close_connection(ConnectionId(1), CloseKind::Disconnected);
         self.poll_host(index);
     }
 

@@ -64,7 +64,14 @@ impl Controller {
             VolumeCall::Resize { size_bytes } => self.advance_resize(context, size_bytes),
             VolumeCall::Move { from, to } => self.advance_move(context, from, to, is_first),
             VolumeCall::AbortMove => Ok(self.advance_abort(context)),
-            VolumeCall::Handover { to } => Ok(self.advance_handover(context, to, is_first)),
+            VolumeCall::Handover { .. } if !is_first => Ok(true),
+            VolumeCall::Handover { to, ref client } => {
+                self.plan_handover(context, to, client.as_ref()).map(|change| {
+                    pending.is_started = change.is_some();
+                    self.propose_role_change(context, change);
+                    false
+                })
+            }
             VolumeCall::Delete { force } => self.advance_delete(context, force).map(|()| false),
         };
         match is_done {
@@ -106,10 +113,11 @@ impl Controller {
             }
             // After a takeover, the frontends need a moment to find this controller.
             let is_new = context.get_elapsed(self.started_at) < context.settings.failure_timeout;
-            if (is_new && self.previous_epoch.number > 0)
-                || (self.config.writer.is_some() && !self.is_writer_silent(context))
-            {
+            if is_new && self.previous_epoch.number > 0 {
                 return Ok(());
+            }
+            if let Some(client) = self.config.list_writing_clients().first() {
+                return Err(CallError::Refused(format!("client {client} is the volume's writer")));
             }
         }
         self.propose_config(context, Some("deleted".to_owned()), |config| config.is_deleted = true);

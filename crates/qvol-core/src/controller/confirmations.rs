@@ -64,6 +64,10 @@ impl Confirmations {
         self.held.len()
     }
 
+    pub fn is_confirmed(&self, round: u64) -> bool {
+        round <= self.confirmed_round
+    }
+
     pub fn is_pending(&self) -> bool {
         self.confirmed_round < self.requested_round
     }

@@ -11,6 +11,7 @@ mod merge;
 mod reads;
 mod replication;
 mod sessions;
+mod writer_role;
 mod writes;
 
 use std::{
@@ -19,17 +20,10 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use self::sessions::MAX_CLIENT_COUNT;
 use self::{
-    calls::PendingCall,
-    confirmations::Confirmations,
-    deferral::Deferral,
-    follower::Follower,
-    membership::Membership,
-    reads::Read,
-    replication::PendingEntry,
-    sessions::{Handover, Session},
-    writes::WriteQueue,
+    calls::PendingCall, confirmations::Confirmations, deferral::Deferral, follower::Follower,
+    membership::Membership, reads::Read, replication::PendingEntry, sessions::Session,
+    writer_role::WriterRole, writes::WriteQueue,
 };
 use crate::{
     AttachmentId, Channel, Epoch, Location, LogIndex, Member, MemberState, Message, NodeId,
@@ -65,7 +59,7 @@ pub(crate) struct Controller {
     read_latency: Duration,
     confirmations: Confirmations,
     sessions: BTreeMap<AttachmentId, Session>,
-    handover: Option<Handover>,
+    role: WriterRole,
     invited_at: Option<Duration>,
     membership: Membership,
     calls: Vec<PendingCall>,
@@ -74,7 +68,6 @@ pub(crate) struct Controller {
     started_at: Duration,
     /// When the volume last had work, or a reason for frequent leases.
     active_at: Duration,
-    progress_since: Duration,
     quorum_heard_at: Duration,
     /// The volume's state, and since when it has held.
     state: (VolumeState, Duration),
@@ -87,6 +80,7 @@ impl Controller {
         let Takeover { config, previous_epoch, commit_index, recovered } = takeover;
         let now = context.now;
         let mut controller = Self {
+            role: WriterRole::new(config.stamp.epoch, now),
             config: Arc::new(config),
             config_proposed_at: now,
             committed_config: None,
@@ -102,14 +96,12 @@ impl Controller {
             read_latency: Duration::ZERO,
             confirmations: Confirmations::default(),
             sessions: BTreeMap::new(),
-            handover: None,
             invited_at: None,
             membership: Membership::default(),
             calls: Vec::new(),
             previous_epoch,
             started_at: now,
             active_at: now,
-            progress_since: now,
             quorum_heard_at: now,
             state: (VolumeState::Unavailable, now),
             failed_read_count: 0,
@@ -299,6 +291,9 @@ impl Controller {
     }
 
     fn commit_config(&mut self, context: &mut Context) {
+        if self.is_grant_changing() {
+            self.reset_writes(context);
+        }
         let was_joint =
             self.committed_config.replace(self.config.clone()).is_some_and(|old| old.is_joint());
         if self.config.is_joint() && !was_joint {
@@ -325,7 +320,7 @@ impl Controller {
     /// Tells those who are waiting for a controller.
     fn start_serving(&mut self, context: &mut Context) {
         context.counters.takeovers += 1;
-        self.progress_since = context.now;
+        self.role.restart_timers(context.now);
         self.send_leases(context);
         let Some(location) = self.get_location(context) else { return };
         let writer = self.config.writer.as_ref().map(|writer| writer.attachment.frontend);
@@ -344,6 +339,7 @@ impl Controller {
         self.advance_commit(context);
         self.admit_writes(context);
         self.flush_confirmations(context);
+        self.flush_handshakes(context);
         self.hedge_commit(context);
         if self.is_changing_members() || !self.calls.is_empty() {
             self.advance_membership(context);
@@ -383,7 +379,7 @@ impl Controller {
         }
         let state = self.compute_state(context);
         if state == VolumeState::Unavailable {
-            self.progress_since = context.now;
+            self.role.restart_timers(context.now);
         }
         if state != self.state.0 {
             // After a handover the members refuse this controller, and serve its successor.
@@ -398,6 +394,7 @@ impl Controller {
             self.state = (state, context.now);
         }
         self.expire_sessions(context);
+        self.check_clients(context);
         self.track_trouble(context);
         self.advance_membership(context);
         self.advance_calls(context);

@@ -227,14 +227,21 @@ impl Controller {
         }
     }
 
-    /// Commits the proposed config, and then the entries, that a quorum has stored.
-    pub(super) fn advance_commit(&mut self, context: &mut Context) {
-        let was_serving = self.is_serving();
+    /// A change of the writer waits for the old one's entries, which would otherwise land after the
+    /// new one has read their blocks. A successor commits them before it serves.
+    fn advance_config(&mut self, context: &mut Context) {
         if !self.is_config_settled()
             && self.has_quorum(|follower| follower.stamp >= self.config.stamp)
+            && (self.log.is_empty() || !self.is_grant_changing())
         {
             self.commit_config(context);
         }
+    }
+
+    /// Commits the proposed config, and then the entries, that a quorum has stored.
+    pub(super) fn advance_commit(&mut self, context: &mut Context) {
+        let was_serving = self.is_serving();
+        self.advance_config(context);
         let old_commit_index = self.commit_index;
         // The quorum is evaluated now, not when an acknowledgement came: the config may have changed.
         while self.committed_config.is_some()
@@ -271,6 +278,7 @@ impl Controller {
         if self.commit_index > old_commit_index {
             self.committed_at = context.now;
             self.finish_probe(context);
+            self.advance_config(context);
             for follower in &mut self.followers {
                 follower.acknowledged.remove(0..self.commit_index + 1);
             }

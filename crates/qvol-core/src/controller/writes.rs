@@ -7,8 +7,9 @@ use std::{
 
 use super::{Controller, reads::Purpose};
 use crate::{
-    AttachmentId, BlockContent, BlockRun, ControllerMessage, IoError, IoReply, Patch, Query, Write,
-    context::Context, frontend::MAX_WRITE_NUMBER_SPAN, is_overlapping,
+    AttachmentId, BlockContent, BlockRun, ControllerMessage, IoError, IoReply, Patch, Query,
+    SessionAddress, Write, context::Context, frontend::MAX_WRITE_NUMBER_SPAN,
+    incident::check_invariant, is_overlapping,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -31,27 +32,41 @@ impl WriteQueue {
 }
 
 impl Controller {
-    /// Returns the attachment whose writes are admitted. There is none while the writer changes.
-    fn get_admitted_writer(&self) -> Option<AttachmentId> {
-        let proposed = self.config.writer.as_ref()?.attachment;
-        let committed = self.committed_config.as_ref()?.writer.as_ref()?.attachment;
-        (proposed == committed && !self.config.is_deleted).then_some(committed)
+    /// Whether the proposed config admits other writes than the committed one.
+    pub(super) fn is_grant_changing(&self) -> bool {
+        let committed = self.committed_config.as_ref();
+        committed.is_some_and(|committed| committed.get_grant() != self.config.get_grant())
+    }
+
+    /// Returns the attachment whose writes are admitted, and the `writer_generation` from which they
+    /// are. There is none while the writer changes.
+    fn get_admitted_writer(&self) -> Option<(AttachmentId, u64)> {
+        let grant = self.committed_config.as_ref()?.get_grant();
+        grant.filter(|_| !self.is_grant_changing() && !self.config.is_deleted)
+    }
+
+    /// Whether a write is queued or uncommitted.
+    pub(super) fn is_writing(&self) -> bool {
+        !self.log.is_empty() || self.writes.has_queued()
     }
 
     pub(super) fn is_write_pending(&self, attachment: AttachmentId, number: u64) -> bool {
-        self.get_admitted_writer() == Some(attachment)
+        self.get_admitted_writer().is_some_and(|(admitted, _)| admitted == attachment)
             && matches!(self.writes.results.get(&number), Some(None))
     }
 
     pub(super) fn handle_write(
         &mut self,
         context: &mut Context,
-        attachment: AttachmentId,
+        address: SessionAddress,
         number: u64,
         watermark: u64,
         write: Write,
     ) {
-        if self.get_admitted_writer() != Some(attachment) || number < self.writes.watermark {
+        let is_admitted = self.get_admitted_writer().is_some_and(|(attachment, grant)| {
+            attachment == address.attachment && address.writer_generation >= grant
+        });
+        if !is_admitted || number < self.writes.watermark {
             context.counters.stale_requests_rejected += 1;
             return;
         }
@@ -83,7 +98,10 @@ impl Controller {
         if let Some(stored) = self.writes.results.get_mut(&number) {
             *stored = Some(result.clone());
         }
-        if let Some(writer) = &self.config.writer {
+        self.role.record_write(context.now);
+        if let Some(writer) =
+            self.committed_config.as_ref().and_then(|config| config.writer.as_ref())
+        {
             self.send_to_frontend(
                 context,
                 writer.attachment,
@@ -167,8 +185,14 @@ impl Controller {
     }
 
     /// Drops the old writer's requests. None of them has an index that is not committed.
-    pub(super) fn reset_writes(&mut self) {
-        debug_assert!(self.log.is_empty());
+    pub(super) fn reset_writes(&mut self, context: &mut Context) {
+        let entry_count = self.log.len();
+        check_invariant!(
+            context,
+            self.config.volume,
+            entry_count == 0,
+            "the writer changed with {entry_count} entries uncommitted"
+        );
         self.restart_overlapping_patches(&(0..u64::MAX));
         self.writes = WriteQueue::default();
     }

@@ -1,60 +1,35 @@
-//! One frontend's use of one volume: its connections, its route to the controller, and its claim to
-//! be the writer.
+//! One frontend's use of one volume: its connections, its requests and its route to the controller.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    connections::{Connections, LINGER_TIME, RoleView},
+    queue::RequestQueue,
 };
-
-use super::queue::RequestQueue;
 use crate::{
-    AttachmentId, AttachmentReport, AttachmentStatus, ClientId, ConnectionId, ControllerMessage,
-    Epoch, Event, FrontendMessage, IoError, IoRequest, Message, NodeId, SessionAddress,
-    SessionStatus, VolumeConfig, VolumeLocation, WriterRequest,
+    AttachmentId, AttachmentReport, AttachmentStatus, ClientId, CloseKind, ConnectionId,
+    ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Message, NodeId, SessionAddress,
+    SessionStatus, VolumeConfig, VolumeLocation,
     context::Context,
-    controller::MAX_CLIENT_COUNT,
     timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
 
 /// A controller that misses one status by this margin is looked for among the members.
 const STATUS_TIMEOUT: Duration = from_millis(400);
-/// A closed attachment stays this long, in case a request to become the writer is still on its way.
-const LINGER_TIME: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum WriterState {
-    Reader,
-    Writer,
-    /// No write is in flight, and none starts until the role has been released.
-    Releasing,
-}
-
-#[derive(Clone, Debug, Hash)]
-struct Connection {
-    client: ClientId,
-    /// Set until the handshake ends.
-    opening_since: Option<Duration>,
-    /// The client is among the writer's, so its writes may start.
-    may_write: bool,
-    /// Answers every request. The connection stays open, or its client would reconnect and resend.
-    error: Option<IoError>,
-}
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Attachment {
     id: AttachmentId,
     /// From the controller's last status, or from a member until there is one.
     config: Arc<VolumeConfig>,
-    connections: BTreeMap<ConnectionId, Connection>,
+    /// The deletion is committed. A member's `config.is_deleted` may never be.
+    is_deleted: bool,
+    pub(super) connections: Connections,
     closed_at: Duration,
     queue: RequestQueue,
-
-    writer_state: WriterState,
-    must_release: bool,
-    dead_clients: Vec<ClientId>,
-    /// Since when another frontend has been seen to hold, or to be promised, the writer's role.
-    blocked_since: Option<Duration>,
+    /// Requests of fenced clients, with their cookies. They wait for one more status, which may
+    /// bring a handover that has already returned.
+    fenced_requests: Vec<(ConnectionId, u64, IoRequest)>,
 
     /// The controller that requests go to.
     epoch: Option<Epoch>,
@@ -64,7 +39,8 @@ pub(crate) struct Attachment {
     status_at: Option<Duration>,
     /// When the current path to the controller was chosen, or last carried a status.
     path_at: Duration,
-    last_report: Option<AttachmentReport>,
+    /// `None` if a report must be sent at once.
+    last_report: Option<Arc<AttachmentReport>>,
     report_backoff: Backoff,
     needs_retransmit: bool,
 }
@@ -72,15 +48,17 @@ pub(crate) struct Attachment {
 impl Attachment {
     pub fn new(context: &mut Context, config: Arc<VolumeConfig>) -> Self {
         Self {
-            id: allocate_id(context),
+            id: AttachmentId {
+                frontend: context.id,
+                incarnation: context.incarnation,
+                counter: context.allocate_token(),
+            },
             config,
-            connections: BTreeMap::new(),
+            is_deleted: false,
+            connections: Connections::default(),
             closed_at: context.now,
             queue: RequestQueue::default(),
-            writer_state: WriterState::Reader,
-            must_release: false,
-            dead_clients: Vec::new(),
-            blocked_since: None,
+            fenced_requests: Vec::new(),
             epoch: None,
             relay: None,
             status_at: None,
@@ -91,20 +69,15 @@ impl Attachment {
         }
     }
 
-    pub fn get_config(&self) -> &VolumeConfig {
-        &self.config
-    }
-
     pub fn add_connection(&mut self, context: &Context, id: ConnectionId, client: ClientId) {
-        let connection =
-            Connection { client, opening_since: Some(context.now), may_write: false, error: None };
-        self.connections.insert(id, connection);
+        self.connections.add(context.now, id, client);
         self.last_report = None;
     }
 
-    pub fn remove_connection(&mut self, context: &Context, id: ConnectionId) {
-        self.connections.remove(&id);
+    pub fn remove_connection(&mut self, context: &Context, id: ConnectionId, kind: CloseKind) {
+        self.connections.remove(context.now, id, kind);
         self.queue.remove_connection(id);
+        self.fenced_requests.retain(|(other, ..)| *other != id);
         self.closed_at = context.now;
     }
 
@@ -115,57 +88,52 @@ impl Attachment {
         cookie: u64,
         request: IoRequest,
     ) {
-        let Some(connection) = self.connections.get(&id) else { return };
+        if self.connections.is_fenced(id) && !self.is_deleted {
+            self.fenced_requests.push((id, cookie, request));
+            self.last_report = None;
+        } else {
+            self.admit_request(context, id, cookie, request);
+        }
+    }
+
+    fn admit_fenced_requests(&mut self, context: &mut Context) {
+        for (id, cookie, request) in std::mem::take(&mut self.fenced_requests) {
+            self.admit_request(context, id, cookie, request);
+        }
+    }
+
+    fn admit_request(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        cookie: u64,
+        request: IoRequest,
+    ) {
         let is_write = matches!(request, IoRequest::Write { .. } | IoRequest::Zero { .. });
-        let is_fenced = is_write
-            && self.status_at.is_some()
-            && self.config.fenced_clients.contains(&connection.client);
-        match connection.error.or(is_fenced.then_some(IoError::NotWriter)) {
-            Some(error) => context.events.push_back(Event::Completed {
+        match self.connections.admit_request(context, &mut self.queue, id, is_write) {
+            Ok(true) => self.queue.submit(context, id, cookie, request, self.config.size_bytes),
+            Ok(false) => {}
+            Err(error) => context.events.push_back(Event::Completed {
                 connection: id,
                 cookie,
                 result: Err(error),
             }),
-            None => self.queue.submit(context, id, cookie, request, self.config.size_bytes),
-        }
-    }
-
-    pub fn forget_client(&mut self, client: &ClientId) {
-        if self.config.fenced_clients.contains(client) && !self.dead_clients.contains(client) {
-            self.dead_clients.push(client.clone());
         }
     }
 
     pub fn is_finished(&self, context: &Context) -> bool {
-        self.connections.is_empty()
-            && (self.config.is_deleted
-                || (self.writer_state == WriterState::Reader
+        self.connections.get_count() == 0
+            && (self.is_deleted
+                || (!self.connections.has_departures()
                     && context.get_elapsed(self.closed_at) > LINGER_TIME))
     }
 
     /// Fails the open connections, and returns those whose handshake must look the name up again.
-    pub fn handle_deletion(&mut self, context: &mut Context) -> Vec<(ConnectionId, ClientId)> {
-        Arc::make_mut(&mut self.config).is_deleted = true;
-        self.fail_connections(context, IoError::Deleted, |_, _| true);
-        let opening =
-            self.connections.extract_if(.., |_, connection| connection.opening_since.is_some());
-        opening.map(|(id, connection)| (id, connection.client)).collect()
-    }
-
-    /// `must_fail` has to hold for every connection with an unanswered write.
-    fn fail_connections(
-        &mut self,
-        context: &mut Context,
-        error: IoError,
-        must_fail: impl Fn(&ConnectionId, &Connection) -> bool,
-    ) {
-        for (id, connection) in &mut self.connections {
-            if connection.opening_since.is_none() && must_fail(id, connection) {
-                connection.error = Some(error);
-                self.queue.fail_connection(context, *id, error);
-            }
-        }
-        self.queue.abandon_writes();
+    pub fn handle_deletion(&mut self, context: &mut Context) -> Vec<ConnectionId> {
+        self.is_deleted = true;
+        let opening = self.connections.handle_deletion(context, &mut self.queue);
+        self.admit_fenced_requests(context);
+        opening
     }
 
     /// Takes a message from the controller. `preferred` is the node that should run the controller.
@@ -188,6 +156,10 @@ impl Attachment {
                 self.queue.mark_lost(number);
                 self.needs_retransmit = true;
             }
+            ControllerMessage::Numbered { token, number } => {
+                self.connections.set_number(ConnectionId(token), number);
+            }
+            ControllerMessage::CheckClients(_) => {}
             ControllerMessage::Status(status) => {
                 if from == address.epoch.node && self.relay.take().is_some() {
                     self.restart_requests();
@@ -206,63 +178,24 @@ impl Attachment {
         if self.status_at.is_some() && status.config.stamp < self.config.stamp {
             return;
         }
-        // Nobody can take the writer's role without a controller, so that time is not a wait for it.
-        if self.status_at.is_none_or(|at| context.get_elapsed(at) > context.settings.writer_timeout)
-        {
-            self.blocked_since = None;
-        }
+        let writer_timeout = context.settings.writer_timeout;
+        let is_after_outage =
+            self.status_at.is_none_or(|at| context.get_elapsed(at) > writer_timeout);
         self.status_at = Some(context.now);
         self.path_at = context.now;
-        self.config = status.config;
-        self.must_release = status.must_release;
-        let config = self.config.clone();
-        self.dead_clients.retain(|client| config.fenced_clients.contains(client));
-
-        let writer = config.writer.as_ref().filter(|writer| writer.attachment == self.id);
-        match (self.writer_state, writer) {
-            (WriterState::Reader, Some(_)) => self.writer_state = WriterState::Writer,
-            (WriterState::Writer | WriterState::Releasing, None) => {
-                if self.writer_state == WriterState::Writer {
-                    tracing::warn!(
-                        volume = config.name,
-                        "another writer displaced this attachment; its writing clients' requests fail"
-                    );
-                    // Other clients that only read are not superseded.
-                    let writers = self.queue.list_writing_connections();
-                    self.fail_connections(context, IoError::NotWriter, |id, connection| {
-                        connection.may_write || writers.contains(id)
-                    });
-                }
-                // Under a new id, no delayed request of the old attachment is ever admitted again.
-                self.id = allocate_id(context);
-                self.writer_state = WriterState::Reader;
-                self.last_report = None;
+        let old_config = std::mem::replace(&mut self.config, status.config);
+        if old_config.writer_generation != self.config.writer_generation {
+            self.last_report.take_if(|report| report.has_requests());
+            // The controller has dropped the reads that a client fenced here might have sent.
+            if self.config.has_fence_on(self.id) {
+                self.queue.mark_unsent();
+                self.needs_retransmit = true;
             }
-            _ => {}
         }
-        for connection in self.connections.values_mut() {
-            connection.may_write =
-                writer.is_some_and(|writer| writer.clients.contains(&connection.client));
-        }
-        if writer.is_none() && (config.writer.is_some() || self.must_release) {
-            self.blocked_since.get_or_insert(context.now);
-        } else {
-            self.blocked_since = None;
-        }
-        if self.blocked_since.is_some() || !config.fenced_clients.is_empty() {
-            self.refuse_writes(context);
-        }
-    }
-
-    /// Fails the writes of fenced clients, and those that have waited `writer_wait` for the writer.
-    fn refuse_writes(&mut self, context: &mut Context) {
-        let (now, writer_wait) = (context.now, context.settings.writer_wait);
-        self.queue.refuse_queued_writes(context, |id, submitted_at| {
-            self.blocked_since.is_some_and(|since| now >= since.max(submitted_at) + writer_wait)
-                || self.connections.get(&id).is_none_or(|connection| {
-                    self.config.fenced_clients.contains(&connection.client)
-                })
-        });
+        let view = RoleView { attachment: self.id, config: &self.config };
+        self.connections.apply_config(context, &mut self.queue, &view);
+        self.connections.expire_writes(context, &mut self.queue, &self.config, is_after_outage);
+        self.admit_fenced_requests(context);
     }
 
     /// What was in flight to or from `node` may be lost.
@@ -309,14 +242,17 @@ impl Attachment {
     /// Sends whatever the inputs since the last call have made possible. Nothing is sent from
     /// elsewhere, so a connection that was closed in the same poll starts nothing.
     pub fn flush(&mut self, context: &mut Context, preferred: Option<NodeId>) {
-        if self.config.is_deleted {
+        if self.is_deleted {
             return;
         }
         self.update_path(context);
-        self.finish_handshakes(context);
+        let view = RoleView { attachment: self.id, config: &self.config };
+        if let Some(status_at) = self.status_at {
+            self.connections.finish_handshakes(context, &mut self.queue, &view, status_at);
+        }
         let Some((epoch, next_hop)) = self.epoch.zip(self.get_next_hop()) else { return };
         if self.status_at.is_some() {
-            let address = SessionAddress { volume: self.config.volume, epoch, attachment: self.id };
+            let address = self.build_address(epoch);
             let now = context.now;
             let mut send =
                 |message| context.send(next_hop, Message::ToController(address, message));
@@ -324,90 +260,39 @@ impl Attachment {
                 self.queue.retransmit(now, RETRANSMIT_INTERVAL, &mut send);
             }
             self.queue.start_reads(now, &mut send);
-            if self.writer_state == WriterState::Writer && !self.must_release {
-                let may_write =
-                    |id| self.connections.get(&id).is_some_and(|connection| connection.may_write);
-                self.queue.start_writes(now, may_write, &mut send);
+            if self.connections.is_writer() {
+                self.queue.start_writes(now, |id| self.connections.may_write(id), &mut send);
             }
         }
-        let report = self.build_report(context, preferred);
-        if self.last_report.as_ref() != Some(&report) {
+        if !self.connections.take_change() && self.last_report.is_some() {
+            return;
+        }
+        self.connections.start_probes(context, &self.queue, &view);
+        let report = AttachmentReport {
+            preferred_controller: self.choose_controller(context, preferred),
+            disk: context.disk,
+            ..self.connections.build_report(&self.queue, &view)
+        };
+        if self.last_report.as_deref() != Some(&report) {
             self.report_backoff.reset();
             self.report_backoff.try_attempt(context.now, LEASE_INTERVAL);
-            self.send_report(context, report);
+            self.send_report(context, Arc::new(report));
         }
     }
 
-    fn finish_handshakes(&mut self, context: &mut Context) {
-        for (id, connection) in &mut self.connections {
-            // Only a controller knows the size: a member's may be outdated or uncommitted.
-            // A reconnecting client resends its writes, and an old copy must not land after them.
-            if let Some(since) = connection.opening_since
-                && self.status_at >= Some(since)
-                && !self.queue.has_orphaned_writes()
-            {
-                connection.opening_since = None;
-                context.events.push_back(Event::Opened {
-                    connection: *id,
-                    result: Ok(self.config.size_bytes),
-                });
-            }
-        }
+    fn build_address(&self, epoch: Epoch) -> SessionAddress {
+        let VolumeConfig { volume, writer_generation, .. } = *self.config;
+        SessionAddress { volume, epoch, attachment: self.id, writer_generation }
     }
 
-    fn build_report(&mut self, context: &Context, preferred: Option<NodeId>) -> AttachmentReport {
-        AttachmentReport {
-            is_open: !self.connections.is_empty(),
-            preferred_controller: self.choose_controller(context, preferred),
-            writer_generation: self.config.writer_generation,
-            request: self.status_at.and_then(|_| self.choose_writer_request()),
-        }
-    }
-
-    fn choose_writer_request(&mut self) -> Option<WriterRequest> {
-        let mut clients: BTreeSet<&ClientId> = BTreeSet::new();
-        if self.connections.values().any(|connection| !connection.may_write) {
-            let waiting =
-                self.queue.list_waiting_writers().filter_map(|id| self.connections.get(&id));
-            clients.extend(
-                waiting
-                    .filter(|connection| !connection.may_write)
-                    .map(|connection| &connection.client),
-            );
-        }
-        let mut writing =
-            self.connections.values().filter(|connection| connection.may_write).peekable();
-        let is_unused = clients.is_empty() && writing.peek().is_none();
-        if self.writer_state == WriterState::Writer
-            && (self.must_release || is_unused)
-            && !self.queue.has_writes_in_flight()
-        {
-            self.writer_state = WriterState::Releasing;
-        }
-        if self.writer_state == WriterState::Releasing {
-            return Some(WriterRequest::Release);
-        }
-        if !clients.is_empty() && !self.must_release {
-            clients.extend(writing.map(|connection| &connection.client));
-            let clients: Vec<ClientId> =
-                clients.into_iter().take(MAX_CLIENT_COUNT).cloned().collect();
-            let is_current =
-                self.config.writer.as_ref().is_some_and(|writer| {
-                    writer.attachment == self.id && writer.clients == clients
-                });
-            return (!is_current).then_some(WriterRequest::Acquire(clients));
-        }
-        (!self.dead_clients.is_empty()).then(|| WriterRequest::Unfence(self.dead_clients.clone()))
-    }
-
-    fn send_report(&mut self, context: &mut Context, report: AttachmentReport) {
+    fn send_report(&mut self, context: &mut Context, report: Arc<AttachmentReport>) {
         let Some(epoch) = self.epoch else { return };
-        let address = SessionAddress { volume: self.config.volume, epoch, attachment: self.id };
+        let address = self.build_address(epoch);
         // The direct copy finds out when the relay is no longer needed.
         for node in [Some(epoch.node), self.relay].into_iter().flatten() {
             context.send(
                 node,
-                Message::ToController(address, FrontendMessage::Report(Box::new(report.clone()))),
+                Message::ToController(address, FrontendMessage::Report(report.clone())),
             );
         }
         self.last_report = Some(report);
@@ -415,7 +300,7 @@ impl Attachment {
 
     /// `is_report_due` is set for all attachments at once, so that their reports share packets.
     pub fn tick(&mut self, context: &mut Context, preferred: Option<NodeId>, is_report_due: bool) {
-        if self.config.is_deleted {
+        if self.is_deleted {
             return;
         }
         let has_status = self.status_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT);
@@ -429,9 +314,11 @@ impl Attachment {
             context.locate_volume(self.config.volume);
         }
         self.needs_retransmit |= has_status;
+        let view = RoleView { attachment: self.id, config: &self.config };
+        self.connections.expire_departures(context.now, &view);
         self.flush(context, preferred);
         let Some(report) = self.last_report.clone() else { return };
-        let is_urgent = report.request.is_some() || self.status_at.is_none();
+        let is_urgent = report.has_requests() || self.status_at.is_none();
         if is_report_due
             || (is_urgent && self.report_backoff.try_attempt(context.now, LEASE_INTERVAL))
         {
@@ -443,24 +330,13 @@ impl Attachment {
         AttachmentStatus {
             volume: self.config.volume,
             name: self.config.name.clone(),
-            connection_count: self.connections.len() as u32,
-            is_writer: self.writer_state != WriterState::Reader,
-            is_displaced: self
-                .connections
-                .values()
-                .any(|connection| connection.error == Some(IoError::NotWriter)),
+            connection_count: self.connections.get_count() as u32,
+            is_writer: self.connections.is_writer(),
+            is_displaced: self.connections.is_displaced(),
             oldest_request_age: self
                 .queue
                 .get_oldest_submission()
                 .map(|at| context.get_elapsed(at)),
         }
-    }
-}
-
-fn allocate_id(context: &mut Context) -> AttachmentId {
-    AttachmentId {
-        frontend: context.id,
-        incarnation: context.incarnation,
-        counter: context.allocate_token(),
     }
 }

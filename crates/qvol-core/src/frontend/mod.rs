@@ -1,6 +1,7 @@
 //! The frontend role: it holds each client request until it is answered. It has no durable state.
 
 mod attachment;
+mod connections;
 mod pieces;
 mod queue;
 
@@ -12,8 +13,9 @@ use std::{
 use self::attachment::Attachment;
 pub(crate) use self::queue::MAX_WRITE_NUMBER_SPAN;
 use crate::{
-    AttachmentStatus, ClientId, ConnectionId, ControllerMessage, IoRequest, NodeId, SessionAddress,
-    VolumeConfig, VolumeId, context::Context,
+    AttachmentStatus, ClientCheck, ClientId, CloseKind, ConnectionId, ControllerMessage, Event,
+    FrontendMessage, IoRequest, MAX_CLIENT_COUNT, Message, NodeId, SessionAddress, VolumeConfig,
+    VolumeId, context::Context,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -41,11 +43,11 @@ impl Frontend {
         self.dirty.insert(volume);
     }
 
-    pub fn remove_connection(&mut self, context: &Context, id: ConnectionId) {
+    pub fn remove_connection(&mut self, context: &Context, id: ConnectionId, kind: CloseKind) {
         if let Some(attachment) =
             self.connections.remove(&id).and_then(|volume| self.mark_dirty(volume))
         {
-            attachment.remove_connection(context, id);
+            attachment.remove_connection(context, id, kind);
         }
     }
 
@@ -56,11 +58,25 @@ impl Frontend {
         cookie: u64,
         request: IoRequest,
     ) {
-        if let Some(attachment) =
-            self.connections.get(&id).copied().and_then(|volume| self.mark_dirty(volume))
-        {
+        if let Some(attachment) = self.find_attachment(id) {
             attachment.submit(context, id, cookie, request);
         }
+    }
+
+    pub fn finish_probe(&mut self, id: ConnectionId) {
+        if let Some(attachment) = self.find_attachment(id) {
+            attachment.connections.finish_probe(id);
+        }
+    }
+
+    pub fn set_silent(&mut self, id: ConnectionId, is_silent: bool) {
+        if let Some(attachment) = self.find_attachment(id) {
+            attachment.connections.set_silent(id, is_silent);
+        }
+    }
+
+    fn find_attachment(&mut self, id: ConnectionId) -> Option<&mut Attachment> {
+        self.mark_dirty(*self.connections.get(&id)?)
     }
 
     pub fn handle_message(
@@ -71,7 +87,10 @@ impl Frontend {
         message: ControllerMessage,
     ) {
         let preferred = self.preferred_controller;
-        if let Some(attachment) = self.mark_dirty(address.volume) {
+        if let ControllerMessage::CheckClients(clients) = message {
+            let check = ClientCheck { next_hop: from, address, clients };
+            context.events.push_back(Event::CheckClients(check));
+        } else if let Some(attachment) = self.mark_dirty(address.volume) {
             attachment.handle_message(context, from, address, message, preferred);
         }
     }
@@ -83,19 +102,16 @@ impl Frontend {
         Some(attachment)
     }
 
-    /// Returns the connections whose handshake must look their name up again, with that name.
+    /// Returns the connections whose handshake must look their name up again.
     pub fn handle_deletion(
         &mut self,
         context: &mut Context,
         volume: VolumeId,
-    ) -> Vec<(ConnectionId, ClientId, String)> {
+    ) -> Vec<ConnectionId> {
         let Some(attachment) = self.attachments.get_mut(&volume) else { return Vec::new() };
         let opening = attachment.handle_deletion(context);
-        self.connections.retain(|id, _| opening.iter().all(|(other, _)| other != id));
+        self.connections.retain(|id, _| !opening.contains(id));
         opening
-            .into_iter()
-            .map(|(id, client)| (id, client, attachment.get_config().name.clone()))
-            .collect()
     }
 
     pub fn handle_link_change(&mut self, node: NodeId) {
@@ -117,15 +133,23 @@ impl Frontend {
         }
     }
 
-    pub fn list_fenced_clients(&self) -> Vec<ClientId> {
-        self.attachments
-            .values()
-            .flat_map(|attachment| attachment.get_config().fenced_clients.clone())
-            .collect()
-    }
-
-    pub fn forget_client(&mut self, client: &ClientId) {
-        self.attachments.values_mut().for_each(|attachment| attachment.forget_client(client));
+    pub fn answer_client_check(
+        &self,
+        context: &mut Context,
+        check: ClientCheck,
+        mut is_dead: impl FnMut(&ClientId) -> bool,
+    ) {
+        let ClientCheck { next_hop, address, clients } = check;
+        // The kernel's NBD client keeps the socket of a process that has exited.
+        let attachment = self.attachments.get(&address.volume);
+        let is_connected =
+            |client| attachment.is_some_and(|attachment| attachment.connections.has_client(client));
+        let dead_clients = clients.iter().filter(|client| !is_connected(client) && is_dead(client));
+        let dead_clients: Vec<_> = dead_clients.take(MAX_CLIENT_COUNT).cloned().collect();
+        if !dead_clients.is_empty() {
+            let message = FrontendMessage::DeadClients(dead_clients);
+            context.send(next_hop, Message::ToController(address, message));
+        }
     }
 
     pub fn list_statuses(&self, context: &Context) -> Vec<AttachmentStatus> {

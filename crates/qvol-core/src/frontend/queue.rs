@@ -1,7 +1,7 @@
 //! Holds an attachment's requests until they are answered, and retries them across controllers.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -301,10 +301,10 @@ impl RequestQueue {
         self.write_bytes = 0;
     }
 
-    /// Returns the connections that have a write queued or in flight.
-    pub fn list_writing_connections(&self) -> BTreeSet<ConnectionId> {
-        let in_flight = self.writes.values().map(|sent| sent.piece.connection);
-        self.list_waiting_writers().chain(in_flight).collect()
+    /// Whether `connection` has a write queued or in flight.
+    pub fn has_writes(&self, connection: ConnectionId) -> bool {
+        let in_flight = self.writes.values().map(|sent| &sent.piece);
+        self.queued_writes.iter().chain(in_flight).any(|piece| piece.connection == connection)
     }
 
     /// Forgets the connection's requests. Its writes in flight go on until their outcome is known.
@@ -319,18 +319,9 @@ impl RequestQueue {
         }
     }
 
-    pub fn has_writes_in_flight(&self) -> bool {
-        !self.writes.is_empty()
-    }
-
     /// Whether a closed connection has a write in flight.
     pub fn has_orphaned_writes(&self) -> bool {
         self.writes.values().any(|sent| !self.requests.contains_key(&sent.piece.request))
-    }
-
-    /// Returns the connection of each queued write, with repeats.
-    pub fn list_waiting_writers(&self) -> impl Iterator<Item = ConnectionId> {
-        self.queued_writes.iter().map(|piece| piece.connection)
     }
 
     pub fn get_oldest_submission(&self) -> Option<Duration> {

@@ -145,7 +145,7 @@ pub fn create_config(voters: &[Host]) -> VolumeConfig {
         1 << 20,
         voters.iter().map(|host| host.member).collect(),
     );
-    config.writer = Some(Writer { attachment: WRITER, clients: Vec::new() });
+    config.writer = Some(Writer { attachment: WRITER, ..Writer::default() });
     config
 }
 
@@ -246,7 +246,10 @@ impl Proposer {
         let write = Write::Blocks(Operation::Write { first_block: block, data });
         self.run_controller(|controller, context| {
             let message = FrontendMessage::Write { number: block, watermark: 0, write };
-            controller.handle_frontend_message(context, WRITER.frontend, WRITER, message);
+            let epoch = controller.get_epoch();
+            let address =
+                SessionAddress { volume: VOLUME, epoch, attachment: WRITER, writer_generation: 0 };
+            controller.handle_frontend_message(context, WRITER.frontend, address, message);
         });
     }
 

@@ -151,7 +151,7 @@ impl<S: Storage> Node<S> {
             Some(controller)
                 if controller.get_epoch() == address.epoch && controller.is_serving() =>
             {
-                controller.handle_frontend_message(context, from, address.attachment, message);
+                controller.handle_frontend_message(context, from, address, message);
                 self.dirty_controllers.insert(address.volume);
             }
             _ => {
@@ -220,7 +220,7 @@ impl<S: Storage> Node<S> {
         if is_deleted {
             self.candidates.remove(&volume);
             context.incidents.remove_volume(volume);
-            for (connection, ..) in self.frontend.handle_deletion(context, volume) {
+            for connection in self.frontend.handle_deletion(context, volume) {
                 self.start_connection_lookup(connection);
             }
         }

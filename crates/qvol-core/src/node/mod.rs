@@ -18,11 +18,11 @@ use self::{
     timers::Timers,
 };
 use crate::{
-    CallResult, CatalogSnapshot, Channel, ClientId, ConnectionId, DiskEvidence, DiskPosition,
-    HostInfo, Incident, IoError, IoReply, IoRequest, MarkerState, Message, NodeId, OpenError,
-    RecordError, Settings, Storage, VolumeId, VolumeSelector, context::Context,
-    controller::Controller, directory::Directory, frontend::Frontend, replica::ReplicaSet,
-    takeover::Candidate,
+    CallResult, CatalogSnapshot, Channel, ClientCheck, ClientId, CloseKind, ConnectionId,
+    DiskEvidence, DiskPosition, HostInfo, Incident, IoError, IoReply, IoRequest, MarkerState,
+    Message, NodeId, OpenError, OpenedVolume, RecordError, Settings, Storage, VolumeId,
+    VolumeSelector, context::Context, controller::Controller, directory::Directory,
+    frontend::Frontend, replica::ReplicaSet, takeover::Candidate,
 };
 
 /// A longer gap between two polls means that the process was paused, and counts as only this much.
@@ -54,8 +54,15 @@ pub struct NodeOptions {
 pub enum Event {
     /// Send on [`Message::get_channel`], dialing if need be. Dropping it is safe. Never to oneself.
     Send { to: NodeId, message: Message },
-    /// Answers [`Node::open_connection`] with the volume's size in bytes.
-    Opened { connection: ConnectionId, result: Result<u64, OpenError> },
+    /// Answers [`Node::open_connection`].
+    Opened { connection: ConnectionId, result: Result<OpenedVolume, OpenError> },
+    /// Close the socket without answering its requests, so that the client reconnects and resends
+    /// them. Then call [`Node::close_connection`].
+    Close { connection: ConnectionId },
+    /// Send the TCP client a byte, and call [`Node::finish_probe`] once its kernel acknowledges it.
+    Probe { connection: ConnectionId },
+    /// Pass this to [`Node::answer_client_check`].
+    CheckClients(ClientCheck),
     /// Answers [`Node::submit_request`].
     Completed { connection: ConnectionId, cookie: u64, result: Result<IoReply, IoError> },
     /// Answers [`Node::start_call`].
@@ -99,6 +106,7 @@ impl<S: Storage> Node<S> {
         let replicas = ReplicaSet::open(&mut context, storage, start_time, &evidence)?;
         context.is_restarted = replicas.get_configs().next().is_some();
         if let Role::Host(host) = role {
+            context.disk = replicas.get_disk_id();
             let host = HostInfo { is_draining: replicas.is_draining(), ..host };
             context.directory.set_own_host(host, context.unix_time);
         }
@@ -267,22 +275,36 @@ impl<S: Storage> Node<S> {
     /// Requests not yet started never start, and no more events name the connection. After
     /// NBD_CMD_DISC, wait for the answers first. After a hangup, call this before the next
     /// [`Node::poll`], and submit nothing that is still unread.
-    pub fn close_connection(&mut self, connection: ConnectionId) {
+    pub fn close_connection(&mut self, connection: ConnectionId, kind: CloseKind) {
         self.lookups.remove_connection(connection);
-        self.frontend.remove_connection(&self.context, connection);
-        self.context.events.retain(|event| {
-            !matches!(event, Event::Opened { connection: other, .. } | Event::Completed { connection: other, .. } if *other == connection)
+        self.frontend.remove_connection(&self.context, connection, kind);
+        self.context.events.retain(|event| match event {
+            Event::Opened { connection: other, .. }
+            | Event::Completed { connection: other, .. }
+            | Event::Close { connection: other }
+            | Event::Probe { connection: other } => *other != connection,
+            _ => true,
         });
     }
 
-    /// Returns the fenced clients of the volumes open here, for the caller to check for being dead.
-    pub fn list_fenced_clients(&self) -> Vec<ClientId> {
-        self.frontend.list_fenced_clients()
+    /// The client's kernel has acknowledged a byte that was sent after [`Event::Probe`].
+    pub fn finish_probe(&mut self, connection: ConnectionId) {
+        self.frontend.finish_probe(connection);
     }
 
-    /// `client` is known to be dead, so it can leave the fenced clients.
-    pub fn forget_client(&mut self, client: &ClientId) {
-        self.frontend.forget_client(client);
+    /// Says whether the client's kernel has answered nothing for `writer_timeout`, so that another
+    /// client may displace it.
+    pub fn set_connection_silent(&mut self, connection: ConnectionId, is_silent: bool) {
+        self.frontend.set_silent(connection, is_silent);
+    }
+
+    /// `is_dead` must hold only for a client that can never connect again.
+    pub fn answer_client_check(
+        &mut self,
+        check: ClientCheck,
+        is_dead: impl FnMut(&ClientId) -> bool,
+    ) {
+        self.frontend.answer_client_check(&mut self.context, check, is_dead);
     }
 
     pub fn get_catalog(&self) -> &CatalogSnapshot {

@@ -152,6 +152,10 @@ impl<S: Storage> ReplicaSet<S> {
         self.disk.record.history.get_boot_number()
     }
 
+    pub fn get_disk_id(&self) -> DiskId {
+        self.disk.record.history.get_disk()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.disk.record.is_draining
     }

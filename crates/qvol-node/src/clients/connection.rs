@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use mio::{Registry, Token};
-use qvol_core::{ClientId, ConnectionId, Node, OpenError, Storage, VolumeSelector};
+use qvol_core::{ClientId, CloseKind, ConnectionId, Node, OpenError, Storage, VolumeSelector};
 use qvol_nbd::{Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal};
 use rustls::ServerConfig;
 
@@ -31,10 +31,25 @@ pub enum CloseReason {
     Timeout,
     #[error("the client has probably replaced this connection, so its writes were dropped")]
     Replaced,
+    #[error("a newer connection has written, so the client must reconnect")]
+    Superseded,
     #[error(transparent)]
     Protocol(#[from] ProtocolError),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl CloseReason {
+    pub fn get_kind(&self) -> CloseKind {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset};
+        match self {
+            Self::Disconnected | Self::Replaced => CloseKind::ProvenClosed,
+            Self::Io(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
+                CloseKind::ProvenClosed
+            }
+            _ => CloseKind::Lost,
+        }
+    }
 }
 
 pub enum Phase {
@@ -170,6 +185,9 @@ impl Connection {
             {
                 requests.submit_request(cookie, request, node);
             }
+            if !requests.probe.is_running() {
+                node.finish_probe(requests.id);
+            }
         }
         Ok(())
     }
@@ -209,7 +227,7 @@ impl Connection {
                 self.has_undecoded_input = false;
                 let wait = requests.wait;
                 if wait == Wait::Disconnect && requests.is_idle() {
-                    node.close_connection(requests.id);
+                    node.close_connection(requests.id, CloseKind::Disconnected);
                     self.phase = Phase::Closing;
                 }
                 Ok(wait == Wait::Input)
@@ -281,7 +299,7 @@ impl Connection {
                 Ok(())
             }
             other => {
-                node.close_connection(id);
+                node.close_connection(id, CloseKind::Lost);
                 Ok(other.map(drop)?)
             }
         }

@@ -18,7 +18,9 @@ use std::{
 };
 
 use mio::{Registry, Token, event::Event};
-use qvol_core::{ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage};
+use qvol_core::{
+    ClientCheck, ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage,
+};
 use qvol_transport::credentials::Credentials;
 use slab::Slab;
 
@@ -210,7 +212,7 @@ impl Clients {
         if self.needs_poll || is_runnable { Duration::ZERO } else { timeout }
     }
 
-    /// Called once a second: applies timeouts, retries failed accepts and unfences dead clients.
+    /// Called once a second: applies timeouts, and retries failed accepts.
     pub fn run_housekeeping(&mut self, node: &mut Node<impl Storage>) {
         self.listeners.iter_mut().for_each(|listener| listener.is_readable = true);
         for (index, error) in self.admission.list_untrusted() {
@@ -223,10 +225,24 @@ impl Clients {
                 self.close_connection(index, &reason, node);
             }
         }
-        for client in node.list_fenced_clients() {
-            if self.processes.is_dead(&client) {
-                node.forget_client(&client);
-            }
+    }
+
+    pub fn check_clients(&mut self, check: ClientCheck, node: &mut Node<impl Storage>) {
+        node.answer_client_check(check, |client| self.processes.is_dead(client));
+        self.needs_poll = true;
+    }
+
+    pub fn start_probe(&mut self, id: ConnectionId) {
+        let Some(index) = self.find_connection(id) else { return };
+        self.schedule(index);
+        if let Phase::Serving(requests) = &mut self.connections[index].phase {
+            requests.probe.start();
+        }
+    }
+
+    pub fn close_superseded(&mut self, id: ConnectionId, node: &mut Node<impl Storage>) {
+        if let Some(index) = self.find_connection(id) {
+            self.close_connection(index, &CloseReason::Superseded, node);
         }
     }
 
@@ -346,7 +362,7 @@ impl Clients {
         self.scheduled.retain(|other| *other != index);
         self.admission.remove(index);
         if let Some((id, _)) = connection.get_attachment() {
-            node.close_connection(id);
+            node.close_connection(id, reason.get_kind());
             self.needs_poll = true;
         }
         let (client, volume) = (&connection.client, &connection.volume.name);

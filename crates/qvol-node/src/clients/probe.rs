@@ -16,6 +16,8 @@ pub const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Probe {
     /// The client has opened another connection since the last probe byte was queued.
     is_required: bool,
+    /// The node holds writes until the probe ends.
+    is_awaited: bool,
     /// With their cookies. They count as pending requests, which bounds them.
     held_writes: Vec<(u64, IoRequest)>,
 }
@@ -25,8 +27,12 @@ impl Probe {
         self.is_required = true;
     }
 
+    pub fn start(&mut self) {
+        (self.is_required, self.is_awaited) = (true, true);
+    }
+
     pub fn is_running(&self) -> bool {
-        !self.held_writes.is_empty()
+        self.is_awaited || !self.held_writes.is_empty()
     }
 
     /// Returns `request` if it may start now.
@@ -49,6 +55,7 @@ impl Probe {
         if std::mem::take(&mut self.is_required) {
             session.put_next_magic_byte(output).then(Vec::new)
         } else {
+            self.is_awaited = false;
             Some(std::mem::take(&mut self.held_writes))
         }
     }

@@ -347,7 +347,9 @@ impl Fleet {
                     end_time += get_cpu_time(message.estimate_bytes());
                     self.send_message(end_time, index, self.host_indexes[&to], message);
                 }
-                Event::Opened { connection, result } => self.handle_opened(connection, result),
+                Event::Opened { connection, result } => {
+                    self.handle_opened(connection, result.map(|opened| opened.size_bytes))
+                }
                 Event::Completed { connection, cookie, result } => {
                     end_time += MESSAGE_CPU_TIME;
                     self.handle_completed(end_time, connection, cookie, result);
@@ -360,7 +362,11 @@ impl Fleet {
                     process.agent.handle_call_result(token, result);
                     process.agent_deadline = now;
                 }
-                Event::CatalogChanged => {}
+                // A guest dies only with its host, which leaves no proof.
+                Event::CatalogChanged | Event::CheckClients(_) => {}
+                Event::Close { .. } | Event::Probe { .. } => {
+                    unreachable!("{event:?} for a local guest without an ID")
+                }
             }
         }
         for (token, request) in store_requests {

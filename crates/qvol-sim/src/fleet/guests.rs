@@ -94,7 +94,7 @@ impl Fleet {
 
     pub fn boot_guests(&mut self, host: HostIndex) {
         for volume in self.list_guests(host) {
-            let boot_id = format!("{host}/{}", self.hosts[host].boot_count);
+            let boot_id = format!("{host}-{}", self.hosts[host].boot_count);
             let client = ClientId::Process { boot_id, pid: volume as u32, start_time: 0 };
             let input = Input::Open(
                 ConnectionId(volume as u64),

@@ -291,7 +291,7 @@ impl Run {
         if fault == Fault::Handover {
             let to = Some(self.world.get_node_id(node)).filter(|_| self.rng.bool());
             let via = self.rng.usize(self.world.list_hosts());
-            self.world.start_volume_call(via, volume, VolumeCall::Handover { to });
+            self.world.start_volume_call(via, volume, VolumeCall::Handover { to, client: None });
         }
     }
 

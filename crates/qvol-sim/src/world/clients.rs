@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use qvol_core::{ClientId, ConnectionId, IoError, IoReply, MAX_ENTRY_BLOCKS, OpenError};
+use qvol_core::{
+    ClientCheck, ClientId, CloseKind, ConnectionId, IoError, IoReply, MAX_ENTRY_BLOCKS, OpenError,
+};
 
 use super::{NodeIndex, Task, VolumeIndex, World};
 use crate::{
@@ -106,7 +108,7 @@ impl World {
     }
 
     pub fn get_client_id(&self, client: ClientIndex) -> ClientId {
-        ClientId::Process { boot_id: String::new(), pid: client as u32, start_time: 0 }
+        ClientId::Process { boot_id: String::new(), pid: client as u32 + 1, start_time: 0 }
     }
 
     pub fn is_connected(&self, client: ClientIndex) -> bool {
@@ -223,7 +225,7 @@ impl World {
                 |input| !matches!(input, Input::Request(connection, ..) if *connection == closed),
             );
         }
-        self.push_input(node, Input::Close(closed));
+        self.push_input(node, Input::Close(closed, CloseKind::ProvenClosed));
         self.abandon_connection(client);
     }
 
@@ -247,6 +249,27 @@ impl World {
     fn find_client(&self, connection: ConnectionId) -> Option<ClientIndex> {
         let client = self.history.get_connection(connection).client;
         (self.clients[client].connection == Some(connection)).then_some(client)
+    }
+
+    pub(super) fn handle_close(&mut self, node: NodeIndex, connection: ConnectionId) {
+        let Some(client) = self.find_client(connection) else { return };
+        self.push_input(node, Input::Close(connection, CloseKind::Lost));
+        self.abandon_connection(client);
+        self.schedule_connection(client);
+    }
+
+    pub(super) fn handle_probe(&mut self, node: NodeIndex, connection: ConnectionId) {
+        if self.find_client(connection).is_some() {
+            self.push_input(node, Input::FinishProbe(connection));
+        }
+    }
+
+    pub(super) fn handle_client_check(&mut self, node: NodeIndex, check: ClientCheck) {
+        let exited = (0..self.clients.len()).filter(|client| {
+            self.clients[*client].has_exited && self.clients[*client].node == node
+        });
+        let dead_clients = exited.map(|client| self.get_client_id(client)).collect();
+        self.push_input(node, Input::AnswerCheck(check, dead_clients));
     }
 
     pub(super) fn handle_opened(

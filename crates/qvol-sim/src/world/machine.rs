@@ -183,7 +183,12 @@ impl World {
                 }
                 self.send_message(node, self.get_node_index(to), message);
             }
-            Event::Opened { connection, result } => self.handle_opened(connection, result),
+            Event::Opened { connection, result } => {
+                self.handle_opened(connection, result.map(|opened| opened.size_bytes))
+            }
+            Event::Close { connection } => self.handle_close(node, connection),
+            Event::Probe { connection } => self.handle_probe(node, connection),
+            Event::CheckClients(check) => self.handle_client_check(node, check),
             Event::Completed { connection, cookie, result } => {
                 self.handle_completed(connection, cookie as usize, result);
             }

@@ -1,12 +1,10 @@
 //! The order of writes, and the writer's role.
 
-use qvol_core::WriterRequest;
-
 use crate::cluster::*;
 
 fn is_acquire(message: &Message) -> bool {
     matches!(message, Message::ToController(_, FrontendMessage::Report(report))
-        if matches!(report.request, Some(WriterRequest::Acquire(_))))
+        if !report.claims.is_empty())
 }
 
 #[test]
@@ -108,11 +106,15 @@ fn the_writer_changes_only_after_its_entries_are_committed() {
         cluster.restart(F);
 
         let acquires = cluster.intercept(Action::Watch, &[F], ANY, is_acquire);
+        let announcements = cluster.intercept(Action::Watch, ANY, ANY, move |message| {
+            matches!(message, Message::ToFrontend(_, qvol_core::ControllerMessage::Status(status))
+                if status.config.writer != old_writer)
+        });
         let client = cluster.connect(F);
         let write = cluster.start_write(client, Y);
         cluster.wait_for_match(acquires);
-        cluster.run_for(from_millis(100));
-        assert_eq!(cluster.get_config(VOLUME).writer, old_writer);
+        cluster.check_blocked(write, from_millis(100));
+        assert!(cluster.get_matches(announcements).is_empty());
 
         cluster.remove_rules(&[appends]);
         cluster.finish_write(write);
@@ -168,7 +170,7 @@ fn a_second_writer_waits_then_fails_and_succeeds_after_a_handover() {
 
         for (client, node) in [(second, B), (first, A)] {
             let to = Some(cluster.get_node_id(node));
-            cluster.call_volume(C, VOLUME, VolumeCall::Handover { to }).unwrap();
+            cluster.call_volume(C, VOLUME, VolumeCall::Handover { to, client: None }).unwrap();
             assert!(cluster.time_write(client, X) < from_millis(1000));
         }
     });
@@ -180,7 +182,8 @@ fn a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_
         cluster.attach_writer(F);
         [F, A, B, D].into_iter().for_each(|node| cluster.cut_power(node));
         let to = Some(cluster.get_node_id(D));
-        let handover = cluster.start_volume_call(C, VOLUME, VolumeCall::Handover { to });
+        let handover =
+            cluster.start_volume_call(C, VOLUME, VolumeCall::Handover { to, client: None });
         cluster.run_for(from_millis(3000));
         cluster.start_node(B);
         let client = cluster.add_client(C, VOLUME);

@@ -80,8 +80,12 @@ fn a_frontend_cannot_use_the_session_of_another() {
             for id in [other_id, own_id] {
                 let attachment =
                     AttachmentId { frontend: id, incarnation: Incarnation(1), counter: 1 };
-                let address =
-                    SessionAddress { volume: config.volume, epoch: config.stamp.epoch, attachment };
+                let address = SessionAddress {
+                    volume: config.volume,
+                    epoch: config.stamp.epoch,
+                    attachment,
+                    writer_generation: 0,
+                };
                 frontend.send(
                     node,
                     Message::ToController(address, FrontendMessage::Check { number: 1 }),

@@ -13,6 +13,18 @@ fn start_writer(scenario: &Scenario, node: &str) -> Load {
     scenario.recorder.start_load(&endpoints, options).unwrap()
 }
 
+/// Asserts that requests fail with EPERM, and that none succeeds for [`OUTAGE_DURATION`] after that.
+#[track_caller]
+fn assert_fenced(load: &Load) {
+    wait_until("a write fails", || !load.get_statistics().unwrap().errors.is_empty());
+    thread::sleep(Duration::from_secs(1));
+    load.finish_phase().unwrap();
+    thread::sleep(OUTAGE_DURATION);
+    let phase = load.finish_phase().unwrap();
+    assert_eq!(phase.write_count, 0);
+    assert_eq!(phase.errors.into_keys().collect::<Vec<_>>(), [EPERM]);
+}
+
 #[test]
 fn second_writer_waits_for_a_handover_or_a_disconnection() {
     let scenario = Scenario::start(ScenarioOptions::default());
@@ -26,11 +38,17 @@ fn second_writer_waits_for_a_handover_or_a_disconnection() {
 
     scenario.run(&["volume", "handover", VOLUME, "--to", "node4"]);
     assert_serving(&second);
-    assert_blocked(&first);
-    scenario.run(&["volume", "handover", VOLUME]);
+    assert_fenced(&first);
+    scenario.run(&["volume", "handover", VOLUME, "--to", "node1"]);
+    assert_fenced(&second);
+    first.finish_phase().unwrap();
     assert_serving(&first);
+    second.stop(Duration::ZERO).unwrap();
+
+    let third = start_writer(&scenario, "node5");
+    assert_blocked(&third);
     stop_load(first);
-    stop_load(second);
+    stop_load(third);
     readers.into_iter().for_each(stop_load);
     scenario.verify_history("node3");
 }
@@ -99,6 +117,10 @@ fn named_client_on_a_unix_socket_stays_fenced_after_its_process_exits() {
     let output = build_write("old").output().unwrap();
     assert_contains(&String::from_utf8_lossy(&output.stdout), "Operation not permitted");
     run_qemu_io(&get_uri("node4", "other"), &["read -P 2 0 4k", "write -P 3 0 4k"]);
-    cluster.run(&["volume", "handover", VOLUME]);
-    run_command(&mut build_write("old"));
+    let _connection = cluster
+        .spawn("idle", &mut build_qemu_io_command(&get_uri("node4", "old"), &["sleep 90000"]));
+    wait_until("a handover finds the fenced client", || {
+        cluster.run(&["volume", "handover", VOLUME, "--to", "node4"]);
+        build_write("old").output().unwrap().status.success()
+    });
 }

@@ -1,0 +1,205 @@
+//! The writer and the fenced clients as a config records them, and what frontends ask about them.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::{AttachmentId, ClientId, DiskId, Epoch, VolumeConfig};
+
+/// A fence is never dropped for room. A displacement that would exceed this count is refused.
+pub const MAX_FENCE_COUNT: usize = 1024;
+/// From this many fences on, status warns.
+pub const FENCE_WARNING_COUNT: usize = MAX_FENCE_COUNT / 2;
+/// Bounds the clients that share the role, and each list in an attachment's report.
+pub(crate) const MAX_CLIENT_COUNT: usize = 64;
+
+/// Orders the connections of clients with an ID: a handshake that starts after another has ended
+/// gets a higher number. The default is below every issued number.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ConnectionNumber {
+    pub epoch: Epoch,
+    pub counter: u64,
+}
+
+/// The holder of the writer role, which may have no connection at present.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Writer {
+    /// The only attachment whose writes are admitted.
+    pub attachment: AttachmentId,
+    /// One client with an ID, or clients without. A config of 0.1.0 can list several with an ID.
+    pub clients: Vec<ClientId>,
+    /// See [`crate::AttachmentReport::disk`].
+    #[serde(default)]
+    pub disk: DiskId,
+    /// The writing connection of a client with an ID.
+    #[serde(default)]
+    pub connection: ConnectionNumber,
+    /// The `writer_generation` that last changed `attachment` or `connection`, or displaced a
+    /// client. A write that was sent under an earlier one is not admitted.
+    #[serde(default)]
+    pub grant: u64,
+}
+
+impl Writer {
+    pub fn has_client(&self, client: &ClientId) -> bool {
+        self.clients.iter().any(|member| member.may_be(client))
+    }
+}
+
+/// A former writer, whose cache may be outdated, and whose requests therefore fail.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    pub client: ClientId,
+    /// Through which the client wrote. 0.1.0 did not record it.
+    pub attachment: Option<AttachmentId>,
+    /// Those on which NBD_CMD_DISC ends the fence. On an earlier one it can be a delayed request,
+    /// and on a later one that of another process with the same identity.
+    pub connections: RangeInclusive<ConnectionNumber>,
+}
+
+impl Fence {
+    const NO_CONNECTIONS: RangeInclusive<ConnectionNumber> = {
+        let epoch = Epoch { number: 0, node: crate::NodeId(0), incarnation: crate::Incarnation(0) };
+        let number = ConnectionNumber { epoch, counter: 0 };
+        number..=number
+    };
+}
+
+/// Also accepts the stored JSON of 0.1.0, in which a fence is only its client.
+pub(crate) fn deserialize_fences<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Fence>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum StoredFence {
+        Fence(Fence),
+        Client(ClientId),
+    }
+    if !deserializer.is_human_readable() {
+        return Vec::deserialize(deserializer);
+    }
+    let convert_fence = |stored| match stored {
+        StoredFence::Fence(fence) => fence,
+        StoredFence::Client(client) => {
+            Fence { client, attachment: None, connections: Fence::NO_CONNECTIONS }
+        }
+    };
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_fence).collect())
+}
+
+/// A client has a write waiting, and asks for the role.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    pub client: ClientId,
+    /// The default for a client without an ID.
+    pub connection: ConnectionNumber,
+}
+
+/// A client with an ID sent NBD_CMD_DISC, or one without closed its last connection.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Departure {
+    pub client: ClientId,
+    /// The default for a client without an ID.
+    pub connection: ConnectionNumber,
+    /// A client without an ID sent NBD_CMD_DISC on a connection that held the role.
+    pub is_writer_disconnect: bool,
+}
+
+impl Departure {
+    pub(crate) fn ends_role(&self, attachment: AttachmentId, writer: &Writer) -> bool {
+        writer.has_client(&self.client)
+            && match self.client.has_id() {
+                true => self.connection >= writer.connection,
+                false => writer.attachment.frontend == attachment.frontend,
+            }
+    }
+
+    /// A local process without an ID may have other connections, so only its exit ends its fence.
+    pub(crate) fn ends_fence(&self, attachment: AttachmentId, fence: &Fence) -> bool {
+        fence.client.may_be(&self.client)
+            && match self.client.has_id() {
+                true => fence.connections.contains(&self.connection),
+                false => {
+                    self.is_writer_disconnect
+                        && self.client.is_remote()
+                        && fence.attachment == Some(attachment)
+                }
+            }
+    }
+
+    /// Whether `config` records something that this departure through `attachment` ends.
+    pub(crate) fn has_effect(&self, attachment: AttachmentId, config: &VolumeConfig) -> bool {
+        config.writer.as_ref().is_some_and(|writer| self.ends_role(attachment, writer))
+            || config.fenced_clients.iter().any(|fence| self.ends_fence(attachment, fence))
+    }
+}
+
+impl VolumeConfig {
+    /// Whether a client holds the writer role, connected or not.
+    pub fn has_writer(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    pub fn list_writing_clients(&self) -> &[ClientId] {
+        self.writer.as_ref().map_or(&[], |writer| &writer.clients)
+    }
+
+    pub fn is_fenced(&self, client: &ClientId) -> bool {
+        self.fenced_clients.iter().any(|fence| fence.client.may_be(client))
+    }
+
+    /// Fences the recorded writer, if there is one, even beyond [`MAX_FENCE_COUNT`].
+    pub fn fence_writer(&mut self) {
+        self.writer_generation += 1;
+        let last_connection = self.connection_floor;
+        self.displace_writer(last_connection, |_| false);
+    }
+
+    /// Fences every client that `source` records, in a new volume that is made from it. The new
+    /// volume numbers its connections afresh, so NBD_CMD_DISC ends none of these fences.
+    pub fn inherit_fences(&mut self, source: &Self) {
+        self.writer.clone_from(&source.writer);
+        self.fenced_clients.clone_from(&source.fenced_clients);
+        self.fence_writer();
+        for fence in &mut self.fenced_clients {
+            fence.connections = Fence::NO_CONNECTIONS;
+        }
+    }
+
+    /// Removes the writer. Returns its clients for which `is_kept` holds, and fences the others.
+    /// `last_connection` is the last number issued.
+    pub(crate) fn displace_writer(
+        &mut self,
+        last_connection: ConnectionNumber,
+        is_kept: impl Fn(&ClientId) -> bool,
+    ) -> Vec<ClientId> {
+        let Some(writer) = self.writer.take() else { return Vec::new() };
+        let (kept, displaced): (Vec<_>, Vec<_>) = writer.clients.into_iter().partition(is_kept);
+        self.fenced_clients.extend(displaced.into_iter().map(|client| Fence {
+            client,
+            attachment: Some(writer.attachment),
+            connections: writer.connection..=last_connection,
+        }));
+        kept
+    }
+
+    /// Removes the writer's clients for which `is_removed` holds, and the writer with the last one.
+    pub(crate) fn release_clients(&mut self, is_removed: impl Fn(&ClientId) -> bool) {
+        self.writer.take_if(|writer| {
+            writer.clients.retain(|client| !is_removed(client));
+            writer.clients.is_empty()
+        });
+    }
+
+    /// Identifies the writes that are admitted.
+    pub(crate) fn get_grant(&self) -> Option<(AttachmentId, u64)> {
+        self.writer.as_ref().map(|writer| (writer.attachment, writer.grant))
+    }
+
+    /// Whether a fenced client wrote through `attachment`.
+    pub(crate) fn has_fence_on(&self, attachment: AttachmentId) -> bool {
+        self.fenced_clients.iter().any(|fence| fence.attachment == Some(attachment))
+    }
+}

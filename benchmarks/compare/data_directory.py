@@ -20,6 +20,8 @@ from processes import MIB, BenchmarkError
 BLOCK_BYTES = 4096
 #: A frame's checksum, magic, format version, metadata length and salt.
 FRAME_PREFIX = struct.Struct("<I4sIIQ")
+#: Precedes the checksum at the end of each WAL sector that holds no batch.
+FILLER_STAMP = bytes(10) + b"\xff\xff"
 #: The precision of `WalState.head_bytes`.
 HEAD_RESOLUTION_BYTES = MIB
 #: A table page has 8 sectors of 32 entries, and describes 1 MiB of the volume.
@@ -70,6 +72,11 @@ def parse_frame(block: memoryview, field_count: int) -> tuple[int, list[int]] | 
     ]
 
 
+def is_unused(blocks: memoryview) -> bool:
+    """Return whether no batch was written there: format 1 has zeroes, later ones filler."""
+    return blocks[:SECTOR_BYTES][-16:-4] == FILLER_STAMP or not any(blocks)
+
+
 def read_wal_state(data_directory: Path) -> WalState:
     with closing(DirectFile(data_directory / "checkpoint-0", BLOCK_BYTES)) as file:
         checkpoint = parse_frame(file.read_at(0), 4)
@@ -81,7 +88,7 @@ def read_wal_state(data_directory: Path) -> WalState:
         """Return whether the next batch in the ring is of `offset`'s lap or later."""
         for start in range(offset, offset + size_bytes, len(wal.buffer)):
             blocks = wal.read_at(start % size_bytes)
-            if not blocks.tobytes().strip(b"\0"):
+            if is_unused(blocks):
                 break
             for index in range(0, len(blocks), BLOCK_BYTES):
                 batch = parse_frame(blocks[index:], 2)

@@ -1,4 +1,5 @@
-//! An engine opens and reads a disk whose WAL frames are edited, with or without a valid checksum.
+//! An engine opens and reads a disk whose WAL frames are edited, with or without a valid checksum,
+//! and whose sectors are damaged.
 #![no_main]
 
 use std::time::Duration;
@@ -6,19 +7,16 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use qvol_core::*;
 use qvol_storage::{
-    Buffer, Disk, Engine, EngineOptions, FileId, Request, Response, SimulatedDisk,
-    SimulatedDiskOptions,
+    Engine, EngineOptions, FileId, OpenError, SectorDefect, SimulatedDisk, SimulatedDiskOptions,
 };
 
 const REPLICA: ReplicaId = ReplicaId(1);
 /// The layout of a frame's prefix.
 const CHECKSUM: std::ops::Range<usize> = 0..4;
-const MAGIC: std::ops::Range<usize> = 4..8;
 const METADATA_LENGTH: std::ops::Range<usize> = 12..16;
 
 thread_local! {
-    /// A disk, and the offset and metadata of each frame in its WAL.
-    static ORIGINAL: (SimulatedDisk, Vec<(u64, Vec<u8>)>) = build_disk();
+    static ORIGINAL: SimulatedDisk = build_disk();
 }
 
 fn run_steps(engine: &mut Engine<SimulatedDisk>, now: &mut Duration, step_count: usize) {
@@ -31,7 +29,7 @@ fn run_steps(engine: &mut Engine<SimulatedDisk>, now: &mut Duration, step_count:
     }
 }
 
-fn build_disk() -> (SimulatedDisk, Vec<(u64, Vec<u8>)>) {
+fn build_disk() -> SimulatedDisk {
     let options = EngineOptions::for_simulation();
     let disk = SimulatedDisk::new(1, SimulatedDiskOptions::default());
     let (mut engine, mut now) = (Engine::open(disk, options).unwrap(), Duration::ZERO);
@@ -51,23 +49,13 @@ fn build_disk() -> (SimulatedDisk, Vec<(u64, Vec<u8>)>) {
     }
     let mut disk = engine.into_disk();
     disk.kill_process();
-    let buffer = Buffer::new(options.wal_bytes as usize);
-    let request = Request::Read { file: FileId::Wal, offset: 0, buffer };
-    let Ok(Response::Data(wal)) = disk.run_blocking(request) else {
-        panic!("the WAL is unreadable")
-    };
-    let blocks = wal.chunks(BLOCK_SIZE).zip((0..).step_by(BLOCK_SIZE));
-    let frames = blocks.filter(|(block, _)| block[MAGIC] == *b"qvol").map(|(block, offset)| {
-        let length = u32::from_le_bytes(block[METADATA_LENGTH].try_into().unwrap());
-        (offset, block[..length as usize].to_vec())
-    });
-    let frames: Vec<_> = frames.collect();
-    assert!(frames.len() >= 6);
-    (disk, frames)
+    assert!(disk.list_wal_writes().len() >= 6);
+    disk
 }
 
-fn edit_frame(disk: &mut SimulatedDisk, input: &mut Unstructured<'_>) -> Result<()> {
-    let (offset, mut metadata) = ORIGINAL.with(|(_, frames)| input.choose(frames).cloned())?;
+fn edit_frame(frame: &mut Vec<u8>, input: &mut Unstructured<'_>) -> Result<()> {
+    let length = u32::from_le_bytes(frame[METADATA_LENGTH].try_into().unwrap()) as usize;
+    let mut metadata = frame[..length.min(frame.len())].to_vec();
     for _ in 0..input.int_in_range(1..=4)? {
         qvol_fuzz::edit_encoding(&mut metadata, input)?;
     }
@@ -77,20 +65,29 @@ fn edit_frame(disk: &mut SimulatedDisk, input: &mut Unstructured<'_>) -> Result<
         let checksum = compute_checksum(&metadata[CHECKSUM.end..]);
         metadata[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
     }
-    metadata.resize(BLOCK_SIZE, 0);
-    let mut buffer = Buffer::new(BLOCK_SIZE);
-    buffer.copy_from_slice(&metadata);
-    let buffers = vec![buffer.freeze()];
-    disk.run_blocking(Request::Write { file: FileId::Wal, offset, buffers, is_durable: true })
-        .unwrap();
+    frame.splice(..metadata.len().min(frame.len()), metadata);
+    Ok(())
+}
+
+fn damage_batch(disk: &mut SimulatedDisk, input: &mut Unstructured<'_>) -> Result<()> {
+    let batch = input.choose(&disk.list_wal_writes())?.clone();
+    if input.ratio(1, 4)? {
+        let offset = input.int_in_range(batch.start..=batch.end)?;
+        disk.damage_sector(FileId::Wal, offset, *input.choose(&SectorDefect::ALL)?);
+    } else {
+        disk.edit_wal_batch(batch, |frame| _ = edit_frame(frame, input));
+    }
     Ok(())
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let mut input = Unstructured::new(&data[..data.len().min(256)]);
-    let mut disk = ORIGINAL.with(|(disk, _)| disk.clone());
-    while !input.is_empty() && edit_frame(&mut disk, &mut input).is_ok() {}
-    let mut engine = Engine::open(disk, EngineOptions::for_simulation()).unwrap();
+    let mut disk = ORIGINAL.with(SimulatedDisk::clone);
+    while !input.is_empty() && damage_batch(&mut disk, &mut input).is_ok() {}
+    let mut engine = match Engine::open(disk, EngineOptions::for_simulation()) {
+        Err(OpenError::Undecodable { .. }) => return,
+        result => result.unwrap(),
+    };
     engine.start_query(0, REPLICA, Query::Blocks(0..8));
     run_steps(&mut engine, &mut Duration::default(), 40);
 });

@@ -160,6 +160,10 @@ impl fmt::Debug for Buffer {
     }
 }
 
+pub fn get_chunk_bytes(wal_bytes: u64) -> usize {
+    (wal_bytes as usize / 32).next_power_of_two().min(HUGE_PAGE_BYTES)
+}
+
 /// Carves buffers out of chunks, and reuses a chunk once all of its buffers are dropped.
 /// It suits buffers that are dropped in roughly the order of their allocation.
 ///
@@ -183,6 +187,11 @@ impl Arena {
             spares: VecDeque::new(),
             peak_chunk_count: 0,
         }
+    }
+
+    /// Returns an arena whose chunks suit a WAL of `wal_bytes`.
+    pub fn for_wal(wal_bytes: u64) -> Self {
+        Self::new(get_chunk_bytes(wal_bytes))
     }
 
     /// Returns `length` bytes, a multiple of 4 KiB, with arbitrary content.

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Buffer, FORMAT_VERSION, MIN_WAL_BYTES};
 
+/// The unit that a device writes atomically, and in which it fails.
+pub const SECTOR_SIZE: usize = 512;
+
 /// One of the two files in which a replica's block can be, at the same offset in either.
 ///
 /// A large write goes to the side that does not hold the old data, so it needs no copy in the WAL.
@@ -77,7 +80,8 @@ impl FromStr for FileId {
     }
 }
 
-/// One disk operation. Offsets, lengths and memory addresses are multiples of 4 KiB.
+/// One disk operation. Offsets, lengths and memory addresses are multiples of 4 KiB, except
+/// that a read may be of whole sectors. A device with larger sectors fails such a read.
 ///
 /// Requests are unordered. A crash keeps or loses each 512-byte sector of an unsynced write.
 #[derive(Debug)]
@@ -95,6 +99,8 @@ pub enum Request {
     /// Asks for these byte ranges to be allocated compactly, because they are about to be written.
     /// It may create the files, changes no content, and leaves errors to the writes.
     AllocateRanges { ranges: Vec<(FileId, Range<u64>)> },
+    /// Shortens the file to `length` bytes.
+    Truncate { file: FileId, length: u64 },
     /// Succeeds if the file is missing.
     Remove { file: FileId },
     /// Returns [`Response::Space`].
@@ -137,6 +143,10 @@ pub trait Disk {
 
     /// Runs `request` to completion. Only [`crate::Engine::open`] calls this and the methods below.
     fn run_blocking(&mut self, request: Request) -> DiskResult;
+    /// Blocks until a started request may have completed, and collects it as [`Disk::poll`] does.
+    fn wait_for_completion(&mut self);
+    /// Durably marks the disk as of [`FORMAT_VERSION`], so that earlier versions refuse it.
+    fn record_format(&mut self) -> Result<(), DiskError>;
     /// Returns each file with its length in bytes.
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError>;
     /// Returns a number that guests cannot predict.
@@ -166,6 +176,16 @@ pub enum OpenError {
          {FORMAT_VERSION}; run the qvol version that wrote it"
     )]
     UnsupportedFormat { path: PathBuf, version: u32 },
+    #[error(
+        "{file} in the data directory holds an intact record that this qvol cannot decode \
+         ({reason}); nothing was changed; run the qvol version that wrote it"
+    )]
+    Undecodable { file: FileId, reason: String },
+    #[error(
+        "cannot write the WAL's content to the data directory's other files; see the errors logged \
+         above, and free some space or repair the disk"
+    )]
+    WriteBackFailed,
     #[error("the WAL size is {0} bytes; it must be at least {MIN_WAL_BYTES}")]
     WalTooSmall(u64),
     #[error(

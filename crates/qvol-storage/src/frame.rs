@@ -1,4 +1,4 @@
-//! The container of a WAL batch and of a checkpoint: checksummed metadata, then aligned data blocks.
+//! The container of a WAL batch and of a checkpoint: checksummed metadata, then data blocks.
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, compute_checksum};
@@ -9,9 +9,9 @@ use zerocopy::{
 };
 
 use crate::{
-    FORMAT_VERSION, Side,
+    Buffer, FORMAT_VERSION, FileId, OpenError, Side,
     buffer::Arena,
-    mutation::{Change, Mutation, Payload},
+    mutation::{Change, Mutation},
 };
 
 const MAGIC: [u8; 4] = *b"qvol";
@@ -35,16 +35,26 @@ const PREFIX_BYTES: usize = size_of::<Prefix>();
 /// Returns the salt of the frame that `bytes` may start with, without verifying the frame.
 pub fn peek_salt(bytes: &[u8]) -> Option<u64> {
     let (prefix, _) = Prefix::read_from_prefix(bytes).ok()?;
-    (prefix.magic == MAGIC && prefix.format_version == FORMAT_VERSION).then(|| prefix.salt.get())
-}
-
-/// Returns the header of the frame that `bytes` may start with, without verifying the frame.
-pub fn peek_header<H: DeserializeOwned>(bytes: &[u8]) -> Option<H> {
-    postcard::from_bytes(bytes.get(PREFIX_BYTES..)?).ok()
+    (prefix.magic == MAGIC).then(|| prefix.salt.get())
 }
 
 fn append_value(bytes: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, bytes).expect("writing to a vector cannot fail");
+}
+
+/// Writes the prefix at the start of `metadata`, and pads that to a multiple of `alignment`.
+fn seal_metadata(metadata: &mut Vec<u8>, format_version: u32, salt: u64, alignment: usize) {
+    let prefix = Prefix {
+        checksum: U32::ZERO,
+        magic: MAGIC,
+        format_version: format_version.into(),
+        metadata_length: u32::try_from(metadata.len()).expect("metadata is far below 4 GiB").into(),
+        salt: salt.into(),
+    };
+    metadata[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
+    let checksum = compute_checksum(&metadata[CHECKSUM_BYTES..]);
+    metadata[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    metadata.resize(metadata.len().next_multiple_of(alignment), 0);
 }
 
 #[derive(Default)]
@@ -72,86 +82,150 @@ impl FrameBuilder {
         self.sides.fill(None);
     }
 
-    /// Bounds the frame's length, given a header of a few integers and `id_count` ids.
-    pub fn get_length_bound(&self, id_count: usize) -> u64 {
-        const HEADER_BYTES: usize = 64;
-        let variable_bytes = 8 * id_count + 2 * self.sides.len() + self.encoded_mutations.len();
-        let metadata_bytes = PREFIX_BYTES + HEADER_BYTES + variable_bytes;
-        let payload_bytes: usize = self.list_embedded_payloads().map(Bytes::len).sum();
-        (metadata_bytes.next_multiple_of(BLOCK_SIZE) + payload_bytes) as u64
+    /// Replaces `metadata` with that of the frame. The payloads follow at a multiple of `alignment`.
+    pub fn encode_metadata(
+        &self,
+        salt: u64,
+        header: &impl Serialize,
+        alignment: usize,
+        metadata: &mut Vec<u8>,
+    ) {
+        metadata.resize(PREFIX_BYTES, 0);
+        append_value(metadata, &(header, &self.sides));
+        metadata.extend_from_slice(&self.encoded_mutations);
+        seal_metadata(metadata, FORMAT_VERSION, salt, alignment);
     }
 
     /// Returns the frame as aligned buffers.
     pub fn encode(&self, salt: u64, header: &impl Serialize, arena: &mut Arena) -> Vec<Bytes> {
-        let mut encoded_header = Vec::with_capacity(128);
-        append_value(&mut encoded_header, &(header, &self.sides));
-        let mutations_start = PREFIX_BYTES + encoded_header.len();
-        let length = mutations_start + self.encoded_mutations.len();
-        let prefix = Prefix {
-            checksum: U32::ZERO,
-            magic: MAGIC,
-            format_version: FORMAT_VERSION.into(),
-            metadata_length: u32::try_from(length).expect("metadata is far below 4 GiB").into(),
-            salt: salt.into(),
-        };
-        let mut metadata = arena.allocate(length.next_multiple_of(BLOCK_SIZE));
-        metadata[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
-        metadata[PREFIX_BYTES..mutations_start].copy_from_slice(&encoded_header);
-        metadata[mutations_start..length].copy_from_slice(&self.encoded_mutations);
-        metadata[length..].fill(0);
-        let checksum = compute_checksum(&metadata[CHECKSUM_BYTES..length]);
-        metadata[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
-        [metadata.freeze()].into_iter().chain(self.list_embedded_payloads().cloned()).collect()
+        let mut metadata = Vec::new();
+        self.encode_metadata(salt, header, BLOCK_SIZE, &mut metadata);
+        let metadata = arena.copy(&metadata).freeze();
+        [metadata].into_iter().chain(self.list_embedded_payloads().cloned()).collect()
     }
 
-    fn list_embedded_payloads(&self) -> impl Iterator<Item = &Bytes> {
+    pub fn list_embedded_payloads(&self) -> impl Iterator<Item = &Bytes> {
         let payloads = self.payloads.iter().zip(&self.sides);
         payloads.filter_map(|(bytes, side)| side.is_none().then_some(bytes))
     }
 }
 
-/// A frame with intact metadata. Its payloads are not verified yet.
+/// Metadata with a valid checksum that this version cannot interpret. That is no damage: another
+/// version, or a defect of this one, wrote it.
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("its format version is {0}")]
+    Version(u32),
+    #[error("{0}")]
+    Encoding(#[from] postcard::Error),
+    #[error("it has more payloads than sides")]
+    MissingSide,
+    #[error("a counter in its header is out of range")]
+    Counter,
+}
+
+impl DecodeError {
+    pub fn for_file(self, file: FileId) -> OpenError {
+        OpenError::Undecodable { file, reason: self.to_string() }
+    }
+}
+
+/// A frame whose metadata has a valid checksum.
+pub struct VerifiedFrame<'a> {
+    pub format_version: u32,
+    pub salt: u64,
+    metadata: &'a [u8],
+    /// The payloads, and whatever follows them.
+    data: &'a [u8],
+    data_offset: usize,
+}
+
 #[derive(Debug)]
 pub struct Frame<H> {
     pub header: H,
     pub mutations: Vec<Mutation>,
-    /// The length on disk in bytes.
+    /// The length of the padded metadata and the payloads.
     pub length: usize,
 }
 
-impl<H: DeserializeOwned> Frame<H> {
-    /// Decodes the frame at the start of `bytes`. Payloads are slices of `bytes`.
-    pub fn decode(bytes: &Bytes) -> Option<Self> {
-        peek_salt(bytes)?;
+impl<'a> VerifiedFrame<'a> {
+    /// Verifies the frame at the start of `bytes`, whose payloads are at a multiple of `alignment`.
+    pub fn new(bytes: &'a [u8], alignment: usize) -> Option<Self> {
+        let salt = peek_salt(bytes)?;
         let (prefix, _) = Prefix::read_from_prefix(bytes).ok()?;
         let metadata = bytes.get(..prefix.metadata_length.get() as usize)?;
-        if prefix.checksum != compute_checksum(metadata.get(CHECKSUM_BYTES..)?) {
+        if metadata.len() < PREFIX_BYTES
+            || prefix.checksum != compute_checksum(&metadata[CHECKSUM_BYTES..])
+        {
             return None;
         }
+        let data_offset = metadata.len().next_multiple_of(alignment);
+        let data = bytes.get(data_offset..).unwrap_or_default();
+        Some(Self {
+            format_version: prefix.format_version.get(),
+            salt,
+            metadata,
+            data,
+            data_offset,
+        })
+    }
+
+    /// Decodes a frame of `format_version`. Copies its payloads to `arena`, and verifies them.
+    pub fn decode<H: DeserializeOwned>(
+        &self,
+        format_version: u32,
+        arena: &mut Arena,
+    ) -> Result<Frame<H>, DecodeError> {
+        if self.format_version != format_version {
+            return Err(DecodeError::Version(self.format_version));
+        }
         let ((header, sides), mut remainder): ((H, Vec<Option<Side>>), _) =
-            postcard::take_from_bytes(metadata.get(PREFIX_BYTES..)?).ok()?;
-        let mut sides = sides.into_iter();
-        let mut length = metadata.len().next_multiple_of(BLOCK_SIZE);
-        let mut mutations = Vec::new();
+            postcard::take_from_bytes(&self.metadata[PREFIX_BYTES..])?;
+        let (mut sides, mut data) = (sides.into_iter(), self.data);
+        let mut frame = Frame { header, mutations: Vec::new(), length: self.data_offset };
         while !remainder.is_empty() {
             let mut mutation: Mutation;
-            (mutation, remainder) = postcard::take_from_bytes(remainder).ok()?;
+            (mutation, remainder) = postcard::take_from_bytes(remainder)?;
             if let Some(payload) = mutation.get_payload_mut() {
-                payload.side = sides.next()?;
+                payload.side = sides.next().ok_or(DecodeError::MissingSide)?;
                 if payload.side.is_none() {
-                    payload.bytes =
-                        bytes.slice_ref(bytes.get(length..length + payload.get_length())?);
-                    length += payload.get_length();
+                    let mut buffer = arena.allocate(payload.get_length());
+                    let (present, missing) =
+                        buffer.split_at_mut(payload.get_length().min(data.len()));
+                    present.copy_from_slice(&data[..present.len()]);
+                    missing.fill(0);
+                    data = &data[present.len()..];
+                    frame.length += payload.get_length();
+                    payload.bytes = buffer.freeze();
+                    payload.is_damaged = !payload.is_intact();
                 }
             }
-            mutations.push(mutation);
+            frame.mutations.push(mutation);
         }
-        Some(Self { header, mutations, length })
+        Ok(frame)
+    }
+
+    /// Returns this page-aligned frame of `length` bytes with more `mutations`, which have no payload.
+    pub fn append_mutations(&self, length: usize, mutations: &[Mutation]) -> Bytes {
+        let mut bytes = self.metadata.to_vec();
+        mutations.iter().for_each(|mutation| append_value(&mut bytes, mutation));
+        seal_metadata(&mut bytes, self.format_version, self.salt, BLOCK_SIZE);
+        let data_length = length - self.data_offset;
+        let mut buffer = Buffer::new(bytes.len() + data_length);
+        bytes.extend_from_slice(&self.data[..data_length.min(self.data.len())]);
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        buffer.freeze()
     }
 }
 
-/// Whether `mutation` was decoded with data that fails its checksums.
-pub fn has_damaged_payload(mutation: &Mutation) -> bool {
-    let is_damaged = |payload: &Payload| payload.side.is_none() && !payload.is_intact();
-    mutation.get_change().and_then(Change::get_payload).is_some_and(is_damaged)
+impl<H> Frame<H> {
+    pub fn has_damaged_payload(&self) -> bool {
+        let mut payloads =
+            self.mutations.iter().filter_map(|mutation| mutation.get_change()?.get_payload());
+        payloads.any(|payload| payload.is_damaged)
+    }
+
+    pub fn map_header<T>(self, convert: impl FnOnce(H) -> T) -> Frame<T> {
+        Frame { header: convert(self.header), mutations: self.mutations, length: self.length }
+    }
 }

@@ -4,15 +4,16 @@
 //! its own, and threads only to prefault huge pages, so it runs unchanged in the simulator.
 //! `docs/storage.md` describes the on-disk format.
 
+mod blocking;
 mod buffer;
 mod cache;
 mod disk;
 mod engine;
 mod file_disk;
+mod format_1;
 mod frame;
 mod mutation;
 mod overlay;
-mod replay;
 mod replica;
 mod scan;
 #[cfg(feature = "simulation")]
@@ -26,7 +27,7 @@ pub use disk::*;
 pub use engine::{Engine, EngineOptions, MIN_WAL_BYTES};
 pub use file_disk::{Backend, FileDisk, FileDiskOptions};
 #[cfg(feature = "simulation")]
-pub use simulated_disk::{SimulatedDisk, SimulatedDiskOptions};
+pub use simulated_disk::{SectorDefect, SimulatedDisk, SimulatedDiskOptions};
 
-/// The version of every on-disk format in a data directory.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of every on-disk format in a data directory. Version 1 is migrated at start.
+pub const FORMAT_VERSION: u32 = 2;

@@ -24,6 +24,9 @@ pub struct Payload {
     /// Set if the data was written straight to this block file, bypassing the WAL.
     #[serde(skip)]
     pub side: Option<Side>,
+    /// Some of `bytes` failed their checksums when they were read from a frame.
+    #[serde(skip)]
+    pub is_damaged: bool,
 }
 
 impl Payload {
@@ -81,7 +84,8 @@ impl Change {
     pub fn to_entry(&self, epoch: Epoch) -> Entry {
         let first_block = self.first_block;
         let operation = match self.content.clone() {
-            ChangeContent::Data(Payload { bytes, checksums, .. }) => {
+            ChangeContent::Data(Payload { bytes, checksums, is_damaged, .. }) => {
+                let bytes = if is_damaged { Bytes::new() } else { bytes };
                 Operation::Write { first_block, data: BlockData { bytes, checksums } }
             }
             ChangeContent::Zero { block_count } | ChangeContent::Corrupt { block_count } => {
@@ -94,7 +98,7 @@ impl Change {
 
 impl From<BlockData> for ChangeContent {
     fn from(BlockData { bytes, checksums }: BlockData) -> Self {
-        Self::Data(Payload { checksums, bytes, side: None })
+        Self::Data(Payload { checksums, bytes, side: None, is_damaged: false })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, LogIndex, WalPosition};
+use qvol_core::{BLOCK_SIZE, LogIndex, WalPosition, compute_checksum};
 use rangemap::RangeMap;
 
 use crate::{
@@ -82,7 +82,11 @@ impl Overlay {
                 let mut remainder = payload.bytes.clone();
                 for (index, &checksum) in blocks.zip(&payload.checksums) {
                     let bytes = remainder.split_to(BLOCK_SIZE.min(remainder.len()));
-                    let content = Content::Data { checksum, side: payload.side, bytes };
+                    let content = if payload.is_damaged && compute_checksum(&bytes) != checksum {
+                        Content::Corrupt
+                    } else {
+                        Content::Data { checksum, side: payload.side, bytes }
+                    };
                     self.insert_block(index, Block { version, content, position });
                 }
             }

@@ -37,6 +37,11 @@ impl State {
         self.replicas.keys().copied().filter(|&id| self.get_replica(id).is_some()).collect()
     }
 
+    pub fn has_unswept_changes(&self) -> bool {
+        let mut overlays = self.replicas.values().flat_map(|replica| &replica.overlays);
+        overlays.any(|(_, overlay)| overlay.get_change_count() > 0)
+    }
+
     /// Applies `mutation`, which is durable once `position` is.
     pub fn apply(&mut self, mutation: Mutation, position: WalPosition) {
         self.apply_and_report(mutation, position, |_, _| {});
@@ -65,6 +70,13 @@ impl State {
                 replica
                     .apply(mutation, self.generation, position, |blocks| report_bypass(id, blocks));
             }
+        }
+    }
+
+    /// Marks the replica as damaged while the disk is opened, and creates it if its creation was lost.
+    pub fn damage_replica(&mut self, id: ReplicaId, reason: &str) {
+        for mutation in [ReplicaMutation::Create, ReplicaMutation::MarkDamaged(reason.into())] {
+            self.apply(Mutation::Replica(id, mutation), 0);
         }
     }
 

@@ -12,13 +12,12 @@ use zerocopy::{
 };
 
 use crate::{
-    Side,
+    SECTOR_SIZE, Side,
     overlay::{Block, Content},
 };
 
-const SECTOR_BYTES: usize = 512;
 const SECTOR_BLOCKS: usize = 32;
-const PAGE_SECTORS: usize = BLOCK_SIZE / SECTOR_BYTES;
+const PAGE_SECTORS: usize = BLOCK_SIZE / SECTOR_SIZE;
 /// The blocks that one 4 KiB page of the table describes (1 MiB of the volume).
 pub const PAGE_BLOCKS: u64 = (PAGE_SECTORS * SECTOR_BLOCKS) as u64;
 /// The pages that one [`ExtentSummary`] describes (64 MiB of the volume).
@@ -64,7 +63,7 @@ pub struct Sector {
 
 impl Sector {
     fn compute_checksum(&self) -> u32 {
-        compute_checksum(&self.as_bytes()[..SECTOR_BYTES - size_of::<U32>()])
+        compute_checksum(&self.as_bytes()[..SECTOR_SIZE - size_of::<U32>()])
     }
 }
 

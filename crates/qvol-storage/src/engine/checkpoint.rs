@@ -28,7 +28,7 @@ const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
 /// A generation is closed at this age if sweeping it matters for free space.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Each attempt at a failed checkpoint repeats its whole sweep.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckpointHeader {
@@ -63,6 +63,8 @@ pub struct Checkpointer {
     pub number: u64,
     /// The copy to write next. The other one is valid.
     pub next_copy: u8,
+    /// The WAL is about to be overwritten, so a restart from the next checkpoint must not replay it.
+    pub is_abandoning_wal: bool,
     pub checkpointed_weight: u64,
     pub running: Option<RunningCheckpoint>,
     /// Counts the sweeps. Only one that starts after a block was looked up can overwrite that block.
@@ -88,6 +90,10 @@ impl Checkpointer {
         if self.running.is_some() {
             self.damage.entry(replica).or_insert_with(|| reason.into());
         }
+    }
+
+    pub fn has_closed_generation(&self) -> bool {
+        !self.closed.is_empty()
     }
 
     pub fn require_retry(&mut self) {
@@ -172,8 +178,9 @@ impl<D: Disk> Engine<D> {
         }
         let closed = &self.checkpointer.closed[0];
         let wal_point = self.wal.get_point(closed.end_sequence, closed.end_position);
-        let frame =
-            self.encode_checkpoint(closed.snapshot.clone(), self.wal.get_capacity(), wal_point);
+        let wal_bytes =
+            if self.checkpointer.is_abandoning_wal { 0 } else { self.wal.get_capacity() };
+        let frame = self.encode_checkpoint(closed.snapshot.clone(), wal_bytes, wal_point);
         if let Some(running) = &mut self.checkpointer.running {
             running.frame = frame.clone();
         }
@@ -225,7 +232,7 @@ impl<D: Disk> Engine<D> {
     pub(super) fn finish_checkpoint_write(&mut self, result: DiskResult) {
         if let Err(error) = result {
             self.abort_checkpoint();
-            return self.handle_log_failure(Vec::new(), error);
+            return self.handle_log_failure(error);
         }
         self.checkpointer.next_copy ^= 1;
         let Some(running) = &mut self.checkpointer.running else { return };

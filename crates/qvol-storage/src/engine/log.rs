@@ -87,7 +87,7 @@ impl<D: Disk> Engine<D> {
             let start = self.now.saturating_sub(PACING_TIME / 8).max(self.next_batch_time);
             self.next_batch_time = start + self.get_batch_delay(weight);
         }
-        self.wal.write_frames(self.now, &mut self.write_arena, |write, request| {
+        self.wal.write_frames(self.now, &mut self.io_arena, |write, request| {
             self.io.start(Purpose::Wal(write), request);
         });
     }
@@ -125,8 +125,8 @@ impl<D: Disk> Engine<D> {
                 self.wal.finish_frame(sequence);
             }
             (WalWrite::Frame { sequence }, Err(error)) => {
-                let replicas = self.wal.fail_frame(sequence, self.now);
-                self.handle_log_failure(replicas, error);
+                self.wal.fail_frame(sequence, self.now);
+                self.handle_log_failure(error);
             }
             (WalWrite::Bypass { sequence, replica }, result) => {
                 self.wal.finish_bypass(sequence, result.is_ok());
@@ -142,16 +142,17 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Handles a failed write of the WAL or the checkpoint. The caller writes all of it again.
-    pub(super) fn handle_log_failure(&mut self, mut replicas: Vec<ReplicaId>, error: DiskError) {
+    pub(super) fn handle_log_failure(&mut self, error: DiskError) {
         tracing::warn!(%error, "cannot write the WAL or the checkpoint");
         if error == DiskError::NoSpace {
             self.release_ballast();
         } else if let DiskError::Failed(reason) = error {
             self.log_failure_count += 1;
             if self.log_failure_count >= MAX_LOG_FAILURE_COUNT {
-                replicas = self.state.list_replicas();
+                for replica in self.state.list_replicas() {
+                    self.damage_replica(replica, reason.clone());
+                }
             }
-            replicas.into_iter().for_each(|replica| self.damage_replica(replica, reason.clone()));
         }
     }
 

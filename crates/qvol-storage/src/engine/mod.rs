@@ -1,6 +1,7 @@
 //! The engine: applies mutations in memory, logs them, and moves them to the files in the background.
 
 mod checkpoint;
+mod checkpoint_copies;
 mod congestion;
 mod log;
 mod memory;
@@ -37,7 +38,7 @@ use self::{
 };
 use crate::{
     Disk, DiskResult, FileId, Request,
-    buffer::{Arena, HUGE_PAGE_BYTES},
+    buffer::{Arena, get_chunk_bytes},
     cache::PageCache,
     mutation::{Mutation, ReplicaMutation},
     state::State,
@@ -160,8 +161,7 @@ pub struct Engine<D> {
 
 impl<D: Disk> Engine<D> {
     fn new(disk: D, options: EngineOptions, state: State, wal: Wal) -> Self {
-        let chunk_bytes =
-            (options.wal_bytes as usize / 32).next_power_of_two().min(HUGE_PAGE_BYTES);
+        let chunk_bytes = get_chunk_bytes(options.wal_bytes);
         Self {
             options,
             io: Io { disk, purposes: Slab::new() },
@@ -257,6 +257,13 @@ impl<D: Disk> Engine<D> {
             self.timer_deadline = deadline;
             let duration = deadline.saturating_sub(self.now);
             self.io.start(Purpose::Timer, Request::Sleep { duration });
+        }
+    }
+
+    fn handle_completions(&mut self) {
+        while let Some((tag, result)) = self.io.disk.pop_completion() {
+            let purpose = self.io.purposes.remove(tag);
+            self.handle_completion(purpose, result);
         }
     }
 
@@ -444,10 +451,7 @@ impl<D: Disk> Storage for Engine<D> {
     fn complete(&mut self, now: Duration) {
         self.now = now;
         self.io.disk.poll(now);
-        while let Some((tag, result)) = self.io.disk.pop_completion() {
-            let purpose = self.io.purposes.remove(tag);
-            self.handle_completion(purpose, result);
-        }
+        self.handle_completions();
         self.detect_stuck_wal();
         self.release_bypassed_data();
         self.release_idle_memory();

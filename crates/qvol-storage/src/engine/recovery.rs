@@ -1,27 +1,31 @@
 //! Opening a disk: load the checkpoint, replay the WAL into overlays, and find damage.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, ReplicaId, StorageEvent};
+use qvol_core::{BLOCK_BYTES, ReplicaId, StorageEvent};
+use rangemap::RangeSet;
 
-use super::{Engine, EngineOptions, MIN_WAL_BYTES, checkpoint::CheckpointHeader, query::take_data};
+use super::{
+    Engine, EngineOptions, MIN_WAL_BYTES,
+    checkpoint::{CheckpointHeader, RETRY_DELAY},
+    checkpoint_copies::StoredCheckpoint,
+};
 use crate::{
-    Buffer, Disk, DiskError, FileId, OpenError, Request, Response, Side,
-    frame::{Frame, has_damaged_payload, peek_salt},
-    replay::{self, WalImage, damage_all_replicas, damage_replica},
+    Buffer, Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request, Response, Side,
+    blocking::{read_sectors, run_with_retries, sync_file, write_durably},
+    buffer::Arena,
+    format_1,
+    mutation::{Mutation, ReplicaMutation},
     state::State,
-    wal::Wal,
+    wal::{Ring, Wal, WalPoint, replay::Replay, scan::RingScan, stamp::build_filler},
 };
 
 /// The length of each file in bytes.
 type FileLengths = BTreeMap<FileId, u64>;
 
-struct Checkpoint {
-    copy: u8,
-    salt: u64,
-    frame: Frame<CheckpointHeader>,
-}
+/// Exceeds the attempts after which a sweep gives up on a replica.
+const MAX_WRITE_BACK_ATTEMPT_COUNT: u32 = 8;
 
 impl<D: Disk> Engine<D> {
     /// Opens `disk`, initializing it if it is empty. This is the only method that blocks.
@@ -31,42 +35,100 @@ impl<D: Disk> Engine<D> {
         }
         options.wal_bytes -= options.wal_bytes % BLOCK_BYTES;
         let files: FileLengths = disk.list_files()?.into_iter().collect();
-        let copies =
-            [read_checkpoint(&mut disk, &files, 0)?, read_checkpoint(&mut disk, &files, 1)?];
-        let mut checkpoints: Vec<_> = copies.into_iter().flatten().collect();
-        checkpoints.sort_by_key(|checkpoint| checkpoint.frame.header.number);
-        let has_two_copies = matches!(&checkpoints[..], [a, b] if a.frame.header == b.frame.header);
-
-        let mut state = State::default();
-        let (header, salt, copy) = if let Some(Checkpoint { copy, salt, frame }) = checkpoints.pop()
-        {
-            frame.mutations.into_iter().for_each(|mutation| state.apply(mutation, 0));
-            (frame.header, salt, copy)
-        } else {
-            for replica in files.keys().filter_map(|file| file.get_replica()) {
-                damage_replica(&mut state, replica, "both copies of the checkpoint are unreadable");
+        let get_length = |file| files.get(&file).copied().unwrap_or(0);
+        let mut checkpoint = StoredCheckpoint::read(&mut disk, &files)?;
+        let (state, header, salt, format_version) = match &mut checkpoint {
+            Some(stored) => {
+                (stored.take_state(), stored.get_header(), stored.salt, stored.format_version)
             }
-            (CheckpointHeader::default(), disk.generate_salt()?, 1)
+            None => {
+                let mut state = State::default();
+                for replica in files.keys().filter_map(|file| file.get_replica()) {
+                    state.damage_replica(replica, "both copies of the checkpoint are unreadable");
+                }
+                (state, CheckpointHeader::default(), disk.generate_salt()?, FORMAT_VERSION)
+            }
         };
-        let mut wal = Wal::new(header.wal_bytes, salt, header.wal_point);
-        let has_wal = header.wal_bytes > 0 && replay_wal(&mut disk, &files, &mut state, &mut wal)?;
+        let ring = Ring { capacity: header.wal_bytes, salt };
+        let mut replay = Replay::new(state, ring.capacity, header.wal_point);
+        let mut defective_ranges = RangeSet::new();
+        if get_length(FileId::Wal) < ring.capacity {
+            replay.record_final_loss("the WAL is missing or truncated");
+        } else if ring.capacity > 0 {
+            // After a crash of the process alone, what can be read may not be durable.
+            sync_file(&mut disk, FileId::Wal)?;
+            if format_version == format_1::VERSION {
+                replay_unstamped_wal(&mut disk, ring, &mut replay)?;
+            } else {
+                defective_ranges = replay_wal(&mut disk, ring, &mut replay)?;
+            }
+        }
+        let replayed = replay.finish();
 
-        let mut engine = Self::new(disk, options, state, wal);
+        let is_usable = ring.capacity > 0 && format_version == FORMAT_VERSION && !replayed.has_loss;
+        let capacity = if is_usable && replayed.state.has_unswept_changes() {
+            ring.capacity
+        } else {
+            let old_bytes = if is_usable { ring.capacity } else { get_length(FileId::Wal) };
+            choose_wal_bytes(&mut disk, options.wal_bytes, old_bytes)?
+        };
+        if capacity != options.wal_bytes {
+            tracing::warn!(
+                capacity,
+                options.wal_bytes,
+                "the WAL keeps its size until a later start"
+            );
+        }
+        let keeps_wal = is_usable && capacity == ring.capacity;
+        let start_id = disk.generate_salt()?.max(1);
+        let wal = if keeps_wal {
+            let mut wal = Wal::new(ring, start_id, header.wal_point);
+            wal.skip_to(replayed.head, replayed.last_replicas);
+            wal
+        } else {
+            Wal::new(Ring { capacity, salt }, start_id, WalPoint { start_id: 0, ..replayed.head })
+        };
+
+        let mut engine = Self::new(disk, options, replayed.state, wal);
         engine.checkpointer.number = header.number;
-        engine.checkpointer.next_copy = copy ^ 1;
         while engine.state.pop_deleted_replica(u64::MAX).is_some() {}
         engine.reclaimer.replicas.extend(engine.state.list_replicas());
-        engine.report_replayed_damage();
         let defects = engine.check_replica_files(&files);
-        engine.load_tails()?;
-        if !has_wal || header.wal_bytes != options.wal_bytes {
-            engine.recreate_wal(has_wal, files.get(&FileId::Wal).copied().unwrap_or(0))?;
-        } else if !has_two_copies || engine.wal.appended_weight > 0 {
-            engine.close_generation();
+        engine.load_tails(&files)?;
+
+        // Everything has decoded. Nothing was written before this point.
+        engine.io.disk.record_format()?;
+        engine.record_defects(checkpoint, defects)?;
+        engine.report_replayed_damage();
+        engine.initialize_space(get_length(FileId::Ballast));
+        if keeps_wal {
+            if let Err(error) = write_filler(&mut engine.io.disk, ring, defective_ranges) {
+                tracing::warn!(%error, "cannot rewrite damaged free space of the WAL");
+            }
+            if engine.wal.appended_weight > 0 {
+                engine.close_generation();
+            }
+        } else {
+            engine.recreate_wal()?;
         }
-        engine.initialize_space(files.get(&FileId::Ballast).copied().unwrap_or(0));
-        defects.into_iter().for_each(|(replica, reason)| engine.damage_replica(replica, reason));
         Ok(engine)
+    }
+
+    /// Stores `defects` in the checkpoint at once, because a sweep could overwrite their evidence.
+    fn record_defects(
+        &mut self,
+        checkpoint: Option<StoredCheckpoint>,
+        defects: Vec<(ReplicaId, String)>,
+    ) -> Result<(), DiskError> {
+        let mutations: Vec<_> = (defects.into_iter())
+            .filter(|(id, _)| self.state.get_healthy_replica(*id).is_some())
+            .map(|(id, reason)| Mutation::Replica(id, ReplicaMutation::MarkDamaged(reason)))
+            .collect();
+        if let Some(checkpoint) = checkpoint {
+            self.checkpointer.next_copy = checkpoint.store(&mut self.io.disk, &mutations)?;
+        }
+        mutations.into_iter().for_each(|mutation| self.state.apply(mutation, 0));
+        Ok(())
     }
 
     fn report_replayed_damage(&mut self) {
@@ -104,7 +166,7 @@ impl<D: Disk> Engine<D> {
 
     /// Gives each tail entry its own copy of its data, reading what bypassed the WAL. An entry with
     /// a bad block gets none: once it is committed, its blocks are read and verified one by one.
-    fn load_tails(&mut self) -> Result<(), DiskError> {
+    fn load_tails(&mut self, files: &FileLengths) -> Result<(), DiskError> {
         for (&id, replica) in &mut self.state.replicas {
             for (index, (_, change)) in &mut replica.tail {
                 let offset = change.first_block.saturating_mul(BLOCK_BYTES);
@@ -115,11 +177,10 @@ impl<D: Disk> Engine<D> {
                 };
                 let (file, buffer) =
                     (FileId::Blocks(id, side), self.write_arena.allocate(payload.get_length()));
-                let result = self.io.disk.run_blocking(Request::Read { file, offset, buffer });
-                if let Err(error @ (DiskError::NoSpace | DiskError::Exhausted(_))) = result {
-                    return Err(error);
+                if files.contains_key(&file) {
+                    payload.bytes =
+                        read_sectors(&mut self.io.disk, file, offset, buffer)?.0.freeze();
                 }
-                payload.bytes = take_data(result, payload.checksums.len()).freeze();
                 if !payload.is_intact() {
                     tracing::error!(index, %file, "the data of a tail entry is unreadable");
                     payload.bytes = Bytes::new();
@@ -129,120 +190,152 @@ impl<D: Disk> Engine<D> {
         Ok(())
     }
 
-    /// Creates the WAL at the configured size. A usable WAL is kept if that is not possible now.
-    fn recreate_wal(&mut self, is_usable: bool, old_bytes: u64) -> Result<(), OpenError> {
-        let wal_bytes = self.options.wal_bytes;
-        // The WAL, the ballast file and the reserve.
-        let required_bytes = 3 * wal_bytes;
-        let free_bytes = match self.io.disk.run_blocking(Request::MeasureSpace)? {
-            Response::Space { free_bytes, .. } => free_bytes + old_bytes,
-            _ => 0,
-        };
-        let mut overlays = self.state.replicas.values().flat_map(|replica| &replica.overlays);
-        let has_unswept_changes = overlays.any(|(_, overlay)| overlay.get_change_count() > 0);
-        if is_usable && (has_unswept_changes || free_bytes < required_bytes) {
-            tracing::warn!(old_bytes, wal_bytes, "the WAL keeps its size until a later start");
-            self.close_generation();
-            return Ok(());
-        }
-        if free_bytes < required_bytes {
-            return Err(OpenError::NotEnoughSpace { free_bytes, required_bytes });
-        }
+    /// Moves the WAL's content to the other files, and fills its file anew. The file itself stays,
+    /// because its identity shows whether the directory was copied.
+    ///
+    /// A restart uses the old WAL until the first checkpoint, and none until the second.
+    fn recreate_wal(&mut self) -> Result<(), OpenError> {
+        let ring = Ring { capacity: self.wal.get_capacity(), salt: self.wal.get_salt() };
         let (sequence, position) = self.wal.close_batch();
         let point = self.wal.get_point(sequence, position);
+        self.checkpointer.is_abandoning_wal = true;
+        self.write_checkpoint_blocking()?;
+        self.checkpointer.is_abandoning_wal = false;
+
+        write_filler(&mut self.io.disk, ring, std::iter::once(0..ring.capacity))?;
+        let (file, length) = (FileId::Wal, ring.capacity);
+        run_with_retries(&mut self.io.disk, || Request::Truncate { file, length })?;
         let snapshot = self.state.take_snapshot();
-        for checkpointed_wal_bytes in [0, wal_bytes] {
-            if checkpointed_wal_bytes > 0 {
-                write_empty_wal(&mut self.io.disk, wal_bytes)?;
-            }
-            let frame = self.encode_checkpoint(snapshot.clone(), checkpointed_wal_bytes, point);
-            for _ in 0..2 {
-                self.io.disk.run_blocking(self.build_checkpoint_write(frame.clone()))?;
-                self.checkpointer.next_copy ^= 1;
-            }
+        let frame = self.encode_checkpoint(snapshot, ring.capacity, point);
+        for copy in 0..2 {
+            write_durably(&mut self.io.disk, FileId::Checkpoint(copy), 0, &frame)?;
         }
-        self.wal = Wal::new(wal_bytes, self.wal.get_salt(), point);
+        self.measure_space_blocking();
         Ok(())
     }
-}
 
-/// Syncs the file first: after a crash of the process alone, what can be read may not be durable.
-fn read_durably(disk: &mut impl Disk, file: FileId, length: u64) -> Result<Bytes, DiskError> {
-    disk.run_blocking(Request::Sync { file })?;
-    let buffer = Buffer::new((length as usize).next_multiple_of(BLOCK_SIZE));
-    let response = disk.run_blocking(Request::Read { file, offset: 0, buffer })?;
-    Ok(take_data(Ok(response), 0).freeze())
-}
-
-/// Like [`read_durably`], through one small buffer.
-fn read_wal(disk: &mut impl Disk, wal: &Wal) -> Result<Bytes, DiskError> {
-    let (file, capacity) = (FileId::Wal, wal.get_capacity());
-    disk.run_blocking(Request::Sync { file })?;
-    let step = (capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
-    let (mut image, mut window) = (WalImage::new(wal), Buffer::new(step as usize));
-    for offset in (0..capacity).step_by(step as usize) {
-        let buffer = window.split_to(step.min(capacity - offset) as usize);
-        window = take_data(Ok(disk.run_blocking(Request::Read { file, offset, buffer })?), 0);
-        image.append(&window);
+    /// Sweeps the replayed changes and writes their checkpoint, with no write to the WAL.
+    fn write_checkpoint_blocking(&mut self) -> Result<(), OpenError> {
+        self.close_generation();
+        for _ in 0..MAX_WRITE_BACK_ATTEMPT_COUNT {
+            loop {
+                if self.checkpointer.has_closed_generation() {
+                    self.advance_checkpoint();
+                    self.advance_sweep();
+                    self.advance_reclaim();
+                }
+                if self.io.purposes.is_empty() {
+                    break;
+                }
+                self.io.disk.wait_for_completion();
+                self.handle_completions();
+            }
+            if !self.checkpointer.has_closed_generation() {
+                return Ok(());
+            }
+            self.io.disk.run_blocking(Request::Sleep { duration: RETRY_DELAY })?;
+            self.now += RETRY_DELAY;
+        }
+        Err(OpenError::WriteBackFailed)
     }
-    Ok(image.freeze())
 }
 
-/// Returns `None` for a missing or damaged copy. A lack of resources is an error, not damage.
-fn read_checkpoint(
+/// Returns `configured_bytes`, or `old_bytes` if there is no room to change the WAL's size.
+fn choose_wal_bytes(
     disk: &mut impl Disk,
-    files: &FileLengths,
-    copy: u8,
-) -> Result<Option<Checkpoint>, DiskError> {
-    let file = FileId::Checkpoint(copy);
-    let bytes = match files.get(&file).map(|&length| read_durably(disk, file, length)) {
-        None | Some(Err(DiskError::Failed(_))) => return Ok(None),
-        Some(result) => result?,
+    configured_bytes: u64,
+    old_bytes: u64,
+) -> Result<u64, OpenError> {
+    if configured_bytes == old_bytes {
+        return Ok(old_bytes);
+    }
+    // The WAL, the ballast file and the reserve.
+    let required_bytes = 3 * configured_bytes;
+    let free_bytes = match run_with_retries(disk, || Request::MeasureSpace)? {
+        Response::Space { free_bytes, .. } => free_bytes + old_bytes,
+        _ => 0,
     };
-    let frame =
-        Frame::decode(&bytes).filter(|frame| !frame.mutations.iter().any(has_damaged_payload));
-    Ok(frame.zip(peek_salt(&bytes)).map(|(frame, salt)| Checkpoint { copy, salt, frame }))
+    if free_bytes >= required_bytes {
+        Ok(configured_bytes)
+    } else if old_bytes >= MIN_WAL_BYTES {
+        Ok(old_bytes - old_bytes % BLOCK_BYTES)
+    } else {
+        Err(OpenError::NotEnoughSpace { free_bytes, required_bytes })
+    }
 }
 
-/// Returns false if the WAL is unusable and has to be recreated.
+/// Passes the ring to `consume` through one small buffer. Returns whether all of it was readable.
+fn read_ring(
+    disk: &mut impl Disk,
+    ring: Ring,
+    mut consume: impl FnMut(&[u8]) -> Result<(), OpenError>,
+) -> Result<bool, OpenError> {
+    let step = (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
+    let (mut window, mut is_readable) = (Buffer::new(step as usize), true);
+    for offset in (0..ring.capacity).step_by(step as usize) {
+        let buffer = window.split_to(step.min(ring.capacity - offset) as usize);
+        let is_complete;
+        (window, is_complete) = read_sectors(disk, FileId::Wal, offset, buffer)?;
+        is_readable &= is_complete;
+        consume(&window)?;
+    }
+    Ok(is_readable)
+}
+
+/// Returns the free ranges of the file that have to be stamped again.
 fn replay_wal(
     disk: &mut impl Disk,
-    files: &FileLengths,
-    state: &mut State,
-    wal: &mut Wal,
-) -> Result<bool, DiskError> {
-    let result = if files.get(&FileId::Wal).is_some_and(|&length| length >= wal.get_capacity()) {
-        read_wal(disk, wal)
-    } else {
-        Err(DiskError::Failed("the WAL is missing or truncated".into()))
-    };
-    let bytes = match result {
-        Ok(bytes) => bytes,
-        Err(DiskError::Failed(reason)) => {
-            damage_all_replicas(state, &reason);
-            return Ok(false);
-        }
-        Err(error) => return Err(error),
-    };
-    // A frame that is left after a torn one would count again once the gap is filled.
-    for offset in replay::replay_frames(&bytes, state, wal) {
-        let buffers = vec![Buffer::new(BLOCK_SIZE).freeze()];
-        disk.run_blocking(Request::Write { file: FileId::Wal, offset, buffers, is_durable: true })?;
-    }
-    Ok(true)
+    ring: Ring,
+    replay: &mut Replay,
+) -> Result<RangeSet<u64>, OpenError> {
+    let mut scan = RingScan::new(ring, replay.get_head());
+    read_ring(disk, ring, |pages| scan.append(pages).map_err(|error| error.for_file(FileId::Wal)))?;
+    scan.replay(replay);
+    Ok(scan.list_defective_ranges(replay.get_head()))
 }
 
-/// Writes every block, so that a later durable write changes no file system metadata.
-fn write_empty_wal(disk: &mut impl Disk, wal_bytes: u64) -> Result<(), DiskError> {
+fn replay_unstamped_wal(
+    disk: &mut impl Disk,
+    ring: Ring,
+    replay: &mut Replay,
+) -> Result<(), OpenError> {
+    let mut bytes = Vec::with_capacity(ring.capacity as usize);
+    let is_readable = read_ring(disk, ring, |pages| {
+        bytes.extend_from_slice(pages);
+        Ok(())
+    })?;
+    format_1::replay_ring(&bytes, ring, replay).map_err(|error| error.for_file(FileId::Wal))?;
+    if !is_readable {
+        // Without stamps, nothing shows that the sectors were not part of the last batch.
+        replay.record_final_loss("sectors of the WAL are unreadable");
+    }
+    Ok(())
+}
+
+/// Stamps `ranges` of the WAL's file as free. That also allocates them, so that a later durable
+/// write changes no file system metadata.
+fn write_filler(
+    disk: &mut impl Disk,
+    ring: Ring,
+    ranges: impl IntoIterator<Item = Range<u64>>,
+) -> Result<(), DiskError> {
     /// Other users of the disk wait behind each write. See `journal/stall-tails.md`.
     const MAX_WRITE_BYTES: u64 = 256 << 10;
-    let file = FileId::Wal;
-    let step = (wal_bytes / 16).next_multiple_of(BLOCK_BYTES).min(MAX_WRITE_BYTES);
-    disk.run_blocking(Request::Remove { file })?;
-    let zeroes = Buffer::new(step as usize).freeze();
-    for offset in (0..wal_bytes).step_by(step as usize) {
-        let buffers = vec![zeroes.slice(..step.min(wal_bytes - offset) as usize)];
-        disk.run_blocking(Request::Write { file, offset, buffers, is_durable: false })?;
+    let (file, step) =
+        (FileId::Wal, (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(MAX_WRITE_BYTES));
+    let mut arena = Arena::new(step as usize);
+    for range in ranges {
+        // Repeating only a failed sync would not restore the writes that it lost.
+        let mut write_range = || {
+            for offset in range.clone().step_by(step as usize) {
+                let filler =
+                    build_filler(offset..range.end.min(offset + step), ring.salt, &mut arena);
+                let buffers = vec![filler.freeze()];
+                disk.run_blocking(Request::Write { file, offset, buffers, is_durable: false })?;
+            }
+            disk.run_blocking(Request::Sync { file })
+        };
+        write_range().or_else(|_| write_range())?;
     }
-    disk.run_blocking(Request::Sync { file }).map(drop)
+    Ok(())
 }

@@ -110,12 +110,16 @@ impl<D: Disk> Engine<D> {
         } else {
             _ = self.io.disk.run_blocking(Request::Remove { file: FileId::Ballast });
         }
-        let result = self.io.disk.run_blocking(Request::MeasureSpace);
-        self.record_space(0, result);
+        self.measure_space_blocking();
         if self.can_allocate_ballast() {
             let result = self.io.disk.run_blocking(self.build_ballast_request());
             self.space.finish_ballast_allocation(result.is_ok());
         }
+    }
+
+    pub(super) fn measure_space_blocking(&mut self) {
+        let result = self.io.disk.run_blocking(Request::MeasureSpace);
+        self.record_space(0, result);
     }
 
     fn record_space(&mut self, checkpointed_weight: u64, result: DiskResult) {

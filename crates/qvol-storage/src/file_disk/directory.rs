@@ -43,7 +43,9 @@ impl Directory {
         let is_formatted = directory.check_format(may_format)?;
         directory.check_file_system()?;
         if !is_formatted {
-            directory.write_format().map_err(|cause| directory.build_error("formatting", cause))?;
+            directory
+                .record_format()
+                .map_err(|cause| directory.build_error("formatting", cause))?;
         }
         // A killed process may have left unsynced directory entries.
         directory.handle.sync_all().map_err(|cause| directory.build_error("fsync", cause))?;
@@ -97,19 +99,19 @@ impl Directory {
         Ok(())
     }
 
-    /// Returns whether the format file is valid, or an error if it must not be written either.
+    /// Returns whether the directory is formatted, or an error if it must not be used.
     fn check_format(&self, may_format: bool) -> Result<bool, OpenError> {
         let text = fs::read_to_string(self.path.join(FORMAT_FILE)).unwrap_or_default();
         let path = self.path.clone();
         match text.strip_prefix(FORMAT_PREFIX).and_then(|version| version.trim().parse().ok()) {
-            Some(FORMAT_VERSION) => return Ok(true),
+            Some(1..=FORMAT_VERSION) => return Ok(true),
             Some(version) => return Err(OpenError::UnsupportedFormat { path, version }),
             None => {}
         }
         let names = self.list_names().map_err(|cause| self.build_error("listing it", cause))?;
         if names.iter().any(|name| matches!(name.parse(), Ok(FileId::Checkpoint(_)))) {
             // Only the format file is damaged. Checkpoints carry the version too.
-            return Ok(false);
+            return Ok(true);
         }
         if !may_format {
             return Err(OpenError::NotFormatted(path));
@@ -122,10 +124,18 @@ impl Directory {
         }
     }
 
-    fn write_format(&self) -> io::Result<()> {
-        let mut file = File::create(self.path.join(FORMAT_FILE))?;
-        file.write_all(format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").as_bytes())?;
-        file.sync_all()
+    /// Overwrites the format file's only sector in place. If a crash could leave the file empty, an
+    /// earlier version would take it for damaged, and use the directory.
+    pub fn record_format(&self) -> io::Result<()> {
+        let (path, text) =
+            (self.path.join(FORMAT_FILE), format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n"));
+        let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        if !fs::read(&path).is_ok_and(|old_text| old_text == text.as_bytes()) {
+            file.write_all(text.as_bytes())?;
+            file.set_len(text.len() as u64)?;
+        }
+        file.sync_all()?;
+        self.handle.sync_all()
     }
 
     fn check_file_system(&self) -> Result<(), OpenError> {

@@ -60,6 +60,13 @@ impl OpenFile {
         Ok(())
     }
 
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        let _guard = lock(&self.growth_lock);
+        self.handle.set_len(length)?;
+        self.length.store(length, Ordering::Release);
+        Ok(())
+    }
+
     fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         while !buffer.is_empty() {
             let length = retry_on_intr(|| pread(&self.handle, &mut *buffer, offset))?;
@@ -107,6 +114,10 @@ impl Files {
         lock(&self.open_files).get(&file).cloned()
     }
 
+    pub fn record_format(&self) -> io::Result<()> {
+        self.directory.record_format()
+    }
+
     pub fn list_files(&self) -> io::Result<Vec<(FileId, Metadata)>> {
         let mut files = Vec::new();
         for name in self.directory.list_names()? {
@@ -137,6 +148,9 @@ impl Files {
             Request::AllocateRanges { ranges } => {
                 _ = self.allocate_ranges(&ranges);
                 return Ok(Response::Done);
+            }
+            Request::Truncate { file, length } => {
+                (file, self.open(file, false).and_then(|open| open.truncate(length)))
             }
             Request::Remove { file } => (file, self.remove(file)),
             Request::MeasureSpace => {

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::event::{EventfdFlags, eventfd};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
 use self::{directory::Directory, files::Files, ring::Ring, workers::Workers};
 use crate::{Disk, DiskError, DiskResult, FileId, OpenError, Request};
@@ -121,6 +121,18 @@ impl Disk for FileDisk {
 
     fn run_blocking(&mut self, request: Request) -> DiskResult {
         self.files.execute(request)
+    }
+
+    fn wait_for_completion(&mut self) {
+        // The timeout covers requests that io_uring did not accept at the first attempt.
+        let timeout = Timespec { tv_sec: 1, tv_nsec: 0 };
+        self.submit();
+        _ = poll(&mut [PollFd::new(&self.event_fd, PollFlags::IN)], Some(&timeout));
+        self.poll(Duration::ZERO);
+    }
+
+    fn record_format(&mut self) -> Result<(), DiskError> {
+        self.files.record_format().map_err(|error| convert_error("the format file", error))
     }
 
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {

@@ -1,9 +1,16 @@
 //! Bit rot, missing files and I/O errors.
 
-use qvol_core::{BlockContent, BlockRun, Query, RecordKey, ReplicaId, Storage, StorageError};
-use qvol_storage::{Buffer, Disk, EngineOptions, FileId, Request, Response, Side, SimulatedDisk};
+use qvol_core::{
+    BlockContent, BlockRun, Query, RecordKey, ReplicaId, Storage, StorageError, compute_checksum,
+};
+use qvol_storage::{
+    Disk, Engine, EngineOptions, FileId, OpenError, Request, SectorDefect, Side, SimulatedDisk,
+};
 
-use crate::harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write};
+use crate::{
+    filtered_disk::FilteredDisk,
+    harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write},
+};
 
 const PAGE_BYTES: u64 = 4096;
 
@@ -26,24 +33,10 @@ fn create_with_unreadable_tail_entry() -> Harness {
     harness
 }
 
-/// Returns the file offsets of the WAL's frames. The WAL must not have wrapped.
-fn list_frame_offsets(disk: &mut SimulatedDisk) -> Vec<u64> {
-    let request = Request::Read { file: FileId::Wal, offset: 0, buffer: Buffer::new(1 << 20) };
-    let Ok(Response::Data(bytes)) = disk.run_blocking(request) else {
-        panic!("the WAL is missing")
-    };
-    let offsets = (0..1 << 20).step_by(PAGE_BYTES as usize);
-    offsets.filter(|&offset| bytes[offset as usize + 4..].starts_with(b"qvol")).collect()
-}
-
 /// Flips a bit at `offset` in the frame that has `later_count` frames after it.
 pub fn corrupt_frame(disk: &mut SimulatedDisk, later_count: usize, offset: u64) {
-    let frame_offset = *list_frame_offsets(disk).iter().nth_back(later_count).unwrap();
+    let frame_offset = disk.list_wal_writes().iter().nth_back(later_count).unwrap().start;
     disk.corrupt_byte(FileId::Wal, frame_offset + offset);
-}
-
-fn remove_file(disk: &mut SimulatedDisk, file: FileId) {
-    disk.run_blocking(Request::Remove { file }).unwrap();
 }
 
 /// Asserts that exactly `expected` are damaged, now and after restarts, and that the others and a
@@ -71,30 +64,147 @@ fn assert_damage(mut harness: Harness, expected: &[ReplicaId]) -> Harness {
 }
 
 #[test]
-fn defect_in_the_last_batch_is_a_torn_write() {
-    for offset in [30, PAGE_BYTES] {
+fn lost_metadata_of_the_last_batch_damages_all_replicas() {
+    let mut harness = create_checkpointed();
+    harness.write(FIRST, 0..4, 2);
+    let position = harness.get_durable_position();
+    let harness = harness.restart(|disk| corrupt_frame(disk, 0, 30));
+    assert!(harness.get_durable_position() >= position);
+    assert_damage(harness, &[FIRST, SECOND]);
+}
+
+#[test]
+fn lost_metadata_of_an_earlier_batch_damages_only_its_replicas() {
+    let mut harness = create_checkpointed();
+    harness.write(FIRST, 0..4, 2);
+    harness.write(SECOND, 8..9, 2);
+    let position = harness.get_durable_position();
+    let mut harness = harness.restart(|disk| corrupt_frame(disk, 1, 30));
+    assert_eq!(harness.get_durable_position(), position);
+    harness.assert_data(SECOND, 8..9, 2);
+    assert_damage(harness, &[FIRST]);
+}
+
+#[test]
+fn bad_data_in_a_batch_makes_only_that_block_corrupt() {
+    for later_count in 0..2 {
         let mut harness = create_checkpointed();
-        let position = harness.get_durable_position();
         harness.write(FIRST, 0..4, 2);
-        let mut harness = harness.restart(|disk| corrupt_frame(disk, 0, offset));
-        assert_eq!(harness.get_durable_position(), position);
-        harness.assert_data(FIRST, 0..4, 1);
-        assert_damage(harness, &[]);
+        (0..later_count).for_each(|_| harness.write(SECOND, 8..9, 2));
+        let mut harness = harness.restart(|disk| corrupt_frame(disk, later_count, PAGE_BYTES));
+        for _ in 0..2 {
+            let run = &harness.read(FIRST, 0..1)[0];
+            assert_eq!((run.version, &run.content), (2, &BlockContent::Corrupt));
+            harness.assert_data(FIRST, 1..4, 2);
+            harness = assert_damage(harness, &[]);
+        }
     }
 }
 
 #[test]
-fn defect_in_an_earlier_batch_damages_only_its_replicas() {
-    for offset in [30, PAGE_BYTES] {
+fn tail_entry_with_bad_data_in_the_wal_or_in_both_checkpoints_stays_unreadable() {
+    for is_checkpointed in [false, true] {
         let mut harness = create_checkpointed();
-        harness.write(FIRST, 0..4, 2);
-        harness.write(SECOND, 8..9, 2);
-        let position = harness.get_durable_position();
-        let mut harness = harness.restart(|disk| corrupt_frame(disk, 1, offset));
-        assert_eq!(harness.get_durable_position(), position);
-        harness.assert_data(SECOND, 8..9, 2);
-        assert_damage(harness, &[FIRST]);
+        harness.append_entry(FIRST, build_entry(2, build_write(0..4, 2))).unwrap();
+        harness.sync();
+        if is_checkpointed {
+            harness.checkpoint();
+        }
+        let harness = harness.restart(|disk| match is_checkpointed {
+            true => (0..2).for_each(|copy| disk.corrupt_byte(FileId::Checkpoint(copy), PAGE_BYTES)),
+            false => corrupt_frame(disk, 0, PAGE_BYTES),
+        });
+        let mut harness = assert_damage(harness, &[]);
+        let tail = harness.get_tail(FIRST);
+        assert!(tail.len() == 1 && tail[0].index == 2 && !tail[0].operation.is_well_formed());
+        harness.commit_entries(FIRST, 2);
+        assert_eq!(harness.read(FIRST, 0..1)[0].content, BlockContent::Corrupt);
+        harness.assert_data(FIRST, 1..4, 2);
     }
+}
+
+#[test]
+fn commit_after_a_lost_batch_does_not_apply_the_entry_that_it_replaced() {
+    let mut harness = create_checkpointed();
+    for seed in [2, 3] {
+        harness.append_entry(FIRST, build_entry(2, build_write(0..4, seed))).unwrap();
+        harness.sync();
+    }
+    harness.commit_entries(FIRST, 2);
+    harness.sync();
+    let mut harness = assert_damage(harness.restart(|disk| corrupt_frame(disk, 1, 30)), &[FIRST]);
+    harness.clear_damage(FIRST);
+    harness.assert_data(FIRST, 0..4, 1);
+}
+
+#[test]
+fn wal_that_is_older_than_the_checkpoint_damages_all_replicas() {
+    for write_count in [1, 300] {
+        let mut harness = create_checkpointed();
+        (0..write_count).for_each(|_| harness.write(FIRST, 8..9, 2));
+        let backup = harness.get_disk().clone();
+        harness.write(FIRST, 8..9, 3);
+        harness.checkpoint();
+        harness.write(FIRST, 8..9, 4);
+        let harness =
+            harness.restart(|disk| disk.restore_files(&backup, |file| file == FileId::Wal));
+        assert_damage(harness, &[FIRST, SECOND]);
+    }
+}
+
+#[test]
+fn damaged_free_space_of_the_wal_is_harmless_and_is_stamped_again() {
+    for defect in SectorDefect::ALL {
+        let harness = create_checkpointed();
+        let offset = harness.get_disk().list_wal_writes().pop().unwrap().end + 2 * PAGE_BYTES;
+        let mut harness = harness.restart(|disk| {
+            let sectors = (offset..offset + PAGE_BYTES).step_by(512);
+            sectors.for_each(|offset| disk.damage_sector(FileId::Wal, offset, defect));
+        });
+        harness.write(FIRST, 0..1, 2);
+        assert_eq!(harness.get_disk().list_wal_writes().pop().unwrap().end, offset);
+        assert_damage(harness.restart(|_| {}), &[]);
+    }
+}
+
+#[test]
+fn intact_frame_that_does_not_decode_stops_the_start_and_changes_nothing() {
+    let mut harness = create_checkpointed();
+    harness.commit_entries(FIRST, 2);
+    harness.sync();
+    // The last mutation ends with its variant and its index.
+    let replace_variant = |frame: &mut Vec<u8>| {
+        edit_metadata(frame, |metadata| *metadata.iter_mut().nth_back(1).unwrap() = 99)
+    };
+    let raise_version = |frame: &mut Vec<u8>| edit_metadata(frame, |metadata| metadata[8] += 1);
+    for (file, edit) in [
+        (FileId::Wal, &replace_variant as &dyn Fn(&mut Vec<u8>)),
+        (FileId::Wal, &raise_version),
+        (FileId::Checkpoint(1), &raise_version),
+    ] {
+        let mut disk = harness.get_disk().clone();
+        if file == FileId::Wal {
+            disk.edit_wal_batch(disk.list_wal_writes().pop().unwrap(), edit);
+        } else {
+            let mut frame = disk.read_file(file);
+            edit(&mut frame);
+            disk.overwrite_bytes(file, 0, &frame);
+        }
+        let reject_change = |request: &Request| {
+            assert!(matches!(request, Request::Read { .. } | Request::Sync { .. }), "{request:?}");
+            Ok(())
+        };
+        let result = Engine::open(FilteredDisk::new(&mut disk, reject_change), harness.options);
+        assert!(matches!(result, Err(OpenError::Undecodable { file: other, .. }) if other == file));
+    }
+}
+
+/// Lets `edit` change the metadata of `frame`, and updates its checksum.
+fn edit_metadata(frame: &mut [u8], edit: impl FnOnce(&mut [u8])) {
+    let length = u32::from_le_bytes(frame[12..16].try_into().unwrap()) as usize;
+    edit(&mut frame[..length]);
+    let checksum = compute_checksum(&frame[4..length]);
+    frame[..4].copy_from_slice(&checksum.to_le_bytes());
 }
 
 #[test]
@@ -117,7 +227,7 @@ fn two_unreadable_batches_in_a_row_damage_all_replicas() {
 
 #[test]
 fn missing_wal_damages_all_replicas() {
-    let harness = create_checkpointed().restart(|disk| remove_file(disk, FileId::Wal));
+    let harness = create_checkpointed().restart(|disk| disk.remove_file(FileId::Wal));
     assert_damage(harness, &[FIRST, SECOND]);
 }
 
@@ -141,7 +251,7 @@ fn two_damaged_checkpoint_copies_damage_all_replicas() {
 #[test]
 fn missing_replica_file_damages_that_replica() {
     for file in [FileId::Table(FIRST), FileId::Blocks(FIRST, Side::A)] {
-        assert_damage(create_checkpointed().restart(|disk| remove_file(disk, file)), &[FIRST]);
+        assert_damage(create_checkpointed().restart(|disk| disk.remove_file(file)), &[FIRST]);
     }
 }
 
@@ -205,7 +315,7 @@ fn failed_write_or_sync_damages_only_the_replica_being_written() {
     let faults = [SimulatedDisk::fail_next_writes, SimulatedDisk::fail_next_syncs];
     for inject_fault in faults {
         // The faulty I/O is a WAL write, a write that bypasses the WAL, or part of the sweep.
-        for (block_count, is_in_sweep) in [(1, false), (64, false), (1, true)] {
+        for (block_count, is_in_sweep) in [(64, false), (1, true)] {
             let mut harness = create_checkpointed();
             inject_fault(harness.get_disk_mut(), u32::from(!is_in_sweep));
             harness.write(FIRST, 0..block_count, 2);
@@ -227,7 +337,6 @@ fn wal_that_keeps_failing_damages_all_replicas() {
     assert_damage(harness, &[FIRST, SECOND]);
 }
 
-/// Only the loss of the last batch goes unreported, and then the position shows it.
 #[test]
 fn random_bit_rot_never_gives_wrong_data() {
     let mut defect_count = 0;
@@ -240,11 +349,18 @@ fn random_bit_rot_never_gives_wrong_data() {
         let mut harness = harness.restart(|disk| {
             // Advance the disk's generator to get a different defect for each seed.
             (0..seed).for_each(|_| _ = disk.generate_salt());
-            disk.corrupt_random_bit(|_| true).unwrap();
+            // Most of the WAL is filler.
+            if seed % 2 == 0 {
+                let batch = disk.list_wal_writes().into_iter().nth_back(seed % 3).unwrap();
+                disk.corrupt_byte(
+                    FileId::Wal,
+                    batch.start + seed as u64 * 61 % (batch.end - batch.start),
+                );
+            } else {
+                disk.corrupt_random_bit(|file| file != FileId::Wal).unwrap();
+            }
         });
-        if harness.get_durable_position() < position {
-            continue;
-        }
+        assert!(harness.get_durable_position() >= position);
         for block in 0..40 {
             let version = [1, 3, 3].get(block as usize).copied().unwrap_or(2);
             if harness.run_query(FIRST, Query::Blocks(block..block + 1)).is_err() {

@@ -1,24 +1,39 @@
 //! Data directories that earlier versions wrote must stay readable.
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use qvol_core::{BlockContent, RecordKey, Storage};
-use qvol_storage::{FORMAT_VERSION, FileDiskOptions, FileId};
+use qvol_storage::{
+    DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId, Request,
+    SimulatedDisk,
+};
 
 use crate::{
     files::{MAY_FORMAT, create_directory, open_harness},
-    harness::{FIRST, build_entry, build_write, build_zero},
+    filtered_disk::FilteredDisk,
+    harness::{FIRST, Harness, TestDisk, build_entry, build_write, build_zero},
 };
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 
-#[test]
-fn sample_of_format_1_is_readable() {
-    let directory = create_directory();
-    for entry in fs::read_dir(Path::new(SAMPLES).join("format-1")).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+/// Returns the name and content of each file.
+fn read_sample(version: u32) -> Vec<(String, Vec<u8>)> {
+    let entries = fs::read_dir(Path::new(SAMPLES).join(format!("format-{version}"))).unwrap();
+    let read_file = |entry: fs::DirEntry| {
+        (entry.file_name().into_string().unwrap(), fs::read(entry.path()).unwrap())
+    };
+    entries.map(Result::unwrap).map(read_file).collect()
+}
+
+fn load_sample(version: u32, seed: u64) -> SimulatedDisk {
+    let mut disk = SimulatedDisk::new(seed, <_>::default());
+    for (name, bytes) in read_sample(version) {
+        name.parse().into_iter().for_each(|file| disk.overwrite_bytes(file, 0, &bytes));
     }
-    let mut harness = open_harness(directory.path(), FileDiskOptions::default());
+    disk
+}
+
+fn assert_sample(harness: &mut Harness<impl TestDisk>) {
     assert_eq!(harness.list_records(), [(RecordKey::Replica(FIRST), "promise".into())]);
     assert_eq!(harness.get_progress(FIRST).unwrap().get_complete_index(), 4);
     assert_eq!(harness.get_tail(FIRST), [build_entry(9, build_write(20..21, 9))]);
@@ -27,6 +42,69 @@ fn sample_of_format_1_is_readable() {
     harness.assert_data(FIRST, 2..10, 2);
     let discarded = harness.read(FIRST, 600..601).remove(0);
     assert_eq!((discarded.version, discarded.content), (3, BlockContent::Zero));
+    assert_eq!(harness.damaged, []);
+}
+
+#[test]
+fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
+    for version in 1..=FORMAT_VERSION {
+        let directory = create_directory();
+        for (name, bytes) in read_sample(version) {
+            fs::write(directory.path().join(name), bytes).unwrap();
+        }
+        let wal_file = fs::File::open(directory.path().join("wal")).unwrap();
+        for _ in 0..2 {
+            assert_sample(&mut open_harness(directory.path(), FileDiskOptions::default()));
+        }
+        assert_eq!(wal_file.metadata().unwrap().nlink(), 1);
+        let text = fs::read_to_string(directory.path().join("format")).unwrap();
+        assert_eq!(text, format!("qvol data directory, format version {FORMAT_VERSION}\n"));
+    }
+}
+
+#[test]
+fn migration_survives_a_crash_at_each_request() {
+    let options = EngineOptions::for_simulation();
+    let (mut disk, mut total_count) = (load_sample(1, 0), 0);
+    let count_request = |_: &Request| {
+        total_count += 1;
+        Ok(())
+    };
+    let expected_position = Engine::open(FilteredDisk::new(&mut disk, count_request), options)
+        .unwrap()
+        .get_durable_position();
+    for seed in 0..6 {
+        for request_count in 0..total_count {
+            let mut disk = load_sample(1, seed);
+            // The second start may have to finish the migration, and crashes too.
+            for mut remaining_count in [request_count, (request_count * seed) % total_count] {
+                let crash = |_: &Request| {
+                    remaining_count = remaining_count
+                        .checked_sub(1)
+                        .ok_or(DiskError::Exhausted("crashed".into()))?;
+                    Ok(())
+                };
+                _ = Engine::open(FilteredDisk::new(&mut disk, crash), options);
+                if seed % 3 == 0 { disk.kill_process() } else { disk.lose_power() }
+            }
+            let mut harness = Harness::open(disk, options);
+            assert_eq!(harness.get_durable_position(), expected_position);
+            assert_sample(&mut harness);
+            harness.write(FIRST, 30..31, 5);
+            let mut harness = harness.restart(|_| {});
+            harness.assert_data(FIRST, 30..31, 5);
+        }
+    }
+}
+
+#[test]
+fn torn_last_batch_of_format_1_is_dropped_without_damage() {
+    let mut disk = load_sample(1, 0);
+    let wal = disk.read_file(FileId::Wal);
+    let last_page = wal.chunks(4096).rposition(|page| page.iter().any(|byte| *byte != 0)).unwrap();
+    disk.overwrite_bytes(FileId::Wal, last_page as u64 * 4096, &[0; 512]);
+    let mut harness = Harness::open(disk, EngineOptions::for_simulation());
+    harness.assert_data(FIRST, 0..2, 1);
     assert_eq!(harness.damaged, []);
 }
 

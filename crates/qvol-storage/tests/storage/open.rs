@@ -1,6 +1,6 @@
 //! A start that fails for a reason outside the disk costs no replica.
 
-use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use qvol_core::Storage;
 use qvol_storage::*;
@@ -8,49 +8,9 @@ use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use crate::{
     files::{MAY_FORMAT, create_directory, open_harness},
+    filtered_disk::FilteredDisk,
     harness::{FIRST, Harness, build_entry, build_write},
 };
-
-/// Fails the blocking requests on the files that `is_affected` accepts, as `EMFILE` would.
-struct ExhaustedDisk<'a> {
-    disk: &'a mut SimulatedDisk,
-    is_affected: fn(FileId) -> bool,
-}
-
-impl Disk for ExhaustedDisk<'_> {
-    fn start(&mut self, tag: usize, request: Request) {
-        self.disk.start(tag, request);
-    }
-
-    fn submit(&mut self) {
-        self.disk.submit();
-    }
-
-    fn poll(&mut self, now: Duration) {
-        self.disk.poll(now);
-    }
-
-    fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
-        self.disk.pop_completion()
-    }
-
-    fn run_blocking(&mut self, request: Request) -> DiskResult {
-        match request {
-            Request::Read { file, .. } if (self.is_affected)(file) => {
-                Err(DiskError::Exhausted("too many open files".into()))
-            }
-            request => self.disk.run_blocking(request),
-        }
-    }
-
-    fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
-        self.disk.list_files()
-    }
-
-    fn generate_salt(&mut self) -> Result<u64, DiskError> {
-        self.disk.generate_salt()
-    }
-}
 
 #[test]
 fn lack_of_descriptors_or_memory_fails_the_start_and_damages_nothing() {
@@ -68,7 +28,13 @@ fn lack_of_descriptors_or_memory_fails_the_start_and_damages_nothing() {
         harness.append_entry(FIRST, build_entry(2, build_write(64..128, 2))).unwrap();
         harness.sync();
         let mut harness = harness.restart(|disk| {
-            let result = Engine::open(ExhaustedDisk { disk, is_affected }, options);
+            let filter = |request: &Request| match request {
+                Request::Read { file, .. } if is_affected(*file) => {
+                    Err(DiskError::Exhausted("too many open files".into()))
+                }
+                _ => Ok(()),
+            };
+            let result = Engine::open(FilteredDisk::new(disk, filter), options);
             assert!(matches!(result, Err(OpenError::Disk(DiskError::Exhausted(_)))));
         });
         assert_eq!(harness.damaged, []);

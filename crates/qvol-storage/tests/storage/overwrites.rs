@@ -49,6 +49,8 @@ fn skipped_block_is_restored_from_the_wal_and_written_by_the_next_sweep() {
 fn skipped_block_is_corrupt_and_not_old_if_the_wal_loses_its_replacement() {
     let (harness, version) = overwrite_during_sweep(true);
     let mut harness = harness.restart(|disk| corrupt_frame(disk, 0, 30));
+    assert!(harness.damaged.contains(&FIRST));
+    harness.clear_damage(FIRST);
     let run = harness.read(FIRST, BLOCK..BLOCK + 1).remove(0);
     assert_eq!((run.version, run.content), (version, BlockContent::Corrupt));
 }

@@ -1,12 +1,22 @@
 //! The write-ahead log: a ring of frames, each holding one batch of mutations.
 
+pub mod replay;
+pub mod scan;
+pub mod stamp;
+
 use std::{collections::VecDeque, mem, time::Duration};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, MAX_COUNTER, MAX_ENTRY_BLOCKS, ReplicaId, WalPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, Request, buffer::Arena, frame::FrameBuilder, mutation::Mutation};
+use self::stamp::{BODY_SIZE, Stamp, get_stamped_length, write_sectors};
+use crate::{
+    FileId, Request, SECTOR_SIZE,
+    buffer::Arena,
+    frame::{DecodeError, FrameBuilder},
+    mutation::Mutation,
+};
 
 /// The most batches that are written at once.
 const MAX_STARTED_BATCH_COUNT: usize = 4;
@@ -30,6 +40,36 @@ pub struct BatchHeader {
     pub position: WalPosition,
     /// The replicas that are damaged if the previous batch is unreadable.
     pub previous_replicas: Vec<ReplicaId>,
+    /// Random for each start of the engine. A restart reuses the sequences and offsets of the
+    /// batches that it discards, so only this tells their remains from the new batches.
+    pub start_id: u64,
+    pub previous_start_id: u64,
+}
+
+impl BatchHeader {
+    pub fn check_counters(&self) -> Result<(), DecodeError> {
+        let max_counter = self.sequence.max(self.offset).max(self.position);
+        if max_counter > MAX_COUNTER { Err(DecodeError::Counter) } else { Ok(()) }
+    }
+}
+
+/// The constants of one WAL file.
+#[derive(Clone, Copy)]
+pub struct Ring {
+    pub capacity: u64,
+    pub salt: u64,
+}
+
+impl Ring {
+    fn get_full_batch_weight(self) -> u64 {
+        MAX_BATCH_BYTES.min(self.capacity / 32)
+    }
+
+    /// Bounds an almost full batch with one more mutation, and the ids of a full one in its header.
+    fn get_max_batch_length(self) -> u64 {
+        let mutation_bytes = (MAX_ENTRY_BLOCKS + 1) * BLOCK_BYTES;
+        get_stamped_length((2 * self.get_full_batch_weight() + mutation_bytes) as usize)
+    }
 }
 
 /// A point between two batches.
@@ -40,6 +80,8 @@ pub struct WalPoint {
     /// The end of the previous batch.
     pub offset: u64,
     pub position: WalPosition,
+    /// Of the previous batch, or zero if the ring never held that.
+    pub start_id: u64,
 }
 
 /// Why the WAL started a request.
@@ -77,18 +119,18 @@ struct Batch {
     position: WalPosition,
     /// Set with the frame's location in the ring.
     offset: u64,
-    buffers: Vec<Bytes>,
+    sectors: Bytes,
 }
 
 /// A mutation's *weight* is the bytes that it would take in the WAL if it bypassed nothing, plus a
 /// block for a discard. It bounds the space, the memory and the sweep work that it causes.
 pub struct Wal {
-    capacity: u64,
-    salt: u64,
+    ring: Ring,
+    start_id: u64,
     /// The oldest point that a restart may need.
     checkpointed: WalPoint,
-    /// The end offset of each batch since then that has a location.
-    end_offsets: VecDeque<u64>,
+    /// The end offset and the start id of each batch since then that has a location.
+    ends: VecDeque<(u64, u64)>,
     durable_sequence: u64,
     durable_position: WalPosition,
     /// Closed batches from `durable_sequence` on.
@@ -97,6 +139,8 @@ pub struct Wal {
     position: WalPosition,
     requested_position: WalPosition,
     previous_replicas: Vec<ReplicaId>,
+    /// Reused for each frame.
+    metadata: Vec<u8>,
     /// The weight of all mutations and batch headers since the engine was opened.
     pub appended_weight: u64,
     /// The part of `appended_weight` whose writing has started.
@@ -104,12 +148,12 @@ pub struct Wal {
 }
 
 impl Wal {
-    pub fn new(capacity: u64, salt: u64, checkpointed: WalPoint) -> Self {
+    pub fn new(ring: Ring, start_id: u64, checkpointed: WalPoint) -> Self {
         Self {
-            capacity,
-            salt,
+            ring,
+            start_id,
             checkpointed,
-            end_offsets: VecDeque::new(),
+            ends: VecDeque::new(),
             durable_sequence: checkpointed.sequence,
             durable_position: checkpointed.position,
             queue: VecDeque::new(),
@@ -117,29 +161,33 @@ impl Wal {
             position: checkpointed.position,
             requested_position: 0,
             previous_replicas: Vec::new(),
+            metadata: Vec::new(),
             appended_weight: 0,
             started_weight: 0,
         }
     }
 
-    /// Continues after a batch that was found on disk.
-    pub fn skip_batch(&mut self, header: &BatchHeader, length: u64, replicas: Vec<ReplicaId>) {
-        // No checkpoint ends between replayed batches, and after a loss they can be far apart.
-        self.checkpointed.sequence = header.sequence;
-        self.end_offsets = [header.offset + length].into();
-        self.durable_sequence = header.sequence + 1;
-        (self.durable_position, self.position) = (header.position, header.position);
+    /// Continues at `head`, after the batches that were replayed. The last changed `replicas`.
+    pub fn skip_to(&mut self, head: WalPoint, replicas: Vec<ReplicaId>) {
+        if head.sequence == self.checkpointed.sequence {
+            return;
+        }
+        // No checkpoint ends between replayed batches.
+        self.checkpointed.sequence = head.sequence - 1;
+        self.ends = [(head.offset, head.start_id)].into();
+        self.durable_sequence = head.sequence;
+        (self.durable_position, self.position) = (head.position, head.position);
         self.previous_replicas = replicas;
-        self.appended_weight += length;
-        self.started_weight += length;
+        self.appended_weight = head.offset - self.checkpointed.offset;
+        self.started_weight = self.appended_weight;
     }
 
     pub fn get_capacity(&self) -> u64 {
-        self.capacity
+        self.ring.capacity
     }
 
     pub fn get_salt(&self) -> u64 {
-        self.salt
+        self.ring.salt
     }
 
     pub fn get_position(&self) -> WalPosition {
@@ -166,11 +214,15 @@ impl Wal {
         if let Some((change, replica)) = mutation.get_change().zip(replica) {
             let payload = change.get_payload();
             weight += payload.map_or(BLOCK_BYTES, |payload| payload.bytes.len() as u64);
-            if let Some((payload, side)) =
-                payload.and_then(|payload| Some(payload).zip(payload.side))
-            {
-                let file = FileId::Blocks(replica, side);
-                batch.bypasses.push((file, change.first_block, payload.bytes.clone()));
+            match payload.map(|payload| (&payload.bytes, payload.side)) {
+                Some((bytes, Some(side))) => {
+                    let file = FileId::Blocks(replica, side);
+                    batch.bypasses.push((file, change.first_block, bytes.clone()));
+                }
+                Some((bytes, None)) => {
+                    weight += (bytes.len() / BODY_SIZE * (SECTOR_SIZE - BODY_SIZE)) as u64;
+                }
+                None => {}
             }
         }
         self.position += 1;
@@ -184,7 +236,7 @@ impl Wal {
     }
 
     pub fn get_full_batch_weight(&self) -> u64 {
-        MAX_BATCH_BYTES.min(self.capacity / 32)
+        self.ring.get_full_batch_weight()
     }
 
     pub fn get_unsynced_weight(&self) -> u64 {
@@ -214,14 +266,14 @@ impl Wal {
     /// Returns the point before `sequence`, which is durable and not released.
     pub fn get_point(&self, sequence: u64, position: WalPosition) -> WalPoint {
         let index = (sequence - self.checkpointed.sequence).checked_sub(1);
-        let offset =
-            index.map_or(self.checkpointed.offset, |index| self.end_offsets[index as usize]);
-        WalPoint { sequence, offset, position }
+        let first_end = (self.checkpointed.offset, self.checkpointed.start_id);
+        let (offset, start_id) = index.map_or(first_end, |index| self.ends[index as usize]);
+        WalPoint { sequence, offset, position, start_id }
     }
 
     /// Allows the batches before `point` to be overwritten.
     pub fn release(&mut self, point: WalPoint) {
-        self.end_offsets.drain(..(point.sequence - self.checkpointed.sequence) as usize);
+        self.ends.drain(..(point.sequence - self.checkpointed.sequence) as usize);
         self.checkpointed = point;
     }
 
@@ -285,7 +337,8 @@ impl Wal {
             }
             let batch = &mut self.queue[index];
             batch.stage = Stage::Writing;
-            let (offset, buffers) = (batch.offset % self.capacity, batch.buffers.clone());
+            let (offset, buffers) =
+                (batch.offset % self.ring.capacity, vec![batch.sectors.clone()]);
             let request = Request::Write { file: FileId::Wal, offset, buffers, is_durable: true };
             start_write(
                 WalWrite::Frame { sequence: self.durable_sequence + index as u64 },
@@ -313,35 +366,48 @@ impl Wal {
         }
     }
 
-    /// Schedules the whole frame to be written again. Returns the replicas that it changes.
-    pub fn fail_frame(&mut self, sequence: u64, now: Duration) -> Vec<ReplicaId> {
+    /// Schedules the whole frame to be written again.
+    pub fn fail_frame(&mut self, sequence: u64, now: Duration) {
         let batch = &mut self.queue[(sequence - self.durable_sequence) as usize];
         batch.stage = Stage::RetryingAt(now + RETRY_DELAY);
-        batch.replicas.clone()
     }
 
     /// Encodes the batch at `index` for the next location in the ring. Returns whether it fits.
     fn locate_frame(&mut self, index: usize, arena: &mut Arena) -> bool {
-        let batch = &mut self.queue[index];
-        let mut offset = self.end_offsets.back().copied().unwrap_or(self.checkpointed.offset);
-        let max_length = batch.builder.get_length_bound(self.previous_replicas.len());
-        if offset % self.capacity + max_length > self.capacity {
-            offset = offset.next_multiple_of(self.capacity);
-        }
-        if offset + max_length > self.checkpointed.offset + self.capacity {
-            return false;
-        }
-        let header = BatchHeader {
+        let (batch, Ring { capacity, salt }) = (&mut self.queue[index], self.ring);
+        let first_end = (self.checkpointed.offset, self.checkpointed.start_id);
+        let (offset, previous_start_id) = self.ends.back().copied().unwrap_or(first_end);
+        let mut header = BatchHeader {
             sequence: self.durable_sequence + index as u64,
             offset,
             durable_sequence: self.durable_sequence,
             position: batch.position,
-            previous_replicas: mem::replace(&mut self.previous_replicas, batch.replicas.clone()),
+            previous_replicas: mem::take(&mut self.previous_replicas),
+            start_id: self.start_id,
+            previous_start_id,
         };
-        batch.buffers = batch.builder.encode(self.salt, &header, arena);
-        batch.offset = offset;
-        let length: usize = batch.buffers.iter().map(Bytes::len).sum();
-        self.end_offsets.push_back(offset + length as u64);
+        let payload_bytes: usize = batch.builder.list_embedded_payloads().map(Bytes::len).sum();
+        let mut encode_metadata = |header: &BatchHeader| {
+            batch.builder.encode_metadata(salt, header, BODY_SIZE, &mut self.metadata);
+            get_stamped_length(self.metadata.len() + payload_bytes)
+        };
+        let mut length = encode_metadata(&header);
+        if offset % capacity + length > capacity {
+            header.offset = offset.next_multiple_of(capacity);
+            length = encode_metadata(&header);
+        }
+        if header.offset + length > self.checkpointed.offset + capacity {
+            self.previous_replicas = header.previous_replicas;
+            return false;
+        }
+        let mut sectors = arena.allocate(length as usize);
+        let payloads = batch.builder.list_embedded_payloads().map(|bytes| &bytes[..]);
+        let parts = [&self.metadata[..]].into_iter().chain(payloads);
+        let stamp = Stamp::new(&header, length);
+        write_sectors(&mut sectors, header.offset % capacity, stamp, salt, parts);
+        (batch.offset, batch.sectors) = (header.offset, sectors.freeze());
+        self.previous_replicas = mem::take(&mut batch.replicas);
+        self.ends.push_back((header.offset + length, self.start_id));
         true
     }
 }

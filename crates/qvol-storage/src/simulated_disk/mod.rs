@@ -1,7 +1,9 @@
 //! A deterministic in-memory [`Disk`] with injectable faults.
 
+mod damage;
+
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     ops::Range,
     time::Duration,
@@ -11,12 +13,15 @@ use bytes::Bytes;
 use fastrand::Rng;
 use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
 
-use crate::{Disk, DiskError, DiskResult, FileId, Request, Response};
+pub use self::damage::SectorDefect;
+use crate::{
+    Disk, DiskError, DiskResult, FileId, Request, Response, SECTOR_SIZE, frame::peek_salt,
+};
 
-const SECTOR_BYTES: usize = 512;
 /// Under a limit on operations, a sync or a durable write passes the queue this many times, with
 /// this many operations each time: for the data, the file system's journal and the device's cache.
 const SYNC_STAGE_COUNT: u32 = 3;
+const MAX_LISTED_BATCH_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SimulatedDiskOptions {
@@ -45,8 +50,12 @@ fn trim_page(bytes: &[u8]) -> Page {
     Some(Bytes::copy_from_slice(&bytes[..word_count * 32]))
 }
 
+fn get_sectors(offset: u64, length: usize) -> Range<u64> {
+    offset / SECTOR_SIZE as u64..(offset + length as u64).div_ceil(SECTOR_SIZE as u64)
+}
+
 fn expand_page(page: Option<&Bytes>, output: &mut [u8]) {
-    let bytes = page.map_or(&[][..], |bytes| bytes);
+    let bytes = page.map_or(&[][..], |bytes| &bytes[..bytes.len().min(output.len())]);
     output[..bytes.len()].copy_from_slice(bytes);
     output[bytes.len()..].fill(0);
 }
@@ -59,6 +68,8 @@ struct SimulatedFile {
     /// By page: the earlier contents that a power loss may bring back, each with the number of the
     /// request that replaced it.
     unsynced: BTreeMap<u64, Vec<(u64, Page)>>,
+    /// Reading these sectors fails until they are written.
+    unreadable_sectors: BTreeSet<u64>,
 }
 
 impl SimulatedFile {
@@ -66,6 +77,20 @@ impl SimulatedFile {
         match page {
             Some(bytes) => self.pages.insert(index, bytes),
             None => self.pages.remove(&index),
+        }
+    }
+
+    /// Reads whole sectors, even unreadable ones.
+    fn read(&self, offset: u64, output: &mut [u8]) {
+        if offset.is_multiple_of(BLOCK_BYTES) {
+            for (output, index) in output.chunks_mut(BLOCK_SIZE).zip(offset / BLOCK_BYTES..) {
+                expand_page(self.pages.get(&index), output);
+            }
+        } else {
+            let skipped_length = (offset % BLOCK_BYTES) as usize;
+            let mut bytes = vec![0; skipped_length + output.len()];
+            self.read(offset - skipped_length as u64, &mut bytes);
+            output.copy_from_slice(&bytes[skipped_length..]);
         }
     }
 
@@ -81,7 +106,7 @@ impl SimulatedFile {
                 let (mut torn, mut latest) = ([0; BLOCK_SIZE], [0; BLOCK_SIZE]);
                 expand_page(page.as_ref(), &mut torn);
                 expand_page(self.pages.get(&index), &mut latest);
-                let sectors = torn.chunks_mut(SECTOR_BYTES).zip(latest.chunks(SECTOR_BYTES));
+                let sectors = torn.chunks_mut(SECTOR_SIZE).zip(latest.chunks(SECTOR_SIZE));
                 sectors.filter(|_| rng.bool()).for_each(|(old, new)| old.copy_from_slice(new));
                 page = trim_page(&torn);
             }
@@ -117,8 +142,12 @@ pub struct SimulatedDisk {
     completions: VecDeque<(usize, DiskResult)>,
     started_count: u64,
     completed_count: u64,
+    /// How many reads succeed first, and how many then fail.
+    failing_reads: (u64, u64),
     failing_write_count: u32,
     failing_sync_count: u32,
+    /// The byte ranges of the latest batches, oldest first.
+    wal_writes: VecDeque<Range<u64>>,
     written_bytes: u64,
     read_bytes: u64,
 }
@@ -128,6 +157,7 @@ impl Clone for SimulatedDisk {
         Self {
             rng: self.rng.clone(),
             files: self.files.clone(),
+            wal_writes: self.wal_writes.clone(),
             pending: BTreeMap::new(),
             completions: VecDeque::new(),
             ..*self
@@ -151,6 +181,8 @@ impl SimulatedDisk {
             completions: VecDeque::new(),
             started_count: 0,
             completed_count: 0,
+            failing_reads: (0, 0),
+            wal_writes: VecDeque::new(),
             failing_write_count: 0,
             failing_sync_count: 0,
             written_bytes: 0,
@@ -188,6 +220,11 @@ impl SimulatedDisk {
         self.options.capacity_bytes = capacity_bytes;
     }
 
+    /// Lets `skip_count` reads succeed, and makes the next `count` fail.
+    pub fn fail_next_reads(&mut self, skip_count: u64, count: u64) {
+        self.failing_reads = (skip_count, count);
+    }
+
     /// Makes the next `count` writes fail after storing an arbitrary part of their data.
     pub fn fail_next_writes(&mut self, count: u32) {
         self.failing_write_count = count;
@@ -196,26 +233,6 @@ impl SimulatedDisk {
     /// Makes the next `count` syncs or durable writes fail and lose the file's unsynced data.
     pub fn fail_next_syncs(&mut self, count: u32) {
         self.failing_sync_count = count;
-    }
-
-    /// Flips one bit in a non-zero page of a file that `is_eligible` accepts. Returns that file.
-    pub fn corrupt_random_bit(&mut self, is_eligible: impl Fn(FileId) -> bool) -> Option<FileId> {
-        let files = self.files.iter().filter(|(id, _)| is_eligible(**id));
-        let pages = files.flat_map(|(id, file)| file.pages.iter().map(|page| (*id, page)));
-        let pages: Vec<_> = pages.filter(|(_, (_, bytes))| !bytes.is_empty()).collect();
-        let (file, (index, bytes)) = self.rng.choice(pages)?;
-        let offset = index * BLOCK_BYTES + self.rng.u64(..bytes.len() as u64);
-        self.corrupt_byte(file, offset);
-        Some(file)
-    }
-
-    /// Flips one bit of the byte at `offset`.
-    pub fn corrupt_byte(&mut self, file: FileId, offset: u64) {
-        let Some(file) = self.files.get_mut(&file) else { return };
-        let mut page = [0; BLOCK_SIZE];
-        expand_page(file.pages.get(&(offset / BLOCK_BYTES)), &mut page);
-        page[(offset % BLOCK_BYTES) as usize] ^= 1 << self.rng.u8(..8);
-        file.replace_page(offset / BLOCK_BYTES, trim_page(&page));
     }
 
     /// Ends the process: pending writes may still reach the files, and unsynced data stays unsynced.
@@ -270,15 +287,31 @@ impl SimulatedDisk {
         (wait + stage_time) * stage_count
     }
 
+    fn complete_next_request(&mut self) {
+        let Some((_, (tag, pending))) = self.pending.pop_first() else { return };
+        let result = match pending {
+            PendingRequest::Started { request, start_number } => {
+                self.execute(request, start_number)
+            }
+            PendingRequest::Executed(result) => result,
+        };
+        self.completions.push_back((tag, result));
+    }
+
     fn execute(&mut self, request: Request, start_number: u64) -> DiskResult {
         self.completed_count += 1;
         match request {
             Request::Read { file, offset, mut buffer } => {
                 let missing = || DiskError::Failed(format!("{file} does not exist"));
-                let pages = &self.files.get(&file).ok_or_else(missing)?.pages;
-                for (output, index) in buffer.chunks_mut(BLOCK_SIZE).zip(offset / BLOCK_BYTES..) {
-                    expand_page(pages.get(&index), output);
+                let content = self.files.get(&file).ok_or_else(missing)?;
+                let (skip_count, count) = self.failing_reads;
+                let is_failing = skip_count == 0 && count > 0;
+                self.failing_reads = (skip_count.saturating_sub(1), count - u64::from(is_failing));
+                let sectors = get_sectors(offset, buffer.len());
+                if is_failing || content.unreadable_sectors.range(sectors).next().is_some() {
+                    return Err(DiskError::Failed(format!("injected error in a read of {file}")));
                 }
+                content.read(offset, &mut buffer);
                 self.read_bytes += buffer.len() as u64;
                 return Ok(Response::Data(buffer));
             }
@@ -311,6 +344,7 @@ impl SimulatedDisk {
                 (file.length, file.reserved_bytes) = (length, length);
             }
             Request::AllocateRanges { ranges } => self.allocate_ranges(ranges),
+            Request::Truncate { file, length } => self.truncate_file(file, length),
             Request::Remove { file } => _ = self.files.remove(&file),
             Request::MeasureSpace => {
                 let capacity_bytes = self.options.capacity_bytes;
@@ -354,10 +388,16 @@ impl SimulatedDisk {
             if !is_failing || self.rng.bool() {
                 let earlier = (self.completed_count, file.replace_page(index, trim_page(bytes)));
                 file.unsynced.entry(index).or_default().push(earlier);
+                let sectors = get_sectors(index * BLOCK_BYTES, BLOCK_SIZE);
+                file.unreadable_sectors.extract_if(sectors, |_| true).for_each(drop);
             }
             index += 1;
             file.length = file.length.max(index * BLOCK_BYTES);
             self.written_bytes += BLOCK_BYTES;
+        }
+        if id == FileId::Wal && buffers.first().is_some_and(|bytes| peek_salt(bytes).is_some()) {
+            self.wal_writes.push_back(offset..index * BLOCK_BYTES);
+            self.wal_writes.drain(..self.wal_writes.len().saturating_sub(MAX_LISTED_BATCH_COUNT));
         }
         if is_failing {
             return Err(DiskError::Failed(format!("injected error in a write to {id}")));
@@ -410,16 +450,8 @@ impl Disk for SimulatedDisk {
 
     fn poll(&mut self, now: Duration) {
         (self.now, self.is_wakeup_suppressed) = (now, false);
-        while self.get_next_deadline().is_some_and(|deadline| deadline <= now)
-            && let Some((_, (tag, pending))) = self.pending.pop_first()
-        {
-            let result = match pending {
-                PendingRequest::Started { request, start_number } => {
-                    self.execute(request, start_number)
-                }
-                PendingRequest::Executed(result) => result,
-            };
-            self.completions.push_back((tag, result));
+        while self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.complete_next_request();
         }
     }
 
@@ -435,10 +467,18 @@ impl Disk for SimulatedDisk {
         self.execute(request, self.completed_count)
     }
 
+    fn wait_for_completion(&mut self) {
+        self.complete_next_request();
+    }
+
+    fn record_format(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
         // A new engine is starting, so the requests of the previous one must not complete.
         self.kill_process();
-        Ok(self.files.iter().map(|(id, file)| (*id, file.length)).collect())
+        Ok(self.list_file_lengths())
     }
 
     fn generate_salt(&mut self) -> Result<u64, DiskError> {

@@ -4,18 +4,20 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    extract::{FromRequest, Path, Query, Request, State, rejection::QueryRejection},
-    http::header::CONTENT_TYPE,
+    extract::{FromRequest, FromRequestParts, Path, Query, Request, State},
+    http::{header::CONTENT_TYPE, request::Parts},
     response::IntoResponse,
     routing::get,
 };
 use qvol_catalog::Operation;
-use qvol_core::{Call, HostCall, VolumeCall, VolumeState};
+use qvol_core::{Call, HostCall, VolumeCall, VolumeId, VolumeSelector, VolumeState};
 use serde::{Deserialize, de::DeserializeOwned};
 use utoipa::{IntoParams, OpenApi, openapi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{maintenance::find_host, server::Service, *};
+use crate::{
+    commands::CommandTarget, maintenance::find_host, server::Service, survey::SurveyedVolume, *,
+};
 
 /// Long enough for a takeover, after which the new controller answers.
 const VOLUME_CALL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -43,12 +45,16 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(get_status))
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(get_volume, delete_volume))
+        .routes(routes!(get_version))
+        .routes(routes!(send_command))
+        .routes(routes!(plan_abandonment, abandon_volume))
         .routes(routes!(resize_volume))
         .routes(routes!(start_move, abort_move))
         .routes(routes!(hand_over_volume))
         .routes(routes!(start_scrub))
         .routes(routes!(plan_recovery, recover_volume))
         .routes(routes!(list_intents))
+        .routes(routes!(cancel_create))
         .routes(routes!(list_hosts))
         .routes(routes!(get_nbd_listeners))
         .routes(routes!(start_drain, cancel_drain))
@@ -87,6 +93,55 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     }
 }
 
+/// A query string whose rejection is an [`ApiError`].
+struct Options<T>(T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Options<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let result = Query::try_from_uri(&parts.uri);
+        result.map(|Query(query)| Self(query)).map_err(|error| ApiError::invalid(error.body_text()))
+    }
+}
+
+/// The name in the path, and the id in the query string.
+struct Selected(VolumeSelector);
+
+impl<S: Send + Sync> FromRequestParts<S> for Selected {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let path = Path::from_request_parts(parts, state).await;
+        let Path(Name { name }) = path.map_err(|error| ApiError::invalid(error.body_text()))?;
+        qvol_core::validate_name(&name).map_err(ApiError::invalid)?;
+        let Options(IdQuery { id }) = Options::from_request_parts(parts, state).await?;
+        Ok(Self(VolumeSelector { name, id }))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct IdQuery {
+    /// Selects this volume or none, whichever has the name when the request arrives.
+    #[param(value_type = Option<String>)]
+    id: Option<VolumeId>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SurvivorQuery {
+    /// The host whose copy becomes the new volume. By default, the most complete copy's.
+    from: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct CancelQuery {
+    /// Keep the plan from taking effect. Succeeds only if it already has.
+    cancel: Option<bool>,
+}
+
 #[derive(Deserialize, IntoParams)]
 struct Name {
     name: String,
@@ -95,7 +150,7 @@ struct Name {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct DeleteQuery {
-    /// Delete the volume even if a client has it open.
+    /// Fence the writer, and delete the volume even if a client has it open.
     force: Option<bool>,
 }
 
@@ -103,11 +158,11 @@ impl Service {
     /// Calls the volume's controller. `operation` completes "cannot ... NAME".
     async fn call_controller(
         &self,
-        name: &str,
+        volume: SurveyedVolume,
         operation: &str,
         call: VolumeCall,
     ) -> ApiResult<()> {
-        let (_, volume) = self.cluster.find_volume(name).await?;
+        let name = &volume.report.name;
         tracing::info!(volume = name, ?call, "admin request");
         let call = Call::Volume(volume.location, call);
         self.cluster.call(call, VOLUME_CALL_TIMEOUT).await.map(drop).map_err(|error| {
@@ -189,43 +244,90 @@ async fn create_volumes(
 }
 
 /// One volume, with its recent events.
-#[utoipa::path(get, path = "/v1/volumes/{name}", params(Name), responses((status = OK, description = "Success", body = VolumeReport)))]
-async fn get_volume(State(service): Shared, Path(path): Path<Name>) -> JsonResult<VolumeReport> {
-    Ok(Json(service.cluster.find_volume(&path.name).await?.1.into_detailed_report()))
+#[utoipa::path(get, path = "/v1/volumes/{name}", params(Name, IdQuery), responses((status = OK, description = "Success", body = VolumeReport)))]
+async fn get_volume(
+    State(service): Shared,
+    Selected(selector): Selected,
+) -> JsonResult<VolumeReport> {
+    let (_, volume) = match selector.id {
+        Some(_) => service.cluster.select_volume(&selector).await?,
+        None => service.cluster.find_volume(&selector.name).await?,
+    };
+    Ok(Json(volume.into_detailed_report()))
 }
 
-/// Deletes a volume and its data. Needs the store.
-#[utoipa::path(delete, path = "/v1/volumes/{name}", params(Name, DeleteQuery), responses((status = OK, description = "Success")))]
+/// Reads the volume's version, and then deletes the volume and its data. Needs the store.
+#[utoipa::path(delete, path = "/v1/volumes/{name}", params(Name, IdQuery, DeleteQuery), responses((status = OK, description = "Success")))]
 async fn delete_volume(
     State(service): Shared,
-    Path(path): Path<Name>,
-    query: Result<Query<DeleteQuery>, QueryRejection>,
+    Selected(selector): Selected,
+    Options(query): Options<DeleteQuery>,
 ) -> ApiResult<()> {
-    let query = query.map_err(|error| ApiError::invalid(error.body_text()))?;
-    let force = query.force == Some(true);
-    service.execute_intent(Operation::DeleteVolume { name: path.name, force }).await
+    commands::delete_volume(&*service, &selector, query.force == Some(true)).await
+}
+
+/// The state that a command expects, as a majority confirms it.
+#[utoipa::path(get, path = "/v1/volumes/{name}/version", params(Name, IdQuery), responses((status = OK, description = "Success", body = VolumeVersion)))]
+async fn get_version(
+    State(service): Shared,
+    Selected(selector): Selected,
+) -> JsonResult<VolumeVersion> {
+    service.read_version(&selector).await.map(Json)
+}
+
+/// Runs a command if the volume still has the expected id and version. A delete needs the store.
+#[utoipa::path(post, path = "/v1/volumes/{name}/commands", params(Name), request_body = CommandRequest, responses((status = OK, description = "Success", body = CommandReport)))]
+async fn send_command(
+    State(service): Shared,
+    Path(path): Path<Name>,
+    Body(request): Body<CommandRequest>,
+) -> JsonResult<CommandReport> {
+    service.send_command(&path.name, &request).await.map(Json)
+}
+
+/// Lists the copies of a volume that has no majority.
+#[utoipa::path(get, path = "/v1/volumes/{name}/abandonment", params(Name, IdQuery), responses((status = OK, description = "Success", body = AbandonmentPlan)))]
+async fn plan_abandonment(
+    State(service): Shared,
+    Selected(selector): Selected,
+) -> JsonResult<AbandonmentPlan> {
+    service.plan_abandonment(&selector).await.map(Json)
+}
+
+/// Deletes the plan's copies if they are unchanged, and frees the name. Needs the store.
+#[utoipa::path(post, path = "/v1/volumes/{name}/abandonment", params(Name), request_body = AbandonmentPlan, responses((status = OK, description = "Success")))]
+async fn abandon_volume(
+    State(service): Shared,
+    Selected(selector): Selected,
+    Body(plan): Body<AbandonmentPlan>,
+) -> ApiResult<()> {
+    service.abandon_volume(&selector.name, &plan).await
 }
 
 /// Grows a volume. Needs the store.
-#[utoipa::path(put, path = "/v1/volumes/{name}/size", params(Name), request_body = ResizeRequest, responses((status = OK, description = "Success")))]
+#[utoipa::path(put, path = "/v1/volumes/{name}/size", params(Name, IdQuery), request_body = ResizeRequest, responses((status = OK, description = "Success")))]
 async fn resize_volume(
     State(service): Shared,
-    Path(path): Path<Name>,
-    Body(request): Body<ResizeRequest>,
+    Selected(selector): Selected,
+    Body(ResizeRequest { size_bytes }): Body<ResizeRequest>,
 ) -> ApiResult<()> {
-    service
-        .execute_intent(Operation::ResizeVolume { name: path.name, size_bytes: request.size_bytes })
-        .await
+    let location = match selector.id {
+        Some(_) => Some(service.cluster.select_volume(&selector).await?.1.location),
+        None => None,
+    };
+    let operation = Operation::ResizeVolume { name: selector.name, location, size_bytes };
+    service.execute_intent(operation).await
 }
 
 /// Starts to replace the replica on one host. The volume's `is_moving` is true until that ends.
-#[utoipa::path(put, path = "/v1/volumes/{name}/move", params(Name), request_body = MoveRequest, responses((status = OK, description = "Success")))]
+#[utoipa::path(put, path = "/v1/volumes/{name}/move", params(Name, IdQuery), request_body = MoveRequest, responses((status = OK, description = "Success")))]
 async fn start_move(
     State(service): Shared,
-    Path(Name { name }): Path<Name>,
+    Selected(selector): Selected,
     Body(request): Body<MoveRequest>,
 ) -> ApiResult<()> {
-    let (survey, volume) = service.cluster.find_volume(&name).await?;
+    let name = &selector.name;
+    let (survey, volume) = service.cluster.select_volume(&selector).await?;
     let from = find_host(&survey.catalog, &request.from)?;
     let to = request.to.map(|to| find_host(&survey.catalog, &to)).transpose()?;
     // The controller would report success, which hides a mistyped host.
@@ -235,30 +337,25 @@ async fn start_move(
             request.from
         )));
     }
-    service.call_controller(&name, "move", VolumeCall::Move { from, to }).await
+    service.call_controller(volume, "move", VolumeCall::Move { from, to }).await
 }
 
 /// Abandons the membership change in progress.
-#[utoipa::path(delete, path = "/v1/volumes/{name}/move", params(Name), responses((status = OK, description = "Success")))]
-async fn abort_move(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
-    service.call_controller(&path.name, "abort the move of", VolumeCall::AbortMove).await
+#[utoipa::path(delete, path = "/v1/volumes/{name}/move", params(Name, IdQuery), responses((status = OK, description = "Success")))]
+async fn abort_move(State(service): Shared, Selected(selector): Selected) -> ApiResult<()> {
+    let (_, volume) = service.cluster.select_volume(&selector).await?;
+    service.call_controller(volume, "abort the move of", VolumeCall::AbortMove).await
 }
 
-/// Drains and releases the writer, and clears the fenced clients.
-#[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name), request_body = HandoverRequest, responses((status = OK, description = "Success")))]
+/// Reads the volume's version, and then hands the writer's role over.
+#[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name, IdQuery), request_body = HandoverRequest, responses((status = OK, description = "Success")))]
 async fn hand_over_volume(
     State(service): Shared,
-    Path(Name { name }): Path<Name>,
+    Selected(selector): Selected,
     Body(request): Body<HandoverRequest>,
 ) -> ApiResult<()> {
-    let (survey, volume) = service.cluster.find_volume(&name).await?;
-    // A `qvol attach` frontend is not a host, so reports name it by its id.
-    let find_frontend = |to: String| {
-        let attached_id = to.parse().ok().filter(|_| volume.report.frontends.contains(&to));
-        find_host(&survey.catalog, &to).or_else(|error| attached_id.ok_or(error))
-    };
-    let to = request.to.map(find_frontend).transpose()?;
-    service.call_controller(&name, "hand over", VolumeCall::Handover { to, client: None }).await
+    service.find_frontend(request.to.as_deref()).await?;
+    commands::hand_over_volume(&*service, &selector, request).await
 }
 
 /// Starts to verify every replica of a volume against its checksums.
@@ -273,22 +370,31 @@ async fn start_scrub(
     Ok(Json(service.cluster.broadcast(&survey, calls).await))
 }
 
-/// Says what a recovery would do. Refused while a majority of the replicas answers.
-#[utoipa::path(get, path = "/v1/volumes/{name}/recovery", params(Name), responses((status = OK, description = "Success", body = RecoveryPlan)))]
-async fn plan_recovery(State(service): Shared, Path(path): Path<Name>) -> JsonResult<RecoveryPlan> {
-    Ok(Json(recovery::plan_recovery(&service.cluster.survey_all().await?, &path.name)?.plan))
+/// Lists the copies, and says what a recovery would do. Refused while a majority answers.
+#[utoipa::path(get, path = "/v1/volumes/{name}/recovery", params(Name, IdQuery, SurvivorQuery), responses((status = OK, description = "Success", body = RecoveryPlan)))]
+async fn plan_recovery(
+    State(service): Shared,
+    Selected(selector): Selected,
+    Options(query): Options<SurvivorQuery>,
+) -> JsonResult<RecoveryPlan> {
+    service.plan_recovery(&selector, query.from.as_deref()).await.map(Json)
 }
 
-/// Carries out a recovery plan. Acknowledged writes may be lost.
-#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", params(Name), request_body = RecoveryPlan, responses((status = OK, description = "Success", body = RecoveryReport)))]
+/// Carries out a recovery plan if its survivor is unchanged. The new volume may lack writes.
+#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", params(Name, CancelQuery), request_body = RecoveryPlan, responses((status = OK, description = "Success", body = RecoveryReport)))]
 async fn recover_volume(
     State(service): Shared,
     Path(path): Path<Name>,
+    Options(query): Options<CancelQuery>,
     Body(plan): Body<RecoveryPlan>,
 ) -> JsonResult<RecoveryReport> {
-    // A task of its own, so that a client that disconnects does not cancel the tombstones.
-    let task = async move { recovery::recover_volume(&service.cluster, &path.name, plan).await };
-    tokio::spawn(task).await.map_err(|error| ApiError::unavailable(error.to_string()))?.map(Json)
+    service.recover_volume(&path.name, plan, query.cancel == Some(true)).await.map(Json)
+}
+
+/// Cancels a create that has no replicas yet. Needs the store.
+#[utoipa::path(delete, path = "/v1/intents/create/{name}", params(Name), responses((status = OK, description = "Success")))]
+async fn cancel_create(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
+    service.cancel_create(&path.name).await
 }
 
 /// The creates, resizes, deletes and drains that are not finished. Needs the store.

@@ -31,7 +31,7 @@ pub async fn authorize_request(
              issue`)",
             permission.format_roles()
         );
-        return Err(ApiError { kind: ErrorKind::Forbidden, message });
+        return Err(ApiError { kind: ErrorKind::Forbidden, message, outcome: None });
     }
     Ok(next.run(request).await)
 }

@@ -16,6 +16,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+use qvol_core::VolumeSelector;
 use qvol_transport::set_silence_timeout;
 use rustls::{ClientConfig, pki_types::ServerName};
 use serde::{Serialize, de::DeserializeOwned};
@@ -26,7 +27,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::*;
+use crate::{commands::CommandTarget, *};
 
 /// The number of addresses being tried doubles after each such interval without an answer.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(80);
@@ -87,39 +88,78 @@ impl Client {
         self.send(Method::POST, "/v1/volumes", Some(request))
     }
 
-    pub fn resize_volume(&self, name: &str, size_bytes: u64) -> ApiResult<()> {
+    pub fn get_selected_volume(&self, selector: &VolumeSelector) -> ApiResult<VolumeReport> {
+        self.get(&format_volume_path(selector, "")?)
+    }
+
+    /// Adds the id of the volume that has the name now, so that a late request reaches no other.
+    pub fn pin_volume(&self, selector: &VolumeSelector) -> ApiResult<VolumeSelector> {
+        let version = self.block_on(self.read_version(selector))?;
+        Ok(VolumeSelector { name: selector.name.clone(), id: Some(version.id) })
+    }
+
+    pub fn resize_volume(&self, selector: &VolumeSelector, size_bytes: u64) -> ApiResult<()> {
         let request = ResizeRequest { size_bytes };
-        self.send(Method::PUT, &format_path("volumes", name, "/size")?, Some(request))
+        self.send(Method::PUT, &format_volume_path(selector, "/size")?, Some(request))
     }
 
-    pub fn delete_volume(&self, name: &str, force: bool) -> ApiResult<()> {
-        let path = format_path("volumes", name, &format!("?force={force}"))?;
-        self.send(Method::DELETE, &path, None::<()>)
+    pub fn delete_volume(&self, selector: &VolumeSelector, is_forced: bool) -> ApiResult<()> {
+        self.block_on(commands::delete_volume(self, selector, is_forced))
     }
 
-    pub fn start_move(&self, name: &str, request: &MoveRequest) -> ApiResult<()> {
-        self.send(Method::PUT, &format_path("volumes", name, "/move")?, Some(request))
+    pub fn plan_abandonment(&self, selector: &VolumeSelector) -> ApiResult<AbandonmentPlan> {
+        self.get(&format_volume_path(selector, "/abandonment")?)
     }
 
-    pub fn abort_move(&self, name: &str) -> ApiResult<()> {
-        self.send(Method::DELETE, &format_path("volumes", name, "/move")?, None::<()>)
+    pub fn abandon_volume(&self, name: &str, plan: &AbandonmentPlan) -> ApiResult<()> {
+        self.send(Method::POST, &format_path("volumes", name, "/abandonment")?, Some(plan))
     }
 
-    pub fn hand_over_volume(&self, name: &str, to: Option<String>) -> ApiResult<()> {
-        let request = HandoverRequest { to };
-        self.send(Method::POST, &format_path("volumes", name, "/handover")?, Some(request))
+    pub fn start_move(&self, selector: &VolumeSelector, request: &MoveRequest) -> ApiResult<()> {
+        self.send(Method::PUT, &format_volume_path(selector, "/move")?, Some(request))
+    }
+
+    pub fn abort_move(&self, selector: &VolumeSelector) -> ApiResult<()> {
+        self.send(Method::DELETE, &format_volume_path(selector, "/move")?, None::<()>)
+    }
+
+    pub fn hand_over_volume(
+        &self,
+        selector: &VolumeSelector,
+        request: HandoverRequest,
+    ) -> ApiResult<()> {
+        self.block_on(commands::hand_over_volume(self, selector, request))
     }
 
     pub fn start_scrub(&self, name: &str) -> ApiResult<BroadcastReport> {
         self.send(Method::PUT, &format_path("volumes", name, "/scrub")?, None::<()>)
     }
 
-    pub fn plan_recovery(&self, name: &str) -> ApiResult<RecoveryPlan> {
-        self.get(&format_path("volumes", name, "/recovery")?)
+    /// `from` names the host whose copy survives.
+    pub fn plan_recovery(
+        &self,
+        selector: &VolumeSelector,
+        from: Option<&str>,
+    ) -> ApiResult<RecoveryPlan> {
+        let mut path = format_volume_path(selector, "/recovery")?;
+        if let Some(host) = from {
+            qvol_core::validate_name(host).map_err(ApiError::invalid)?;
+            path += &format!("&from={host}");
+        }
+        self.get(&path)
     }
 
+    /// If the request gets no answer, cancels it, which also tells whether it took effect.
     pub fn recover_volume(&self, name: &str, plan: &RecoveryPlan) -> ApiResult<RecoveryReport> {
-        self.send(Method::POST, &format_path("volumes", name, "/recovery")?, Some(plan))
+        let path = format_path("volumes", name, "/recovery")?;
+        let is_unknown = |error: &ApiError| error.outcome == Some(Outcome::Unknown);
+        match self.send(Method::POST, &path, Some(plan)) {
+            Err(error) if is_unknown(&error) => {
+                let result = self.send(Method::POST, &format!("{path}?cancel=true"), Some(plan));
+                result.map_err(|other| if other.outcome.is_some() { other } else { error })
+            }
+            result => result,
+        }
     }
 
     pub fn list_intents(&self) -> ApiResult<Vec<IntentReport>> {
@@ -161,34 +201,46 @@ impl Client {
         path: &str,
         body: Option<impl Serialize>,
     ) -> ApiResult<T> {
+        self.block_on(self.request(method, path, body))
+    }
+
+    fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        let runtime = self.runtime.as_ref().expect("the runtime lives until the client is dropped");
+        runtime.block_on(future)
+    }
+
+    async fn request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<impl Serialize>,
+    ) -> ApiResult<T> {
         let body = body.map(|body| serde_json::to_vec(&body)).transpose();
         let body =
             Bytes::from(body.map_err(|e| ApiError::invalid(e.to_string()))?.unwrap_or_default());
         let is_read = method == Method::GET;
         let time_limit = if is_read { READ_TIMEOUT } else { CHANGE_TIMEOUT };
-        let runtime = self.runtime.as_ref().expect("the runtime lives until the client is dropped");
-        runtime.block_on(async {
-            // Only a read is repeated: the outcome of an interrupted change is unknown.
-            let mut can_retry = is_read;
-            loop {
-                let (address, mut connection) = self.connect_to_any().await?;
-                let exchange = exchange_json(&mut connection, method.clone(), path, body.clone());
-                let outcome = tokio::select! {
-                    outcome = limit_time(time_limit, exchange) => outcome,
-                    error = self.wait_for_silence(address) => Err(error),
-                };
-                match outcome {
-                    Ok(result) => return result,
-                    Err(_) if can_retry => can_retry = false,
-                    Err(error) => {
-                        return Err(ApiError::unavailable(format!(
-                            "the node at {address} did not finish {method} {path}: {error}; check \
-                             the outcome with `qvol status`, and retry"
-                        )));
-                    }
+        // Only a read is repeated: the outcome of an interrupted change is unknown.
+        let mut can_retry = is_read;
+        loop {
+            let (address, mut connection) = self.connect_to_any().await?;
+            let exchange = exchange_json(&mut connection, method.clone(), path, body.clone());
+            let outcome = tokio::select! {
+                outcome = limit_time(time_limit, exchange) => outcome,
+                error = self.wait_for_silence(address) => Err(error),
+            };
+            match outcome {
+                Ok(result) => return result,
+                Err(_) if can_retry => can_retry = false,
+                Err(error) => {
+                    let error = ApiError::unavailable(format!(
+                        "the node at {address} did not finish {method} {path}: {error}; check \
+                     the outcome with `qvol status`, and retry"
+                    ));
+                    return Err(if is_read { error } else { error.with_outcome(Outcome::Unknown) });
                 }
             }
-        })
+        }
     }
 
     async fn connect_to_any(&self) -> ApiResult<(&str, Connection)> {
@@ -249,6 +301,20 @@ impl Client {
     }
 }
 
+impl CommandTarget for Client {
+    async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
+        self.request(Method::GET, &format_volume_path(selector, "/version")?, None::<()>).await
+    }
+
+    async fn send_command(&self, name: &str, request: &CommandRequest) -> ApiResult<CommandReport> {
+        self.request(Method::POST, &format_path("volumes", name, "/commands")?, Some(request)).await
+    }
+
+    async fn cancel_create(&self, name: &str) -> ApiResult<()> {
+        self.request(Method::DELETE, &format_path("intents/create", name, "")?, None::<()>).await
+    }
+}
+
 impl Drop for Client {
     /// Does not wait for the name lookups of attempts that another address has overtaken.
     fn drop(&mut self) {
@@ -262,6 +328,12 @@ impl Drop for Client {
 fn format_path(collection: &str, name: &str, suffix: &str) -> ApiResult<String> {
     qvol_core::validate_name(name).map_err(ApiError::invalid)?;
     Ok(format!("/v1/{collection}/{name}{suffix}"))
+}
+
+/// The path ends in a query string, which may be empty.
+fn format_volume_path(selector: &VolumeSelector, suffix: &str) -> ApiResult<String> {
+    let query = selector.id.map(|id| format!("id={id}")).unwrap_or_default();
+    format_path("volumes", &selector.name, &format!("{suffix}?{query}"))
 }
 
 async fn limit_time<T>(

@@ -24,23 +24,41 @@ pub enum ErrorKind {
     Unavailable,
 }
 
+/// What became of a request that changes something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Done,
+    /// It did not take effect, and never will.
+    Failed,
+    /// It may have taken effect, but will not from now on.
+    Superseded,
+    /// It is recorded in the store, and is retried.
+    Pending,
+    /// It may have taken effect, or may later.
+    Unknown,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
     pub kind: ErrorKind,
     /// The cause and the next step.
     pub message: String,
+    /// Absent from the error of a query, and of a request that was refused before it started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Outcome>,
 }
 
 pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
     pub(crate) fn invalid(message: impl Into<String>) -> Self {
-        Self { kind: ErrorKind::Invalid, message: message.into() }
+        Self { kind: ErrorKind::Invalid, message: message.into(), outcome: None }
     }
 
     pub(crate) fn not_found(message: impl Into<String>) -> Self {
-        Self { kind: ErrorKind::NotFound, message: message.into() }
+        Self { kind: ErrorKind::NotFound, message: message.into(), outcome: None }
     }
 
     pub(crate) fn volume_not_found(name: &str) -> Self {
@@ -48,11 +66,16 @@ impl ApiError {
     }
 
     pub(crate) fn refused(message: impl Into<String>) -> Self {
-        Self { kind: ErrorKind::Refused, message: message.into() }
+        Self { kind: ErrorKind::Refused, message: message.into(), outcome: None }
     }
 
     pub(crate) fn unavailable(message: impl Into<String>) -> Self {
-        Self { kind: ErrorKind::Unavailable, message: message.into() }
+        Self { kind: ErrorKind::Unavailable, message: message.into(), outcome: None }
+    }
+
+    /// Keeps an outcome that is set already.
+    pub(crate) fn with_outcome(self, outcome: Outcome) -> Self {
+        Self { outcome: self.outcome.or(Some(outcome)), ..self }
     }
 
     /// Describes the failure of a call. `operation` completes "cannot ...".
@@ -61,7 +84,8 @@ impl ApiError {
         match error {
             CallError::Timeout => Self::unavailable(format!(
                 "{message}; it may still take effect, so check `qvol status` and retry"
-            )),
+            ))
+            .with_outcome(Outcome::Unknown),
             CallError::Busy(_) => Self::unavailable(format!("{message}; retry later")),
             CallError::NotFound | CallError::Deleted => Self::not_found(message),
             CallError::Refused(_) => Self::refused(message),

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use qvol_catalog::{IntentError, Operation, StoreHealth, StoreState, VolumeSpec};
+use qvol_catalog::{IntentError, Operation, OperationResult, StoreHealth, StoreState, VolumeSpec};
 
 use crate::{server::Service, *};
 
@@ -37,7 +37,11 @@ impl Service {
 
     pub async fn execute_intent(&self, operation: Operation) -> ApiResult<()> {
         tracing::info!(?operation, "admin request");
-        Ok(self.catalog.execute(operation, INTENT_TIMEOUT).await.map(drop)?)
+        Ok(self.execute_operation(operation).await.map(drop)?)
+    }
+
+    pub async fn execute_operation(&self, operation: Operation) -> OperationResult {
+        self.catalog.execute(operation, INTENT_TIMEOUT).await
     }
 
     pub async fn list_intents(&self) -> ApiResult<Vec<IntentReport>> {
@@ -78,9 +82,9 @@ impl From<IntentError> for ApiError {
             Invalid(message) => Self::invalid(message),
             NotFound(message) => Self::not_found(message),
             AlreadyExists(message) | Refused(message) => Self::refused(message),
-            Unavailable(message) | UnknownOutcome(message) | Pending(message) => {
-                Self::unavailable(message)
-            }
+            Unavailable(message) => Self::unavailable(message),
+            UnknownOutcome(message) => Self::unavailable(message).with_outcome(Outcome::Unknown),
+            Pending(message) => Self::unavailable(message).with_outcome(Outcome::Pending),
         }
     }
 }

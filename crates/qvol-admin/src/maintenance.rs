@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
-use qvol_core::{CatalogSnapshot, HostCall, NodeId, ResyncLimits, VolumeState};
+use qvol_core::{
+    CatalogSnapshot, HostCall, Member, NodeId, ResyncLimits, VolumeConfig, VolumeState,
+};
 
 use crate::{
     cluster::Cluster,
@@ -65,13 +67,20 @@ fn find_blocker(volume: &SurveyedVolume, stopping: &[NodeId]) -> Option<StopBloc
         (_, VolumeState::Unavailable) => "it is unavailable".to_owned(),
         (Some(config), _) => {
             let replicas = || config.get_members().zip(&report.replicas);
-            let keeps_quorum = config.has_quorum(|voter| {
+            let stays_complete = |voter: Member| {
                 !stopping.contains(&voter.node)
                     && replicas().any(|(member, replica)| {
                         member == voter && replica.state == ReplicaState::Complete
                     })
-            });
-            if keeps_quorum {
+            };
+            // A learner that is copying now is complete by the time that it votes.
+            let stays_in_next_config = |voter: Member| {
+                stays_complete(voter)
+                    || (config.learners.contains(&voter) && !stopping.contains(&voter.node))
+            };
+            if config.has_quorum(stays_complete)
+                && predict_next_config(config).has_quorum(stays_in_next_config)
+            {
                 return None;
             }
             let causes = replicas().filter_map(|(member, replica)| {
@@ -84,6 +93,17 @@ fn find_blocker(volume: &SurveyedVolume, stopping: &[NodeId]) -> Option<StopBloc
         }
     };
     Some(StopBlocker { volume: report.name.clone(), cause })
+}
+
+/// Returns the joint config that the learner, if there is one, leads to.
+fn predict_next_config(config: &VolumeConfig) -> VolumeConfig {
+    let mut next = config.clone();
+    if !config.learners.is_empty() {
+        let is_staying = |voter: &&Member| Some(voter.replica) != config.outgoing_voter;
+        let staying = config.voters.iter().filter(is_staying);
+        next.next_voters = staying.chain(&config.learners).copied().collect();
+    }
+    next
 }
 
 /// Changes no host unless the new limits are valid on every selected host that answers.

@@ -1,97 +1,325 @@
-//! `qvol volume recover`: makes one surviving replica a new volume when a majority is gone for good.
+//! For a volume whose majority is gone for good: makes one copy a new volume, or deletes the copies.
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use qvol_catalog::{Operation, OperationReply, StoreState};
 use qvol_core::{
-    Call, HostCall, NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, VolumeId, VolumeState,
+    Call, HostCall, NodeId, ReplicaAction, ReplicaCommand, ReplicaCondition, ReplicaStatus,
+    ReplicaVersion, Reply, StoredName, VolumeId, VolumeLocation, VolumeSelector, VolumeState,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    maintenance::find_host,
+    server::Service,
+    survey::{Survey, SurveyedVolume},
+    *,
 };
 
-use crate::{cluster::Cluster, survey::Survey, *};
+const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
-const RECOVER_TIMEOUT: Duration = Duration::from_secs(20);
-
-pub struct Recovery {
-    pub plan: RecoveryPlan,
-    volume: VolumeId,
-    survivor: (NodeId, ReplicaId),
+/// One replica, as its own host reports it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CopyReport {
+    pub node: String,
+    pub promised_epoch: u64,
+    /// It holds every write through this index.
+    pub complete_index: u64,
+    /// It knows the writes through this index to be acknowledged.
+    pub commit_index: u64,
+    /// The index of its newest write.
+    pub last_index: u64,
+    /// Why it may lack writes below `complete_index`, or has other writes than the volume.
+    pub damage: Option<String>,
+    /// A command acts on the copy only while it has this version.
+    #[schema(value_type = Object)]
+    pub version: ReplicaVersion,
 }
 
-/// Picks the best survivor. `survey` must cover all hosts, so that a stale catalog hides no replica.
-pub fn plan_recovery(survey: &Survey, name: &str) -> ApiResult<Recovery> {
-    let volume = survey.find_volume(name)?;
-    let id = volume.location.volume;
-    let replicas: Vec<(NodeId, &ReplicaStatus)> = (survey.answers.iter())
-        .flat_map(|(node, host)| host.replicas.iter().map(|replica| (*node, replica)))
-        .filter(|(_, replica)| replica.volume == id && replica.config.is_some())
-        .collect();
-    let is_intact = |replica: &ReplicaStatus| replica.condition == ReplicaCondition::Intact;
-    let refuse = |cause: &str| Err(ApiError::refused(format!("cannot recover {name}: {cause}")));
+/// What a recovery would do. Send it back unchanged to confirm it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryPlan {
+    #[schema(value_type = String)]
+    pub volume_id: VolumeId,
+    #[schema(value_type = String)]
+    pub new_volume_id: VolumeId,
+    /// The survivor's copy first. The others stay as they are.
+    pub copies: Vec<CopyReport>,
+    /// Another copy may hold writes that the survivor lacks, and the request named none.
+    pub needs_choice: bool,
+    /// The host whose replica becomes the new volume.
+    pub survivor: String,
+    /// The survivor holds every write through this log index.
+    pub complete_index: u64,
+    /// Writes past `complete_index` that a reachable replica knows to be acknowledged. The survivor
+    /// may lack any of them.
+    pub doubtful_write_count: u64,
+    /// Set if the survivor itself was rolled back or damaged.
+    pub survivor_damage: Option<String>,
+    /// Always empty: a recovery deletes nothing.
+    pub discarded_nodes: Vec<String>,
+    /// Members that do not answer.
+    pub lost_nodes: Vec<String>,
+}
 
-    // A complete prefix is what a guest's file system can use; a lost replica's is not trustworthy.
-    let best = replicas.iter().max_by_key(|(_, replica)| {
-        let has_data = replica.complete_index > 0;
-        (has_data, is_intact(replica), replica.complete_index, replica.commit_index)
-    });
-    let (Some(config), Some(&(survivor_node, survivor))) = (&volume.config, best) else {
-        return refuse("no host that answers has a replica of it; start one of its hosts");
-    };
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryReport {
+    pub plan: RecoveryPlan,
+    pub new_volume_id: String,
+    /// Always empty: a recovery tombstones nothing.
+    pub tombstones: BroadcastReport,
+}
+
+/// What deleting a volume without its majority would do. Send it back unchanged to confirm it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AbandonmentPlan {
+    #[schema(value_type = String)]
+    pub volume_id: VolumeId,
+    /// These are deleted.
+    pub copies: Vec<CopyReport>,
+    /// Members that do not answer. They keep their copies.
+    pub lost_nodes: Vec<String>,
+}
+
+impl Service {
+    /// `from` names the survivor's host.
+    pub async fn plan_recovery(
+        &self,
+        selector: &VolumeSelector,
+        from: Option<&str>,
+    ) -> ApiResult<RecoveryPlan> {
+        // All hosts, so that a stale catalog hides no replica and no tombstone.
+        let survey = self.cluster.survey_all().await?;
+        let volume = survey.select_volume(selector)?;
+        let id = volume.location.volume;
+        let refuse =
+            |cause| ApiError::refused(format!("cannot recover {}: {cause}", selector.name));
+        let mut copies = survey.list_copies(id);
+        copies.sort_by_key(|(_, copy)| {
+            std::cmp::Reverse((copy.complete_index, copy.version.last_index, is_intact(copy)))
+        });
+        if let Some(from) = from {
+            let node = find_host(&survey.catalog, from)?;
+            let index = copies.iter().position(|(holder, _)| *holder == node);
+            let index = index.ok_or_else(|| refuse(format!("{from} reports no replica of it")))?;
+            copies[..=index].rotate_right(1);
+        }
+        let Some(&(survivor_node, survivor)) = copies.first() else {
+            let cause = "no host that answers has a replica of it; start one of its hosts";
+            return Err(refuse(cause.into()));
+        };
+        // The majority lacks a diverged copy's writes, so nothing else can bring them back.
+        if from.is_none() || survivor.condition != ReplicaCondition::Diverged {
+            check_no_majority(&survey, &volume).map_err(refuse)?;
+        }
+        self.check_not_deleted(&survey, &volume, selector.id.is_some()).await.map_err(refuse)?;
+
+        let may_have_other_writes = |other: &ReplicaStatus| {
+            other.version.last_index > survivor.version.last_index
+                || (other.commit_index > 0
+                    && [other, survivor]
+                        .iter()
+                        .any(|copy| copy.condition == ReplicaCondition::Diverged))
+                || (is_intact(other) && !is_intact(survivor) && other.commit_index > 0)
+        };
+        let needs_choice =
+            from.is_none() && copies[1..].iter().any(|(_, other)| may_have_other_writes(other));
+        let commit_index = copies.iter().map(|(_, copy)| copy.commit_index).max().unwrap_or(0);
+        Ok(RecoveryPlan {
+            volume_id: id,
+            new_volume_id: VolumeId(fastrand::u64(1..)),
+            copies: describe_copies(&survey, &copies),
+            needs_choice,
+            survivor: survey.get_name(survivor_node),
+            complete_index: survivor.complete_index,
+            doubtful_write_count: commit_index.saturating_sub(survivor.complete_index),
+            survivor_damage: describe_damage(survivor),
+            discarded_nodes: Vec::new(),
+            lost_nodes: list_lost_nodes(&survey, &volume),
+        })
+    }
+
+    /// A host that missed a deletion keeps its replica and its catalog entry. So the store is asked,
+    /// and, unless the caller named the id, the catalog of every other host.
+    async fn check_not_deleted(
+        &self,
+        survey: &Survey,
+        volume: &SurveyedVolume,
+        has_id: bool,
+    ) -> Result<(), String> {
+        let (name, id) = (&volume.report.name, volume.location.volume);
+        let mut has_store_answered = false;
+        if self.catalog.get_health().state == StoreState::Available {
+            match self.catalog.execute(Operation::CheckDeletion(id), STORE_CHECK_TIMEOUT).await {
+                Ok(OperationReply::IsDeleted(true)) => {
+                    return Err(format!("volume {id} was deleted, and its replicas are leftovers"));
+                }
+                result => has_store_answered = result.is_ok(),
+            }
+        }
+        if has_id {
+            return Ok(());
+        }
+        let origin = volume.get_origin();
+        let listings = join_all(survey.answers.keys().map(async |node| {
+            let call = Call::Host(*node, HostCall::GetListing(name.clone()));
+            (*node, self.cluster.call(call, LISTING_TIMEOUT).await)
+        }));
+        let contradicts = |listing: &StoredName| match listing {
+            StoredName::Present(VolumeLocation { volume: listed, .. }) => {
+                *listed != id && Some(*listed) != origin && !survey.is_deleted(*listed)
+            }
+            StoredName::Absent => !has_store_answered,
+            StoredName::Unknown => false,
+        };
+        for (node, result) in listings.await {
+            if matches!(&result, Ok(Reply::Listing(listing)) if contradicts(listing)) {
+                return Err(format!(
+                    "the catalog of {} does not list it as volume {id}, so that one may have been \
+                     deleted. If it was not, pass --id {id}",
+                    survey.get_name(node)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// The survivor's host decides whether `plan` still holds. With `is_cancelled`, it refuses the
+    /// plan for good unless it has carried it out.
+    pub async fn recover_volume(
+        &self,
+        name: &str,
+        plan: RecoveryPlan,
+        is_cancelled: bool,
+    ) -> ApiResult<RecoveryReport> {
+        let survivor = plan.copies.first().filter(|copy| {
+            copy.node == plan.survivor
+                && copy.version.volume == plan.volume_id
+                && plan.new_volume_id != plan.volume_id
+        });
+        let survivor = survivor.ok_or_else(|| {
+            ApiError::invalid("the plan was changed; to choose the survivor, plan with `from`")
+        })?;
+        tracing::warn!(volume = name, ?plan, is_cancelled, "recovering a volume from one replica");
+        let action = ReplicaAction::Recover { new_volume: plan.new_volume_id };
+        self.command_copy(survivor, action, is_cancelled).await?;
+        let new_volume_id = plan.new_volume_id.to_string();
+        Ok(RecoveryReport { plan, new_volume_id, tombstones: BroadcastReport::default() })
+    }
+
+    pub async fn plan_abandonment(&self, selector: &VolumeSelector) -> ApiResult<AbandonmentPlan> {
+        let survey = self.cluster.survey_all().await?;
+        let volume = survey.select_volume(selector)?;
+        check_no_majority(&survey, &volume).map_err(|cause| {
+            ApiError::refused(format!("cannot delete {selector} without a majority: {cause}"))
+        })?;
+        let volume_id = volume.location.volume;
+        Ok(AbandonmentPlan {
+            volume_id,
+            copies: describe_copies(&survey, &survey.list_copies(volume_id)),
+            lost_nodes: list_lost_nodes(&survey, &volume),
+        })
+    }
+
+    pub async fn abandon_volume(&self, name: &str, plan: &AbandonmentPlan) -> ApiResult<()> {
+        if plan.copies.iter().any(|copy| copy.version.volume != plan.volume_id) {
+            return Err(ApiError::invalid("the plan has a copy of another volume"));
+        }
+        // Nothing is deleted unless the store can then free the name.
+        self.execute_operation(Operation::CheckDeletion(plan.volume_id)).await?;
+        tracing::warn!(volume = name, ?plan, "deleting a volume without its majority");
+        let discards =
+            plan.copies.iter().map(|copy| self.command_copy(copy, ReplicaAction::Discard, false));
+        let results = join_all(discards).await;
+        let is_partial = results.iter().any(Result::is_ok);
+        if let Some(error) = results.into_iter().filter_map(Result::err).max_by_key(|e| e.outcome) {
+            let notice = if is_partial { ". Other copies were deleted" } else { "" };
+            let outcome = if is_partial { Some(Outcome::Unknown) } else { error.outcome };
+            return Err(ApiError { message: format!("{error}{notice}"), outcome, ..error });
+        }
+        let operation = Operation::AbandonVolume { name: name.into(), volume: plan.volume_id };
+        self.execute_intent(operation).await
+    }
+
+    async fn command_copy(
+        &self,
+        copy: &CopyReport,
+        action: ReplicaAction,
+        is_cancelled: bool,
+    ) -> ApiResult<()> {
+        let host = &copy.node;
+        let node = find_host(&self.cluster.get_catalog().await?, host)?;
+        let command = ReplicaCommand { expected: copy.version, action, is_cancelled };
+        let result = self.call_for_outcome(Call::Host(node, HostCall::CommandReplica(command)));
+        let CommandReport { outcome, refusal } = result
+            .await
+            .map_err(|error| ApiError { message: format!("host {host}: {error}"), ..error })?;
+        let message = match (outcome, refusal) {
+            (Outcome::Done, _) => return Ok(()),
+            (Outcome::Superseded, _) => format!(
+                "the copy on {host} is gone or was recovered again. The command may have taken \
+                 effect before that, but cannot now; see `qvol volume list`"
+            ),
+            (_, Some(reason)) => format!("{host} refused for good, because {reason}"),
+            _ if is_cancelled => format!("{host} answered too late, so the command was cancelled"),
+            _ => format!("the copy on {host} changed after it was read; run the command again"),
+        };
+        Err(ApiError::refused(message).with_outcome(outcome))
+    }
+}
+
+fn is_intact(copy: &ReplicaStatus) -> bool {
+    copy.condition == ReplicaCondition::Intact
+}
+
+fn check_no_majority(survey: &Survey, volume: &SurveyedVolume) -> Result<(), String> {
+    let Some(config) = &volume.config else { return Ok(()) };
+    let copies = survey.list_copies(config.volume);
     let has_majority = config.has_quorum(|member| {
-        replicas.iter().any(|(_, replica)| replica.replica == member.replica && is_intact(replica))
+        copies.iter().any(|(_, copy)| copy.replica == member.replica && is_intact(copy))
     });
     if has_majority {
-        return refuse(
-            "a majority of its replicas answers, so it heals without losing data; replace a \
-             replica with `qvol volume move`",
-        );
+        Err("a majority of its replicas answers, so it heals without losing data; replace a \
+             replica with `qvol volume move`"
+            .into())
+    } else if volume.report.state != VolumeState::Unavailable {
+        Err("its replicas still hear from a controller, so its other hosts may only be cut off \
+             from this node; check `qvol status` and retry"
+            .into())
+    } else {
+        Ok(())
     }
-    if volume.report.state != VolumeState::Unavailable {
-        return refuse(
-            "its replicas still hear from a controller, so its other hosts may only be cut off \
-             from this node; check `qvol status` and retry",
-        );
-    }
-
-    let known_commit_index = replicas.iter().map(|(_, replica)| replica.commit_index).max();
-    let other_replicas = replicas.iter().filter(|(_, other)| other.replica != survivor.replica);
-    let lost_nodes = volume.location.nodes.iter().filter(|node| !survey.answers.contains_key(node));
-    let plan = RecoveryPlan {
-        volume_id: id.to_string(),
-        survivor: survey.get_name(survivor_node),
-        complete_index: survivor.complete_index,
-        doubtful_write_count: known_commit_index
-            .unwrap_or(0)
-            .saturating_sub(survivor.complete_index),
-        survivor_damage: match &survivor.condition {
-            ReplicaCondition::Intact => None,
-            ReplicaCondition::Lost(reason) => Some(reason.clone()),
-            ReplicaCondition::Copied => Some("it was copied without a clean stop".into()),
-            ReplicaCondition::Diverged => Some("it diverged from the other replicas".into()),
-        },
-        discarded_nodes: other_replicas.map(|(node, _)| survey.get_name(*node)).collect(),
-        lost_nodes: lost_nodes.map(|node| survey.get_name(*node)).collect(),
-    };
-    Ok(Recovery { plan, volume: id, survivor: (survivor_node, survivor.replica) })
 }
 
-/// Carries out `confirmed_plan`, if a new survey still leads to it.
-pub async fn recover_volume(
-    cluster: &Cluster,
-    name: &str,
-    confirmed_plan: RecoveryPlan,
-) -> ApiResult<RecoveryReport> {
-    let survey = cluster.survey_all().await?;
-    let Recovery { plan, volume, survivor: (node, replica) } = plan_recovery(&survey, name)?;
-    if plan != confirmed_plan {
-        return Err(ApiError::refused(format!(
-            "the replicas of {name} changed after the plan was made; run the recovery again"
-        )));
+fn describe_damage(copy: &ReplicaStatus) -> Option<String> {
+    match &copy.condition {
+        ReplicaCondition::Intact => None,
+        ReplicaCondition::Lost(reason) => Some(reason.clone()),
+        ReplicaCondition::Copied => Some("it was copied without a clean stop".into()),
+        ReplicaCondition::Diverged => Some("it diverged from the other replicas".into()),
     }
-    tracing::warn!(volume = name, ?plan, "recovering a volume from one replica");
-    let new_volume = VolumeId(fastrand::u64(1..));
-    let call = Call::Host(node, HostCall::RecoverReplica { replica, new_volume });
-    (cluster.call(call, RECOVER_TIMEOUT).await)
-        .map_err(|error| ApiError::from_call(&format!("recover {name}"), &error))?;
-    let calls = survey.answers.keys().map(|node| (*node, HostCall::TombstoneVolume(volume)));
-    let tombstones = cluster.broadcast(&survey, calls).await;
-    Ok(RecoveryReport { plan, new_volume_id: new_volume.to_string(), tombstones })
+}
+
+fn describe_copies(survey: &Survey, copies: &[(NodeId, &ReplicaStatus)]) -> Vec<CopyReport> {
+    let reports = copies.iter().map(|(node, copy)| CopyReport {
+        node: survey.get_name(*node),
+        promised_epoch: copy.version.promised.number,
+        complete_index: copy.complete_index,
+        commit_index: copy.commit_index,
+        last_index: copy.version.last_index,
+        damage: describe_damage(copy),
+        version: copy.version,
+    });
+    reports.collect()
+}
+
+fn list_lost_nodes(survey: &Survey, volume: &SurveyedVolume) -> Vec<String> {
+    let nodes = volume.location.nodes.iter().filter(|node| !survey.answers.contains_key(node));
+    nodes.map(|node| survey.get_name(*node)).collect()
 }

@@ -342,34 +342,6 @@ pub struct HostFailure {
     pub error: String,
 }
 
-/// What a recovery would do. Send it back unchanged to confirm it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RecoveryPlan {
-    pub volume_id: String,
-    /// The host whose replica becomes the volume.
-    pub survivor: String,
-    /// The survivor holds every write through this log index.
-    pub complete_index: u64,
-    /// Writes past `complete_index` that a reachable replica knows to be acknowledged. The survivor
-    /// may lack any of them.
-    pub doubtful_write_count: u64,
-    /// Set if the survivor itself was rolled back or damaged.
-    pub survivor_damage: Option<String>,
-    /// Reachable hosts whose replicas the recovery deletes.
-    pub discarded_nodes: Vec<String>,
-    /// Members that do not answer. They must stay off, or be wiped.
-    pub lost_nodes: Vec<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct RecoveryReport {
-    pub plan: RecoveryPlan,
-    pub new_volume_id: String,
-    /// Where the old volume id is now tombstoned.
-    pub tombstones: BroadcastReport,
-}
-
 /// Selects the named hosts and the hosts of `rack`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -46,6 +46,11 @@ impl Survey {
         self.merge_volumes(|_| true)
     }
 
+    /// Returns every volume called `name` that is not known to be deleted.
+    pub fn find_volumes(&self, name: &str) -> Vec<SurveyedVolume> {
+        self.merge_volumes(|candidate| candidate == name)
+    }
+
     pub fn find_volume(&self, name: &str) -> ApiResult<SurveyedVolume> {
         let mut volumes = self.merge_volumes(|candidate| candidate == name);
         // A name has two ids if a host missed a deletion. The catalog says which one is current.
@@ -60,7 +65,7 @@ impl Survey {
     }
 
     /// A name is unknown only if every host has answered, and they are enough to hold a volume.
-    fn build_lookup_error(&self, name: &str) -> ApiError {
+    pub fn build_lookup_error(&self, name: &str) -> ApiError {
         let (host_count, answer_count) = (self.catalog.hosts.len(), self.answers.len());
         let cause = if answer_count < host_count {
             let missing_count = host_count - answer_count;

@@ -1,6 +1,6 @@
 //! What an operator can ask of the catalog.
 
-use qvol_core::{VolumeId, VolumeLocation};
+use qvol_core::{Command, CommandOutcome, LogIndex, VolumeId, VolumeLocation};
 use serde::{Deserialize, Serialize};
 
 /// The most volumes that one [`Operation::CreateVolumes`] takes.
@@ -22,13 +22,21 @@ pub enum Operation {
     CreateVolumes(Vec<VolumeSpec>),
     ResizeVolume {
         name: String,
+        /// Selects the volume that the caller saw. Without it, the name does.
+        location: Option<VolumeLocation>,
         size_bytes: u64,
     },
-    /// Refused while the volume is attached, unless `force` is set.
-    DeleteVolume {
-        name: String,
-        force: bool,
-    },
+    /// Sends one step of a delete, if the store is up, and records a deletion there. It is no intent.
+    /// Returns [`OperationReply::Outcome`], which is done if the volume is deleted by any command.
+    SendDeleteCommand { name: String, location: VolumeLocation, command: Command },
+    /// Deletes the volume once it has a majority, unless it has a write past `last_index`.
+    QueueDelete { name: String, location: VolumeLocation, last_index: LogIndex },
+    /// Frees the name of a volume that has no majority. It deletes no replica, now or later.
+    AbandonVolume { name: String, volume: VolumeId },
+    /// Returns [`OperationReply::IsDeleted`]: whether the store has a record of the deletion.
+    CheckDeletion(VolumeId),
+    /// Removes a create of this name that has no replicas yet.
+    CancelCreate(String),
     /// Returns once the intent is recorded and the host, if it is reachable, admits no new replica.
     /// The intent is listed until the host is empty.
     DrainHost(String),
@@ -44,6 +52,8 @@ pub enum OperationReply {
     /// In the order of the request.
     Created(Vec<Result<VolumeLocation, IntentError>>),
     Intents(Vec<PendingIntent>),
+    Outcome(CommandOutcome),
+    IsDeleted(bool),
 }
 
 pub type OperationResult = Result<OperationReply, IntentError>;
@@ -65,7 +75,7 @@ pub enum IntentError {
     /// The store or the hosts did not answer. Nothing was recorded or changed.
     #[error("{0}")]
     Unavailable(String),
-    /// The store stopped answering, and may have recorded the intent.
+    /// The store or the volume stopped answering, and may have recorded the request.
     #[error("{0}")]
     UnknownOutcome(String),
     /// The intent is recorded and will be finished, but was not within the timeout.

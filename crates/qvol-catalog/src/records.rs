@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use qvol_core::{
-    HostStatus, Member, NodeId, ReplicaCondition, VolumeConfig, VolumeId, VolumeLocation,
+    HostStatus, LogIndex, Member, NodeId, ReplicaCondition, VolumeConfig, VolumeId, VolumeLocation,
     compute_name_hash,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -36,7 +36,7 @@ pub const VOLUME_PREFIX: &str = "catalog/volumes/";
 pub const STATUS_PREFIX: &str = "status/";
 /// An [`Intent`] by [`Intent::get_key`].
 pub const INTENT_PREFIX: &str = "intents/";
-/// A tombstone by volume id, so that an old report does not bring the name back.
+/// A [`Tombstone`] by volume id, so that an old report does not bring the name back.
 pub const DELETED_PREFIX: &str = "deleted/";
 
 pub(crate) fn encode(record: &impl Serialize) -> String {
@@ -69,11 +69,29 @@ pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
 
 /// Returns the write that marks `volume` as deleted.
 pub(crate) fn build_tombstone(volume: VolumeId, name: &str) -> (String, Option<String>) {
-    (get_tombstone_key(volume), Some(encode(&name)))
+    (get_tombstone_key(volume), Some(encode(&Tombstone::Deleted(name.into()))))
+}
+
+/// Whether the tombstone in `entry` allows a host to delete its replica.
+pub(crate) fn is_deletion(entry: &Entry) -> bool {
+    matches!(decode(entry), Some(Tombstone::Deleted(_)))
+}
+
+pub(crate) fn get_delete_key(volume: VolumeId) -> String {
+    format!("{INTENT_PREFIX}delete/{volume}")
 }
 
 pub(crate) fn get_create_key(name: &str) -> String {
     format!("{INTENT_PREFIX}create/{name}")
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Tombstone {
+    /// A majority committed the deletion of the volume that had this name.
+    Deleted(String),
+    /// The volume only lost its name. Replicas that did not answer may hold later writes, and stay.
+    Abandoned { name: String },
 }
 
 /// Names one continuous history of the store.
@@ -207,10 +225,13 @@ pub enum Action {
         location: VolumeLocation,
         size_bytes: u64,
     },
-    /// Only a forced delete is recorded: a delayed write or a backup could revive a refused one.
+    /// A forced delete that found no majority.
     Delete {
         name: String,
         location: VolumeLocation,
+        /// A write with a higher index may be newer than the request, and cancels it.
+        #[serde(default)]
+        last_index: LogIndex,
     },
     /// `is_acknowledged` is set once the host has stored its flag, which then rules.
     Drain {
@@ -248,7 +269,7 @@ impl Intent {
             Action::Resize { location, size_bytes, .. } => {
                 format!("{INTENT_PREFIX}resize/{}/{size_bytes}", location.volume)
             }
-            Action::Delete { location, .. } => format!("{INTENT_PREFIX}delete/{}", location.volume),
+            Action::Delete { location, .. } => get_delete_key(location.volume),
             Action::Drain { host, .. } | Action::CancelDrain { host, .. } => {
                 format!("{INTENT_PREFIX}drain/{host}")
             }
@@ -264,7 +285,7 @@ impl Intent {
             Action::Resize { name, location, size_bytes } => {
                 (IntentKind::Resize, name, Some(location.volume), Some(*size_bytes))
             }
-            Action::Delete { name, location } => {
+            Action::Delete { name, location, .. } => {
                 (IntentKind::Delete, name, Some(location.volume), None)
             }
             Action::Drain { host, .. } => (IntentKind::Drain, host, None, None),

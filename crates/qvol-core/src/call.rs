@@ -7,8 +7,9 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogSnapshot, ClientId, HostStatus, NameQuery, NodeId, ReplicaId, ResyncLimits, StoredName,
-    VolumeConfig, VolumeId, VolumeLocation, VolumeSelector, VolumeStatus,
+    CatalogSnapshot, ClientId, Command, CommandOutcome, HostStatus, Location, NameQuery, NodeId,
+    ReplicaCommand, ReplicaId, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId,
+    VolumeLocation, VolumeSelector, VolumeStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +42,10 @@ pub enum HostCall {
     GetBriefStatus,
     /// Returns [`Reply::Replicas`]: those whose [`crate::compute_name_hash`] is one of these.
     FindReplicas(Arc<[u32]>),
+    /// Returns [`Reply::Copies`].
+    ListCopies(VolumeId),
+    /// Returns [`Reply::Listing`]: what the host's cached catalog says about this name.
+    GetListing(String),
     /// Makes a pending replica, or finds the one already pending for `volume`, if the host is not
     /// draining and has `required_bytes` free. Returns [`Reply::Replica`]. A pending replica that
     /// no config names within an hour is deleted.
@@ -54,13 +59,9 @@ pub enum HostCall {
     ActivateVolume(Box<VolumeConfig>),
     /// Deletes the volume's pending replica, if there is one.
     DiscardPendingReplica(VolumeId),
-    /// Makes `replica` the only voter of `new_volume`, under the same name, and tombstones its old
-    /// volume here. The new controller then adds replicas.
-    RecoverReplica {
-        replica: ReplicaId,
-        new_volume: VolumeId,
-    },
-    /// Tombstones a volume that a recovery superseded, and deletes its replicas here.
+    /// Returns [`Reply::Outcome`].
+    CommandReplica(ReplicaCommand),
+    /// Tombstones a volume that the store knows to be deleted, and deletes its replicas here.
     TombstoneVolume(VolumeId),
     /// Lets the [`crate::ReplicaCondition::Copied`] replicas vote again, unless the host has started
     /// again since [`HostStatus::boot_number`] was read.
@@ -77,31 +78,35 @@ pub enum HostCall {
 /// Each returns [`Reply::Volume`], from a controller that has a quorum, once its config is committed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VolumeCall {
+    /// A quorum confirms the controller's epoch after the call arrives.
     GetStatus,
     /// Grows the volume. Shrinking is refused.
-    Resize {
-        size_bytes: u64,
-    },
+    Resize { size_bytes: u64 },
     /// Starts to replace the voter on `from`, and returns when the learner is in the config or
     /// `from` holds no voter. Without `to`, the controller picks the host.
-    Move {
-        from: NodeId,
-        to: Option<NodeId>,
-    },
+    Move { from: NodeId, to: Option<NodeId> },
     /// Abandons the membership change in progress.
     AbortMove,
     /// Fences the writer, and gives the role to `client`, whose fence ends. Without `client`, that is
     /// the sole fenced client connected to the frontend `to`. If there is none, the role is reserved
     /// for `to` for a while.
-    Handover {
-        to: Option<NodeId>,
-        client: Option<ClientId>,
-    },
-    /// Refused while a frontend has the volume open, unless `force` is set. Returns [`Reply::Done`]
-    /// or, if the volume is already deleted, [`CallError::Deleted`].
-    Delete {
-        force: bool,
-    },
+    Handover { to: Option<NodeId>, client: Option<ClientId> },
+    /// Returns [`Reply::Outcome`] or, if another command deleted the volume, [`CallError::Deleted`].
+    Command(Command),
+}
+
+impl VolumeCall {
+    pub(crate) fn get_result_after_deletion(&self, last_config: &VolumeConfig) -> CallResult {
+        match self {
+            Self::Command(command)
+                if last_config.is_deleted
+                    && command.find_outcome(last_config) == Some(CommandOutcome::Done) =>
+            {
+                Ok(Reply::Outcome(CommandOutcome::Done))
+            }
+            _ => Err(CallError::Deleted),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,6 +120,16 @@ pub enum Reply {
     /// The name's hash and the volume of each.
     Replicas(Vec<(u32, VolumeId)>),
     Volume(Box<VolumeStatus>),
+    Outcome(CommandOutcome),
+    Copies(Copies),
+    Listing(StoredName),
+}
+
+/// What one host holds and knows of a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Copies {
+    pub replicas: Vec<ReplicaStatus>,
+    pub location: Option<Location>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]

@@ -93,6 +93,11 @@ pub struct VolumeConfig {
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
+    /// The other members of `recovered_from`. They keep their data, and may regain a majority.
+    #[serde(default)]
+    pub former_members: Vec<Member>,
+    #[serde(default)]
+    pub last_command: Option<crate::CommandRecord>,
 }
 
 impl VolumeConfig {

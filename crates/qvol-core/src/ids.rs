@@ -74,6 +74,10 @@ define_id!(
     DiskId
 );
 define_id!(
+    /// Random, made by the caller of a [`crate::Command`].
+    CommandId
+);
+define_id!(
     /// Random at each start of a process.
     Incarnation
 );

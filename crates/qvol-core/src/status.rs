@@ -103,6 +103,7 @@ pub struct ReplicaStatus {
     pub condition: ReplicaCondition,
     pub commit_index: LogIndex,
     pub complete_index: LogIndex,
+    pub version: crate::ReplicaVersion,
     pub allocated_bytes: u64,
     /// How long the replica has had no controller that makes progress.
     pub controller_absence: Option<Duration>,

@@ -263,7 +263,7 @@ fn recover_restores_three_replicas_from_one_and_supersedes_the_old_volume() {
     cluster.wait_until_state("vm", "unavailable");
 
     let error = cluster.run_failing(&["volume", "recover", "vm"]);
-    for expected in ["replica on node3", "may be lost", "must stay off or be wiped", "--yes"] {
+    for expected in ["replica on node3", "may be lost", "start them instead", "--yes"] {
         assert_contains(&error, expected);
     }
     assert_eq!(cluster.show_volume("vm")["id"], old_id);

@@ -15,6 +15,8 @@ pub const COMMIT_INDEX: LogIndex = 1000;
 pub struct Fleet {
     pub hosts: BTreeMap<NodeId, HostStatus>,
     pub volumes: BTreeMap<String, VolumeLocation>,
+    /// What these hosts' catalogs say about any name.
+    pub listings: BTreeMap<NodeId, StoredName>,
     /// Calls to these hosts are never answered.
     pub silent_hosts: BTreeSet<NodeId>,
     /// How long each of these hosts takes to answer.
@@ -105,6 +107,12 @@ impl Fleet {
                 condition: ReplicaCondition::Intact,
                 commit_index: COMMIT_INDEX,
                 complete_index: COMMIT_INDEX,
+                version: ReplicaVersion {
+                    volume,
+                    replica: member.replica,
+                    last_index: COMMIT_INDEX,
+                    ..ReplicaVersion::default()
+                },
                 allocated_bytes: 1 << 30,
                 controller_absence: None,
                 resync: None,
@@ -146,7 +154,10 @@ impl Fleet {
     pub fn list_changes(&self) -> Vec<(NodeId, HostCall)> {
         let changes = self.calls.iter().filter_map(|call| match call {
             Call::Host(node, call)
-                if !matches!(call, HostCall::GetStatus | HostCall::GetBriefStatus) =>
+                if !matches!(
+                    call,
+                    HostCall::GetStatus | HostCall::GetBriefStatus | HostCall::GetListing(_)
+                ) =>
             {
                 Some((*node, call.clone()))
             }
@@ -161,6 +172,12 @@ impl Fleet {
             _ if self.silent_hosts.contains(&get_node_id(0)) => None,
             Call::Host(node, HostCall::GetStatus | HostCall::GetBriefStatus) => {
                 Some(Reply::Host(self.hosts[node].clone().into()))
+            }
+            Call::Host(node, HostCall::GetListing(_)) => Some(Reply::Listing(
+                self.listings.get(node).cloned().unwrap_or(StoredName::Unknown),
+            )),
+            Call::Host(_, HostCall::CommandReplica(_)) => {
+                Some(Reply::Outcome(CommandOutcome::Done))
             }
             Call::GetCatalog => Some(Reply::Catalog(CatalogSnapshot {
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),

@@ -1,7 +1,7 @@
 //! `ok-to-stop` and the live resync limits.
 
 use qvol_admin::{ErrorKind, HostSelection, ProblemKind, ResyncLimitsRequest};
-use qvol_core::{HostCall, MemberState, ResyncLimits};
+use qvol_core::{HostCall, Member, MemberState, ReplicaId, ResyncLimits, VolumeConfig};
 
 use crate::{fleet::*, server::TestServer};
 
@@ -31,6 +31,21 @@ fn stop_needs_a_remaining_majority_of_complete_replicas() {
 
     let unknown_rack = HostSelection { nodes: Vec::new(), rack: Some("rack9".into()) };
     assert_eq!(server.client.check_stop(&unknown_rack).unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[test]
+fn stop_counts_the_voters_that_a_move_leads_to() {
+    let mut fleet = Fleet::new(4);
+    let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
+    config.learners.push(Member { replica: ReplicaId(7), node: get_node_id(3) });
+    config.outgoing_voter = Some(config.voters[2].replica);
+    fleet.get_controller("vm").config = config.into();
+    let server = TestServer::start(fleet);
+
+    assert_eq!(list_blockers(&server, &["host1", "host3"], None), ["vm"]);
+    for nodes in [&["host1"][..], &["host3"], &["host2", "host3"]] {
+        assert!(list_blockers(&server, nodes, None).is_empty(), "{nodes:?}");
+    }
 }
 
 #[test]

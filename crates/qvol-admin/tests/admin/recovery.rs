@@ -1,6 +1,6 @@
 //! When a recovery is allowed, and which replica it keeps.
 
-use qvol_core::{HostCall, ReplicaCondition};
+use qvol_core::*;
 
 use crate::{assert_contains, fleet::*, server::TestServer};
 
@@ -19,40 +19,66 @@ fn recovery_is_refused_while_the_volume_may_have_a_majority() {
         ("cut-off", "still hear from a controller"),
         ("no-survivor", "no host that answers has a replica"),
     ] {
-        assert_contains(&server.client.plan_recovery(name).unwrap_err().message, expected);
+        assert_contains(
+            &server.client.plan_recovery(&name.into(), None).unwrap_err().message,
+            expected,
+        );
     }
 }
 
-#[test]
-fn recovery_keeps_the_intact_survivor_and_tombstones_on_every_reachable_host() {
-    let mut fleet = Fleet::new(4);
-    let config = fleet.add_volume("vm", [3, 1, 2]);
+fn build_fleet_without_majority() -> Fleet {
+    let mut fleet = Fleet::new(5);
+    fleet.add_volume("vm", [3, 1, 2]);
     fleet.remove_controller("vm");
     fleet.silence_host(3);
     fleet.get_replica(1, "vm").condition = ReplicaCondition::Lost("WAL damage".into());
+    fleet
+}
+
+#[test]
+fn recovery_shows_every_copy_and_changes_only_the_chosen_one() {
+    let mut fleet = build_fleet_without_majority();
     fleet.get_replica(2, "vm").complete_index = COMMIT_INDEX - 30;
+    let expected = fleet.get_replica(2, "vm").version;
     let server = TestServer::start(fleet);
 
-    let plan = server.client.plan_recovery("vm").unwrap();
-    assert_eq!((plan.survivor.as_str(), plan.doubtful_write_count), ("host2", 30));
-    assert_eq!([&plan.discarded_nodes, &plan.lost_nodes], [&["host1"], &["host3"]]);
+    let plan = server.client.plan_recovery(&"vm".into(), None).unwrap();
+    let copies = plan.copies.iter().map(|copy| (copy.node.as_str(), copy.damage.as_deref()));
+    assert_eq!(Vec::from_iter(copies), [("host1", Some("WAL damage")), ("host2", None)]);
+    assert!(plan.needs_choice);
 
-    // A host that returns between the plan and its confirmation makes the recovery needless.
-    server.lock_fleet().silent_hosts.clear();
-    assert_contains(&server.client.recover_volume("vm", &plan).unwrap_err().message, "a majority");
-    server.lock_fleet().silence_host(3);
-    let outdated_plan = qvol_admin::RecoveryPlan { survivor: "host1".into(), ..plan.clone() };
-    assert_contains(
-        &server.client.recover_volume("vm", &outdated_plan).unwrap_err().message,
-        "changed",
-    );
+    let plan = server.client.plan_recovery(&"vm".into(), Some("host2")).unwrap();
+    assert_eq!((plan.survivor.as_str(), plan.doubtful_write_count), ("host2", 30));
+    assert_eq!((plan.needs_choice, &plan.lost_nodes[..]), (false, &["host3".to_owned()][..]));
+    let edited_plan = qvol_admin::RecoveryPlan { survivor: "host1".into(), ..plan.clone() };
+    let error = server.client.recover_volume("vm", &edited_plan).unwrap_err();
+    assert_contains(&error.message, "changed");
     assert_eq!(server.lock_fleet().list_changes(), []);
 
-    let report = server.client.recover_volume("vm", &plan).unwrap();
-    let changes = server.lock_fleet().list_changes();
-    let new_volume = report.new_volume_id.parse().unwrap();
-    let recovery = HostCall::RecoverReplica { replica: config.voters[2].replica, new_volume };
-    assert_eq!(changes[0], (get_node_id(2), recovery));
-    assert!(changes[1..].iter().all(|(_, call)| *call == HostCall::TombstoneVolume(config.volume)));
-    assert_eq!(report.tombstones.succeeded, ["host0", "host1", "host2"]);
+    server.client.recover_volume("vm", &plan).unwrap();
+    let action = ReplicaAction::Recover { new_volume: plan.new_volume_id };
+    let call = HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false });
+    assert_eq!(server.lock_fleet().list_changes(), [(get_node_id(2), call)]);
+}
+
+#[test]
+fn intact_copy_that_is_as_new_as_every_other_needs_no_choice() {
+    let server = TestServer::start(build_fleet_without_majority());
+    let plan = server.client.plan_recovery(&"vm".into(), None).unwrap();
+    assert_eq!((plan.survivor.as_str(), plan.needs_choice), ("host2", false));
+}
+
+#[test]
+fn recovery_needs_the_id_if_another_catalog_disagrees() {
+    let other_volume = VolumeLocation { volume: VolumeId(7), nodes: Vec::new() };
+    for listing in [StoredName::Absent, StoredName::Present(other_volume)] {
+        let mut fleet = build_fleet_without_majority();
+        let id = fleet.volumes["vm"].volume;
+        fleet.listings.insert(get_node_id(4), listing);
+        let server = TestServer::start(fleet);
+        let error = server.client.plan_recovery(&"vm".into(), None).unwrap_err();
+        assert_contains(&error.message, "the catalog of host4");
+        let selector = VolumeSelector { name: "vm".into(), id: Some(id) };
+        assert_eq!(server.client.plan_recovery(&selector, None).unwrap().volume_id, id);
+    }
 }

@@ -4,24 +4,28 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use futures::{StreamExt, channel::oneshot, stream};
 use qvol_core::{
-    CallError, NodeId, REPLICA_COUNT, VolumeCall, VolumeLocation, validate_name, validate_size,
+    CallError, Command, CommandAction, CommandOutcome, NodeId, REPLICA_COUNT, VolumeId,
+    VolumeLocation, validate_name, validate_size,
 };
 
 use super::{
     commit::commit,
     context::{Context, Failure},
     create::{build_exists_error, find_existing_volume, get_outcome},
+    deletion::{cancel_create, send_command, write_tombstone},
     follow::update_record,
     intent::{Outcome, list_intents, start_driving},
     io::Backoff,
     survey::survey_hosts,
     sync::refresh,
-    volume::{build_not_found_error, record_deletion},
+    volume::build_not_found_error,
 };
 use crate::{records::*, *};
 
 /// Lets a request try two members that do not answer before it reaches one that does.
 const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
+/// Covers a takeover, after which the new controller knows the outcome.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
 /// Covers a host that is still joining or has just returned.
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the wait for the local catalog to show a change that is already complete.
@@ -53,10 +57,29 @@ pub(super) async fn run_operation(
         Operation::CreateVolumes(specs) => {
             OperationReply::Created(request.create_volumes(specs).await)
         }
-        Operation::ResizeVolume { name, size_bytes } => {
-            request.resize_volume(name, size_bytes).await?
+        Operation::ResizeVolume { name, location: Some(location), size_bytes } => {
+            request.resize_volume(&name, location, size_bytes).await?
         }
-        Operation::DeleteVolume { name, force } => request.delete_volume(name, force).await?,
+        Operation::ResizeVolume { name, location: None, size_bytes } => {
+            request.resize_named_volume(&name, size_bytes).await?
+        }
+        Operation::SendDeleteCommand { name, location, command } => {
+            request.send_delete_command(name, location, command).await?
+        }
+        Operation::QueueDelete { name, location, last_index } => {
+            request.run_intent(Action::Delete { name, location, last_index }).await?
+        }
+        Operation::AbandonVolume { name, volume } => {
+            request.write_tombstone(volume, Tombstone::Abandoned { name }).await?
+        }
+        Operation::CheckDeletion(volume) => {
+            let key = get_tombstone_key(volume);
+            let entry = request.retry(async || Ok(context.get_entry(&key).await?)).await?;
+            return Ok(OperationReply::IsDeleted(entry.as_ref().is_some_and(is_deletion)));
+        }
+        Operation::CancelCreate(name) => {
+            request.retry(async || cancel_create(context, &name).await).await??
+        }
         Operation::DrainHost(host) => return request.set_draining(host, true).await,
         Operation::CancelDrain(host) => return request.set_draining(host, false).await,
         Operation::ListIntents => {
@@ -82,13 +105,16 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
             specs.len()
         )),
         Operation::CreateVolumes(specs) => specs.iter().try_for_each(validate_spec),
-        Operation::ResizeVolume { name, size_bytes } => {
+        Operation::ResizeVolume { name, size_bytes, .. } => {
             validate_name(name).and(validate_size(*size_bytes))
         }
-        Operation::DeleteVolume { name, .. }
+        Operation::SendDeleteCommand { name, .. }
+        | Operation::QueueDelete { name, .. }
+        | Operation::AbandonVolume { name, .. }
+        | Operation::CancelCreate(name)
         | Operation::DrainHost(name)
         | Operation::CancelDrain(name) => validate_name(name),
-        Operation::ListIntents => Ok(()),
+        Operation::ListIntents | Operation::CheckDeletion(_) => Ok(()),
     }
 }
 
@@ -308,77 +334,62 @@ impl Request<'_> {
         self.retry(find).await
     }
 
-    async fn resize_volume(&self, name: String, size_bytes: u64) -> OperationResult {
-        // The record may be of a volume that a recovery has just superseded.
-        while let Some(location) = self.find_volume(&name).await? {
+    async fn resize_volume(
+        &self,
+        name: &str,
+        location: VolumeLocation,
+        size_bytes: u64,
+    ) -> OperationResult {
+        self.run_intent(Action::Resize { name: name.into(), location, size_bytes }).await
+    }
+
+    async fn resize_named_volume(&self, name: &str, size_bytes: u64) -> OperationResult {
+        // The record may be of a volume that has just been deleted.
+        while let Some(location) = self.find_volume(name).await? {
             let volume = location.volume;
-            let action = Action::Resize { name: name.clone(), location, size_bytes };
-            let intent = self.context.build_intent(action);
-            match self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await {
+            match self.resize_volume(name, location, size_bytes).await {
                 Err(IntentError::NotFound(_)) => {
                     self.context.survey.borrow_mut().volumes.mark_deleted(volume)
                 }
-                outcome => return outcome.map(|_| OperationReply::Done),
+                result => return result,
             }
         }
-        Err(build_not_found_error(&name))
+        Err(build_not_found_error(name))
     }
 
-    async fn delete_volume(&self, name: String, force: bool) -> OperationResult {
-        let context = self.context;
-        while let Some(location) = self.find_volume(&name).await? {
-            let record = async || Ok(record_deletion(context, &name, location.volume).await?);
-            match context.call_volume(&location, VolumeCall::GetStatus).await {
-                // The record is of an earlier volume of this name.
-                Err(CallError::Deleted) => {
-                    self.retry(record).await?;
-                    continue;
-                }
-                _ if force => {
-                    let intent = context.build_intent(Action::Delete { name, location });
-                    self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await?;
-                }
-                Ok(_) => {
-                    self.delete_if_detached(&name, &location).await?;
-                    // If this fails, the catalog follows the hosts' reports.
-                    let _ = self.retry(record).await;
-                }
-                Err(_) => {
-                    return Err(IntentError::Unavailable(format!(
-                        "volume {name} has no reachable majority, so it may be attached. No intent \
-                         was recorded: retry, or use --force to delete it when a majority returns"
-                    )));
-                }
-            }
-            return Ok(OperationReply::Done);
-        }
-        self.retry(async || cancel_create(context, &name).await).await?
+    async fn run_intent(&self, action: Action) -> OperationResult {
+        let intent = self.context.build_intent(action);
+        self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await?;
+        Ok(OperationReply::Done)
     }
 
-    async fn delete_if_detached(
+    async fn send_delete_command(
         &self,
-        name: &str,
-        location: &VolumeLocation,
-    ) -> Result<(), IntentError> {
-        let io = &self.context.io;
-        let mut backoff = Backoff::new();
-        loop {
-            match self.context.call_volume(location, VolumeCall::Delete { force: false }).await {
-                Ok(_) | Err(CallError::Deleted) => return Ok(()),
-                Err(CallError::Refused(cause)) => {
-                    return Err(IntentError::Refused(format!(
-                        "cannot delete volume {name}: {cause}. Disconnect its clients, or use --force"
-                    )));
-                }
-                Err(error) if io.get_time() >= self.deadline => {
-                    return Err(IntentError::UnknownOutcome(format!(
-                        "volume {name} did not confirm its deletion ({error}), and may have been \
-                         deleted. No intent was recorded: retry"
-                    )));
-                }
-                Err(_) => backoff.wait(io).await,
+        name: String,
+        location: VolumeLocation,
+        command: Command,
+    ) -> OperationResult {
+        let is_delete = matches!(command.action, CommandAction::Delete(_));
+        match send_command(self.context, &location, command, COMMAND_TIMEOUT).await {
+            Ok(CommandOutcome::Done) if is_delete => {}
+            Err(CallError::Deleted) => {}
+            Ok(outcome) => return Ok(OperationReply::Outcome(outcome)),
+            Err(CallError::Refused(cause)) => return Err(IntentError::Invalid(cause)),
+            Err(error) => {
+                return Err(IntentError::UnknownOutcome(format!(
+                    "volume {name} did not confirm the command ({error})"
+                )));
             }
         }
+        // If this fails, the catalog follows the hosts' reports.
+        let _ = self.write_tombstone(location.volume, Tombstone::Deleted(name)).await;
+        Ok(OperationReply::Outcome(CommandOutcome::Done))
+    }
+
+    async fn write_tombstone(&self, volume: VolumeId, tombstone: Tombstone) -> OperationResult {
+        let write = async || Ok(write_tombstone(self.context, volume, &tombstone).await?);
+        self.retry_or_explain(write).await.map_err(IntentError::UnknownOutcome)?;
+        Ok(OperationReply::Done)
     }
 
     async fn set_draining(&self, host: String, is_draining: bool) -> OperationResult {
@@ -427,20 +438,4 @@ async fn count_drain_targets(context: &Rc<Context>, host: &str) -> Result<usize,
         }
     }
     Ok(targets.len())
-}
-
-/// Answers a delete of `name`, which no volume has: removes a create that has no replicas yet.
-async fn cancel_create(context: &Rc<Context>, name: &str) -> Result<OperationResult, Failure> {
-    let Some(entry) = context.get_entry(&get_create_key(name)).await? else {
-        return Ok(Err(build_not_found_error(name)));
-    };
-    if let Some(Intent { action: Action::Create { placement: Some(_), .. }, .. }) = decode(&entry) {
-        return Ok(Err(IntentError::Refused(format!(
-            "volume {name} is being activated on its hosts: retry when it is listed"
-        ))));
-    }
-    let writes = vec![(entry.key.clone(), None)];
-    commit(context, Transaction { guards: vec![Guard::Equals(entry.key, entry.value)], writes })
-        .await?;
-    Ok(Ok(OperationReply::Done))
 }

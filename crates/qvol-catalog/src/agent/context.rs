@@ -135,7 +135,6 @@ impl Context {
     ) -> Result<Box<VolumeStatus>, CallError> {
         match self.io.call(Call::Volume(location.clone(), call), CALL_TIMEOUT).await? {
             Reply::Volume(status) => Ok(status),
-            Reply::Done => Err(CallError::Deleted),
             _ => Err(build_reply_error()),
         }
     }

@@ -8,7 +8,7 @@ use qvol_core::VolumeLocation;
 use super::{
     commit::commit,
     context::{Context, Failure},
-    create, drain,
+    create, deletion, drain,
     io::Backoff,
     sync::PAGE_SIZE,
     volume,
@@ -182,8 +182,8 @@ async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Inten
         Action::Resize { name, location, size_bytes } => {
             volume::resize_volume(context, intent, name, location, *size_bytes).await
         }
-        Action::Delete { name, location } => {
-            volume::delete_volume(context, intent, name, location).await
+        Action::Delete { name, location, last_index } => {
+            deletion::run_queued_delete(context, intent, name, location, *last_index).await
         }
         Action::Drain { host, is_acknowledged } => {
             drain::drain_host(context, intent, host, *is_acknowledged).await

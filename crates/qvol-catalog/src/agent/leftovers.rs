@@ -6,7 +6,10 @@ use std::{collections::BTreeMap, time::Duration};
 use qvol_core::{HostCall, HostStatus};
 
 use super::context::{Context, Failure};
-use crate::{StoreRequest, records::get_tombstone_key};
+use crate::{
+    StoreRequest,
+    records::{get_tombstone_key, is_deletion},
+};
 
 /// Leaves the usual case to the peers, and keeps a restart of the fleet from causing any read.
 const MIN_CONTROLLER_ABSENCE: Duration = Duration::from_secs(30);
@@ -36,7 +39,11 @@ pub(super) async fn delete_leftovers(
             .collect();
         let request = StoreRequest::Get(volumes.keys().cloned().collect());
         let tombstones = context.io.execute(request).await?.entries;
-        for volume in tombstones.iter().filter_map(|tombstone| volumes.get(&tombstone.key)) {
+        for volume in tombstones
+            .iter()
+            .filter(|entry| is_deletion(entry))
+            .filter_map(|tombstone| volumes.get(&tombstone.key))
+        {
             tracing::info!(%volume, "deleting a leftover replica of a deleted volume");
             context.call_host(context.node, HostCall::TombstoneVolume(*volume)).await?;
         }

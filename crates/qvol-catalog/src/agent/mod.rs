@@ -7,6 +7,7 @@ mod client;
 mod commit;
 mod context;
 mod create;
+mod deletion;
 mod drain;
 mod follow;
 mod intent;

@@ -158,7 +158,8 @@ fn create_starts_again_if_its_pending_replicas_are_wiped() {
 fn resize_grows_and_waits_for_a_majority() {
     let mut cluster = Cluster::new(4);
     cluster.create_volume(0, "disk", &[1, 2, 3]).unwrap();
-    let resize = |size_bytes| Operation::ResizeVolume { name: "disk".into(), size_bytes };
+    let resize =
+        |size_bytes| Operation::ResizeVolume { name: "disk".into(), location: None, size_bytes };
     cluster.run_operation(0, resize(2 * SIZE_BYTES)).unwrap();
     assert_eq!(cluster.list_volumes()["disk"].size_bytes, 2 * SIZE_BYTES);
     assert_error(
@@ -210,12 +211,10 @@ fn refused_delete_never_fires_later() {
 }
 
 #[test]
-fn delete_without_a_majority_needs_force_and_then_waits() {
+fn queued_delete_waits_for_a_majority() {
     let mut cluster = Cluster::new(4);
     cluster.create_volume(0, "disk", &[1, 2, 3]).unwrap();
     cluster.kill_hosts(1..3);
-    assert_error(cluster.delete_volume(0, "disk", false), IntentError::Unavailable, "--force");
-    assert_eq!(cluster.list_intents(), []);
     assert_error(cluster.delete_volume(0, "disk", true), IntentError::Pending, "recorded");
     cluster.start_hosts(1..3);
     cluster.run_for(CONVERGENCE_TIME);

@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_catalog::{records::*, *};
-use qvol_core::{VolumeId, VolumeLocation};
+use qvol_core::{
+    Call, Command, CommandAction, CommandId, CommandOutcome, DeleteCondition, Reply, VolumeCall,
+    VolumeId, VolumeLocation,
+};
 
 use crate::cluster::*;
 
@@ -51,8 +54,36 @@ impl Cluster {
         }
     }
 
+    /// Reads the volume through host `index`, as the caller of a delete does.
+    pub fn plan_delete(&mut self, index: usize, name: &str, force: bool) -> Operation {
+        let Some(location) = self.list_volumes().get(name).map(VolumeRecord::get_location) else {
+            return Operation::CancelCreate(name.into());
+        };
+        let (name, call) = (name.into(), Call::Volume(location.clone(), VolumeCall::GetStatus));
+        let status = match self.run_call(index, call) {
+            Ok(Reply::Volume(status)) => status,
+            _ => return Operation::QueueDelete { name, location, last_index: 0 },
+        };
+        let condition = if force { DeleteCondition::NoWriter } else { DeleteCondition::Unused };
+        let command = Command {
+            id: CommandId(self.rng.u64(..)),
+            expected_stamp: status.config.stamp,
+            action: CommandAction::Delete(condition),
+        };
+        Operation::SendDeleteCommand { name, location, command }
+    }
+
     pub fn delete_volume(&mut self, index: usize, name: &str, force: bool) -> OperationResult {
-        self.run_operation(index, Operation::DeleteVolume { name: name.into(), force })
+        let operation = self.plan_delete(index, name, force);
+        match self.run_operation(index, operation)? {
+            OperationReply::Outcome(CommandOutcome::Refused(cause)) => {
+                Err(IntentError::Refused(cause))
+            }
+            OperationReply::Outcome(CommandOutcome::Done) | OperationReply::Done => {
+                Ok(OperationReply::Done)
+            }
+            other => panic!("unexpected reply {other:?}"),
+        }
     }
 
     pub fn get_leader(&self) -> usize {

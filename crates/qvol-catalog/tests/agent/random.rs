@@ -27,11 +27,15 @@ fn run_schedule(seed: u64) -> Vec<String> {
             }
             9..12 => {
                 let force = cluster.rng.bool();
-                cluster.start_operation(host, Operation::DeleteVolume { name, force });
+                let operation = cluster.plan_delete(host, &name, force);
+                cluster.start_operation(host, operation);
             }
             12..14 => {
                 let size_bytes = SIZE_BYTES * cluster.rng.u64(1..10);
-                cluster.start_operation(host, Operation::ResizeVolume { name, size_bytes });
+                cluster.start_operation(
+                    host,
+                    Operation::ResizeVolume { name, location: None, size_bytes },
+                );
             }
             14..17 => {
                 cluster.start_hosts(0..HOST_COUNT);

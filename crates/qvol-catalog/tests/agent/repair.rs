@@ -50,7 +50,11 @@ fn restored_store_undoes_nothing_even_if_no_node_saw_the_restore() {
         cluster
             .run_operation(
                 1,
-                Operation::ResizeVolume { name: "resized".into(), size_bytes: 2 * SIZE_BYTES },
+                Operation::ResizeVolume {
+                    name: "resized".into(),
+                    location: None,
+                    size_bytes: 2 * SIZE_BYTES,
+                },
             )
             .unwrap();
         let call = VolumeCall::Move { from: get_node_id(0), to: Some(get_node_id(4)) };
@@ -180,7 +184,8 @@ fn replicas_that_another_node_may_activate_are_not_discarded() {
     activate_replica(&mut cluster, &members[1]).unwrap();
     cluster.store_fault = StoreFault::None;
     cluster.run_for(CONVERGENCE_TIME);
-    let resize = Operation::ResizeVolume { name: "disk".into(), size_bytes: 2 * SIZE_BYTES };
+    let resize =
+        Operation::ResizeVolume { name: "disk".into(), location: None, size_bytes: 2 * SIZE_BYTES };
     cluster.run_operation(5, resize).unwrap();
 }
 
@@ -319,8 +324,12 @@ fn catalog_follows_a_recovery() {
     let old = cluster.create_volume(0, "disk", &[2, 3, 4]).unwrap();
     cluster.run_for(from_secs(15));
     cluster.kill_hosts(3..5);
-    let replica = cluster.get_host_status(2).replicas[0].replica;
-    let call = HostCall::RecoverReplica { replica, new_volume: VolumeId(7) };
+    cluster.run_for(from_secs(5));
+    let call = HostCall::CommandReplica(qvol_core::ReplicaCommand {
+        expected: cluster.get_host_status(2).replicas[0].version,
+        action: qvol_core::ReplicaAction::Recover { new_volume: VolumeId(7) },
+        is_cancelled: false,
+    });
     cluster.run_call(0, Call::Host(get_node_id(2), call)).unwrap();
     cluster.run_for(CONVERGENCE_TIME);
     let record = &cluster.list_volumes()["disk"];

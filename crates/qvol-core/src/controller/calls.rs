@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Controller;
+use super::{Controller, commands::PendingCommand};
 use crate::{
     CallError, CallResult, MemberState, MemberStatus, Message, NodeId, Reply, VolumeCall,
     VolumeState, VolumeStatus, context::Context,
@@ -19,6 +19,9 @@ pub(super) struct PendingCall {
     call: VolumeCall,
     heard_at: Duration,
     is_started: bool,
+    /// The call waits until a quorum has confirmed this round.
+    round: u64,
+    command: Option<PendingCommand>,
 }
 
 impl Controller {
@@ -29,7 +32,22 @@ impl Controller {
         {
             pending.heard_at = heard_at;
         } else if self.calls.len() < MAX_CALL_COUNT {
-            self.calls.push(PendingCall { from, token, call, heard_at, is_started: false });
+            let command = match &call {
+                VolumeCall::Command(command) => Some(PendingCommand::new(command.clone())),
+                _ => None,
+            };
+            let needs_round = command.is_some() || call == VolumeCall::GetStatus;
+            let round = if needs_round { self.confirmations.request_round() } else { 0 };
+            let is_started = false;
+            self.calls.push(PendingCall {
+                from,
+                token,
+                call,
+                heard_at,
+                is_started,
+                round,
+                command,
+            });
         }
     }
 
@@ -38,7 +56,9 @@ impl Controller {
             if context.get_elapsed(pending.heard_at) > CALL_TIMEOUT {
                 continue;
             }
-            let can_run = self.is_config_settled() && self.has_progress(context);
+            let can_run = self.is_config_settled()
+                && self.has_progress(context)
+                && self.confirmations.is_confirmed(pending.round);
             match can_run.then(|| self.advance_call(context, &mut pending)).flatten() {
                 Some(result) => {
                     context.send(pending.from, Message::CallReply { token: pending.token, result })
@@ -56,8 +76,7 @@ impl Controller {
     ) -> Option<CallResult> {
         let is_first = !std::mem::replace(&mut pending.is_started, true);
         if self.config.is_deleted {
-            let is_own_result = !is_first && matches!(pending.call, VolumeCall::Delete { .. });
-            return Some(if is_own_result { Ok(Reply::Done) } else { Err(CallError::Deleted) });
+            return Some(pending.call.get_result_after_deletion(&self.config));
         }
         let is_done = match pending.call {
             VolumeCall::GetStatus => Ok(true),
@@ -72,7 +91,10 @@ impl Controller {
                     false
                 })
             }
-            VolumeCall::Delete { force } => self.advance_delete(context, force).map(|()| false),
+            VolumeCall::Command(_) => {
+                let outcome = pending.command.as_mut()?.advance(context, self).transpose()?;
+                return Some(outcome.map(Reply::Outcome));
+            }
         };
         match is_done {
             Ok(true) => {
@@ -103,25 +125,6 @@ impl Controller {
             });
         }
         Ok(size_bytes == old_bytes)
-    }
-
-    fn advance_delete(&mut self, context: &mut Context, force: bool) -> Result<(), CallError> {
-        if !force {
-            if let Some(frontend) = self.list_frontends().first() {
-                let frontend = context.directory.get_host_name(*frontend);
-                return Err(CallError::Refused(format!("the volume is attached on {frontend}")));
-            }
-            // After a takeover, the frontends need a moment to find this controller.
-            let is_new = context.get_elapsed(self.started_at) < context.settings.failure_timeout;
-            if is_new && self.previous_epoch.number > 0 {
-                return Ok(());
-            }
-            if let Some(client) = self.config.list_writing_clients().first() {
-                return Err(CallError::Refused(format!("client {client} is the volume's writer")));
-            }
-        }
-        self.propose_config(context, Some("deleted".to_owned()), |config| config.is_deleted = true);
-        Ok(())
     }
 
     pub(super) fn compute_state(&self, context: &Context) -> VolumeState {

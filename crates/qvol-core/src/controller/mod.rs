@@ -1,6 +1,7 @@
 //! The controller role: it orders one volume's writes under one epoch. It has no durable state.
 
 mod calls;
+mod commands;
 mod confirmations;
 mod deferral;
 mod follower;

@@ -219,6 +219,13 @@ impl Attachment {
         if preferred == Some(context.id) { preferred } else { self.relay.or(preferred) }
     }
 
+    /// A relay that has never answered may have been cut off together with this frontend.
+    fn get_path_timeout(&self, context: &Context, next_relay: Option<NodeId>) -> Duration {
+        let is_unproven = self.relay.is_some() && self.status_at < Some(self.path_at);
+        context.settings.failure_timeout
+            / if is_unproven && next_relay != self.relay { 2 } else { 1 }
+    }
+
     /// Follows the route to a newer controller, and relays if the direct path stays silent.
     fn update_path(&mut self, context: &mut Context) {
         let Some(route) = context.routes.get(self.config.volume) else { return };
@@ -226,7 +233,7 @@ impl Attachment {
             self.epoch = route.controller;
             self.relay = None;
             self.status_at = None;
-        } else if context.get_elapsed(self.path_at) > context.settings.failure_timeout
+        } else if context.get_elapsed(self.path_at) > self.get_path_timeout(context, route.relay)
             && route.confirmed_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT)
             && route.relay.is_some_and(|relay| relay != context.id)
         {

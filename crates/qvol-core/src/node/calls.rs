@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use super::{Node, lookup::Waiter};
+use super::{Node, lookup::Waiter, majority_probes::Caller};
 use crate::{
-    Call, CallError, CallResult, Epoch, Event, HostCall, HostStatus, Message, NodeId,
-    ReplicaStatus, Reply, Storage, VolumeId, compute_name_hash, timing::RETRANSMIT_INTERVAL,
+    Call, CallError, CallResult, Copies, Epoch, Event, HostCall, HostStatus, Message, NodeId,
+    ReplicaStatus, Reply, Storage, StoredName, VolumeId, compute_name_hash,
+    timing::RETRANSMIT_INTERVAL,
 };
 
 const MAX_CALL_COUNT: usize = 1 << 15;
@@ -67,6 +68,9 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn finish_call(&mut self, wire_token: u64, result: CallResult) {
+        if let Ok(Reply::Copies(copies)) = &result {
+            self.majority_probes.handle_answer(wire_token, copies);
+        }
         if let Some(call) = self.calls.remove(&wire_token) {
             self.context
                 .events
@@ -87,6 +91,16 @@ impl<S: Storage> Node<S> {
             .map(|(token, _)| *token)
             .collect();
         tokens.into_iter().for_each(|token| self.advance_call(token));
+        for (caller, command, finding) in
+            self.majority_probes.poll_probes(&mut self.context, self.external_now)
+        {
+            let outcome = self.replicas.finish_command(&mut self.context, &command, finding);
+            self.reply_after_sync(caller, Ok(Reply::Outcome(outcome)));
+        }
+    }
+
+    fn reply_after_sync(&mut self, (to, token): Caller, result: CallResult) {
+        self.replicas.send_after_sync(&self.context, to, Message::CallReply { token, result });
     }
 
     fn advance_call(&mut self, token: u64) {
@@ -107,12 +121,10 @@ impl<S: Storage> Node<S> {
                 let route = context.routes.add_hint(location, context.now);
                 let (controller, volume) = (route.controller, location.volume);
                 if route.is_deleted {
-                    let is_own_result = outgoing.sent_at.is_some()
-                        && matches!(call, crate::VolumeCall::Delete { .. });
-                    return self.finish_call(
-                        token,
-                        if is_own_result { Ok(Reply::Done) } else { Err(CallError::Deleted) },
-                    );
+                    let result = route.config.as_ref().map_or(Err(CallError::Deleted), |config| {
+                        call.get_result_after_deletion(config)
+                    });
+                    return self.finish_call(token, result);
                 }
                 if controller.is_none() || outgoing.sent_at.is_some() {
                     context.locate_volume(volume);
@@ -136,8 +148,17 @@ impl<S: Storage> Node<S> {
         if let HostCall::TombstoneVolume(volume) = call {
             self.controllers.remove(&volume);
         }
-        let result = self.replicas.handle_call(&mut self.context, call);
-        self.replicas.send_after_sync(&self.context, from, Message::CallReply { token, result });
+        let result = match call {
+            HostCall::CommandReplica(command) => match self.replicas.check_command(&command) {
+                Ok(config) => {
+                    let probes = &mut self.majority_probes;
+                    return probes.start_probe(&self.context, (from, token), command, config);
+                }
+                Err(outcome) => Ok(Reply::Outcome(outcome)),
+            },
+            _ => self.replicas.handle_call(&mut self.context, call),
+        };
+        self.reply_after_sync((from, token), result);
     }
 
     /// Returns `None` if `call` changes something, and so has to wait for the disk.
@@ -153,6 +174,21 @@ impl<S: Storage> Node<S> {
                 });
                 let matches = replicas.filter(|(name_hash, _)| name_hashes.contains(name_hash));
                 return Some(Ok(Reply::Replicas(matches.collect())));
+            }
+            HostCall::ListCopies(volume) => {
+                let mut replicas = self.replicas.list_statuses(&self.context);
+                replicas.retain(|replica| replica.volume == *volume);
+                let location = self.get_location(*volume);
+                return Some(Ok(Reply::Copies(Copies { replicas, location })));
+            }
+            HostCall::GetListing(name) => {
+                let volumes = &self.get_catalog().volumes;
+                return Some(Ok(Reply::Listing(match volumes.get(name) {
+                    Some(location) => StoredName::Present(location.clone()),
+                    // A new or wiped host that has not reached the store yet.
+                    None if volumes.is_empty() => StoredName::Unknown,
+                    None => StoredName::Absent,
+                })));
             }
             _ => return None,
         };

@@ -5,6 +5,7 @@ mod dispatch;
 mod gossip;
 mod invitations;
 mod lookup;
+mod majority_probes;
 mod name_queries;
 mod timers;
 
@@ -13,9 +14,10 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use self::majority_probes::Finding;
 use self::{
-    calls::OutgoingCall, gossip::Gossip, lookup::Lookups, name_queries::StoreQueries,
-    timers::Timers,
+    calls::OutgoingCall, gossip::Gossip, lookup::Lookups, majority_probes::MajorityProbes,
+    name_queries::StoreQueries, timers::Timers,
 };
 use crate::{
     CallResult, CatalogSnapshot, Channel, ClientCheck, ClientId, CloseKind, ConnectionId,
@@ -85,6 +87,7 @@ pub struct Node<S> {
     lookups: Lookups,
     store_queries: StoreQueries,
     calls: BTreeMap<u64, OutgoingCall>,
+    majority_probes: MajorityProbes,
     gossip: Gossip,
     timers: Timers,
     marker_state: MarkerState,
@@ -122,6 +125,7 @@ impl<S: Storage> Node<S> {
             lookups: Lookups::default(),
             store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
+            majority_probes: MajorityProbes::default(),
             gossip: Gossip::default(),
             timers: Timers::default(),
             marker_state: MarkerState::default(),

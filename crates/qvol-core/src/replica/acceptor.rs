@@ -364,6 +364,7 @@ impl Replica {
     /// saving the config and dropping the entries that it invalidates.
     pub fn restore_invariants(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
         let Some(config) = &self.record.config else { return };
+        self.complete_recovery(disk);
         for entry in disk.storage.get_tail(self.id) {
             if config.find_epoch(entry.index) != Some(entry.epoch) {
                 disk.storage.drop_entry(self.id, entry.index);

@@ -1,4 +1,4 @@
-//! Creates, activates, recovers and deletes the replicas of a host.
+//! Creates, activates and deletes the replicas of a host.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,8 +9,8 @@ use super::{
     records::{ReplicaRecord, save_record},
 };
 use crate::{
-    CallError, CallResult, EpochHistory, HostCall, HostInfo, Location, Member, Message, NodeId,
-    RecordKey, ReplicaCondition, ReplicaId, Reply, Storage, VolumeConfig, VolumeId, VolumeLocation,
+    CallError, CallResult, EpochHistory, HostCall, HostInfo, Location, Message, NodeId, RecordKey,
+    ReplicaCondition, ReplicaId, Reply, Storage, VolumeConfig, VolumeId, VolumeLocation,
     context::Context,
 };
 
@@ -31,7 +31,12 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub fn handle_call(&mut self, context: &mut Context, call: HostCall) -> CallResult {
         match call {
-            HostCall::GetStatus | HostCall::GetBriefStatus | HostCall::FindReplicas(_) => {
+            HostCall::GetStatus
+            | HostCall::GetBriefStatus
+            | HostCall::FindReplicas(_)
+            | HostCall::ListCopies(_)
+            | HostCall::GetListing(_)
+            | HostCall::CommandReplica(_) => {
                 return Err(CallError::NotFound);
             }
             HostCall::CreateReplica { volume, required_bytes } => {
@@ -41,9 +46,6 @@ impl<S: Storage> ReplicaSet<S> {
             HostCall::ActivateVolume(config) => self.activate_volume(context, Arc::from(config))?,
             HostCall::DiscardPendingReplica(volume) => {
                 self.delete_replicas(|replica| replica.is_pending(volume));
-            }
-            HostCall::RecoverReplica { replica, new_volume } => {
-                self.recover_replica(context, replica, new_volume)?;
             }
             HostCall::TombstoneVolume(volume) => self.record_volume_deletion(volume),
             HostCall::DeclareCopyExact { boot_number } => self.declare_copy_exact(boot_number)?,
@@ -144,44 +146,6 @@ impl<S: Storage> ReplicaSet<S> {
         Ok(())
     }
 
-    fn recover_replica(
-        &mut self,
-        context: &mut Context,
-        id: ReplicaId,
-        new_volume: VolumeId,
-    ) -> Result<(), CallError> {
-        let replica = self.replicas.get_mut(&id).ok_or(CallError::NotFound)?;
-        let old = replica.record.config.clone().ok_or(CallError::NotFound)?;
-        if old.volume == new_volume {
-            return Ok(());
-        }
-        // A crash below must not leave a voter of the old volume with the indexes of the new one.
-        let reason = "the replica is being recovered".to_owned();
-        replica.set_condition(context, &mut self.disk, ReplicaCondition::Lost(reason));
-        // Any entry in the tail may have been acknowledged, and this is its last copy.
-        let storage = &mut self.disk.storage;
-        storage.clear_damage(id);
-        let last_index = storage.get_tail(id).last().map_or(0, |entry| entry.index);
-        // A resync may have copied versions from beyond the commit index; new writes must win.
-        let commit_index = storage.get_progress(id).map_or(0, |progress| progress.commit_index);
-        let commit_index = commit_index.max(last_index) + (1 << 40);
-        storage.commit_entries(id, commit_index);
-        storage.mark_complete(id, commit_index);
-
-        let voters = vec![Member { replica: id, node: context.id }];
-        let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
-        config.recovered_from = Some(old.volume);
-        config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
-        let record =
-            ReplicaRecord::new(new_volume, &self.disk.record.history, Some(Arc::new(config)));
-        *replica = Replica::new(id, record, context.now);
-        replica.is_new = true;
-        replica.save(&mut self.disk);
-        self.record_volume_deletion(old.volume);
-        self.needs_election = true;
-        Ok(())
-    }
-
     fn record_volume_deletion(&mut self, volume: VolumeId) {
         self.save_tombstone(&VolumeConfig { volume, is_deleted: true, ..VolumeConfig::default() });
         self.delete_replicas(|replica| replica.record.volume == volume);
@@ -274,7 +238,7 @@ impl<S: Storage> ReplicaSet<S> {
         });
     }
 
-    fn delete_replicas(&mut self, predicate: impl Fn(&Replica) -> bool) {
+    pub(super) fn delete_replicas(&mut self, predicate: impl Fn(&Replica) -> bool) {
         for (id, _) in self.replicas.extract_if(.., |_, replica| predicate(replica)) {
             self.disk.storage.delete_replica(id);
             self.disk.storage.delete_record(RecordKey::Replica(id));

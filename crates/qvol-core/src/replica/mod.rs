@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod admission;
+mod commands;
 mod comparison;
 mod disk;
 mod entry_queue;
@@ -483,6 +484,7 @@ impl<S: Storage> ReplicaSet<S> {
                 },
                 commit_index,
                 complete_index,
+                version: replica.get_version(&self.disk),
                 allocated_bytes: self.disk.storage.get_allocated_bytes(replica.id),
                 controller_absence: (!replica.has_controller(context.now))
                     .then(|| context.get_elapsed(replica.lease_expiry)),

@@ -309,7 +309,15 @@ impl Run {
             }
             // The first volume stays, so that every run has one to check.
             Fault::Delete if volume > 0 && *self.deleted_volume.get_or_insert(volume) == volume => {
-                VolumeCall::Delete { force: self.rng.bool() }
+                VolumeCall::Command(qvol_core::Command {
+                    id: qvol_core::CommandId(self.rng.u64(..)),
+                    expected_stamp: config.stamp,
+                    action: qvol_core::CommandAction::Delete(if self.rng.bool() {
+                        qvol_core::DeleteCondition::NoWriteAfter(u64::MAX)
+                    } else {
+                        qvol_core::DeleteCondition::Unused
+                    }),
+                })
             }
             _ => VolumeCall::AbortMove,
         };

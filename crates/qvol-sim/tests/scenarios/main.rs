@@ -6,6 +6,7 @@
 #[macro_use]
 mod cluster;
 mod backpressure;
+mod commands;
 mod divergence;
 mod durability;
 mod idle;

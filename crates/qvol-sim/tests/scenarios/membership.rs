@@ -377,7 +377,7 @@ fn a_removed_replica_is_deleted_although_every_host_that_it_knows_was_wiped() {
         [A, B].into_iter().for_each(|node| cluster.wipe_disk(node));
         cluster.run_for(TIMEOUT);
         if is_deleted {
-            cluster.call_volume(D, VOLUME, VolumeCall::Delete { force: true }).unwrap();
+            crate::commands::delete_volume(&mut cluster, D);
         }
         cluster.restore_all();
         cluster.wait_until_replica_count(VOLUME, if is_deleted { 0 } else { 3 });

@@ -27,7 +27,12 @@ impl CreateArgs {
             if let Some(error) = outcomes.pop().and_then(|outcome| outcome.error) {
                 return Err(error.into());
             }
-            return super::print_change(client, output, name, format!("created {name} ({size})"));
+            return super::print_change(
+                client,
+                output,
+                &name.as_str().into(),
+                format!("created {name} ({size})"),
+            );
         };
         let names: Vec<String> = (1..=count).map(|number| format!("{name}-{number}")).collect();
         let outcomes = self.create_all(client, &names)?;

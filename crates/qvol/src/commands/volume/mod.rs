@@ -1,13 +1,14 @@
 //! `qvol volume`.
 
 mod create;
+mod delete;
 mod moving;
 mod recover;
 mod show;
 mod uri;
 
-use anyhow::anyhow;
-use qvol_admin::{Client, ErrorKind};
+use qvol_admin::{Client, HandoverRequest};
+use qvol_core::{VolumeId, VolumeSelector};
 
 use super::admin::*;
 use crate::config::Config;
@@ -20,6 +21,20 @@ pub struct VolumeArgs {
     output: Output,
 }
 
+#[derive(clap::Args)]
+struct SelectorArgs {
+    name: String,
+    /// Act on the volume with this id or on none, such as when several have the name
+    #[arg(long, value_parser = parse_volume_id)]
+    id: Option<VolumeId>,
+}
+
+impl SelectorArgs {
+    fn to_selector(&self) -> VolumeSelector {
+        VolumeSelector { name: self.name.clone(), id: self.id }
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum VolumeCommand {
     /// Create volumes, and return when they are writable
@@ -27,35 +42,32 @@ enum VolumeCommand {
     /// List the volumes, from the nodes' own reports
     List,
     /// Show a volume's state, replicas, and recent epochs and membership changes
-    Show { name: String },
+    Show(SelectorArgs),
     /// Print a volume's NBD URI, QEMU options or libvirt XML
     Uri(uri::UriArgs),
     /// Grow a volume. Clients see the new size when they reconnect
     Resize {
-        name: String,
+        #[command(flatten)]
+        volume: SelectorArgs,
         /// The new size, such as 20GiB or 20G
         #[arg(long, value_parser = parse_volume_size)]
         size: u64,
     },
     /// Delete a volume and its data
-    Delete {
-        name: String,
-        /// Delete it even if a client has it open
-        #[arg(long)]
-        force: bool,
-    },
+    Delete(delete::DeleteArgs),
     /// Move a replica to another host, without the store
     Move(moving::MoveArgs),
     /// Release the writer so that another client can write, and clear the fenced clients
     Handover {
-        name: String,
+        #[command(flatten)]
+        volume: SelectorArgs,
         /// Let only this node become the writer [default: any other]
         #[arg(long, value_name = "NODE")]
         to: Option<String>,
     },
     /// Start to verify every replica against its checksums, and repair corrupt blocks
     Scrub { name: String },
-    /// Make a volume writable from one replica when a majority is gone for good. May lose writes
+    /// Make a new volume from one copy when a majority is gone for good. It may lack writes
     Recover(recover::RecoverArgs),
 }
 
@@ -67,35 +79,25 @@ impl VolumeArgs {
             VolumeCommand::List => {
                 output.print_report(&client.list_volumes()?, |volumes| show::format_list(volumes))
             }
-            VolumeCommand::Show { name } => {
-                output.print_report(&client.get_volume(&name)?, show::format_volume)
+            VolumeCommand::Show(volume) => {
+                let report = client.get_selected_volume(&volume.to_selector())?;
+                output.print_report(&report, show::format_volume)
             }
             VolumeCommand::Uri(arguments) => arguments.run(config, &client, output),
-            VolumeCommand::Resize { name, size } => {
-                client.resize_volume(&name, size)?;
-                print_change(
-                    &client,
-                    output,
-                    &name,
-                    format!("resized {name} to {}", format_size(size)),
-                )
+            VolumeCommand::Resize { volume, size } => {
+                let selector = client.pin_volume(&volume.to_selector())?;
+                client.resize_volume(&selector, size)?;
+                let text = format!("resized {} to {}", volume.name, format_size(size));
+                print_change(&client, output, &selector, text)
             }
-            VolumeCommand::Delete { name, force } => {
-                client.delete_volume(&name, force).map_err(|error| match error.kind {
-                    ErrorKind::Refused if !force => {
-                        anyhow!("cannot delete {name}: {error}; stop its clients, or pass --force")
-                    }
-                    _ => error.into(),
-                })?;
-                let report = serde_json::json!({ "name": name, "deleted": true });
-                output.print_report(&report, |_| format!("deleted {name}"))
-            }
+            VolumeCommand::Delete(arguments) => arguments.run(&client, output),
             VolumeCommand::Move(arguments) => arguments.run(&client, output),
-            VolumeCommand::Handover { name, to } => {
+            VolumeCommand::Handover { volume, to } => {
+                let (name, selector) = (&volume.name, volume.to_selector());
                 let next_writer = to.clone().unwrap_or_else(|| "any other node".into());
-                client.hand_over_volume(&name, to)?;
+                client.hand_over_volume(&selector, HandoverRequest { to })?;
                 let text = format!("released the writer of {name}; {next_writer} may write now");
-                print_change(&client, output, &name, text)
+                print_change(&client, output, &selector, text)
             }
             VolumeCommand::Scrub { name } => {
                 output.print_broadcast(&client.start_scrub(&name)?, &format!("scrubbing {name}"))
@@ -106,12 +108,22 @@ impl VolumeArgs {
 }
 
 /// Prints `text` or, for `--json`, the volume as `show` does.
-fn print_change(client: &Client, output: Output, name: &str, text: String) -> anyhow::Result<()> {
-    let volume = output.json.then(|| client.get_volume(name)).transpose()?;
+fn print_change(
+    client: &Client,
+    output: Output,
+    selector: &VolumeSelector,
+    text: String,
+) -> anyhow::Result<()> {
+    let volume = output.json.then(|| client.get_selected_volume(selector)).transpose()?;
     output.print_report(&volume, |_| text)
 }
 
 fn parse_volume_size(text: &str) -> Result<u64, String> {
     let size_bytes = parse_size(text)?;
     qvol_core::validate_size(size_bytes).map(|()| size_bytes)
+}
+
+fn parse_volume_id(text: &str) -> Result<VolumeId, String> {
+    text.parse()
+        .map_err(|_| "expected the 16 hexadecimal digits that `qvol volume show` prints".into())
 }

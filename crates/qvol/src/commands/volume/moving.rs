@@ -2,12 +2,14 @@
 
 use anyhow::ensure;
 use qvol_admin::{Client, MoveRequest, ReplicaRole, VolumeReport};
+use qvol_core::VolumeSelector;
 
 use crate::commands::{admin::*, status::format_resync};
 
 #[derive(clap::Args)]
 pub struct MoveArgs {
-    name: String,
+    #[command(flatten)]
+    volume: super::SelectorArgs,
     /// The host that gives up its replica. It may be down
     #[arg(long, value_name = "HOST", required_unless_present = "abort")]
     from: Option<String>,
@@ -24,17 +26,23 @@ pub struct MoveArgs {
 
 impl MoveArgs {
     pub fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let name = &self.name;
+        let name = &self.volume.name;
+        let selector = &client.pin_volume(&self.volume.to_selector())?;
         let Some(from) = &self.from else {
-            client.abort_move(name)?;
-            return super::print_change(client, output, name, format!("{name} is not moving now"));
+            client.abort_move(selector)?;
+            return super::print_change(
+                client,
+                output,
+                selector,
+                format!("{name} is not moving now"),
+            );
         };
-        client.start_move(name, &MoveRequest { from: from.clone(), to: self.to.clone() })?;
+        client.start_move(selector, &MoveRequest { from: from.clone(), to: self.to.clone() })?;
         if self.no_wait {
             let text = format!("moving {name} off {from}; see `qvol volume show {name}`");
-            return super::print_change(client, output, name, text);
+            return super::print_change(client, output, selector, text);
         }
-        let volume = wait_for_move(client, name)?;
+        let volume = wait_for_move(client, selector)?;
         let nodes: Vec<&String> = volume.replicas.iter().map(|replica| &replica.node).collect();
         let has_moved = match &self.to {
             Some(to) => nodes.contains(&to) && (to == from || !nodes.contains(&from)),
@@ -49,11 +57,12 @@ impl MoveArgs {
     }
 }
 
-fn wait_for_move(client: &Client, name: &str) -> anyhow::Result<VolumeReport> {
+fn wait_for_move(client: &Client, selector: &VolumeSelector) -> anyhow::Result<VolumeReport> {
+    let name = &selector.name;
     eprintln!("Moving {name}. Interrupting this command does not end the move; --abort does.");
     let bar = create_progress_bar(1, "{percent}%")?;
     let volume = poll_until(|| {
-        let volume = client.get_volume(name)?;
+        let volume = client.get_selected_volume(selector)?;
         let learner = volume.replicas.iter().find(|replica| replica.role == ReplicaRole::Learner);
         if let Some((learner, progress)) =
             learner.and_then(|learner| Some((learner, learner.resync?)))

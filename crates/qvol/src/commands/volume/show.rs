@@ -10,10 +10,17 @@ use crate::commands::{
 };
 
 pub fn format_list(volumes: &[VolumeReport]) -> String {
-    let rows = volumes.iter().map(|volume| {
+    // The list is sorted by name.
+    let namesakes = volumes.chunk_by(|left, right| left.name == right.name);
+    let volumes = namesakes.flat_map(|group| group.iter().map(|volume| (volume, group.len() > 1)));
+    let rows = volumes.map(|(volume, is_ambiguous)| {
         let replicas: Vec<String> = volume.replicas.iter().map(format_member).collect();
         [
-            volume.name.clone(),
+            if is_ambiguous {
+                format!("{} (id {})", volume.name, volume.id)
+            } else {
+                volume.name.clone()
+            },
             format_volume_size(volume),
             format_variant(volume.state),
             format_optional(volume.controller.as_ref(), String::clone),

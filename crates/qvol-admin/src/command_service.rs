@@ -1,0 +1,129 @@
+//! The node's side of a delete or a handover. It reads a version, or carries one command, and never
+//! replaces the state that the caller saw by a newer one.
+
+use std::time::Duration;
+
+use qvol_catalog::{IntentError, Operation, OperationReply};
+use qvol_core::{
+    Call, CallError, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId, Reply,
+    VolumeCall, VolumeLocation, VolumeSelector,
+};
+
+use crate::{commands::CommandTarget, maintenance::find_host, server::Service, *};
+
+/// Covers a takeover, and leaves room within the client's timeout for a query.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
+
+impl CommandTarget for Service {
+    async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
+        let (survey, volume) = self.cluster.select_volume(selector).await?;
+        let id = volume.location.volume;
+        let copies = survey.list_copies(id).into_iter();
+        let unconfirmed = VolumeVersion {
+            id,
+            version: None,
+            nodes: volume.location.nodes.iter().map(|node| survey.get_name(*node)).collect(),
+            has_writer: false,
+            writer_generation: 0,
+            is_attached: false,
+            commit_index: copies.map(|(_, copy)| copy.commit_index).max().unwrap_or(0),
+        };
+        let call = Call::Volume(volume.location, VolumeCall::GetStatus);
+        match self.cluster.call(call, CONFIRMATION_TIMEOUT).await {
+            Ok(Reply::Volume(status)) => Ok(VolumeVersion {
+                version: Some(status.config.stamp),
+                has_writer: status.config.has_writer(),
+                writer_generation: status.config.writer_generation,
+                is_attached: !status.frontends.is_empty(),
+                commit_index: status.commit_index,
+                ..unconfirmed
+            }),
+            Err(CallError::Deleted) => Err(ApiError::volume_not_found(&selector.to_string())),
+            _ => Ok(unconfirmed),
+        }
+    }
+
+    async fn send_command(&self, name: &str, request: &CommandRequest) -> ApiResult<CommandReport> {
+        qvol_core::validate_name(name).map_err(ApiError::invalid)?;
+        tracing::info!(volume = name, id = %request.expected.id, ?request.action, "admin request");
+        let CommandRequest { id, expected, action } = request;
+        let location = self.locate_version(expected).await?;
+        let Some(expected_stamp) = expected.version else {
+            if !matches!(action, RequestedAction::ForceDelete) {
+                return Err(ApiError::invalid("only `force_delete` takes a null `version`"));
+            }
+            return self.queue_delete(name, location, expected.commit_index).await;
+        };
+        let action = match action {
+            RequestedAction::Delete => CommandAction::Delete(DeleteCondition::Unused),
+            RequestedAction::ForceDelete => CommandAction::Delete(DeleteCondition::NoWriter),
+            RequestedAction::FenceWriter => CommandAction::FenceWriter,
+            RequestedAction::Cancel => CommandAction::Cancel,
+            RequestedAction::Handover(handover) => {
+                let to = self.find_frontend(handover.to.as_deref()).await?;
+                let call = VolumeCall::Handover { to, client: None };
+                return self.call_for_outcome(Call::Volume(location, call)).await;
+            }
+        };
+        let command = Command { id: *id, expected_stamp, action };
+        if !matches!(command.action, CommandAction::Delete(_) | CommandAction::FenceWriter) {
+            return self
+                .call_for_outcome(Call::Volume(location, VolumeCall::Command(command)))
+                .await;
+        }
+        let operation = Operation::SendDeleteCommand { name: name.into(), location, command };
+        match self.execute_operation(operation).await? {
+            OperationReply::Outcome(outcome) => Ok(outcome.into()),
+            reply => unreachable!("SendDeleteCommand returned {reply:?}"),
+        }
+    }
+
+    async fn cancel_create(&self, name: &str) -> ApiResult<()> {
+        self.execute_intent(Operation::CancelCreate(name.into())).await
+    }
+}
+
+impl Service {
+    /// Leaves out hosts that this node does not know, so that a request makes it dial no other.
+    async fn locate_version(&self, version: &VolumeVersion) -> ApiResult<VolumeLocation> {
+        let hosts = self.cluster.get_catalog().await?.hosts;
+        let nodes = version.nodes.iter().map(|name| NodeId::from_name(name));
+        let nodes = nodes.filter(|node| hosts.contains_key(node)).collect();
+        Ok(VolumeLocation { volume: version.id, nodes })
+    }
+
+    /// A `qvol attach` frontend is not a host, so reports name it by its id.
+    pub async fn find_frontend(&self, name: Option<&str>) -> ApiResult<Option<NodeId>> {
+        let Some(name) = name else { return Ok(None) };
+        let frontend = name.parse().ok().filter(|id: &NodeId| id.is_frontend());
+        let host = find_host(&self.cluster.get_catalog().await?, name);
+        host.or_else(|error| frontend.ok_or(error)).map(Some)
+    }
+
+    async fn queue_delete(
+        &self,
+        name: &str,
+        location: VolumeLocation,
+        last_index: u64,
+    ) -> ApiResult<CommandReport> {
+        let operation = Operation::QueueDelete { name: name.into(), location, last_index };
+        match self.execute_operation(operation).await {
+            Ok(_) => Ok(CommandOutcome::Done.into()),
+            Err(IntentError::Refused(cause)) => Ok(CommandOutcome::Refused(cause).into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Makes a call that returns [`Reply::Outcome`].
+    pub async fn call_for_outcome(&self, call: Call) -> ApiResult<CommandReport> {
+        match self.cluster.call(call, COMMAND_TIMEOUT).await {
+            Ok(Reply::Outcome(outcome)) => Ok(outcome.into()),
+            Ok(_) => Ok(CommandOutcome::Done.into()),
+            Err(error @ CallError::Timeout) => {
+                Err(ApiError::unavailable(error.to_string()).with_outcome(Outcome::Unknown))
+            }
+            Err(error) => Err(ApiError::from_call("run the command", &error)),
+        }
+    }
+}

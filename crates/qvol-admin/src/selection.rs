@@ -1,0 +1,84 @@
+//! Decides which volume a command means. Unlike a report, it does not guess among several.
+
+use qvol_core::{NodeId, ReplicaStatus, VolumeId, VolumeSelector};
+
+use crate::{
+    cluster::Cluster,
+    survey::{Survey, SurveyedVolume},
+    *,
+};
+
+impl Cluster {
+    /// Asks all hosts only if the volume's own leave a doubt.
+    pub async fn select_volume(
+        &self,
+        selector: &VolumeSelector,
+    ) -> ApiResult<(Survey, SurveyedVolume)> {
+        match self.find_volume(&selector.name).await {
+            Ok((survey, volume)) => {
+                let is_sole = volume.report.controller.is_some()
+                    && volume.get_origin().is_none()
+                    && survey.find_volumes(&selector.name).len() == 1;
+                if selector.id.map_or(is_sole, |id| id == volume.location.volume) {
+                    return Ok((survey, volume));
+                }
+            }
+            Err(error) if selector.id.is_none() || error.kind == ErrorKind::Invalid => {
+                return Err(error);
+            }
+            Err(_) => {}
+        }
+        let survey = self.survey_all().await?;
+        let volume = survey.select_volume(selector)?;
+        Ok((survey, volume))
+    }
+}
+
+impl Survey {
+    /// The survey must cover all hosts.
+    pub fn select_volume(&self, selector: &VolumeSelector) -> ApiResult<SurveyedVolume> {
+        let name = &selector.name;
+        let mut volumes = self.find_volumes(name);
+        volumes.retain(|volume| selector.allows_id(volume.location.volume));
+        // What a recovery left behind, or an outdated catalog lists, yields to the volume in use.
+        let origins = Vec::from_iter(volumes.iter().filter_map(SurveyedVolume::get_origin));
+        let is_any_served = volumes.iter().any(|volume| volume.report.controller.is_some());
+        volumes.retain(|volume| {
+            let is_outdated = origins.contains(&volume.location.volume)
+                || (is_any_served && volume.config.is_none());
+            volume.report.controller.is_some() || !is_outdated
+        });
+        if volumes.len() > 1 {
+            let ids = Vec::from_iter(volumes.iter().map(|volume| volume.report.id.as_str()));
+            return Err(ApiError::refused(format!(
+                "the volumes {} all have the name {name}, and one may be a leftover of a deleted \
+                 volume; see `qvol volume list`, and pass --id",
+                ids.join(", ")
+            )));
+        }
+        volumes.pop().ok_or_else(|| match selector.id {
+            Some(id) if self.is_deleted(id) => ApiError::volume_not_found(&selector.to_string()),
+            _ => self.build_lookup_error(&selector.to_string()),
+        })
+    }
+
+    /// Whether a host that answered has the volume's tombstone.
+    pub fn is_deleted(&self, volume: VolumeId) -> bool {
+        self.answers.values().any(|host| host.deleted_volumes.contains(&volume))
+    }
+
+    /// Returns the volume's replicas that are not pending, whether or not they are members.
+    pub fn list_copies(&self, volume: VolumeId) -> Vec<(NodeId, &ReplicaStatus)> {
+        (self.answers.iter())
+            .flat_map(|(node, host)| host.replicas.iter().map(|replica| (*node, replica)))
+            .filter(|(_, replica)| replica.volume == volume && replica.config.is_some())
+            .collect()
+    }
+}
+
+impl SurveyedVolume {
+    /// Returns the volume that this one was recovered from.
+    pub fn get_origin(&self) -> Option<VolumeId> {
+        self.config.as_ref()?.recovered_from
+    }
+}

@@ -1,0 +1,134 @@
+//! Deletes volumes. The replicas decide; the catalog records the result.
+
+use std::{rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use qvol_core::{
+    Call, CallError, Command, CommandAction, CommandId, CommandOutcome, DeleteCondition, LogIndex,
+    Reply, VolumeCall, VolumeId, VolumeLocation,
+};
+
+use super::{
+    commit::commit,
+    context::{CALL_TIMEOUT, Context, Failure, build_reply_error},
+    intent::{remove_intent, replace_intent, report_outcome},
+    survey::survey_hosts,
+    volume::{build_call_failure, build_not_found_error},
+};
+use crate::{
+    Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
+};
+
+pub(super) async fn send_command(
+    context: &Context,
+    location: &VolumeLocation,
+    command: Command,
+    timeout: Duration,
+) -> Result<CommandOutcome, CallError> {
+    let call = Call::Volume(location.clone(), VolumeCall::Command(command));
+    match context.io.call(call, timeout).await? {
+        Reply::Outcome(outcome) => Ok(outcome),
+        _ => Err(build_reply_error()),
+    }
+}
+
+/// One attempt at the intent of a forced delete that found no majority.
+pub(super) async fn run_queued_delete(
+    context: &Rc<Context>,
+    intent: &Intent,
+    name: &str,
+    location: &VolumeLocation,
+    last_index: LogIndex,
+) -> Result<Option<Intent>, Failure> {
+    let delete = async {
+        let status = context.call_volume(location, VolumeCall::GetStatus).await?;
+        let command = Command {
+            id: CommandId(context.io.generate_id()),
+            expected_stamp: status.config.stamp,
+            action: CommandAction::Delete(DeleteCondition::NoWriteAfter(last_index)),
+        };
+        send_command(context, location, command, CALL_TIMEOUT).await
+    };
+    let volume = location.volume;
+    let tombstone = match delete.await {
+        Ok(CommandOutcome::Done) | Err(CallError::Deleted) => Tombstone::Deleted(name.into()),
+        Ok(CommandOutcome::Refused(cause)) => {
+            tracing::warn!(volume = name, cause, "dropping a forced delete that has waited");
+            let error = IntentError::Refused(format!("volume {name} is not deleted: {cause}"));
+            return remove_intent(context, intent, Err(error)).await;
+        }
+        Ok(_) => return Err(Failure::Cluster("the volume's config has just changed".into())),
+        Err(_) if has_no_replica(context, location).await? => {
+            Tombstone::Abandoned { name: name.into() }
+        }
+        Err(error) => return Err(build_call_failure(&error)),
+    };
+    let transaction = plan_tombstone(context, volume, &tombstone).await?;
+    let result = replace_intent(context, intent, None, transaction).await;
+    report_outcome(context, intent, Ok(None));
+    Ok(result.map(|()| None)?)
+}
+
+/// Frees the name if `volume` still has it, and ends a delete of `volume` that waits.
+pub(super) async fn write_tombstone(
+    context: &Rc<Context>,
+    volume: VolumeId,
+    tombstone: &Tombstone,
+) -> Result<(), StoreError> {
+    let mut transaction = plan_tombstone(context, volume, tombstone).await?;
+    transaction.writes.push((get_delete_key(volume), None));
+    commit(context, transaction).await
+}
+
+async fn plan_tombstone(
+    context: &Context,
+    volume: VolumeId,
+    tombstone: &Tombstone,
+) -> Result<Transaction, StoreError> {
+    context.survey.borrow_mut().volumes.mark_deleted(volume);
+    let (Tombstone::Deleted(name) | Tombstone::Abandoned { name }) = tombstone;
+    let (key, tombstone_key) = (get_volume_key(name), get_tombstone_key(volume));
+    let (_, [entry, old_tombstone]) = context.get_entries([&key, &tombstone_key]).await?;
+    let mut writes = Vec::new();
+    if !old_tombstone.as_ref().is_some_and(is_deletion) {
+        writes.push((tombstone_key, Some(encode(tombstone))));
+    }
+    if entry.as_ref().and_then(decode::<VolumeRecord>).is_some_and(|stored| stored.volume == volume)
+    {
+        writes.push((key.clone(), None));
+    }
+    Ok(Transaction {
+        guards: vec![Guard::Equals(key, entry.and_then(|entry| entry.value))],
+        writes,
+    })
+}
+
+/// Whether every host that is known to have held the volume answers, and holds no replica of it.
+async fn has_no_replica(context: &Rc<Context>, location: &VolumeLocation) -> Result<bool, Failure> {
+    survey_hosts(context, Duration::from_secs(10)).await?;
+    let mut nodes = location.nodes.clone();
+    nodes.extend(context.survey.borrow().volumes.list_nodes(location.volume));
+    let statuses = join_all(nodes.into_iter().map(|node| context.get_host_status(node))).await;
+    Ok(statuses.into_iter().all(|status| {
+        status.is_ok_and(|status| status.replicas.iter().all(|held| held.volume != location.volume))
+    }))
+}
+
+/// Removes a create of `name` that has no replicas yet.
+pub(super) async fn cancel_create(
+    context: &Rc<Context>,
+    name: &str,
+) -> Result<OperationResult, Failure> {
+    let Some(entry) = context.get_entry(&get_create_key(name)).await? else {
+        return Ok(Err(build_not_found_error(name)));
+    };
+    if let Some(Intent { action: Action::Create { placement: Some(_), .. }, .. }) = decode(&entry) {
+        return Ok(Err(IntentError::Refused(format!(
+            "volume {name} is being activated on its hosts: retry when it is listed"
+        ))));
+    }
+    let writes = vec![(entry.key.clone(), None)];
+    commit(context, Transaction { guards: vec![Guard::Equals(entry.key, entry.value)], writes })
+        .await?;
+    Ok(Ok(OperationReply::Done))
+}

@@ -1,0 +1,141 @@
+//! Before a replica obeys a [`ReplicaCommand`], its own host looks for a majority of the volume. The
+//! caller's survey may be old, or have missed hosts that this one reaches.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use crate::{
+    Copies, HostCall, Message, NodeId, ReplicaCommand, ReplicaCondition, VolumeConfig,
+    context::Context,
+    timing::{Backoff, LEASE_INTERVAL},
+};
+
+/// Covers the dial of a host that has just returned. A member that is later than this costs a name
+/// conflict, and no data.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a longer gap between two polls, the process was paused and the answers are out of date.
+const MAX_POLL_GAP: Duration = Duration::from_secs(1);
+const MAX_PROBE_COUNT: usize = 1024;
+
+/// The node that sent a command, and its token.
+pub(super) type Caller = (NodeId, u64);
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) enum Finding {
+    /// With the newest config that a host has.
+    NoMajority(Arc<VolumeConfig>),
+    Majority(Arc<VolumeConfig>),
+    Deleted,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Probe {
+    command: ReplicaCommand,
+    config: Arc<VolumeConfig>,
+    /// The token of the question to each member's host.
+    tokens: BTreeMap<NodeId, u64>,
+    answers: BTreeMap<NodeId, Copies>,
+    started_at: Duration,
+    backoff: Backoff,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct MajorityProbes {
+    by_caller: BTreeMap<Caller, Probe>,
+    polled_at: Duration,
+}
+
+impl MajorityProbes {
+    /// Does nothing if the probe runs already, or too many do. The caller repeats its command.
+    pub fn start_probe(
+        &mut self,
+        context: &Context,
+        caller: Caller,
+        command: ReplicaCommand,
+        config: Arc<VolumeConfig>,
+    ) {
+        if self.by_caller.len() < MAX_PROBE_COUNT {
+            self.by_caller.entry(caller).or_insert_with(|| Probe::new(context, command, config));
+        }
+    }
+
+    pub fn handle_answer(&mut self, token: u64, copies: &Copies) {
+        for probe in self.by_caller.values_mut() {
+            let Some((node, _)) = probe.tokens.iter().find(|(_, other)| **other == token) else {
+                continue;
+            };
+            probe.answers.insert(*node, copies.clone());
+            if let Some(location) = &copies.location
+                && location.config.stamp > probe.config.stamp
+            {
+                probe.config = location.config.clone();
+            }
+        }
+    }
+
+    /// Returns the probes that have ended. `external_now` includes the pauses of the process.
+    pub fn poll_probes(
+        &mut self,
+        context: &mut Context,
+        external_now: Duration,
+    ) -> Vec<(Caller, ReplicaCommand, Finding)> {
+        let gap = external_now - std::mem::replace(&mut self.polled_at, external_now);
+        let mut findings = Vec::new();
+        self.by_caller.retain(|caller, probe| {
+            if gap > MAX_POLL_GAP {
+                *probe = Probe::new(context, probe.command, probe.config.clone());
+            }
+            let Some(finding) = probe.advance(context) else { return true };
+            findings.push((*caller, probe.command, finding));
+            false
+        });
+        findings
+    }
+}
+
+impl Probe {
+    fn new(context: &Context, command: ReplicaCommand, config: Arc<VolumeConfig>) -> Self {
+        Self {
+            command,
+            config,
+            tokens: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            started_at: context.now,
+            backoff: Backoff::default(),
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context) -> Option<Finding> {
+        let locations = || self.answers.values().filter_map(|copies| copies.location.as_ref());
+        if locations().any(|location| location.is_committed && location.config.is_deleted) {
+            return Some(Finding::Deleted);
+        }
+        let has_majority = self.config.has_quorum(|member| {
+            let replicas = self.answers.get(&member.node).into_iter().flat_map(|own| &own.replicas);
+            replicas.into_iter().any(|status| {
+                status.replica == member.replica
+                    && status.config.is_some()
+                    && status.condition == ReplicaCondition::Intact
+            })
+        });
+        if has_majority || locations().any(|location| location.has_controller) {
+            return Some(Finding::Majority(self.config.clone()));
+        }
+        let members = self.config.get_members().map(|member| member.node);
+        let silent_nodes = Vec::from_iter(members.filter(|node| !self.answers.contains_key(node)));
+        if silent_nodes.iter().any(|node| !self.tokens.contains_key(node)) {
+            self.started_at = context.now;
+            self.backoff.reset();
+        }
+        if silent_nodes.is_empty() || context.get_elapsed(self.started_at) > PROBE_TIMEOUT {
+            return Some(Finding::NoMajority(self.config.clone()));
+        }
+        if self.backoff.try_attempt(context.now, LEASE_INTERVAL) {
+            for node in silent_nodes {
+                let token = *self.tokens.entry(node).or_insert_with(|| context.allocate_token());
+                let call = HostCall::ListCopies(self.config.volume);
+                context.send(node, Message::CallHost { token, call });
+            }
+        }
+        None
+    }
+}

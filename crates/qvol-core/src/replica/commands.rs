@@ -1,0 +1,144 @@
+//! Recovers or discards one replica, if it is still as the command's caller saw it.
+
+use std::sync::Arc;
+
+use super::{ReplicaSet, acceptor::Replica, disk::Disk, records::ReplicaRecord};
+use crate::{
+    CommandOutcome, LogIndex, Member, ReplicaAction, ReplicaCommand, ReplicaCondition,
+    ReplicaVersion, Storage, VolumeConfig, VolumeId, context::Context, node::Finding,
+};
+
+/// A resync may have copied versions from beyond the replica's last index. New writes must win.
+const RECOVERY_INDEX_GAP: LogIndex = 1 << 40;
+
+impl<S: Storage> ReplicaSet<S> {
+    /// Returns the replica's config if `command` can still take effect, and otherwise its outcome,
+    /// which holds after the next sync.
+    pub fn check_command(
+        &mut self,
+        command: &ReplicaCommand,
+    ) -> Result<Arc<VolumeConfig>, CommandOutcome> {
+        let ReplicaCommand { expected, action, is_cancelled } = *command;
+        let Some(replica) = self.replicas.get(&expected.replica) else {
+            let is_done = action == ReplicaAction::Discard;
+            return Err(if is_done { CommandOutcome::Done } else { CommandOutcome::Superseded });
+        };
+        let (volume, config) = (replica.record.volume, replica.record.config.clone());
+        if volume != expected.volume {
+            let origin = config.and_then(|config| config.recovered_from);
+            return Err(match action {
+                ReplicaAction::Recover { new_volume } if new_volume == volume => {
+                    CommandOutcome::Done
+                }
+                ReplicaAction::Recover { .. } if origin != Some(expected.volume) => {
+                    CommandOutcome::Superseded
+                }
+                _ => CommandOutcome::Failed,
+            });
+        }
+        let is_expected = replica.get_version(&self.disk) == expected;
+        config.filter(|_| is_expected && !is_cancelled).ok_or_else(|| {
+            self.count_refusal(&expected);
+            CommandOutcome::Failed
+        })
+    }
+
+    /// Compares again, since the probe took time, and then obeys or refuses `command`.
+    pub fn finish_command(
+        &mut self,
+        context: &mut Context,
+        command: &ReplicaCommand,
+        finding: Finding,
+    ) -> CommandOutcome {
+        if let Err(outcome) = self.check_command(command) {
+            return outcome;
+        }
+        let id = command.expected.replica;
+        let is_diverged = self.replicas[&id].record.condition == ReplicaCondition::Diverged;
+        match (finding, command.action) {
+            (Finding::NoMajority(_), ReplicaAction::Discard) => {
+                tracing::warn!(replica = %id, "deleting a replica that has no majority");
+                self.delete_replicas(|replica| replica.id == id);
+            }
+            (Finding::NoMajority(config), ReplicaAction::Recover { new_volume }) => {
+                self.recover_replica(context, &command.expected, &config, new_volume);
+            }
+            // The majority lacks this replica's writes, so nothing else can bring them back.
+            (Finding::Majority(config), ReplicaAction::Recover { new_volume }) if is_diverged => {
+                self.recover_replica(context, &command.expected, &config, new_volume);
+            }
+            (finding, _) => {
+                self.count_refusal(&command.expected);
+                let reason = match finding {
+                    Finding::Deleted => "the volume was deleted",
+                    _ => "a majority of its replicas answers",
+                };
+                return CommandOutcome::Refused(reason.to_owned());
+            }
+        }
+        CommandOutcome::Done
+    }
+
+    /// Also for a replica that differs already: a crash can take back a write, which can return.
+    fn count_refusal(&mut self, expected: &ReplicaVersion) {
+        if let Some(replica) = self.replicas.get_mut(&expected.replica)
+            && replica.record.refusal_count <= expected.refusal_count
+        {
+            replica.record.refusal_count = expected.refusal_count + 1;
+            replica.save(&mut self.disk);
+        }
+    }
+
+    /// `old` is the newest config of the old volume, whose fences the source may have missed.
+    fn recover_replica(
+        &mut self,
+        context: &mut Context,
+        source: &ReplicaVersion,
+        old: &VolumeConfig,
+        new_volume: VolumeId,
+    ) {
+        let id = source.replica;
+        let voters = vec![Member { replica: id, node: context.id }];
+        let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
+        config.recovered_from = Some(old.volume);
+        config.former_members = old.get_members().filter(|member| member.replica != id).collect();
+        config.inherit_fences(old);
+        config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
+        let history = &self.disk.record.history;
+        let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
+        record.recovery_index = source.last_index + RECOVERY_INDEX_GAP;
+        let mut replica = Replica::new(id, record, context.now);
+        replica.is_new = true;
+
+        self.disk.entry_queue.drop_entries(id, LogIndex::MAX);
+        self.disk.storage.clear_damage(id);
+        // This record is the whole change. After a crash, the start repeats what follows it.
+        replica.save(&mut self.disk);
+        replica.complete_recovery(&mut self.disk);
+        self.replicas.insert(id, replica);
+        self.needs_election = true;
+    }
+}
+
+impl Replica {
+    pub fn get_version(&self, disk: &Disk<impl Storage>) -> ReplicaVersion {
+        let tail_index = disk.storage.get_tail(self.id).last().map_or(0, |entry| entry.index);
+        ReplicaVersion {
+            volume: self.record.volume,
+            replica: self.id,
+            promised: self.record.promised,
+            stamp: self.record.config.as_ref().map(|config| config.stamp).unwrap_or_default(),
+            last_index: disk.get_indexes(self.id).0.max(tail_index),
+            refusal_count: self.record.refusal_count,
+        }
+    }
+
+    /// Applies the whole tail of a recovered replica: any entry in it may have been acknowledged.
+    pub fn complete_recovery(&self, disk: &mut Disk<impl Storage>) {
+        let index = self.record.recovery_index;
+        if disk.get_indexes(self.id).1 < index {
+            disk.storage.commit_entries(self.id, index);
+            disk.storage.mark_complete(self.id, index);
+        }
+    }
+}

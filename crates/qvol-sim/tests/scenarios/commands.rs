@@ -1,0 +1,245 @@
+//! Deletes and recoveries that arrive late, twice, or without a majority.
+
+use qvol_core::{
+    Call, CallError, CallResult, Command, CommandAction, CommandId, CommandOutcome,
+    DeleteCondition, HostCall, ReplicaAction, ReplicaCommand, Reply, VolumeConfig, VolumeId,
+};
+
+use crate::cluster::*;
+
+const DELETE_UNUSED: CommandAction = CommandAction::Delete(DeleteCondition::Unused);
+const FORCE_DELETE: CommandAction = CommandAction::Delete(DeleteCondition::NoWriter);
+const NEW_VOLUME: VolumeId = VolumeId(7);
+const RECOVER: ReplicaAction = ReplicaAction::Recover { new_volume: NEW_VOLUME };
+
+#[track_caller]
+fn plan_command(cluster: &mut Cluster, via: NodeIndex, action: CommandAction) -> Command {
+    let expected_stamp = cluster.get_volume_status(via, VOLUME).unwrap().config.stamp;
+    Command { id: CommandId(cluster.get_time().as_nanos() as u64), expected_stamp, action }
+}
+
+#[track_caller]
+fn get_outcome(result: CallResult) -> CommandOutcome {
+    match result {
+        Ok(Reply::Outcome(outcome)) => outcome,
+        other => panic!("the command returned {other:?}"),
+    }
+}
+
+#[track_caller]
+fn send_command(cluster: &mut Cluster, via: NodeIndex, command: &Command) -> CommandOutcome {
+    get_outcome(cluster.call_volume(via, VOLUME, VolumeCall::Command(command.clone())))
+}
+
+#[track_caller]
+fn run_command(cluster: &mut Cluster, via: NodeIndex, action: CommandAction) -> CommandOutcome {
+    let command = plan_command(cluster, via, action);
+    send_command(cluster, via, &command)
+}
+
+#[track_caller]
+pub fn delete_volume(cluster: &mut Cluster, via: NodeIndex) {
+    assert_eq!(run_command(cluster, via, FORCE_DELETE), CommandOutcome::Done);
+}
+
+fn plan_replica_command(cluster: &mut Cluster, node: NodeIndex, action: ReplicaAction) -> HostCall {
+    let expected = cluster.get_host_status(node).replicas[0].version;
+    HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false })
+}
+
+fn get_own_config(cluster: &mut Cluster, node: NodeIndex) -> VolumeConfig {
+    VolumeConfig::clone(cluster.get_host_status(node).replicas[0].config.as_ref().unwrap())
+}
+
+/// Leaves C as the only running member, with every write and no controller.
+fn lose_majority(cluster: &mut Cluster) {
+    cluster.run_for(from_millis(500));
+    [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.run_for(TIMEOUT);
+}
+
+/// Runs a scenario that ends with a deleted or a second volume, so the usual checks do not apply.
+fn run_unchecked_scenario(scenario: impl Fn(&mut Cluster)) {
+    for (seed, storage) in (0..4).zip([StorageKind::Model, StorageKind::Engine].iter().cycle()) {
+        let options = WorldOptions { seed, storage: *storage, ..build_options() };
+        scenario(&mut Cluster::new(options, 16 * 4096));
+    }
+}
+
+#[test]
+fn a_late_delete_does_nothing_once_a_client_has_written() {
+    run_scenario(|cluster| {
+        let delete = plan_command(cluster, D, FORCE_DELETE);
+        let client = cluster.attach_writer(A);
+        let value = cluster.write(client, X);
+        cluster.remove_client(client);
+        cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).has_writer());
+        assert_eq!(send_command(cluster, D, &delete), CommandOutcome::Failed);
+        assert_eq!(cluster.read_via(E, X), value);
+    });
+}
+
+#[test]
+fn a_refused_delete_stays_refused_after_its_cause_has_gone() {
+    run_scenario(|cluster| {
+        let reader = cluster.connect(A);
+        cluster.read(reader, X);
+        let delete = plan_command(cluster, D, DELETE_UNUSED);
+        assert!(matches!(send_command(cluster, D, &delete), CommandOutcome::Refused(_)));
+        cluster.remove_client(reader);
+        cluster.run_for(TIMEOUT);
+        assert_eq!(send_command(cluster, D, &delete), CommandOutcome::Failed);
+    });
+}
+
+#[test]
+fn a_version_cannot_be_read_once_the_majority_is_down() {
+    run_scenario(|cluster| {
+        [B, C].into_iter().for_each(|node| cluster.cut_power(node));
+        assert_eq!(cluster.call_volume(A, VOLUME, VolumeCall::GetStatus), Err(CallError::Timeout));
+    });
+}
+
+#[test]
+fn a_writer_whose_node_is_down_blocks_a_delete_until_it_is_fenced() {
+    run_unchecked_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        let client_id = cluster.get_client_id(client);
+        cluster.cut_power(F);
+        cluster.run_for(TIMEOUT);
+        for action in [DELETE_UNUSED, FORCE_DELETE] {
+            assert!(matches!(run_command(cluster, D, action), CommandOutcome::Refused(_)));
+        }
+        assert_eq!(run_command(cluster, D, CommandAction::FenceWriter), CommandOutcome::Done);
+        assert!(cluster.get_config(VOLUME).is_fenced(&client_id));
+        delete_volume(cluster, D);
+    });
+}
+
+#[test]
+fn a_cancel_decides_a_command_whose_reply_or_request_was_lost() {
+    run_scenario(|cluster| {
+        let to_cancel =
+            |command: &Command| Command { action: CommandAction::Cancel, ..command.clone() };
+        let unsent = plan_command(cluster, D, FORCE_DELETE);
+        assert_eq!(send_command(cluster, E, &to_cancel(&unsent)), CommandOutcome::Failed);
+        assert_eq!(send_command(cluster, D, &unsent), CommandOutcome::Failed);
+
+        let applied = plan_command(cluster, D, CommandAction::FenceWriter);
+        send_command(cluster, D, &applied);
+        cluster.restart(A);
+        assert_eq!(send_command(cluster, E, &to_cancel(&applied)), CommandOutcome::Done);
+        run_command(cluster, D, CommandAction::FenceWriter);
+        assert_eq!(send_command(cluster, E, &applied), CommandOutcome::Superseded);
+    });
+}
+
+#[test]
+fn a_delete_that_waited_is_refused_by_a_later_write_of_the_same_writer() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let seen_index = cluster.get_volume_status(D, VOLUME).unwrap().commit_index;
+        let value = cluster.write(client, X);
+        let action = CommandAction::Delete(DeleteCondition::NoWriteAfter(seen_index));
+        assert!(matches!(run_command(cluster, D, action), CommandOutcome::Refused(_)));
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn a_source_that_reaches_a_majority_refuses_for_good() {
+    for action in [RECOVER, ReplicaAction::Discard] {
+        run_scenario(|cluster| {
+            let command = plan_replica_command(cluster, C, action);
+            let outcome = get_outcome(cluster.call_host(C, command.clone()));
+            assert!(matches!(outcome, CommandOutcome::Refused(_)), "{outcome:?}");
+            [C, A, B].into_iter().for_each(|node| cluster.cut_power(node));
+            cluster.start_node(C);
+            assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Failed);
+        });
+    }
+}
+
+#[test]
+fn a_source_that_pauses_during_its_probe_asks_again() {
+    run_scenario(|cluster| {
+        lose_majority(cluster);
+        let command = plan_replica_command(cluster, C, RECOVER);
+        let call = Call::Host(cluster.get_node_id(C), command);
+        let token = cluster.start_call(D, call);
+        cluster.run_for(from_millis(2900));
+        cluster.set_paused(C, true);
+        [A, B].into_iter().for_each(|node| cluster.start_node(node));
+        let client = cluster.attach_writer(A);
+        let value = cluster.write(client, X);
+        cluster.run_for(from_millis(1000));
+        cluster.set_paused(C, false);
+        assert_ne!(cluster.wait_for_call(token), Ok(Reply::Outcome(CommandOutcome::Done)));
+        cluster.run_for(TIMEOUT);
+        assert_eq!(get_own_config(cluster, C).recovered_from, None);
+        assert_eq!(cluster.read_via(C, X), value);
+    });
+}
+
+#[test]
+fn one_of_two_recoveries_wins_and_the_old_majority_keeps_its_writes() {
+    run_unchecked_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let client_id = cluster.get_client_id(client);
+        lose_majority(cluster);
+        let source = cluster.get_node_id(C);
+        let tokens = [(D, NEW_VOLUME), (E, VolumeId(8))].map(|(via, new_volume)| {
+            let command = plan_replica_command(cluster, C, ReplicaAction::Recover { new_volume });
+            cluster.start_call(via, Call::Host(source, command))
+        });
+        let outcomes = tokens.map(|token| get_outcome(cluster.wait_for_call(token)));
+        assert!(outcomes.contains(&CommandOutcome::Done), "{outcomes:?}");
+        assert!(outcomes.contains(&CommandOutcome::Failed), "{outcomes:?}");
+        assert!(get_own_config(cluster, C).is_fenced(&client_id));
+
+        [A, B].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(TIMEOUT * 2);
+        assert!(cluster.get_volume_status(A, VOLUME).is_some());
+        let replicas = cluster.get_host_status(C).replicas;
+        assert!(replicas.iter().any(|own| own.config.as_ref().unwrap().recovered_from.is_some()));
+    });
+}
+
+#[test]
+fn a_power_cut_leaves_the_source_unchanged_or_wholly_recovered() {
+    for storage in [StorageKind::Model, StorageKind::Engine] {
+        for seed in 0..16 {
+            let options = WorldOptions { seed, storage, ..build_options() };
+            let mut cluster = Cluster::new(options, 16 * 4096);
+            let client = cluster.attach_writer(A);
+            cluster.write(client, X);
+            lose_majority(&mut cluster);
+            let member = cluster.get_member(C);
+            let blocks = cluster.inspect_blocks(member, 16);
+            let command = plan_replica_command(&mut cluster, C, RECOVER);
+            let call = Call::Host(member.node, command.clone());
+            cluster.start_call(C, call);
+            cluster.run_until(TIMEOUT, |world| world.list_replicas(VOLUME, C).is_empty());
+            cluster.run_for(std::time::Duration::from_micros(100 * seed));
+            cluster.cut_power(C);
+            cluster.start_node(C);
+            assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+            assert_eq!(cluster.inspect_blocks(member, 16), blocks);
+            assert!(cluster.get_progress(member).unwrap().get_complete_index() > 1 << 40);
+        }
+    }
+}
+
+#[test]
+fn a_discarded_copy_takes_no_other_with_it() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let value = cluster.write(client, X);
+        lose_majority(cluster);
+        let command = plan_replica_command(cluster, C, ReplicaAction::Discard);
+        assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+        assert_eq!(cluster.list_replicas(VOLUME, C), []);
+        cluster.restore_all();
+        assert_eq!(cluster.read_via(C, X), value);
+    });
+}

@@ -81,7 +81,8 @@ impl<S: Storage> EventLoop<S> {
         if let Some(marker) = &options.marker {
             options.node.evidence = load_evidence(marker)?;
         }
-        let clients = Clients::new(options.nbd, options.links.credentials.clone(), registry)?;
+        let (credentials, settings) = (options.links.credentials.clone(), &options.node.settings);
+        let clients = Clients::new(options.nbd, credentials, settings.writer_timeout, registry)?;
         let links = Links::new(options.links, registry, LINK_TOKENS)?;
         let node = Node::new(options.node, storage).map_err(io::Error::other)?;
         if node.get_id() != links.get_id() {
@@ -188,7 +189,7 @@ impl<S: Storage> EventLoop<S> {
         self.node.finish_poll();
         self.handle_node_events(now);
         self.links.flush(instant);
-        let client_timeout = self.clients.flush(&mut self.node);
+        let client_timeout = self.clients.flush(&mut self.node, now);
         self.handle.0.count_iteration();
 
         let deadline = self.node.get_deadline().min(self.next_housekeeping_time);

@@ -271,6 +271,13 @@ impl<S: Storage> Node<S> {
         self.start_connection_lookup(connection);
     }
 
+    /// Returns the last size of the deleted `volume`, if `client` wrote to it.
+    pub fn find_deleted_size(&self, volume: VolumeId, client: &ClientId) -> Option<u64> {
+        let config = self.context.routes.get(volume)?.config.as_ref()?;
+        let is_writer = config.list_writing_clients().iter().any(|other| other.may_be(client));
+        (config.is_deleted && (is_writer || config.is_fenced(client))).then_some(config.size_bytes)
+    }
+
     /// `cookie` is only echoed. The caller bounds the number and bytes of unanswered requests.
     pub fn submit_request(&mut self, connection: ConnectionId, cookie: u64, request: IoRequest) {
         self.frontend.submit(&mut self.context, connection, cookie, request);

@@ -14,6 +14,7 @@ use super::{
     identity::Peer,
     listener::Accepted,
     requests::{Requests, Wait},
+    silence::SilenceMonitor,
     stream::Stream,
 };
 
@@ -37,19 +38,6 @@ pub enum CloseReason {
     Protocol(#[from] ProtocolError),
     #[error(transparent)]
     Io(#[from] io::Error),
-}
-
-impl CloseReason {
-    pub fn get_kind(&self) -> CloseKind {
-        use io::ErrorKind::{BrokenPipe, ConnectionReset};
-        match self {
-            Self::Disconnected | Self::Replaced => CloseKind::ProvenClosed,
-            Self::Io(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
-                CloseKind::ProvenClosed
-            }
-            _ => CloseKind::Lost,
-        }
-    }
 }
 
 pub enum Phase {
@@ -95,6 +83,7 @@ pub struct Connection {
     is_draining: bool,
     is_output_discarded: bool,
     waited_seconds: u32,
+    silence: SilenceMonitor,
 }
 
 impl Connection {
@@ -115,6 +104,7 @@ impl Connection {
             is_draining: false,
             is_output_discarded: false,
             waited_seconds: 0,
+            silence: SilenceMonitor::default(),
         })
     }
 
@@ -125,6 +115,33 @@ impl Connection {
             Phase::Serving(requests) => Some((requests.id, &requests.account)),
             _ => None,
         }
+    }
+
+    /// Says what an end without NBD_CMD_DISC proves.
+    pub fn classify_close(&mut self) -> CloseKind {
+        if self.stream.is_closed_by_client() { CloseKind::ProvenClosed } else { CloseKind::Lost }
+    }
+
+    /// Tells the node when a TCP client goes silent or returns. Returns when to check again.
+    pub fn check_silence(
+        &mut self,
+        node: &mut Node<impl Storage>,
+        writer_timeout: Duration,
+        now: Duration,
+    ) -> Option<Duration> {
+        self.get_attachment().filter(|_| self.client.is_remote())?;
+        if let Some(is_silent) = self.silence.check(self.stream.get_socket(), writer_timeout, now) {
+            self.report_silence(node, is_silent);
+        }
+        Some(self.silence.get_next_check_time())
+    }
+
+    fn report_silence(&self, node: &mut Node<impl Storage>, is_silent: bool) {
+        let Some((id, _)) = self.get_attachment() else { return };
+        let (client, volume) = (&self.client, &self.volume.name);
+        let change = if is_silent { "is silent" } else { "answers again" };
+        tracing::info!(%client, volume, "a TCP client {change}");
+        node.set_connection_silent(id, is_silent);
     }
 
     /// Whether the client has closed the connection while its requests may still take effect.
@@ -170,6 +187,9 @@ impl Connection {
                 return Ok(());
             }
             received_bytes += self.stream.receive(self.input.get_receive_buffer())?;
+            if received_bytes > 0 && self.silence.record_input() {
+                self.report_silence(node, false);
+            }
         }
     }
 
@@ -285,7 +305,13 @@ impl Connection {
         else {
             return Err(io::Error::other("the node opened a connection twice").into());
         };
-        let result = result
+        // QEMU retries a refused reconnection for all of its `reconnect-delay`. Only a reply to a
+        // request tells it that the volume is gone.
+        let deleted_size = (result == Err(OpenError::DeletedVolume))
+            .then(|| node.find_deleted_size(self.volume.id?, &self.client))
+            .flatten();
+        let result = deleted_size
+            .map_or(result, Ok)
             .map(|size_bytes| Export {
                 size_bytes,
                 is_read_only: policy.is_read_only,
@@ -294,7 +320,8 @@ impl Connection {
             .map_err(|error| Refusal::Unknown(format!("volume \"{}\": {error}", self.volume)));
         match self.handshake.answer_open(result, &mut self.output) {
             Ok(Some(session)) => {
-                self.phase = Phase::Serving(Requests::new(id, session, account));
+                self.phase =
+                    Phase::Serving(Requests::new(id, session, account, deleted_size.is_some()));
                 self.waited_seconds = 0;
                 Ok(())
             }

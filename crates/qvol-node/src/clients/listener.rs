@@ -8,20 +8,18 @@ use std::{
         unix::net::UnixListener,
     },
     sync::Arc,
-    time::Duration,
 };
 
 use ipnet::IpNet;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use qvol_nbd::TlsPolicy;
-use qvol_transport::set_silence_timeout;
 use rustix::{io::ioctl_fionbio, net::sockopt};
 use rustls::ServerConfig;
 
-use super::identity::{Peer, ProcessTable};
-
-/// Ends the connection of a machine that lost power, which would otherwise stay the writer.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+use super::{
+    identity::{Peer, ProcessTable},
+    silence::enable_keepalive,
+};
 
 pub enum ListenerSocket {
     Unix(UnixListener),
@@ -102,5 +100,5 @@ impl Listener {
 
 fn configure_tcp(socket: &impl AsFd) -> io::Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
-    set_silence_timeout(socket, SILENCE_TIMEOUT)
+    enable_keepalive(socket)
 }

@@ -8,6 +8,7 @@ mod identity;
 mod listener;
 mod probe;
 mod requests;
+mod silence;
 mod stream;
 
 use std::{
@@ -31,6 +32,7 @@ use self::{
     identity::ProcessTable,
     listener::{Accepted, Listener, ListenerSocket},
     probe::PROBE_POLL_INTERVAL,
+    silence::MIN_CHECK_INTERVAL,
 };
 use crate::NbdOptions;
 
@@ -65,6 +67,9 @@ pub struct Clients {
     processes: ProcessTable,
     usage: Usage,
     open_count: u64,
+    writer_timeout: Duration,
+    /// When a TCP client can next have become silent.
+    silence_check_time: Duration,
     /// The node was given input after its last poll.
     needs_poll: bool,
     is_accepting: bool,
@@ -75,6 +80,7 @@ impl Clients {
     pub fn new(
         options: NbdOptions,
         credentials: Credentials,
+        writer_timeout: Duration,
         registry: &Registry,
     ) -> io::Result<Self> {
         let NbdOptions { allowed_networks, tls_config: tls, .. } = options;
@@ -100,6 +106,8 @@ impl Clients {
             processes: ProcessTable::open()?,
             usage: Usage::default(),
             open_count: 0,
+            writer_timeout,
+            silence_check_time: Duration::MAX,
             needs_poll: false,
             is_accepting: true,
             metrics: LoopMetrics::default(),
@@ -142,7 +150,14 @@ impl Clients {
             connection.receive(node, policy, now)
         });
         for position in 0..self.scheduled.len() {
-            self.open_if_requested(self.scheduled[position], node);
+            self.open_if_requested(self.scheduled[position], node, now);
+        }
+        if now >= self.silence_check_time {
+            let check_times = (self.connections.iter_mut()).filter_map(|(_, connection)| {
+                connection.check_silence(node, self.writer_timeout, now)
+            });
+            self.silence_check_time =
+                check_times.min().unwrap_or(Duration::MAX).max(now + MIN_CHECK_INTERVAL);
         }
     }
 
@@ -189,7 +204,7 @@ impl Clients {
     }
 
     /// Sends the replies, and returns how long the loop may sleep for the clients' sake.
-    pub fn flush(&mut self, node: &mut Node<impl Storage>) -> Duration {
+    pub fn flush(&mut self, node: &mut Node<impl Storage>, now: Duration) -> Duration {
         for position in (0..self.scheduled.len()).rev() {
             let index = self.scheduled[position];
             if let Err(reason) = self.connections[index].flush(&self.registry) {
@@ -198,13 +213,13 @@ impl Clients {
         }
         let mut is_runnable =
             self.is_accepting && self.listeners.iter().any(|listener| listener.is_readable);
-        let mut timeout = Duration::MAX;
+        let mut timeout = self.silence_check_time.saturating_sub(now);
         self.scheduled.retain(|index| {
             let connection = &mut self.connections[*index];
             let readiness = connection.get_readiness();
             is_runnable |= readiness == Readiness::Runnable;
             if readiness == Readiness::Probing {
-                timeout = PROBE_POLL_INTERVAL;
+                timeout = timeout.min(PROBE_POLL_INTERVAL);
             }
             connection.is_scheduled = readiness != Readiness::Idle;
             connection.is_scheduled
@@ -281,7 +296,7 @@ impl Clients {
 
     /// Opens the volume once its closed connections have no request unread or unanswered, so that
     /// none of their writes can land on one of the new connection.
-    fn open_if_requested(&mut self, index: usize, node: &mut Node<impl Storage>) {
+    fn open_if_requested(&mut self, index: usize, node: &mut Node<impl Storage>, now: Duration) {
         let connection = &self.connections[index];
         if !matches!(connection.phase, Phase::OpenRequested) {
             return;
@@ -309,6 +324,7 @@ impl Clients {
         // The close of a Unix socket is never late.
         if connection.client.is_remote() {
             self.probe_earlier_connections(index);
+            self.silence_check_time = self.silence_check_time.min(now + MIN_CHECK_INTERVAL);
         }
         self.connections[index].phase = Phase::Opening(id, account);
     }
@@ -358,11 +374,11 @@ impl Clients {
         reason: &CloseReason,
         node: &mut Node<impl Storage>,
     ) {
-        let connection = self.connections.remove(index);
+        let mut connection = self.connections.remove(index);
         self.scheduled.retain(|other| *other != index);
         self.admission.remove(index);
         if let Some((id, _)) = connection.get_attachment() {
-            node.close_connection(id, reason.get_kind());
+            node.close_connection(id, connection.classify_close());
             self.needs_poll = true;
         }
         let (client, volume) = (&connection.client, &connection.volume.name);

@@ -46,12 +46,23 @@ pub struct Requests {
     pending: Slab<PendingRequest>,
     /// The charges of the pending requests and of the one being received.
     charged_bytes: usize,
+    /// The volume was deleted before the handshake, so every request fails.
+    is_deleted: bool,
 }
 
 impl Requests {
-    pub fn new(id: ConnectionId, session: Session, account: Account) -> Self {
+    pub fn new(id: ConnectionId, session: Session, account: Account, is_deleted: bool) -> Self {
         let (wait, probe) = (Wait::Input, Probe::default());
-        Self { id, session, account, wait, probe, pending: Slab::new(), charged_bytes: 0 }
+        Self {
+            id,
+            session,
+            account,
+            wait,
+            probe,
+            pending: Slab::new(),
+            charged_bytes: 0,
+            is_deleted,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -112,6 +123,16 @@ impl Requests {
         let mut pending =
             PendingRequest { header, start_time: now, charged_bytes, unwritten_zero_bytes: 0 };
         let request = match command {
+            _ if self.is_deleted => {
+                self.charged_bytes -= charged_bytes;
+                let error = IoError::Deleted;
+                return self.session.put_error(
+                    &header,
+                    convert_error(error),
+                    &error.to_string(),
+                    output,
+                );
+            }
             Command::Read => IoRequest::Read { offset, length },
             Command::Write(data) => IoRequest::Write { offset, data },
             Command::Discard => IoRequest::Zero { offset, length },

@@ -60,6 +60,8 @@ pub struct Stream {
     is_watching_send: bool,
     /// The client will send nothing beyond what the socket already holds.
     has_hung_up: bool,
+    /// The kernel gave the connection up, so the hangup is not the client's.
+    has_timed_out: bool,
 }
 
 impl Stream {
@@ -73,6 +75,7 @@ impl Stream {
             is_send_blocked: false,
             is_watching_send: false,
             has_hung_up: false,
+            has_timed_out: false,
         })
     }
 
@@ -109,9 +112,28 @@ impl Stream {
         self.has_hung_up
     }
 
+    /// Whether the client's side has closed or reset the connection.
+    pub fn is_closed_by_client(&mut self) -> bool {
+        if let Ok(Err(error)) = rustix::net::sockopt::socket_error(self.get_socket()) {
+            self.record_failure(&error.into());
+        }
+        self.has_hung_up && !self.has_timed_out
+    }
+
+    /// The kernel reports a socket's error only once.
+    fn record_failure(&mut self, error: &io::Error) {
+        use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        self.has_hung_up = true;
+        self.has_timed_out |= !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
+    }
+
+    pub fn get_socket(&self) -> &OwnedFd {
+        &self.reader.get_ref().0
+    }
+
     /// Asks the kernel about a hangup that no event has reported yet.
     pub fn probe_hangup(&mut self) {
-        let mut descriptors = [PollFd::new(&self.reader.get_ref().0, PollFlags::RDHUP)];
+        let mut descriptors = [PollFd::new(self.get_socket(), PollFlags::RDHUP)];
         self.has_hung_up |=
             rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(1);
     }
@@ -120,7 +142,7 @@ impl Stream {
     /// An error means that it has reset the connection.
     #[expect(unsafe_code)]
     pub fn is_output_acknowledged(&self) -> io::Result<bool> {
-        let socket = &self.reader.get_ref().0;
+        let socket = self.get_socket();
         // SAFETY: TIOCOUTQ, which is SIOCOUTQ on a socket, writes one int.
         let unacknowledged_bytes =
             unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
@@ -146,7 +168,8 @@ impl Stream {
             Ok(length @ 1..) => return Ok(length),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
-            Ok(0) | Err(_) => self.has_hung_up = true,
+            Ok(0) => self.has_hung_up = true,
+            Err(error) => self.record_failure(&error),
         }
         self.is_readable = false;
         Ok(0)
@@ -160,7 +183,7 @@ impl Stream {
                 Ok(is_sent) => !is_sent,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => true,
                 Err(error) => {
-                    self.has_hung_up = true;
+                    self.record_failure(&error);
                     return Err(error);
                 }
             };
@@ -171,7 +194,7 @@ impl Stream {
                 true => Interest::READABLE | Interest::WRITABLE,
                 false => Interest::READABLE,
             };
-            let descriptor = self.reader.get_ref().0.as_raw_fd();
+            let descriptor = self.get_socket().as_raw_fd();
             registry.reregister(&mut SourceFd(&descriptor), self.token, interest)?;
         }
         Ok(!self.is_send_blocked)

@@ -9,7 +9,11 @@
 mod common;
 mod disks;
 mod failover;
+mod guest_fences;
+mod guest_succession;
+mod guests;
 mod injection;
+mod late_writes;
 mod membership;
 mod partitions;
 #[allow(dead_code, reason = "other tests use the rest")]

@@ -1,7 +1,5 @@
 //! An NBD client that reconnects over TCP during a partition. These tests need root.
 
-use std::net::SocketAddr;
-
 use crate::{
     common::{TestCluster, wait_until},
     injection::{Network, check_root},
@@ -19,7 +17,7 @@ fn a_late_write_of_a_closed_connection_does_not_replace_a_newer_one() {
     let node = cluster.get_node("node1");
     let mut old_client = RawClient::open(&node, Transport::Tcp, "disk");
     old_client.write_block(0, 1);
-    let port = get_local_port(&old_client);
+    let port = old_client.get_local_port();
 
     network.drop_from_port(port, "");
     old_client.send_bytes(&encode_write(0, 2, 4096));
@@ -49,7 +47,7 @@ fn a_write_outlasts_four_probes_in_a_row_and_the_fifth_closes_its_connection() {
     for probe_count in [4, 5] {
         let mut client = open_client();
         // The client then acknowledges a probe only when it sends data.
-        network.drop_from_port(get_local_port(&client), "tcp flags & psh == 0");
+        network.drop_from_port(client.get_local_port(), "tcp flags & psh == 0");
         open_client();
         let request = encode_write(0, probe_count, 4096);
         client.send_bytes(&request);
@@ -68,8 +66,4 @@ fn a_write_outlasts_four_probes_in_a_row_and_the_fifth_closes_its_connection() {
         }
         assert_eq!(open_client().read_block(0), 4);
     }
-}
-
-fn get_local_port(client: &RawClient) -> u16 {
-    SocketAddr::try_from(rustix::net::getsockname(&client.socket).unwrap()).unwrap().port()
 }

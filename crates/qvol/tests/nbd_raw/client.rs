@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{Read, Write},
-    net::TcpStream,
+    net::{SocketAddr, TcpStream},
     os::{fd::OwnedFd, unix::net::UnixStream},
 };
 
@@ -25,10 +25,13 @@ pub struct RawClient {
 impl RawClient {
     /// Connects, and neither reads nor sends anything.
     pub fn connect(node: &NodeInfo, transport: Transport) -> Self {
-        let socket: OwnedFd = match transport {
+        Self::from_socket(match transport {
             Transport::Unix => UnixStream::connect(&node.nbd_socket).unwrap().into(),
             Transport::Tcp => TcpStream::connect(&node.nbd_address).unwrap().into(),
-        };
+        })
+    }
+
+    pub fn from_socket(socket: OwnedFd) -> Self {
         for direction in [Timeout::Recv, Timeout::Send] {
             set_socket_timeout(&socket, direction, Some(WAIT_TIMEOUT)).unwrap();
         }
@@ -88,6 +91,23 @@ impl RawClient {
         let data = self.receive_bytes(4096);
         assert!(data.iter().all(|byte| *byte == data[0]), "the block at {offset} is torn");
         data[0]
+    }
+
+    pub fn get_local_port(&self) -> u16 {
+        SocketAddr::try_from(rustix::net::getsockname(&self.socket).unwrap()).unwrap().port()
+    }
+
+    /// Sends NBD_CMD_DISC, and waits until the server has handled it.
+    pub fn disconnect(&mut self) {
+        self.send_bytes(&encode_header(CMD_DISC, 0, 0));
+        assert!(self.is_closed_without_reply());
+    }
+
+    /// Waits for the close or for a whole reply. A probe is only the start of a reply.
+    pub fn is_closed_without_reply(&mut self) -> bool {
+        use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
+        let result = self.socket.read_exact(&mut [0; 16]);
+        result.is_err_and(|error| matches!(error.kind(), UnexpectedEof | ConnectionReset))
     }
 
     /// Asserts that the server closes the connection, after any output.

@@ -1,5 +1,6 @@
 //! NBD clients that misbehave, against a real cluster.
 
+#[allow(dead_code, reason = "other tests use the rest")]
 mod client;
 #[path = "../common/mod.rs"]
 mod common;

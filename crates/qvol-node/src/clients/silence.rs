@@ -1,0 +1,70 @@
+//! Tells a TCP client whose machine has gone silent from one that is idle or paused.
+
+use std::{
+    io,
+    os::fd::{AsFd, AsRawFd},
+    time::Duration,
+};
+
+use qvol_transport::set_silence_timeout;
+use rustix::net::sockopt;
+
+/// The shortest that Linux allows.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Frees a silent connection. Its client keeps the writer role, and may reconnect.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For a connection whose state may change at any moment. It also batches the checks of many.
+pub const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
+    set_silence_timeout(socket, CLOSE_TIMEOUT)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?)
+}
+
+#[derive(Default)]
+pub struct SilenceMonitor {
+    is_silent: bool,
+    next_check_time: Duration,
+}
+
+impl SilenceMonitor {
+    pub fn get_next_check_time(&self) -> Duration {
+        self.next_check_time
+    }
+
+    /// Call this when data arrives. Returns whether the client was silent until now.
+    pub fn record_input(&mut self) -> bool {
+        std::mem::take(&mut self.is_silent)
+    }
+
+    /// Returns whether the client is silent, if that has changed. It is silent once its kernel has
+    /// sent nothing for `timeout`, though it was asked to.
+    pub fn check(&mut self, socket: impl AsFd, timeout: Duration, now: Duration) -> Option<bool> {
+        if now < self.next_check_time {
+            return None;
+        }
+        self.next_check_time = now + MIN_CHECK_INTERVAL;
+        let info = read_tcp_info(socket).ok()?;
+        let quiet_time =
+            Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
+        // A closed window is probed at growing intervals, and one probe may still be on its way.
+        let is_unanswered = info.tcpi_probes >= 2 || info.tcpi_retransmits >= 1;
+        let is_silent = quiet_time >= timeout && is_unanswered;
+        self.next_check_time = self.next_check_time.max(now + timeout.saturating_sub(quiet_time));
+        (std::mem::replace(&mut self.is_silent, is_silent) != is_silent).then_some(is_silent)
+    }
+}
+
+#[expect(unsafe_code)]
+fn read_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` holds only integers, so zeroes are valid, and the kernel writes at most
+    // `length` bytes of it.
+    let (result, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (descriptor, value) = (socket.as_fd().as_raw_fd(), (&raw mut info).cast());
+        (libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length), info)
+    };
+    if result == 0 { Ok(info) } else { Err(io::Error::last_os_error()) }
+}

@@ -1,0 +1,78 @@
+//! TCP guests that go silent or migrate.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use qvol_nbd::wire::CMD_READ;
+
+use crate::{
+    guests::*,
+    injection::{Network, check_root},
+    raw_client::{RawClient, Transport, encode_header, encode_write},
+};
+
+const EPERM: u32 = 1;
+const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[test]
+fn silent_guest_is_displaced_after_the_writer_timeout_and_stays_fenced() {
+    if !check_root() {
+        return;
+    }
+    let network = Network::enter();
+    let cluster = start_cluster(&[]);
+    let [node1, node2] = ["node1", "node2"].map(|name| cluster.get_node(name));
+    for (machine, export) in [(2, print_guest_export(&cluster)), (3, "disk".to_owned())] {
+        let mut old = open_from_machine(&node1, machine, &export);
+        let mut new = RawClient::open(&node2, Transport::Unix, &print_guest_export(&cluster));
+        old.write_block(0, 1);
+        let start = Instant::now();
+        network.drop_from_port(old.get_local_port(), "");
+        new.write_block(0, 2);
+        let elapsed = start.elapsed();
+        assert!((WRITER_TIMEOUT / 2..WRITER_TIMEOUT * 2).contains(&elapsed), "{elapsed:?}");
+        new.disconnect();
+
+        network.heal();
+        let mut reconnected = open_from_machine(&node1, machine, &export);
+        assert_eq!(reconnected.run_request(&encode_write(0, 3, 4096)), EPERM);
+        assert_eq!(RawClient::open(&node2, Transport::Unix, "disk").read_block(0), 2);
+    }
+}
+
+#[test]
+fn sole_guest_survives_a_network_outage_and_is_not_silent_afterwards() {
+    if !check_root() {
+        return;
+    }
+    let network = Network::enter();
+    let cluster = start_cluster(&["writer_wait=4s"]);
+    let node = cluster.get_node("node1");
+    let mut guest = open_from_machine(&node, 2, &print_guest_export(&cluster));
+    guest.write_block(0, 1);
+    network.drop_from_port(guest.get_local_port(), "");
+    thread::sleep(WRITER_TIMEOUT * 2);
+    network.heal();
+    guest.write_block(0, 2);
+
+    let mut other = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
+    assert_eq!(other.run_request(&encode_write(0, 3, 4096)), EPERM);
+    guest.write_block(0, 4);
+}
+
+/// The kernel probes a closed window at growing intervals, so it hears nothing for longer than
+/// `writer_timeout`.
+#[test]
+fn paused_guest_whose_kernel_answers_is_not_silent() {
+    let cluster = start_cluster(&["writer_wait=12s"]);
+    let mut guest = open_from_machine(&cluster.get_node("node1"), 2, &print_guest_export(&cluster));
+    guest.write_block(0, 1);
+    guest.send_bytes(&encode_header(CMD_READ, 0, 16 << 20));
+
+    let mut other = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
+    assert_eq!(other.run_request(&encode_write(0, 2, 4096)), EPERM);
+    guest.receive_bytes(16 + (16 << 20));
+    guest.write_block(0, 3);
+}

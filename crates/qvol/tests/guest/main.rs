@@ -2,129 +2,60 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod options;
+mod qemu;
 
 use std::{
-    io::{self, BufRead, BufReader, PipeWriter, Write},
-    os::unix::net::UnixStream,
+    fs,
     path::{Path, PathBuf},
     process::Command,
 };
 
 use common::*;
-use serde_json::{Value, json};
+use qemu::*;
+use serde_json::json;
 
-/// The exit code of `prepare` on a machine that cannot use Debian's amd64 packages.
-const UNSUPPORTED_EXIT_CODE: i32 = 77;
-
-struct Guest {
-    process: TestProcess,
-    console_input: PipeWriter,
-    monitor: BufReader<UnixStream>,
+/// Returns a raw image with an empty ext4.
+fn create_image(cluster: &TestCluster) -> PathBuf {
+    let image = cluster.get_directory().join("disk.img");
+    run_command(Command::new("/sbin/mke2fs").args(["-q", "-t", "ext4"]).arg(&image).arg("128M"));
+    image
 }
 
-impl Guest {
-    fn start(
-        cluster: &TestCluster,
-        cache: &Path,
-        name: &str,
-        node: &str,
-        options: &[&str],
-    ) -> Self {
-        let disk_options =
-            cluster.run(&["volume", "uri", "disk", "--format", "qemu", "--node", node]);
-        let monitor_path = cluster.get_directory().join(format!("{name}.qmp"));
-        let (console_reader, console_input) = io::pipe().unwrap();
-        let mut command = Command::new(cache.join("qemu"));
-        command.args(
-            "-accel tcg -m 192 -nodefaults -display none -serial stdio -no-reboot".split(' '),
-        );
-        command
-            .arg("-kernel")
-            .arg(cache.join("kernel"))
-            .arg("-initrd")
-            .arg(cache.join("initramfs"));
-        command.args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check"]);
-        command.args(["-qmp", &format!("unix:{},server=on,wait=off", monitor_path.display())]);
-        command.args(disk_options.split_whitespace()).args(options).stdin(console_reader);
-        let mut process = cluster.spawn(name, &mut command);
-        let mut stream = None;
-        wait_until("QEMU's monitor listens", || {
-            assert!(process.is_running(), "QEMU exited:\n{}", process.read_log());
-            stream = UnixStream::connect(&monitor_path).ok();
-            stream.is_some()
-        });
-        let stream = stream.unwrap();
-        stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
-        let mut guest = Self { process, console_input, monitor: BufReader::new(stream) };
-        guest.run_monitor_command("qmp_capabilities", json!({}));
-        guest
-    }
-
-    fn run_monitor_command(&mut self, command: &str, arguments: Value) -> Value {
-        writeln!(self.monitor.get_mut(), "{}", json!({"execute": command, "arguments": arguments}))
-            .unwrap();
-        for line in (&mut self.monitor).lines() {
-            let mut message: Value = serde_json::from_str(&line.unwrap()).unwrap();
-            assert!(message.get("error").is_none(), "{command}: {message}");
-            assert_ne!(message["event"], "BLOCK_IO_ERROR", "{message}");
-            if let Some(result) = message.get_mut("return") {
-                return result.take();
-            }
-        }
-        panic!("QEMU closed its monitor:\n{}", self.process.read_log());
-    }
-
-    /// Waits until the guest has written and verified a few more files.
-    fn wait_for_progress(&mut self, after: &str) {
-        let count_iterations = |guest: &Self| guest.process.read_log().matches("verified").count();
-        let initial_count = count_iterations(self);
-        wait_until(&format!("the guest makes progress after {after}"), || {
-            assert_eq!(self.run_monitor_command("query-status", json!({}))["status"], "running");
-            count_iterations(self) >= initial_count + 5
-        });
-    }
-
-    /// Migrates to a new QEMU on `node`. Both are paused when this returns.
-    fn migrate(&mut self, cluster: &TestCluster, cache: &Path, name: &str, node: &str) -> Self {
-        let uri = format!("unix:{}/{name}.migration", cluster.get_directory().display());
-        let mut destination =
-            Self::start(cluster, cache, name, node, &["-S", "-incoming", "defer"]);
-        destination.run_monitor_command("migrate-incoming", json!({"uri": uri}));
-        self.run_monitor_command("migrate", json!({"uri": uri}));
-        for guest in [self, &mut destination] {
-            wait_until("the migration completes", || {
-                let migration = guest.run_monitor_command("query-migrate", json!({}));
-                assert_ne!(migration["status"], "failed", "{migration}");
-                migration["status"] == "completed"
-            });
-        }
-        destination
-    }
+fn start_cluster(options: &[&str]) -> (TestCluster, PathBuf) {
+    let cluster = TestCluster::start(options);
+    cluster.create_volume("disk", "128MiB", &["node1", "node2", "node3"]);
+    let image = create_image(&cluster);
+    (cluster, image)
 }
 
-fn prepare_guest_files() -> Option<PathBuf> {
-    let cache = Path::new(env!("CARGO_TARGET_TMPDIR")).join("guest");
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/guest/prepare");
-    let status = Command::new(script).arg(&cache).status().unwrap();
-    if status.code() == Some(UNSUPPORTED_EXIT_CODE) {
-        report_skipped("Debian on x86-64");
-        return None;
-    }
-    assert!(status.success(), "cannot prepare the guest: {status}");
-    Some(cache)
+/// Ends the guest, and checks the file system that it leaves on the volume.
+fn finish_and_verify(cluster: &TestCluster, guest: Guest, image: &Path) {
+    guest.shut_down();
+    run_command(Command::new("nbdcopy").arg(cluster.get_uri("node3", "disk")).arg(image));
+    run_command(Command::new("/sbin/e2fsck").arg("-fn").arg(image));
+    let checksums =
+        run_command(Command::new("/sbin/debugfs").args(["-R", "cat /checksums"]).arg(image));
+    assert_eq!(checksums.lines().count(), 16, "the guest's last write is missing");
 }
 
 #[test]
 fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
     let Some(cache) = prepare_guest_files() else { return };
-    let cluster = TestCluster::start(&["--store", "etcd"]);
-    cluster.create_volume("disk", "128MiB", &["node1", "node2", "node3"]);
-    let image = cluster.get_directory().join("disk.img");
-    run_command(Command::new("/sbin/mke2fs").args(["-q", "-t", "ext4"]).arg(&image).arg("128M"));
+    let (cluster, image) = start_cluster(&["--store", "etcd"]);
     run_command(Command::new("nbdcopy").arg(&image).arg(cluster.get_uri("node1", "disk")));
 
-    let mut guest = Guest::start(&cluster, &cache, "source", "node1", &[]);
+    let disk_options = print_disk_options(&cluster, &["--node", "node1"]);
+    let mut guest = Guest::start(&cluster, cache, "source", &disk_options);
     guest.wait_for_progress("booting");
+    for expected in [
+        "serial:disk",
+        "logical_block_size:512",
+        "physical_block_size:4096",
+        "write_cache:write through",
+    ] {
+        assert_contains(&guest.process.read_log(), expected);
+    }
     cluster.run_dev(&["store", "kill"]);
     guest.wait_for_progress("the store was killed");
 
@@ -139,21 +70,94 @@ fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
     guest.wait_for_progress("its own node restarted");
 
     // The latest point at which libvirt aborts: the destination has everything, and has not run.
-    drop(guest.migrate(&cluster, &cache, "aborted", "node4"));
+    let disk_options = print_disk_options(&cluster, &["--node", "node4"]);
+    let mut aborted =
+        Guest::start(&cluster, cache, "aborted", &format!("{disk_options} -S -incoming defer"));
+    guest.migrate(&mut aborted, Migration::PreCopy);
+    drop(aborted);
     guest.run_monitor_command("cont", json!({}));
     guest.wait_for_progress("an aborted migration");
 
-    let mut destination = guest.migrate(&cluster, &cache, "destination", "node5");
+    let disk_options = print_disk_options(&cluster, &["--node", "node5"]);
+    let mut destination =
+        Guest::start(&cluster, cache, "destination", &format!("{disk_options} -S -incoming defer"));
+    guest.migrate(&mut destination, Migration::PreCopy);
     destination.run_monitor_command("cont", json!({}));
     guest.process.send_signal(rustix::process::Signal::TERM);
     destination.wait_for_progress("a migration");
     assert_eq!(cluster.show_volume("disk")["writer"], "node5");
 
-    writeln!(destination.console_input).unwrap();
-    assert_contains(&destination.process.wait_for_success(), "guest finished");
-    run_command(Command::new("nbdcopy").arg(cluster.get_uri("node3", "disk")).arg(&image));
-    run_command(Command::new("/sbin/e2fsck").arg("-fn").arg(&image));
-    let checksums =
-        run_command(Command::new("/sbin/debugfs").args(["-R", "cat /checksums"]).arg(&image));
-    assert_eq!(checksums.lines().count(), 16, "the guest's last write is missing");
+    finish_and_verify(&cluster, destination, &image);
+}
+
+/// The source stays connected until the destination, which already runs, has fetched its last page.
+#[test]
+fn guest_writes_during_post_copy_migration() {
+    let Some(cache) = prepare_guest_files() else { return };
+    let sysctl = fs::read_to_string("/proc/sys/vm/unprivileged_userfaultfd");
+    if !sysctl.is_ok_and(|value| value.trim() == "1" || rustix::process::geteuid().is_root()) {
+        return report_skipped("userfaultfd");
+    }
+    let (cluster, image) = start_cluster(&["--nodes", "4"]);
+    run_command(Command::new("nbdcopy").arg(&image).arg(cluster.get_uri("node1", "disk")));
+    let print_options = |node| print_disk_options(&cluster, &["--node", node, "--client-id", "vm"]);
+    let mut source = Guest::start(&cluster, cache, "source", &print_options("node1"));
+    source.wait_for_progress("booting");
+
+    let options = format!("{} -incoming defer", print_options("node4"));
+    let mut destination = Guest::start(&cluster, cache, "destination", &options);
+    source.migrate(&mut destination, Migration::PostCopy);
+    destination.wait_for_progress("a post-copy migration");
+    assert!(source.process.is_running());
+    drop(source);
+    destination.wait_for_progress("the source was killed");
+    finish_and_verify(&cluster, destination, &image);
+}
+
+/// The steps of "Move a running guest onto a volume" and "Back up a running guest" in the docs.
+#[test]
+fn running_guest_moves_onto_a_thin_volume_and_is_backed_up() {
+    let Some(cache) = prepare_guest_files() else { return };
+    let (cluster, image) = start_cluster(&["--nodes", "3"]);
+    let thick_image = cluster.get_directory().join("thick.img");
+    fs::write(&thick_image, fs::read(&image).unwrap()).unwrap();
+    let options = format!(
+        "-blockdev driver=file,node-name=old,filename={} -device virtio-blk-pci,drive=old",
+        thick_image.display()
+    );
+    let mut guest = Guest::start(&cluster, cache, "guest", &options);
+    guest.wait_for_progress("booting");
+
+    let report = cluster.run_json(&["volume", "uri", "disk"]);
+    let blockdev = report["qemu_arguments"][1].as_str().unwrap();
+    let node_name = find_option(blockdev, "node-name");
+    assert_eq!(guest.run_human_command(&format!("drive_add -n 0 {blockdev}")), "");
+    let arguments = json!({"job-id": "move", "device": "old", "target": node_name, "sync": "full"});
+    guest.run_monitor_command("blockdev-mirror", arguments);
+    guest.wait_for_job("ready");
+    guest.run_monitor_command("job-complete", json!({"id": "move"}));
+    guest.wait_for_progress("the mirror");
+    let uri = cluster.get_uri("node2", "disk");
+    let totals = run_command(Command::new("nbdinfo").args(["--map", "--totals", &uri]));
+    let data_bytes: u64 = totals.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(totals.contains("hole") && data_bytes < 32 << 20, "{totals}");
+
+    let backup = cluster.get_directory().join("backup.img");
+    fs::File::create(&backup).unwrap().set_len(128 << 20).unwrap();
+    let target = json!({"driver": "file", "node-name": "backup", "filename": backup});
+    guest.run_monitor_command("blockdev-add", target);
+    let arguments = json!({
+        "job-id": "backup", "device": node_name, "target": "backup", "sync": "full",
+        "auto-dismiss": false,
+    });
+    guest.run_monitor_command("blockdev-backup", arguments);
+    guest.wait_for_job("concluded");
+    guest.wait_for_progress("the backup");
+    finish_and_verify(&cluster, guest, &image);
+
+    // The backup is what a power cut would have left, so its journal needs a replay.
+    run_command(Command::new("/sbin/e2fsck").args(["-p", "-E", "journal_only"]).arg(&backup));
+    run_command(Command::new("/sbin/e2fsck").arg("-fn").arg(&backup));
+    let listing = run_command(Command::new("/sbin/debugfs").args(["-R", "ls"]).arg(&backup));
+    assert!(listing.matches("file").count() >= 9, "{listing}");
 }

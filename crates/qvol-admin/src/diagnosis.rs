@@ -40,6 +40,7 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
     problems.extend(by_name.filter_map(diagnose_name));
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
+    problems.extend(split_groups::list_split_volumes(survey).into_iter().map(diagnose_split));
     problems.extend(diagnose_suspension(survey));
     problems.extend(diagnose_store(&store));
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
@@ -286,6 +287,15 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
     }
     problems.extend(status.incidents.iter().map(|incident| diagnose_incident(status, incident)));
     problems
+}
+
+fn diagnose_split((name, groups): (String, Vec<String>)) -> Problem {
+    Problem::new(
+        ProblemKind::ReplicaDiverged,
+        format!("volume {name}"),
+        format!("separate groups of replicas serve it, on {}", groups.join(" and on ")),
+        "disks were rolled back; stop its guests now (runbook: QvolReplicaDiverged)".into(),
+    )
 }
 
 fn diagnose_incident(status: &HostStatus, incident: &Incident) -> Problem {

@@ -24,6 +24,7 @@ mod recovery;
 mod report;
 mod selection;
 mod server;
+mod split_groups;
 mod survey;
 mod uri;
 

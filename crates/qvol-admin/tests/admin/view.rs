@@ -142,6 +142,45 @@ fn full_and_lost_replicas_are_stale_with_a_fault() {
 }
 
 #[test]
+fn two_serving_groups_of_one_volume_are_a_problem() {
+    let mut fleet = Fleet::new(5);
+    let old_config = fleet.add_volume("vm", [0, 1, 2]);
+    fleet.add_volume("moved", [3, 4, 0]);
+    for index in [3, 4] {
+        let replica = fleet.get_replica(index, "moved");
+        let config = std::sync::Arc::make_mut(replica.config.as_mut().unwrap());
+        (config.volume, config.name) = (old_config.volume, old_config.name.clone());
+        replica.volume = old_config.volume;
+    }
+    let expected = ["on host3, host4", "on host0, host1, host2"];
+    let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    let split =
+        problems.iter().find(|problem| problem.kind == ProblemKind::ReplicaDiverged).unwrap();
+    assert!(expected.iter().all(|hosts| split.cause.contains(hosts)), "{split:?}");
+}
+
+#[test]
+fn incidents_name_their_volume_and_host() {
+    let mut fleet = Fleet::new(3);
+    let volume = fleet.add_volume("vm", [0, 1, 2]).volume;
+    let kinds = [qvol_core::IncidentKind::StateLost, qvol_core::IncidentKind::InvariantViolated];
+    let incidents =
+        kinds.map(|kind| qvol_core::Incident { volume, kind, description: "the details".into() });
+    fleet.get_host(1).incidents.extend(incidents);
+
+    let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    let kinds = Vec::from_iter(problems.iter().map(|problem| problem.kind));
+    assert_eq!(kinds, [ProblemKind::StateLost, ProblemKind::InvariantViolated]);
+    for problem in problems {
+        assert_eq!(
+            (problem.severity, &*problem.subject),
+            (qvol_admin::Severity::Critical, "volume vm")
+        );
+        assert!(problem.cause.contains("the details") && problem.action.contains("host1"));
+    }
+}
+
+#[test]
 fn large_fleet_with_a_silent_rack_is_counted_exactly() {
     let fleet = Fleet::build_large();
     let is_untouched = |location: &&VolumeLocation| {

@@ -74,7 +74,7 @@ impl<S: Storage> ReplicaSet<S> {
         // A crash can separate a replica from its record, at its creation or at its deletion.
         let stored: BTreeSet<ReplicaId> = storage.list_replicas().into_iter().collect();
         for id in stored.iter().filter(|id| !records.contains_key(id)) {
-            if storage.get_allocated_bytes(*id) == 0 {
+            if storage.get_allocated_bytes(*id) == 0 && storage.get_tail(*id).is_empty() {
                 storage.delete_replica(*id);
             } else {
                 tracing::error!(replica = %id, "keeping the data of a replica that has no record");
@@ -108,7 +108,6 @@ impl<S: Storage> ReplicaSet<S> {
             if let Some(condition) = &doubt {
                 replica.set_condition(context, &mut disk, condition.clone());
             }
-            replica.restore_invariants(context, &mut disk);
             replicas.insert(id, replica);
         }
         // The new identity and the next marker erase the evidence, so they follow the doubt.
@@ -130,6 +129,10 @@ impl<S: Storage> ReplicaSet<S> {
         };
         set.gate = Gate::new(set.list_peers().filter(|node| *node != context.id).collect());
         set.process_completions(context);
+        // A damaged replica may have lost the config under which its tail is valid.
+        for replica in set.replicas.values_mut().filter(|replica| !replica.is_damaged) {
+            replica.restore_invariants(context, &mut set.disk);
+        }
         Ok(set)
     }
 

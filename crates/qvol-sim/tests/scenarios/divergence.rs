@@ -4,7 +4,6 @@
 //! kept, and that the status says so.
 
 use qvol_core::{HostCall, IncidentKind, ReplicaCondition, VolumeState};
-use qvol_sim::DiskSnapshot;
 
 use crate::cluster::*;
 
@@ -18,10 +17,6 @@ fn run_divergent_scenario(host_count: usize, scenario: impl Fn(&mut Cluster)) {
             scenario(&mut Cluster::new(options, 16 * 4096));
         }
     }
-}
-
-fn restore_unnoticed(cluster: &mut Cluster, snapshot: DiskSnapshot) {
-    cluster.restore_snapshot(snapshot);
 }
 
 fn write_via(cluster: &mut Cluster, node: NodeIndex, block: u64) -> Value {
@@ -66,7 +61,7 @@ fn a_majority_that_agrees_keeps_serving_when_the_only_holder_of_a_write_returns(
             write_via(cluster, A, X);
             let blocks = cluster.inspect_blocks(holder, 3);
             cluster.set_paused(A, true);
-            restore_unnoticed(cluster, snapshot);
+            cluster.restore_snapshot(snapshot);
             [B, C].into_iter().for_each(|node| cluster.start_node(node));
             let value = write_via(cluster, B, Y);
 
@@ -98,7 +93,7 @@ fn two_groups_of_one_volume_keep_the_writes_of_both() {
         let new_members = [D, E].map(|node| cluster.get_member(node));
         cluster.cut_power(A);
         cluster.partition(&[B, C], &[D, E, F]);
-        snapshots.into_iter().for_each(|snapshot| restore_unnoticed(cluster, snapshot));
+        snapshots.into_iter().for_each(|snapshot| cluster.restore_snapshot(snapshot));
         [B, C].into_iter().for_each(|node| cluster.start_node(node));
         write_via(cluster, B, Y);
         let members = [old_members, new_members].concat();
@@ -136,7 +131,7 @@ fn a_volume_that_waits_because_its_replicas_disagree_names_the_diverged_one() {
         write_via(cluster, A, X);
         let blocks = cluster.inspect_blocks(holder, 3);
         cluster.cut_power(A);
-        restore_unnoticed(cluster, snapshot);
+        cluster.restore_snapshot(snapshot);
         [B, C].into_iter().for_each(|node| cluster.start_node(node));
         write_via(cluster, B, Y);
         cluster.cut_power(C);
@@ -163,7 +158,7 @@ fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
     cluster.remove_client(client);
     cluster.run_for(from_millis(1200));
     cluster.cut_power(A);
-    restore_unnoticed(cluster, snapshot);
+    cluster.restore_snapshot(snapshot);
     cluster.remove_rules(&[resync, isolation[0], isolation[1]]);
     cluster.start_node(B);
     cluster.run_for(TIMEOUT);

@@ -8,6 +8,7 @@ mod cluster;
 mod backpressure;
 mod commands;
 mod divergence;
+mod doubt;
 mod durability;
 mod idle;
 mod membership;

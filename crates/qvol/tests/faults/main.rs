@@ -20,6 +20,7 @@ mod partitions;
 #[path = "../nbd_raw/client.rs"]
 mod raw_client;
 mod reconnection;
+mod rollbacks;
 mod scenario;
 mod silent_peers;
 mod store;

@@ -1,0 +1,79 @@
+//! A replica that may have lost acknowledged state counts for nothing, however late the others are.
+
+use crate::cluster::*;
+
+/// Rolls `nodes` back to before a write, which their witnesses then show. Returns that write.
+fn put_in_doubt(cluster: &mut Cluster, client: ClientIndex, nodes: &[NodeIndex]) -> Value {
+    let snapshots = Vec::from_iter(nodes.iter().map(|node| cluster.take_snapshot(*node).unwrap()));
+    let value = cluster.write(client, X);
+    cluster.run_for(from_millis(2500));
+    snapshots.into_iter().for_each(|snapshot| cluster.restore_snapshot(snapshot));
+    nodes.iter().for_each(|node| cluster.start_node(*node));
+    value
+}
+
+#[test]
+fn a_replica_in_doubt_answers_nothing_else_even_after_restarts_without_witnesses() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let replica = cluster.get_member(C).replica;
+        // So that it stays a member.
+        cluster.intercept(Action::Drop, ANY, ANY, |message| {
+            matches!(message, Message::Recruited { .. })
+        });
+        let value = put_in_doubt(cluster, client, &[C]);
+        let replies = cluster.intercept(Action::Watch, &[C], ANY, move |message| {
+            matches!(message, Message::FromReplica(address, _) if address.replica == replica)
+        });
+        cluster.run_for(from_millis(2000));
+
+        cluster.cut_power(A);
+        cluster.cut_power(C);
+        cluster.start_node(C);
+        let reader = cluster.add_client(B, VOLUME);
+        let read = cluster.start_read(reader, X);
+        cluster.check_blocked(read, TIMEOUT * 3);
+        cluster.start_node(A);
+        assert_eq!(cluster.finish_read(read), value);
+        cluster.write(client, Y);
+
+        let replies = cluster.get_matches(replies);
+        assert!(replies.len() > 10);
+        assert!(replies.iter().all(|reply| match_reply!(Lost)(&reply.message)));
+    });
+}
+
+#[test]
+fn a_volume_with_two_replicas_in_doubt_waits_and_keeps_them() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = cluster.attach_writer(A);
+    let voters = cluster.get_config(VOLUME).voters.clone();
+    put_in_doubt(&mut cluster, client, &[B, C]);
+    let requests = [cluster.start_read(client, X), cluster.start_write(client, Y)];
+    requests.into_iter().for_each(|request| cluster.check_blocked(request, TIMEOUT * 6));
+    assert_eq!(cluster.get_config(VOLUME).voters, voters);
+    assert_eq!([A, B, C].map(|node| cluster.get_member(node)), voters[..]);
+}
+
+#[test]
+fn a_power_loss_of_every_host_causes_no_doubt_while_one_stays_off() {
+    for absent in [A, B, C] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(F);
+            let workload = Workload { max_think_time: from_millis(1), ..Workload::default() };
+            cluster.set_workload(client, Some(workload));
+            for _ in 0..3 {
+                cluster.run_for(from_millis(50));
+                cluster.list_hosts().for_each(|host| cluster.cut_power(host));
+                let present = cluster.list_hosts().filter(|host| *host != absent);
+                present.for_each(|host| cluster.start_node(host));
+                assert!(cluster.time_write(client, 10) < from_millis(5000));
+            }
+            cluster.stop_workload(client);
+            cluster.start_node(absent);
+            assert!(
+                [A, B, C].into_iter().all(|node| cluster.get_counters(node).replicas_lost == 0)
+            );
+        });
+    }
+}

@@ -254,8 +254,6 @@ pub struct Promise {
     pub disk_history: DiskHistory,
     /// What the promising host has seen of the other members' disks.
     pub witnessed: Vec<(NodeId, DiskPosition)>,
-    /// See [`ReplicaReport::is_unverified`].
-    pub is_unverified: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -270,10 +268,6 @@ pub struct ReplicaReport {
     pub is_stalled: bool,
     /// A resync has copied a corrupt block, and no repair or overwrite of it is known to be durable.
     pub has_corrupt_blocks: bool,
-    /// The replica has not been complete under a controller since its process started. Its last WAL
-    /// batch may have been lost undetected: damage to it looks like a torn write, and a witness that
-    /// crashed too may not have saved its position.
-    pub is_unverified: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

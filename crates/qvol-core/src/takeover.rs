@@ -16,9 +16,6 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Far longer than an fsync in a reboot storm, because giving up costs a new epoch.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a quorum that needs an [unverified](Promise::is_unverified) replica waits for the other
-/// voters, which may hold a write that it lost.
-const UNVERIFIED_DELAY: Duration = Duration::from_millis(100);
 /// Failovers further apart than this, in seconds, are unrelated.
 const FAILOVER_STREAK_SECONDS: u64 = 120;
 
@@ -49,8 +46,6 @@ pub(crate) struct Candidate {
     phase_started_at: Duration,
     backoff: Backoff,
     is_refused: bool,
-    /// When a quorum that needs an unverified replica had first promised.
-    quorum_at: Option<Duration>,
 }
 
 /// What a quorum of promises determines. None of it is committed until a quorum has stored it.
@@ -75,7 +70,6 @@ impl Candidate {
             phase_started_at: context.now,
             backoff: Backoff::default(),
             is_refused: false,
-            quorum_at: None,
         }
     }
 
@@ -91,23 +85,9 @@ impl Candidate {
             }
     }
 
-    /// Returns the takeover if it only waited for [`UNVERIFIED_DELAY`].
-    pub fn tick(&mut self, context: &mut Context) -> Option<Takeover> {
-        let is_due = |at| context.get_elapsed(at) >= UNVERIFIED_DELAY;
-        if !self.is_refused
-            && self.quorum_at.is_some_and(is_due)
-            && let Some(takeover) = self.build_takeover(context)
-        {
-            return Some(takeover);
-        }
-        self.retransmit(context);
-        None
-    }
-
     /// Sends the current phase's request, under the same epoch, to the members that still owe a reply.
     pub fn retransmit(&mut self, context: &mut Context) {
-        context.needs_fast_tick |=
-            context.get_elapsed(self.quorum_at.unwrap_or(self.phase_started_at)) < LEASE_INTERVAL;
+        context.needs_fast_tick |= context.get_elapsed(self.phase_started_at) < LEASE_INTERVAL;
         let (request, max_interval) = match self.phase {
             Phase::PreVote { .. } => {
                 (ReplicaRequest::PreVote { handover_from: self.handover_from }, LEASE_INTERVAL)
@@ -252,7 +232,7 @@ impl Candidate {
     }
 
     /// Returns `None` until a quorum has promised.
-    fn build_takeover(&mut self, context: &mut Context) -> Option<Takeover> {
+    fn build_takeover(&self, context: &mut Context) -> Option<Takeover> {
         let Phase::Prepare { promises: promises_by_replica, .. } = &self.phase else { return None };
         let promises = || promises_by_replica.values().map(|(_, promise)| promise);
         let commit_index = promises().map(|promise| promise.commit_index).max()?;
@@ -266,22 +246,10 @@ impl Candidate {
         let is_known = |entry: &Entry| {
             !is_valid(entry) || entry.index <= commit_index || valid.contains_key(&entry.index)
         };
-        let get_usable_promise =
-            |member| self.get_promise(member).filter(|promise| promise.tail.iter().all(is_known));
-        if !self.config.has_quorum(|member| get_usable_promise(member).is_some()) {
-            return None;
-        }
-        let is_verified =
-            |member| get_usable_promise(member).is_some_and(|promise| !promise.is_unverified);
-        let is_missing = |member: Member| {
-            self.config.has_voter(member.replica) && self.get_promise(member).is_none()
+        let is_usable = |member| {
+            self.get_promise(member).is_some_and(|promise| promise.tail.iter().all(is_known))
         };
-        let must_wait =
-            !self.config.has_quorum(is_verified) && self.config.get_members().any(is_missing);
-        if must_wait
-            && context.get_elapsed(*self.quorum_at.get_or_insert(context.now)) < UNVERIFIED_DELAY
-        {
-            context.needs_fast_tick = true;
+        if !self.config.has_quorum(is_usable) {
             return None;
         }
         // Commits are in index order, so nothing past the first hole was acknowledged.

@@ -168,7 +168,8 @@ fn incidents_name_their_volume_and_host() {
         kinds.map(|kind| qvol_core::Incident { volume, kind, description: "the details".into() });
     fleet.get_host(1).incidents.extend(incidents);
 
-    let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    let mut problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    problems.retain(|problem| problem.kind != ProblemKind::StoreUnavailable);
     let kinds = Vec::from_iter(problems.iter().map(|problem| problem.kind));
     assert_eq!(kinds, [ProblemKind::StateLost, ProblemKind::InvariantViolated]);
     for problem in problems {

@@ -66,9 +66,7 @@ impl Controller {
         for voter in others().filter(|other| self.config.has_voter(other.member.replica)) {
             sources.push(voter.member);
             let is_source = |member| member == target.member || sources.contains(&member);
-            if self.has_quorum(|other| is_source(other.member))
-                && self.may_merge(context, is_source)
-            {
+            if self.has_quorum(|other| is_source(other.member)) {
                 return Some(ResyncOrder { sources, is_quorum: true, complete_copies });
             }
         }

@@ -176,23 +176,6 @@ impl Controller {
                     .is_none_or(|committed| committed.has_quorum(holds)))
     }
 
-    /// Whether the stale replicas of a quorum, those that `is_source`, may be merged. One that is
-    /// [unverified](crate::ReplicaReport::is_unverified) counts only if no other voter may answer.
-    fn may_merge(&self, context: &Context, is_source: impl Fn(Member) -> bool) -> bool {
-        let is_verified = |follower: &Follower| {
-            follower.get_complete_index() >= self.cut
-                || follower.report.is_some_and(|report| !report.is_unverified)
-        };
-        let is_new = context.get_elapsed(self.started_at) < context.settings.failure_timeout / 2;
-        let may_answer = |follower: &Follower| {
-            self.config.has_voter(follower.member.replica)
-                && (follower.is_reachable(context) || (is_new && !follower.is_lost))
-                && !follower.report.is_some_and(|report| report.is_stalled)
-        };
-        self.has_quorum(|follower| is_source(follower.member) && is_verified(follower))
-            || !self.followers.iter().any(|other| !is_source(other.member) && may_answer(other))
-    }
-
     fn send_to_member(&self, context: &mut Context, member: Member, request: ReplicaRequest) {
         context.send_to_replica(self.config.volume, self.get_epoch(), member, request);
     }

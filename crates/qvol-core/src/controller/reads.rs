@@ -252,10 +252,8 @@ impl Controller {
 
     /// Finishes `read` if its replies suffice, and otherwise asks every other member.
     fn advance_read(&mut self, context: &mut Context, token: u64, mut read: Read) {
-        let has_all_writes = read.replies.iter().any(|reply| reply.is_complete) || {
-            let has_reply = |member| read.has_reply(member);
-            read.config.has_quorum(has_reply) && self.may_merge(context, has_reply)
-        };
+        let has_all_writes = read.replies.iter().any(|reply| reply.is_complete)
+            || read.config.has_quorum(|member| read.has_reply(member));
         let has_suspects = match read.purpose {
             Purpose::Repair { suspects, .. } => {
                 suspects.iter().all(|member| read.has_reply(*member))

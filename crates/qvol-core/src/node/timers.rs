@@ -51,11 +51,7 @@ impl<S: Storage> Node<S> {
         for controller in self.controllers.values_mut() {
             controller.tick_fast(context, elapsed, &pacing_nodes);
         }
-        self.candidates.retain(|volume, candidate| {
-            let Some(takeover) = candidate.tick(context) else { return true };
-            self.controllers.insert(*volume, Controller::new(context, takeover));
-            false
-        });
+        self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
         self.replicas.tick(context);
 
         let is_lease_due = now >= self.timers.next_lease_at;

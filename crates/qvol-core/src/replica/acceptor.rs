@@ -44,8 +44,6 @@ pub(super) struct Replica {
     pub is_damaged: bool,
     /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
     pub is_contradicted: bool,
-    /// See [`ReplicaReport::is_unverified`].
-    pub is_unverified: bool,
     pub durable_complete_index: LogIndex,
     pub resync: Option<Resync>,
     pub repair: RepairState,
@@ -69,7 +67,6 @@ impl Replica {
             recovered_promise: None,
             is_damaged: false,
             is_contradicted: false,
-            is_unverified: false,
             durable_complete_index: 0,
             resync: None,
             repair: RepairState::default(),
@@ -285,7 +282,6 @@ impl Replica {
             tail: disk.storage.get_tail(self.id),
             disk_history: disk.record.history.get_suffix(self.record.boot_number),
             witnessed,
-            is_unverified: self.is_unverified,
         };
         let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));
         // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
@@ -471,12 +467,12 @@ impl Replica {
             return None;
         }
         self.reported_commit_index = commit_index;
-        if lease.has_progress && disk.get_indexes(self.id).1 >= lease.commit_index {
-            self.is_unverified = false;
-            if self.recovered_promise.take_if(|epoch| *epoch < self.record.promised).is_some() {
-                self.record.continued_boot_number = disk.record.history.get_boot_number();
-                self.save(disk);
-            }
+        if lease.has_progress
+            && complete_index >= lease.commit_index
+            && self.recovered_promise.take_if(|epoch| *epoch < self.record.promised).is_some()
+        {
+            self.record.continued_boot_number = disk.record.history.get_boot_number();
+            self.save(disk);
         }
         self.follow_resync_order(context, disk, lease);
         let report = self.build_report(context, disk);
@@ -502,7 +498,6 @@ impl Replica {
             is_full: disk.storage.get_space().is_full,
             is_stalled: disk.is_stalled(context),
             has_corrupt_blocks: self.has_corrupt_blocks(disk),
-            is_unverified: self.is_unverified,
         }
     }
 

@@ -1,4 +1,6 @@
 //! Holds requests to the replicas until the disk's history has been checked against its witnesses.
+//!
+//! This is the second line of evidence, for a rollback that the WAL and the marker do not show.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +15,8 @@ use crate::{
     timing::{Backoff, LEASE_INTERVAL, from_millis},
 };
 
-/// How long a starting node waits for peers that neither answer nor refuse the connection.
+/// How long a starting node waits for peers that neither answer nor refuse the connection. The wait
+/// only raises the chance of finding such a rollback early. No guarantee depends on it.
 const STARTUP_WAIT: Duration = from_millis(500);
 /// Beyond these, a held request is dropped and its sender retries.
 const MAX_HELD_BYTES: usize = 16 << 20;

@@ -95,7 +95,6 @@ impl<S: Storage> ReplicaSet<S> {
         let mut replicas = BTreeMap::new();
         for (id, record) in records {
             let mut replica = Replica::new(id, record, context.now);
-            replica.is_unverified = true;
             replica.recovered_promise = Some(replica.record.promised);
             // A live controller gets one lease interval to claim the replica.
             if replica.record.promised.node != context.id {

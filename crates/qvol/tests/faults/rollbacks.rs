@@ -1,12 +1,15 @@
 //! A replica forgets an acknowledged write, and the only other holder is late by seconds.
 
 use std::{
-    fs,
+    fs::{self, File},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::Command,
     thread,
     time::{Duration, Instant},
 };
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     common::*,
@@ -89,8 +92,43 @@ fn find_new_value(bytes: &[u8]) -> Option<usize> {
     bytes.windows(64).position(|window| window == [NEW_VALUE; 64])
 }
 
+/// `choose_offset` gets the WAL up to the write's data, and returns the byte to damage.
+fn run_damaged_last_batch(choose_offset: fn(&[u8]) -> usize) {
+    let cluster = start_cluster("3");
+    let node = cluster.get_node("node1");
+    let mut client = RawClient::open(&node, Transport::Unix, VOLUME);
+    client.write_block(4096, OLD_VALUE);
+    wait_until("node1 is the controller", || cluster.show_volume(VOLUME)["controller"] == "node1");
+    // As when the third copy is still deferred.
+    cluster.control_nodes("kill", &["node3"]);
+    client.write_block(0, NEW_VALUE);
+    kill_process(Pid::from_raw(node.pid.unwrap()).unwrap(), Signal::KILL).unwrap();
+    cluster.control_nodes("pause", &["node2"]);
+    cluster.control_nodes("kill", &["node1"]);
+
+    let path = node.data_dir.join("wal");
+    let wal = fs::read(&path).unwrap();
+    let offset = choose_offset(&wal[..find_new_value(&wal).unwrap()]);
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[!wal[offset]], offset as u64).unwrap();
+    // The WAL alone must show the damage.
+    delete_markers(&cluster, "node1");
+    cluster.control_nodes("start", &["node1", "node3"]);
+    assert_read_waits_for_node2(&cluster, "node1");
+}
+
 fn delete_markers(cluster: &TestCluster, node: &str) {
     fs::remove_dir_all(cluster.get_directory().join("state").join(node)).unwrap();
+}
+
+#[test]
+fn write_survives_damage_to_its_data_in_the_last_wal_batch() {
+    run_damaged_last_batch(|wal| wal.len());
+}
+
+#[test]
+fn write_survives_damage_to_its_metadata_in_the_last_wal_batch() {
+    run_damaged_last_batch(|wal| wal.windows(4).rposition(|magic| magic == b"qvol").unwrap());
 }
 
 /// Leaves `NEW_VALUE` on the paused node2 alone, with node1 rolled back, and node3 stale.

@@ -347,7 +347,7 @@ async fn abort_move(State(service): Shared, Selected(selector): Selected) -> Api
     service.call_controller(volume, "abort the move of", VolumeCall::AbortMove).await
 }
 
-/// Reads the volume's version, and then hands the writer's role over.
+/// Reads the volume's version, and then fences the writer and hands its role over.
 #[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name, IdQuery), request_body = HandoverRequest, responses((status = OK, description = "Success")))]
 async fn hand_over_volume(
     State(service): Shared,
@@ -355,7 +355,7 @@ async fn hand_over_volume(
     Body(request): Body<HandoverRequest>,
 ) -> ApiResult<()> {
     service.find_frontend(request.to.as_deref()).await?;
-    commands::hand_over_volume(&*service, &selector, request).await
+    commands::change_writer_role(&*service, &selector, RequestedAction::Handover(request)).await
 }
 
 /// Starts to verify every replica of a volume against its checksums.

@@ -128,7 +128,23 @@ impl Client {
         selector: &VolumeSelector,
         request: HandoverRequest,
     ) -> ApiResult<()> {
-        self.block_on(commands::hand_over_volume(self, selector, request))
+        self.block_on(commands::change_writer_role(
+            self,
+            selector,
+            RequestedAction::Handover(request),
+        ))
+    }
+
+    pub fn unfence_clients(
+        &self,
+        selector: &VolumeSelector,
+        clients: Vec<String>,
+    ) -> ApiResult<()> {
+        self.block_on(commands::change_writer_role(
+            self,
+            selector,
+            RequestedAction::Unfence(clients),
+        ))
     }
 
     pub fn start_scrub(&self, name: &str) -> ApiResult<BroadcastReport> {

@@ -60,10 +60,15 @@ impl CommandTarget for Service {
             RequestedAction::ForceDelete => CommandAction::Delete(DeleteCondition::NoWriter),
             RequestedAction::FenceWriter => CommandAction::FenceWriter,
             RequestedAction::Cancel => CommandAction::Cancel,
-            RequestedAction::Handover(handover) => {
-                let to = self.find_frontend(handover.to.as_deref()).await?;
-                let call = VolumeCall::Handover { to, client: None };
-                return self.call_for_outcome(Call::Volume(location, call)).await;
+            RequestedAction::Handover(HandoverRequest { to, client }) => CommandAction::Handover {
+                to: self.find_frontend(to.as_deref()).await?,
+                client: client.as_deref().map(str::parse).transpose().map_err(ApiError::invalid)?,
+            },
+            RequestedAction::Unfence(clients) => {
+                let clients = clients.iter().map(|client| client.parse());
+                CommandAction::Unfence(
+                    clients.collect::<Result<_, _>>().map_err(ApiError::invalid)?,
+                )
             }
         };
         let command = Command { id: *id, expected_stamp, action };

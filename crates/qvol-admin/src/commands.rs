@@ -57,6 +57,8 @@ pub enum RequestedAction {
     /// is dropped if the volume has a write past `commit_index`.
     ForceDelete,
     Handover(HandoverRequest),
+    /// Ends the fences of these clients, which must never run again.
+    Unfence(Vec<String>),
     /// Keeps the command with the same `id` and `expected` from taking effect, and returns its outcome.
     Cancel,
 }
@@ -194,22 +196,27 @@ pub(crate) async fn delete_volume(
     fail(ApiError::refused("its config keeps changing. Stop its clients, and retry"), has_fenced)
 }
 
-/// Repeats the command only while the writer and the fences are those that the first read found.
-pub(crate) async fn hand_over_volume(
+/// Runs a handover or an unfence. Repeats it only while the writer and the fences are those that the
+/// first read found.
+pub(crate) async fn change_writer_role(
     target: &impl CommandTarget,
     selector: &VolumeSelector,
-    request: HandoverRequest,
+    action: RequestedAction,
 ) -> ApiResult<()> {
     let name = &selector.name;
+    let (verb, noun) = match action {
+        RequestedAction::Unfence(_) => ("unfence clients of", "unfencing"),
+        _ => ("hand over", "handover"),
+    };
     let first = target.read_version(selector).await?;
     let selector = VolumeSelector { name: name.clone(), id: Some(first.id) };
     let describe = |error: ApiError| {
         let message = match error.outcome {
             Some(Outcome::Unknown) => format!(
-                "the outcome is unknown, and {name} may be handed over now or later: {error}. See \
-                 `qvol volume show {name}`"
+                "the outcome is unknown, and the {noun} may take effect now or later: {error}. \
+                 See `qvol volume show {name}`"
             ),
-            _ => format!("cannot hand over {name}: {error}"),
+            _ => format!("cannot {verb} {name}: {error}"),
         };
         ApiError { message, ..error }.with_outcome(Outcome::Failed)
     };
@@ -222,15 +229,14 @@ pub(crate) async fn hand_over_volume(
         if expected.writer_generation != first.writer_generation {
             break;
         }
-        let action = RequestedAction::Handover(request.clone());
-        match decide_command(target, name, &expected, action).await.map_err(describe)? {
+        match decide_command(target, name, &expected, action.clone()).await.map_err(describe)? {
             CommandReport { outcome: Outcome::Done, .. } => return Ok(()),
             CommandReport { refusal: Some(reason), .. } => {
                 return Err(describe(ApiError::refused(reason)));
             }
             CommandReport { outcome: Outcome::Superseded, .. } => {
                 let message = format!(
-                    "another command superseded the handover of {name}, which may have taken effect \
+                    "another command superseded the {noun} of {name}, which may have taken effect \
                      before it, but cannot now; see `qvol volume show {name}`"
                 );
                 return Err(ApiError::refused(message).with_outcome(Outcome::Superseded));

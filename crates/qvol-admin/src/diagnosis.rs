@@ -2,7 +2,10 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use qvol_core::{HostStatus, Incident, IncidentKind, REPLICA_COUNT, ReplicaCondition, VolumeState};
+use qvol_core::{
+    HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT, REPLICA_COUNT, ReplicaCondition,
+    VolumeState,
+};
 
 use crate::{
     survey::{Survey, SurveyedVolume},
@@ -55,9 +58,8 @@ impl Problem {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
             | StateLost | InvariantViolated | NameConflict => Severity::Critical,
             HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | ReplacementSuspended
-            | StoreUnavailable | WriterDisplaced | DrainBlocked | VolumeDegraded => {
-                Severity::Warning
-            }
+            | StoreUnavailable | WriterDisplaced | TooManyFences | DrainBlocked
+            | VolumeDegraded => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
@@ -81,6 +83,17 @@ pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
             format!("volume {name}"),
             format!("{} reads failed because every copy is corrupt", volume.failed_read_count),
             "restore the affected files from a backup; overwriting a block repairs it".into(),
+        ));
+    }
+    let fence_count = volume.fenced_clients.len();
+    if fence_count >= MAX_FENCE_COUNT / 2 {
+        problems.push(Problem::new(
+            ProblemKind::TooManyFences,
+            format!("volume {name}"),
+            format!(
+                "{fence_count} clients are fenced; at {MAX_FENCE_COUNT}, no writer can be displaced"
+            ),
+            format!("run `qvol volume unfence {name} CLIENT...` for those that no longer run"),
         ));
     }
     problems

@@ -140,6 +140,11 @@ pub struct VolumeReport {
     pub writer: Option<String>,
     /// The frontends that have the volume open.
     pub frontends: Vec<String>,
+    /// The clients that hold the writer role, connected or not.
+    pub writing_clients: Vec<String>,
+    /// Former writers, whose requests fail. Oldest first.
+    pub fenced_clients: Vec<String>,
+    pub connected_clients: Vec<String>,
     pub replicas: Vec<ReplicaReport>,
     /// A membership change is in progress.
     pub is_moving: bool,
@@ -252,6 +257,7 @@ pub enum ProblemKind {
     ReplacementSuspended,
     StoreUnavailable,
     WriterDisplaced,
+    TooManyFences,
     DrainBlocked,
     VolumeDegraded,
     VolumeRebuilding,
@@ -325,8 +331,10 @@ pub struct MoveRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct HandoverRequest {
-    /// If null, any other frontend may become the writer.
+    /// The frontend of the next writer. If one fenced client is connected there, it becomes the writer.
     pub to: Option<String>,
+    /// The next writer, as the volume's report lists it. Its fence ends.
+    pub client: Option<String>,
 }
 
 /// The hosts that a call to several hosts did and did not take effect on.

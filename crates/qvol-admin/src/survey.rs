@@ -131,6 +131,7 @@ impl Survey {
             Some(status) => self.qualify_state(status, &replicas),
             None => infer_state(config, &evidence.replicas),
         };
+        let connected_clients = controller.iter().flat_map(|status| &status.connected_clients);
         let frontends = controller.iter().flat_map(|status| &status.frontends);
         let report = VolumeReport {
             name: config.name.clone(),
@@ -143,6 +144,17 @@ impl Survey {
             controller: controller.map(|_| self.get_name(config.stamp.epoch.node)),
             writer: config.writer.as_ref().map(|writer| self.get_name(writer.attachment.frontend)),
             frontends: frontends.map(|node| self.get_name(*node)).collect(),
+            writing_clients: config
+                .list_writing_clients()
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
+            fenced_clients: config
+                .fenced_clients
+                .iter()
+                .map(|fence| fence.client.to_string())
+                .collect(),
+            connected_clients: connected_clients.map(ToString::to_string).collect(),
             replicas,
             is_moving: config.is_joint() || !config.learners.is_empty(),
             failed_read_count: controller.map_or(0, |status| status.failed_read_count),
@@ -238,6 +250,9 @@ impl Survey {
             controller: None,
             writer: None,
             frontends: Vec::new(),
+            writing_clients: Vec::new(),
+            fenced_clients: Vec::new(),
+            connected_clients: Vec::new(),
             replicas: replicas.collect(),
             is_moving: false,
             failed_read_count: 0,

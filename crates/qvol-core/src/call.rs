@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogSnapshot, ClientId, Command, CommandOutcome, HostStatus, Location, NameQuery, NodeId,
+    CatalogSnapshot, Command, CommandOutcome, HostStatus, Location, NameQuery, NodeId,
     ReplicaCommand, ReplicaId, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId,
     VolumeLocation, VolumeSelector, VolumeStatus,
 };
@@ -87,10 +87,6 @@ pub enum VolumeCall {
     Move { from: NodeId, to: Option<NodeId> },
     /// Abandons the membership change in progress.
     AbortMove,
-    /// Fences the writer, and gives the role to `client`, whose fence ends. Without `client`, that is
-    /// the sole fenced client connected to the frontend `to`. If there is none, the role is reserved
-    /// for `to` for a while.
-    Handover { to: Option<NodeId>, client: Option<ClientId> },
     /// Returns [`Reply::Outcome`] or, if another command deleted the volume, [`CallError::Deleted`].
     Command(Command),
 }

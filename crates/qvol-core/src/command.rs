@@ -3,7 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandId, Epoch, LogIndex, ReplicaId, Stamp, VolumeConfig, VolumeId};
+use crate::{
+    ClientId, CommandId, Epoch, LogIndex, NodeId, ReplicaId, Stamp, VolumeConfig, VolumeId,
+};
 
 /// Takes effect only as the config that directly follows `expected_stamp`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +21,15 @@ pub enum CommandAction {
     Delete(DeleteCondition),
     /// The first half of a forced delete.
     FenceWriter,
+    /// Fences the writer, and gives the role to `client`, whose fence ends. Without `client`, that is
+    /// the sole fenced client connected to the frontend `to`. If there is none, the writer stays if it
+    /// is there, and otherwise the role is reserved for `to` for a while.
+    Handover {
+        to: Option<NodeId>,
+        client: Option<ClientId>,
+    },
+    /// Ends the fences of clients that the operator knows to be dead.
+    Unfence(Vec<ClientId>),
     /// Commits a config that changes nothing. The outcome is that of the command with the same id.
     Cancel,
 }

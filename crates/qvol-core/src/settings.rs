@@ -11,7 +11,7 @@ use crate::timing::IDLE_LEASE_INTERVAL;
 pub struct Settings {
     /// A controller that reports no progress for this long is replaced.
     pub failure_timeout: Duration,
-    /// A writer whose frontend is silent for this long can be displaced by force.
+    /// Another client can displace a writer that has had no answering connection for this long.
     pub writer_timeout: Duration,
     /// A write that has waited this long for another writer fails with EPERM.
     pub writer_wait: Duration,

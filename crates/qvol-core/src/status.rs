@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DiskSpace, HostInfo, Incident, LogIndex, MarkerState, Member, NodeId, ReplicaId, ResyncLimits,
-    VolumeConfig, VolumeId,
+    ClientId, DiskSpace, HostInfo, Incident, LogIndex, MarkerState, Member, NodeId, ReplicaId,
+    ResyncLimits, VolumeConfig, VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,6 +57,7 @@ pub struct VolumeStatus {
     pub members: Vec<MemberStatus>,
     /// The frontends that have the volume open.
     pub frontends: Vec<NodeId>,
+    pub connected_clients: Vec<ClientId>,
     /// Reads that failed, under this controller, because every copy was corrupt.
     pub failed_read_count: u64,
 }

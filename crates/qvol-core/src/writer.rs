@@ -8,8 +8,6 @@ use crate::{AttachmentId, ClientId, DiskId, Epoch, VolumeConfig};
 
 /// A fence is never dropped for room. A displacement that would exceed this count is refused.
 pub const MAX_FENCE_COUNT: usize = 1024;
-/// From this many fences on, status warns.
-pub const FENCE_WARNING_COUNT: usize = MAX_FENCE_COUNT / 2;
 /// Bounds the clients that share the role, and each list in an attachment's report.
 pub(crate) const MAX_CLIENT_COUNT: usize = 64;
 
@@ -201,5 +199,56 @@ impl VolumeConfig {
     /// Whether a fenced client wrote through `attachment`.
     pub(crate) fn has_fence_on(&self, attachment: AttachmentId) -> bool {
         self.fenced_clients.iter().any(|fence| fence.attachment == Some(attachment))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn build_stored_config() -> VolumeConfig {
+        let mut json = serde_json::to_value(VolumeConfig::default()).unwrap();
+        json.as_object_mut().unwrap().remove("connection_floor").unwrap();
+        json["writer"] = json!({
+            "attachment": {"frontend": "1", "incarnation": "2", "counter": 3},
+            "clients": [{"Remote": {"address": "192.0.2.1", "label": "new"}}],
+        });
+        json["fenced_clients"] = json!([
+            {"Process": {"boot_id": "boot/2", "pid": 1, "start_time": 3}},
+            {"Labeled": {"boot_id": "boot", "label": "old"}},
+        ]);
+        serde_json::from_value(json).unwrap()
+    }
+
+    fn build_disconnect(client: &str) -> Departure {
+        let connection = ConnectionNumber { epoch: Epoch::default(), counter: 1 };
+        Departure { client: client.parse().unwrap(), connection, is_writer_disconnect: true }
+    }
+
+    #[test]
+    fn a_config_of_0_1_0_keeps_its_writer_and_its_fences() {
+        let config = build_stored_config();
+        assert_eq!(config.list_writing_clients(), ["new@192.0.2.1".parse().unwrap()]);
+        for client in ["boot/process,pid=1,ns=2,start=3,inode=4", "old@boot"] {
+            assert!(config.is_fenced(&client.parse().unwrap()), "{client}");
+            assert!(!build_disconnect(client).has_effect(AttachmentId::default(), &config));
+        }
+        assert!(build_disconnect("new@192.0.2.1").has_effect(AttachmentId::default(), &config));
+        let stored = serde_json::to_string(&config).unwrap();
+        assert_eq!(serde_json::from_str::<VolumeConfig>(&stored).unwrap(), config);
+    }
+
+    #[test]
+    fn a_recovered_volume_fences_every_recorded_client() {
+        let mut source = build_stored_config();
+        source.connection_floor.counter = 9;
+        let mut config = VolumeConfig::default();
+        config.inherit_fences(&source);
+        assert_eq!((config.fenced_clients.len(), &config.writer), (3, &None));
+        assert!(config.is_fenced(&source.list_writing_clients()[0]));
+        assert!(!build_disconnect("new@192.0.2.1").has_effect(AttachmentId::default(), &config));
+        assert_eq!(config.connection_floor, ConnectionNumber::default());
     }
 }

@@ -96,6 +96,7 @@ impl Fleet {
                 state: MemberState::Complete,
                 complete_index: COMMIT_INDEX,
             })),
+            connected_clients: Vec::new(),
             frontends: Vec::new(),
             failed_read_count: 0,
         });

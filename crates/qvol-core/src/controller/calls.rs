@@ -83,14 +83,6 @@ impl Controller {
             VolumeCall::Resize { size_bytes } => self.advance_resize(context, size_bytes),
             VolumeCall::Move { from, to } => self.advance_move(context, from, to, is_first),
             VolumeCall::AbortMove => Ok(self.advance_abort(context)),
-            VolumeCall::Handover { .. } if !is_first => Ok(true),
-            VolumeCall::Handover { to, ref client } => {
-                self.plan_handover(context, to, client.as_ref()).map(|change| {
-                    pending.is_started = change.is_some();
-                    self.propose_role_change(context, change);
-                    false
-                })
-            }
             VolumeCall::Command(_) => {
                 let outcome = pending.command.as_mut()?.advance(context, self).transpose()?;
                 return Some(outcome.map(Reply::Outcome));
@@ -170,6 +162,7 @@ impl Controller {
             commit_index: self.commit_index,
             members,
             frontends: self.list_frontends(),
+            connected_clients: self.list_connected_clients(),
             failed_read_count: self.failed_read_count,
             config,
         })

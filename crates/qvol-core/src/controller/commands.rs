@@ -73,6 +73,13 @@ impl Controller {
                 config.fence_writer();
                 Ok(Some("fenced the writer for a forced delete".to_owned()))
             }
+            CommandAction::Handover { to, client } => {
+                let change = self.plan_handover(context, *to, client.as_ref())?;
+                Ok(change.and_then(|change| change.apply_to(config)))
+            }
+            CommandAction::Unfence(clients) => {
+                Ok(self.role.plan_unfence(&self.config, clients)?.apply_to(config))
+            }
             CommandAction::Cancel => Ok(None),
         }
     }

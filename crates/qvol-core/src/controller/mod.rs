@@ -304,7 +304,7 @@ impl Controller {
     /// Tells those who are waiting for a controller.
     fn start_serving(&mut self, context: &mut Context) {
         context.counters.takeovers += 1;
-        self.role.restart_timers(context.now);
+        self.role.presence.restart_timers(context.now);
         self.send_leases(context);
         let Some(location) = self.get_location(context) else { return };
         let writer = self.config.writer.as_ref().map(|writer| writer.attachment.frontend);
@@ -363,7 +363,7 @@ impl Controller {
         }
         let state = self.compute_state(context);
         if state == VolumeState::Unavailable {
-            self.role.restart_timers(context.now);
+            self.role.presence.restart_timers(context.now);
         }
         if state != self.state.0 {
             // After a handover the members refuse this controller, and serve its successor.

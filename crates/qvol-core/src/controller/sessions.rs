@@ -2,10 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::{Controller, writer_role::RoleChange};
+use super::{
+    Controller,
+    writer_role::{RoleChange, Successor},
+};
 use crate::{
-    AttachmentId, AttachmentReport, CallError, ClientId, ControllerMessage, FrontendMessage,
-    Message, NodeId, SessionAddress, SessionStatus,
+    AttachmentId, AttachmentReport, ClientId, ControllerMessage, FrontendMessage, Message, NodeId,
+    SessionAddress, SessionStatus,
     context::Context,
     timing::{STARTUP_GRACE, from_millis},
 };
@@ -176,7 +179,7 @@ impl Controller {
             && session.is_open()
             && session.report.preferred_controller.is_some_and(|node| node != context.id)
             && self.is_config_settled()
-            && !self.role.is_reserved(context.now)
+            && self.role.find_reservation(context.now).is_none()
             && context.get_elapsed(self.started_at) >= return_delay
             && self.invited_at.is_none_or(|at| context.get_elapsed(at) >= INVITATION_INTERVAL)
     }
@@ -189,12 +192,16 @@ impl Controller {
     ) {
         let attachment = address.attachment;
         for token in &report.unnumbered_connections {
-            self.role.add_handshake(attachment, *token, || self.confirmations.request_round());
+            self.role
+                .numbering
+                .add_handshake(attachment, *token, || self.confirmations.request_round());
         }
         if self.is_writing() {
-            self.role.record_write(context.now);
+            self.role.presence.record_write(context.now);
         }
-        self.role.record_report(context.now, &self.config, attachment, report);
+        if let Some(writer) = &self.config.writer {
+            self.role.presence.record_report(context.now, writer, attachment, report);
+        }
         if address.writer_generation == self.config.writer_generation && self.may_change_role() {
             let change = self.role.plan_requests(context, &self.config, attachment, report);
             self.propose_role_change(context, change);
@@ -207,20 +214,16 @@ impl Controller {
         self.is_config_settled() && !self.config.is_deleted
     }
 
-    pub(super) fn propose_role_change(
-        &mut self,
-        context: &mut Context,
-        change: Option<RoleChange>,
-    ) {
+    fn propose_role_change(&mut self, context: &mut Context, change: Option<RoleChange>) {
         if let Some(mut change) = change {
             let description = change.description.take();
-            self.propose_config(context, description, |config| change.apply_to(config));
+            self.propose_config(context, description, |config| _ = change.apply_to(config));
         }
     }
 
     pub(super) fn flush_handshakes(&mut self, context: &mut Context) {
         while let Some((attachment, token, number)) =
-            self.role.pop_handshake(|round| self.confirmations.is_confirmed(round))
+            self.role.numbering.pop_handshake(|round| self.confirmations.is_confirmed(round))
         {
             let message = ControllerMessage::Numbered { token, number };
             self.send_to_frontend(context, attachment, message);
@@ -261,18 +264,26 @@ impl Controller {
         context: &Context,
         to: Option<NodeId>,
         client: Option<&ClientId>,
-    ) -> Result<Option<RoleChange>, CallError> {
-        // After a takeover, the frontends need a moment to report their fenced clients.
-        if client.is_none()
-            && to.is_some_and(|to| !self.list_frontends().contains(&to))
-            && !self.config.fenced_clients.is_empty()
-            && context.get_elapsed(self.started_at) < context.settings.failure_timeout
-        {
-            return Ok(None);
+    ) -> Result<Option<RoleChange>, String> {
+        // After a takeover, the frontends need a moment to report their clients.
+        let is_new = context.get_elapsed(self.started_at) < context.settings.failure_timeout;
+        let reports = self.sessions.values().map(|session| (session.attachment, &*session.report));
+        match Successor::resolve(context, &self.config, reports, to, client) {
+            Err(_) if is_new => Ok(None),
+            Ok(Successor::Frontend(to))
+                if is_new
+                    && !self.config.fenced_clients.is_empty()
+                    && !self.list_frontends().contains(&to) =>
+            {
+                Ok(None)
+            }
+            successor => self.role.plan_handover(context, &self.config, successor?).map(Some),
         }
-        let sessions: Vec<_> =
-            self.sessions.values().map(|session| (session.attachment, &*session.report)).collect();
-        self.role.plan_handover(context, &self.config, &sessions, to, client).map(Some)
+    }
+
+    pub(super) fn list_connected_clients(&self) -> Vec<ClientId> {
+        let clients = self.sessions.values().flat_map(|session| &session.report.clients);
+        clients.map(|connected| connected.client.clone()).collect()
     }
 
     pub(super) fn expire_sessions(&mut self, context: &Context) {

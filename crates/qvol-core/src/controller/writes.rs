@@ -98,7 +98,7 @@ impl Controller {
         if let Some(stored) = self.writes.results.get_mut(&number) {
             *stored = Some(result.clone());
         }
-        self.role.record_write(context.now);
+        self.role.presence.record_write(context.now);
         if let Some(writer) =
             self.committed_config.as_ref().and_then(|config| config.writer.as_ref())
         {

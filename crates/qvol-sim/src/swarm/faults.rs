@@ -291,7 +291,12 @@ impl Run {
         if fault == Fault::Handover {
             let to = Some(self.world.get_node_id(node)).filter(|_| self.rng.bool());
             let via = self.rng.usize(self.world.list_hosts());
-            self.world.start_volume_call(via, volume, VolumeCall::Handover { to, client: None });
+            let command = qvol_core::Command {
+                id: qvol_core::CommandId(self.rng.u64(..)),
+                expected_stamp: self.world.get_config(volume).stamp,
+                action: qvol_core::CommandAction::Handover { to, client: None },
+            };
+            self.world.start_volume_call(via, volume, VolumeCall::Command(command));
         }
     }
 

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use qvol_core::{
-    BlockContent, BlockRun, Call, CallError, CallResult, HostCall, HostStatus, MAX_ENTRY_BLOCKS,
-    Member, Progress, Query, QueryResult, ReplicaCondition, Reply, Storage, VolumeCall,
-    VolumeConfig, VolumeId, VolumeLocation, VolumeStatus,
+    BlockContent, BlockRun, Call, CallError, CallResult, CommandAction, HostCall, HostStatus,
+    MAX_ENTRY_BLOCKS, Member, Progress, Query, QueryResult, ReplicaCondition, Reply, Storage,
+    VolumeCall, VolumeConfig, VolumeId, VolumeLocation, VolumeStatus,
 };
 
 use super::{NodeIndex, World};
@@ -31,7 +31,9 @@ impl World {
     pub fn start_call(&mut self, via: NodeIndex, call: Call) -> CallToken {
         let token = self.call_results.len();
         self.trace(format_args!("n{via} call {token} is {call:?}"));
-        if let Call::Volume(location, VolumeCall::Handover { .. }) = &call {
+        if let Call::Volume(location, VolumeCall::Command(command)) = &call
+            && matches!(command.action, CommandAction::Handover { .. })
+        {
             self.history.record_handover(location.volume);
         }
         self.call_results.push(None);

@@ -32,7 +32,7 @@ fn send_command(cluster: &mut Cluster, via: NodeIndex, command: &Command) -> Com
 }
 
 #[track_caller]
-fn run_command(cluster: &mut Cluster, via: NodeIndex, action: CommandAction) -> CommandOutcome {
+pub fn run_command(cluster: &mut Cluster, via: NodeIndex, action: CommandAction) -> CommandOutcome {
     let command = plan_command(cluster, via, action);
     send_command(cluster, via, &command)
 }

@@ -19,5 +19,6 @@ mod slow_disk;
 mod stalls;
 mod takeover;
 mod third_copy;
+mod writer_role;
 mod writes;
 mod zombies;

@@ -1,6 +1,6 @@
 //! The order of writes, and the writer's role.
 
-use crate::cluster::*;
+use crate::{cluster::*, writer_role::hand_over};
 
 fn is_acquire(message: &Message) -> bool {
     matches!(message, Message::ToController(_, FrontendMessage::Report(report))
@@ -170,7 +170,7 @@ fn a_second_writer_waits_then_fails_and_succeeds_after_a_handover() {
 
         for (client, node) in [(second, B), (first, A)] {
             let to = Some(cluster.get_node_id(node));
-            cluster.call_volume(C, VOLUME, VolumeCall::Handover { to, client: None }).unwrap();
+            hand_over(cluster, to, None);
             assert!(cluster.time_write(client, X) < from_millis(1000));
         }
     });
@@ -182,13 +182,17 @@ fn a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_
         cluster.attach_writer(F);
         [F, A, B, D].into_iter().for_each(|node| cluster.cut_power(node));
         let to = Some(cluster.get_node_id(D));
-        let handover =
-            cluster.start_volume_call(C, VOLUME, VolumeCall::Handover { to, client: None });
         cluster.run_for(from_millis(3000));
         cluster.start_node(B);
-        let client = cluster.add_client(C, VOLUME);
-        assert!(cluster.time_write(client, X) < TIMEOUT);
-        assert!(cluster.wait_for_call(handover).is_ok());
+        let (start_time, client) = (cluster.get_time(), cluster.add_client(C, VOLUME));
+        let write = cluster.start_write(client, X);
+        // The reservation starts just before the client would displace the silent writer.
+        cluster.run_until(TIMEOUT, |world| world.is_connected(client));
+        cluster.check_blocked(write, from_millis(2800));
+        hand_over(cluster, to, None);
+        cluster.check_blocked(write, from_millis(1500));
+        cluster.finish_write(write);
+        assert!(cluster.get_time() - start_time < TIMEOUT);
     });
 }
 

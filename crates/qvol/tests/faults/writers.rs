@@ -117,10 +117,6 @@ fn named_client_on_a_unix_socket_stays_fenced_after_its_process_exits() {
     let output = build_write("old").output().unwrap();
     assert_contains(&String::from_utf8_lossy(&output.stdout), "Operation not permitted");
     run_qemu_io(&get_uri("node4", "other"), &["read -P 2 0 4k", "write -P 3 0 4k"]);
-    let _connection = cluster
-        .spawn("idle", &mut build_qemu_io_command(&get_uri("node4", "old"), &["sleep 90000"]));
-    wait_until("a handover finds the fenced client", || {
-        cluster.run(&["volume", "handover", VOLUME, "--to", "node4"]);
-        build_write("old").output().unwrap().status.success()
-    });
+    cluster.run(&["volume", "handover", VOLUME, "--client", "old"]);
+    run_command(&mut build_write("old"));
 }

@@ -6,8 +6,9 @@ mod moving;
 mod recover;
 mod show;
 mod uri;
+mod writer;
 
-use qvol_admin::{Client, HandoverRequest};
+use qvol_admin::Client;
 use qvol_core::{VolumeId, VolumeSelector};
 
 use super::admin::*;
@@ -57,14 +58,10 @@ enum VolumeCommand {
     Delete(delete::DeleteArgs),
     /// Move a replica to another host, without the store
     Move(moving::MoveArgs),
-    /// Release the writer so that another client can write, and clear the fenced clients
-    Handover {
-        #[command(flatten)]
-        volume: SelectorArgs,
-        /// Let only this node become the writer [default: any other]
-        #[arg(long, value_name = "NODE")]
-        to: Option<String>,
-    },
+    /// Fence the writer, so that another client can write
+    Handover(writer::HandoverArgs),
+    /// Remove the fences of clients that will never run again
+    Unfence(writer::UnfenceArgs),
     /// Start to verify every replica against its checksums, and repair corrupt blocks
     Scrub { name: String },
     /// Make a new volume from one copy when a majority is gone for good. It may lack writes
@@ -92,13 +89,8 @@ impl VolumeArgs {
             }
             VolumeCommand::Delete(arguments) => arguments.run(&client, output),
             VolumeCommand::Move(arguments) => arguments.run(&client, output),
-            VolumeCommand::Handover { volume, to } => {
-                let (name, selector) = (&volume.name, volume.to_selector());
-                let next_writer = to.clone().unwrap_or_else(|| "any other node".into());
-                client.hand_over_volume(&selector, HandoverRequest { to })?;
-                let text = format!("released the writer of {name}; {next_writer} may write now");
-                print_change(&client, output, &selector, text)
-            }
+            VolumeCommand::Handover(arguments) => arguments.run(&client, output),
+            VolumeCommand::Unfence(arguments) => arguments.run(&client, output),
             VolumeCommand::Scrub { name } => {
                 output.print_broadcast(&client.start_scrub(&name)?, &format!("scrubbing {name}"))
             }

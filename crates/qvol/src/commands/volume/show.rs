@@ -47,6 +47,22 @@ fn format_replica_state(replica: &ReplicaReport) -> String {
     replica.fault.map_or_else(|| format_variant(replica.state), format_variant)
 }
 
+fn format_clients(volume: &VolumeReport) -> Option<String> {
+    let VolumeReport { writing_clients, fenced_clients, connected_clients, .. } = volume;
+    let others = connected_clients
+        .iter()
+        .filter(|client| !writing_clients.contains(client) && !fenced_clients.contains(client));
+    let rows: Vec<_> = (writing_clients.iter().map(|client| (client, "writer")))
+        .chain(others.map(|client| (client, "reader")))
+        .chain(fenced_clients.iter().map(|client| (client, "fenced")))
+        .map(|(client, role)| {
+            let is_connected = if connected_clients.contains(client) { "yes" } else { "no" };
+            [role.to_owned(), is_connected.to_owned(), client.clone()]
+        })
+        .collect();
+    (!rows.is_empty()).then(|| format_table(["ROLE", "CONNECTED", "CLIENT"], rows))
+}
+
 pub fn format_volume(volume: &VolumeReport) -> String {
     let age = volume.state_age_seconds.map(|age| format!(" for {}", format_age(age)));
     let fields = [
@@ -71,6 +87,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
         fields.map(|(label, value)| format!("{label:<12}{value}\n")).concat(),
         format_table(["REPLICA", "ROLE", "STATE", "ALLOCATED", "RESYNC"], replicas),
     ];
+    sections.extend(format_clients(volume));
     if !volume.events.is_empty() {
         let events = volume.events.iter().map(|event| {
             let time = UNIX_EPOCH + Duration::from_secs(event.unix_time);

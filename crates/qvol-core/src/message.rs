@@ -243,6 +243,8 @@ pub enum ReplicaReply {
     /// The host has no such replica, or one that is in doubt, or whose commits are not in the
     /// epoch's history. For the epoch, this is final.
     Lost,
+    /// Answers [`ReplicaRequest::ReadRetained`]: the replica is gone, or has diverged.
+    NoCopy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -325,7 +325,7 @@ impl Controller {
             return;
         }
         match reply {
-            ReplicaReply::Lost => self.membership.lost_retained = Some(member.replica),
+            ReplicaReply::NoCopy => self.membership.lost_retained = Some(member.replica),
             ReplicaReply::QueryResult { token, result: QueryResult::Blocks(runs), .. } => {
                 let Some(mut read) = self.reads.remove(&token) else { return };
                 if read.retained_asked_at.is_some()

@@ -10,10 +10,10 @@ use super::{
     serial_writes::SerialWrites,
 };
 use crate::{
-    BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query,
-    RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport,
-    ReplicaRequest, Storage, VolumeConfig, context::Context, incident::check_invariant,
-    is_valid_range, timing::from_millis,
+    BlockContent, BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId,
+    Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
+    ReplicaReport, ReplicaRequest, Storage, VolumeConfig, context::Context,
+    incident::check_invariant, is_valid_range, timing::from_millis,
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -48,6 +48,8 @@ pub(super) struct Replica {
     pub resync: Option<Resync>,
     pub repair: RepairState,
     reported_commit_index: LogIndex,
+    /// Tail entries whose data the start could not read. A copy that arrives replaces one.
+    unreadable_indexes: Vec<LogIndex>,
     /// Entries accepted in this poll. They share one sync and one acknowledgement.
     unacknowledged: Vec<Range<LogIndex>>,
     serial_writes: SerialWrites,
@@ -71,6 +73,7 @@ impl Replica {
             resync: None,
             repair: RepairState::default(),
             reported_commit_index: 0,
+            unreadable_indexes: Vec::new(),
             unacknowledged: Vec::new(),
             serial_writes: SerialWrites::default(),
         }
@@ -359,11 +362,17 @@ impl Replica {
     /// Derives what follows from the config. Also run at start, since a crash may have come between
     /// saving the config and dropping the entries that it invalidates.
     pub fn restore_invariants(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
-        let Some(config) = &self.record.config else { return };
+        let Some(config) = self.record.config.clone() else { return };
+        self.unreadable_indexes.clear();
         self.complete_recovery(disk);
         for entry in disk.storage.get_tail(self.id) {
             if config.find_epoch(entry.index) != Some(entry.epoch) {
                 disk.storage.drop_entry(self.id, entry.index);
+            } else if !entry.operation.is_well_formed() {
+                // If it is committed already, no copy arrives, and its blocks need a repair.
+                self.unreadable_indexes.push(entry.index);
+                let run = BlockRun { content: BlockContent::Corrupt, ..entry.into() };
+                self.record_corrupt_blocks(disk, &[run]);
             }
         }
         // The controller removes an archive once this config is acknowledged.
@@ -385,7 +394,8 @@ impl Replica {
     pub fn holds_entry(&self, disk: &Disk<impl Storage>, entry: &Entry) -> bool {
         disk.storage.get_progress(self.id).is_some_and(|progress| {
             entry.index <= progress.commit_index && progress.applied.contains(&entry.index)
-        }) || disk.storage.get_tail_epoch(self.id, entry.index) == Some(entry.epoch)
+        }) || (disk.storage.get_tail_epoch(self.id, entry.index) == Some(entry.epoch)
+            && !self.unreadable_indexes.contains(&entry.index))
     }
 
     fn handle_append(
@@ -425,6 +435,7 @@ impl Replica {
                 let report = ReplicaReport { is_stalled: true, ..self.build_report(context, disk) };
                 return Some(ReplicaReply::Report(report));
             }
+            self.unreadable_indexes.retain(|other| *other != index);
             context.counters.entries_stored += 1;
             let is_alone = commit_index.checked_add(1) == Some(index);
             if let Some(deadline) = self.serial_writes.record_write(context.now, is_alone) {

@@ -264,6 +264,9 @@ impl<S: Storage> ReplicaSet<S> {
             Some(replica) if replica.record.volume == address.volume => {
                 replica.handle_request_in_doubt(context, &mut self.disk, from, address, request)
             }
+            _ if matches!(request, ReplicaRequest::ReadRetained { .. }) => {
+                Some(ReplicaReply::NoCopy)
+            }
             _ => Some(ReplicaReply::Lost),
         };
         if let Some(reply) = reply {

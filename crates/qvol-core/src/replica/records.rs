@@ -36,7 +36,7 @@ pub(super) struct ReplicaRecord {
     pub config: Option<Arc<VolumeConfig>>,
     pub condition: ReplicaCondition,
     pub resync_cursor: Option<ResyncCursor>,
-    /// Includes every block that a resync has copied as corrupt, until a scrub finds it intact.
+    /// Includes every block that was copied as corrupt or is in an unreadable entry, until a scrub finds it intact.
     pub corrupt_blocks: RangeSet<u64>,
     /// See [`crate::ReplicaVersion::refusal_count`].
     #[serde(default)]

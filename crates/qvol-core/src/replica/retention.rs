@@ -67,7 +67,7 @@ impl Replica {
             || self.is_diverged_from(disk, &config)
             || disk.storage.get_progress(self.id).is_none()
         {
-            return Some(ReplicaReply::Lost);
+            return Some(ReplicaReply::NoCopy);
         }
         if is_valid_range(&blocks) && blocks.end - blocks.start <= MAX_ENTRY_BLOCKS {
             let tail = disk.storage.get_tail(self.id).into_iter().filter(|entry| {
@@ -88,7 +88,7 @@ impl Replica {
             || disk.storage.get_durable_position() < self.repair.repaired_position
     }
 
-    /// Must be called before a resync stores `runs`.
+    /// Must be called before `runs` are stored.
     pub fn record_corrupt_blocks(&mut self, disk: &mut Disk<impl Storage>, runs: &[BlockRun]) {
         if list_corrupt_blocks(runs).next().is_some() {
             self.repair.copy_count += 1;

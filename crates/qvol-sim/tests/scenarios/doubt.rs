@@ -77,3 +77,31 @@ fn a_power_loss_of_every_host_causes_no_doubt_while_one_stays_off() {
         });
     }
 }
+
+#[test]
+fn an_unreadable_tail_entry_is_restored_without_a_read() {
+    for is_commit_known in [false, true] {
+        let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+        let mut cluster = Cluster::new(options, 64 * 4096);
+        let client = cluster.attach_remote_writer();
+        cluster.run_for(from_millis(4000));
+        // Only A and C get the write, which is large enough to bypass the WAL.
+        cluster.intercept(Action::Drop, ANY, &[B], match_request!(Append { .. }));
+        cluster.check_success(client, Access::Write, 0..get_sectors(63).end);
+        let member = cluster.get_member(C);
+        cluster.corrupt_block(member, X);
+        cluster.crash(C);
+        cluster.run_for(from_millis(if is_commit_known { 500 } else { 0 }));
+        cluster.cut_power(E);
+        cluster.cut_power(B);
+        cluster.start_node(C);
+        assert!(!cluster.get_tail(member)[0].operation.is_well_formed());
+
+        cluster.run_for(TIMEOUT);
+        let [expected, actual] =
+            [cluster.get_member(A), member].map(|one| cluster.inspect_blocks(one, 64));
+        assert!(expected == actual, "{:?}", actual[X as usize]);
+        // The entry is stored again before it is acknowledged again.
+        assert_eq!(cluster.get_counters(C).entries_stored, u64::from(!is_commit_known));
+    }
+}

@@ -1,6 +1,9 @@
 //! A replaced voter that may hold the only intact copy of a block.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use qvol_core::Settings;
 
@@ -209,11 +212,19 @@ fn a_read_uses_the_only_intact_copy_on_a_replica_in_doubt() {
 fn a_replica_in_doubt_with_the_only_intact_copy_outlasts_its_replacement() {
     run_scenario(|cluster| {
         let reads = cluster.intercept(Action::Drop, ANY, &[C], match_request!(ReadRetained { .. }));
+        // One refusal from its time as a member arrives afterwards.
+        let is_first = AtomicBool::new(true);
+        let refusal = cluster.intercept(Action::Hold, &[C], &[A], move |message| {
+            match_reply!(Lost)(message) && is_first.swap(false, Ordering::Relaxed)
+        });
         let outgoing = cluster.get_member(C);
         let (client, value) = start_only_copy_in_doubt(cluster);
         cluster.run_until(REPAIR_TIMEOUT * 2, |world| {
             !world.get_config(VOLUME).has_member(outgoing.replica)
         });
+        cluster.run_for(from_millis(100));
+        assert_eq!(cluster.get_matches(refusal).len(), 1);
+        cluster.remove_rules(&[refusal]);
         cluster.run_for(TIMEOUT);
         cluster.remove_rules(&[reads]);
         assert_eq!(cluster.read(client, X), value);

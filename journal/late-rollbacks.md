@@ -1,0 +1,49 @@
+# Replicas in doubt, and rollbacks that are found late
+
+## Problem
+
+Version 0.1.0 waited 100 ms for a third voter whenever a quorum needed a restarted replica, and then guessed. With the
+other holder paused for 3 s it served old data. The stamped WAL and the marker now give local evidence, so that wait is gone.
+
+One case remains: a rollback that takes the marker with it while every witness is away. No protocol can see it. Version
+0.1.0 made its aftermath worse than it had to be, and each of these was reproduced in the simulator:
+
+| After the only holder A returned | Cause | Now |
+|---|---|---|
+| Unavailable, with all hosts up | A diverged, and its evidence disqualified B | B keeps its vote if it has been complete under a new epoch since the rollback |
+| The same, if A had the higher epoch | The candidate took A's config, and dropped the promises of B and C | Diverged promises that are a quorum of their own history win |
+| Replicas of a second group were deleted | Removal compared only stamps | Removal compares the history, which tombstones now keep |
+| A complete replica with an old block | Nothing compared replicas | The scrub does |
+
+## Options
+
+**When a replica becomes `Diverged`.** At the first contradicting config, as before, a resumed controller with a higher
+epoch condemns both replicas of the majority. Waiting for a lease with progress fails too, because a paused controller
+still believes in its quorum. So the replica only refuses that epoch, and the condition becomes durable when a committed config removes it.
+
+**Restoring the lost writes by preferring A's history** when the majority has written nothing. Not built: reads have
+already returned the old data, so the operator should choose.
+
+**How the scrub compares.** Through the controller, it would move all data over the network. Pushing digests has no
+backpressure. So the scrubber asks the next voter for its versions and checksums. That doubles the scrub's reads, because the storage
+has no query for metadata alone. Each list carries the complete index from before its read, so concurrent writes are no difference.
+
+**A committed tail after many takeovers.** Never pruning for an absent replica is unbounded. Freezing a copy of the history
+at a takeover is wrong, since a later takeover can cut its uncommitted end. Only pruned epochs are final, so those are archived. A candidate
+cannot tell an absent third voter from a slow one, so it archives for both, and the controller removes the archive.
+Pruning in steps of 9 epochs makes that extra config change rare.
+
+## What failed
+
+- The first version read only the applied blocks of a replica in doubt. A commit index is not synced, so after a power loss
+  the block is usually back in the tail. The request now carries the config and the commit index.
+- Retaining a lost voter was not enough. A delayed `Lost` from its time as a member released it, and deleted the only copy.
+  Only `NoCopy`, the answer to a read, releases it now.
+- A replica acknowledged a recovered entry whose own copy was unreadable, and kept the corrupt block until the next scrub.
+
+## Not built: a learner that takes over the blocks of a replica in doubt
+
+A replacement copies the whole replica, one volume at a time if space is short. Taking over the blocks needs three things
+that do not exist: moving a replica's files to a new id atomically, a resync that sends versions first, and storing a
+*lower* version, since a diverged block can have an equal or higher one. The source would still read everything, for lack of a
+metadata query. It would also consume the copy that repairs and `qvol volume recover` may need, before the learner is complete.

@@ -124,7 +124,8 @@ impl Service {
     pub async fn call_for_outcome(&self, call: Call) -> ApiResult<CommandReport> {
         match self.cluster.call(call, COMMAND_TIMEOUT).await {
             Ok(Reply::Outcome(outcome)) => Ok(outcome.into()),
-            Ok(_) => Ok(CommandOutcome::Done.into()),
+            Ok(reply) => Err(ApiError::unavailable(format!("the reply {reply:?} is no outcome"))
+                .with_outcome(Outcome::Unknown)),
             Err(error @ CallError::Timeout) => {
                 Err(ApiError::unavailable(error.to_string()).with_outcome(Outcome::Unknown))
             }

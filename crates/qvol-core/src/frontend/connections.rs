@@ -272,11 +272,19 @@ impl Connections {
     ) {
         let mut is_any_opened = false;
         for (id, connection) in &mut self.connections {
+            // A client that has disconnected and returns at once must not meet its old fence.
+            let is_ending_fence = |PendingDeparture { departure, is_reported, .. }: &_| {
+                (*is_reported || departure.client.has_id())
+                    && departure.client.may_be(&connection.client)
+                    && view.config.is_fenced(&departure.client)
+                    && departure.has_effect(view.attachment, view.config)
+            };
             // Only a controller knows the size: a member's may be outdated or uncommitted.
             // A reconnecting client resends its writes, and an old copy must not land after them.
             if connection.opening_since.is_some_and(|since| since <= status_at)
                 && connection.number.is_some()
                 && !queue.has_orphaned_writes()
+                && !self.departures.iter().any(is_ending_fence)
             {
                 connection.opening_since = None;
                 is_any_opened = true;

@@ -2,11 +2,11 @@
 
 use std::{ops::Range, time::Duration};
 
-use qvol_core::{BlockContent, REPLICA_COUNT, VolumeState};
+use qvol_core::{BlockContent, REPLICA_COUNT, VolumeConfig, VolumeState};
 
 use crate::{
     Access, ClientIndex, Outcome, RequestIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, VolumeIndex, World,
-    from_millis, pattern::decode_sectors,
+    from_millis, history::get_sectors, pattern::decode_sectors,
 };
 
 const REQUEST_TIMEOUT: Duration = from_millis(30_000);
@@ -22,7 +22,7 @@ impl World {
             .unwrap_or_else(|| panic!("request {request} has no answer after {REQUEST_TIMEOUT:?}"))
     }
 
-    /// Runs one request, and panics unless it succeeds.
+    /// Runs one request, and panics unless it succeeds, perhaps after reconnections.
     #[track_caller]
     pub fn check_success(
         &mut self,
@@ -30,10 +30,14 @@ impl World {
         access: Access,
         sectors: Range<u64>,
     ) -> RequestIndex {
-        let request = self.submit(client, access, sectors);
-        let outcome = self.wait_for_outcome(request);
+        let first = self.submit(client, access, sectors);
+        self.try_run_until(REQUEST_TIMEOUT, |world| {
+            world.get_request(world.find_last_attempt(first)).outcome.is_some()
+        });
+        let request = self.find_last_attempt(first);
+        let outcome = &self.get_request(request).outcome;
         assert!(
-            matches!(outcome, Outcome::Written | Outcome::Read(_)),
+            matches!(outcome, Some(Outcome::Written | Outcome::Read(_))),
             "request {request} returned {outcome:?}"
         );
         request
@@ -96,10 +100,20 @@ impl World {
             })
         });
         assert!(is_complete, "a voter of volume{volume} is not complete through {commit_index}");
-        let blocks = self.inspect_blocks(config.voters[0], config.get_block_count());
+        for region in self.list_regions(volume) {
+            self.check_region_is_identical(volume, &config, region);
+        }
+    }
+
+    fn check_region_is_identical(
+        &mut self,
+        volume: VolumeIndex,
+        config: &VolumeConfig,
+        region: Range<u64>,
+    ) {
+        let blocks = self.inspect_range(config.voters[0], region.clone());
         for voter in &config.voters[1..] {
-            for (expected, actual) in
-                blocks.iter().zip(self.inspect_blocks(*voter, config.get_block_count()))
+            for (expected, actual) in blocks.iter().zip(self.inspect_range(*voter, region.clone()))
             {
                 assert_eq!(*expected, actual, "the replicas of volume{volume} differ");
             }
@@ -118,10 +132,10 @@ impl World {
                 }
             }
         }
-        let sector_count = config.size_bytes / SECTOR_SIZE;
-        let expected = stored.into_iter().take(sector_count as usize).map(Some).collect();
-        let client = self.add_client(self.get_controller(volume), volume);
-        let request = self.check_success(client, Access::Read, 0..sector_count);
+        let sectors = get_sectors(&region, config.size_bytes / SECTOR_SIZE);
+        let expected = stored.into_iter().take(sectors.clone().count()).map(Some).collect();
+        let client = self.add_pinned_client(self.get_controller(volume), volume);
+        let request = self.check_success(client, Access::Read, sectors);
         self.remove_client(client);
         assert_eq!(self.get_request(request).outcome, Some(Outcome::Read(expected)));
     }

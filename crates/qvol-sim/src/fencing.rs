@@ -3,57 +3,188 @@
 //! A plain linearizability check lets an unanswered write land at any later time, so it would accept
 //! a zombie that overwrites its successor.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use qvol_core::ConnectionId;
+use qvol_core::{ConnectionId, VolumeId};
 
 use crate::{
-    Outcome, Request,
+    ClientIndex, Outcome, Request,
+    commands::{CommandKind, IssuedCommand},
     history::{History, Tick},
 };
 
-impl History {
-    /// Returns each write that was sent, with its deadline.
-    pub(crate) fn list_write_deadlines(&self) -> Vec<(&Request, Tick)> {
-        let writes = self.requests.iter().filter(|request| request.access.is_write());
-        let writes: Vec<_> = writes.filter_map(|write| Some((write, write.connection?))).collect();
-        let mut acknowledged = writes.clone();
+/// What a fence applies to for good. A plain client is released when its connection closes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Holder {
+    Client(ClientIndex),
+    Connection(ConnectionId),
+}
+
+/// A write that takes effect before `deadline` or, unless it is certain, never.
+#[derive(Clone, Copy)]
+pub(crate) struct BoundedWrite<'a> {
+    pub request: &'a Request,
+    pub deadline: Tick,
+    pub is_certain: bool,
+}
+
+/// A write that was sent, and its connection.
+type SentWrite<'a> = (&'a Request, ConnectionId);
+
+/// The fencing rules, applied to the writes of one volume.
+struct Fencing<'a> {
+    history: &'a History,
+    /// In the order of their acknowledgements.
+    acknowledged: Vec<SentWrite<'a>>,
+    /// Those that may have taken effect.
+    handovers: Vec<&'a IssuedCommand>,
+    /// Each range starts before the holder lost the role to another, and ends after that.
+    displacements: BTreeMap<Holder, Vec<Range<Tick>>>,
+}
+
+impl<'a> Fencing<'a> {
+    fn new(history: &'a History, volume: VolumeId) -> Self {
+        let mut acknowledged = Vec::from_iter(history.list_sent_writes(volume));
         acknowledged.retain(|(write, _)| write.outcome == Some(Outcome::Written));
         acknowledged.sort_by_key(|(write, _)| write.ticks.end);
+        let handovers = history.list_handovers(volume).collect();
+        let mut fencing = Self { history, acknowledged, handovers, displacements: BTreeMap::new() };
+        fencing.displacements = fencing.list_displacements();
+        fencing
+    }
 
-        // The first acknowledgement of a write that started after `write` ended, on a connection
-        // that does not share an attachment with it, or that had to wait for its outcome.
-        let find_successor = |write: &Request, connection: ConnectionId, may_share_node: bool| {
-            let (node, end) = (self.get_connection(connection).node, write.ticks.end);
-            let later =
-                &acknowledged[acknowledged.partition_point(|(other, _)| other.ticks.end < end)..];
-            let successor = later.iter().find(|(other, id)| {
-                let other_connection = self.get_connection(*id);
-                other.volume == write.volume
-                    && other.ticks.start > end
-                    && (other_connection.node != node
-                        || (may_share_node && other_connection.opened_at > end))
-            });
-            successor.map_or(Tick::MAX, |(other, _)| other.ticks.end)
-        };
-
-        // Without a handover, a connection that has written loses its role only by force, for good.
-        let mut displaced_at = BTreeMap::new();
-        for (write, connection) in &acknowledged {
-            displaced_at.entry(*connection).or_insert_with(|| {
-                let tick = find_successor(write, *connection, false);
-                let has_handover =
-                    self.handovers.get(&write.volume).is_some_and(|first| *first < tick);
-                if has_handover { Tick::MAX } else { tick }
-            });
+    fn get_holder(&self, id: ConnectionId) -> Holder {
+        match self.history.get_identity(id).has_id() {
+            true => Holder::Client(self.history.get_connection(id).client),
+            false => Holder::Connection(id),
         }
-        let get_deadline = |(write, connection): (&'_ Request, ConnectionId)| {
-            let end = match write.outcome {
-                Some(Outcome::Abandoned) => find_successor(write, connection, true),
-                _ => write.ticks.end,
-            };
-            end.min(displaced_at.get(&connection).copied().unwrap_or(Tick::MAX))
+    }
+
+    /// Only one client with an ID, or the plain clients of one frontend, hold the role at a time.
+    fn may_share_role(&self, first: ConnectionId, second: ConnectionId) -> bool {
+        let is_plain = |id| !self.history.get_identity(id).has_id();
+        let get_node = |id| self.history.get_connection(id).node;
+        self.get_holder(first) == self.get_holder(second)
+            || (is_plain(first) && is_plain(second) && get_node(first) == get_node(second))
+    }
+
+    /// Returns the first write to be acknowledged that started after `tick`, on a connection that
+    /// `is_eligible` accepts.
+    fn find_successor(
+        &self,
+        tick: Tick,
+        is_eligible: impl Fn(ConnectionId) -> bool,
+    ) -> Option<&'a Request> {
+        let start = self.acknowledged.partition_point(|(write, _)| write.ticks.end < tick);
+        let mut later = self.acknowledged[start..].iter();
+        later.find(|(write, id)| write.ticks.start > tick && is_eligible(*id)).map(|found| found.0)
+    }
+
+    fn list_displacements(&self) -> BTreeMap<Holder, Vec<Range<Tick>>> {
+        let mut displacements: BTreeMap<_, Vec<Range<Tick>>> = BTreeMap::new();
+        for (write, id) in &self.acknowledged {
+            let known = displacements.entry(self.get_holder(*id)).or_default();
+            if known.last().is_some_and(|last| write.ticks.end < last.start) {
+                continue;
+            }
+            let successor =
+                self.find_successor(write.ticks.end, |other| !self.may_share_role(*id, other));
+            let handovers = self.handovers.iter().filter(|handover| {
+                handover.is_done == Some(true)
+                    && handover.started_at > write.ticks.end
+                    && !self.may_name(handover, write.client)
+            });
+            let handovers = handovers.map(|handover| handover.started_at..handover.decided_at);
+            let candidates = handovers.chain(successor.map(|successor| successor.ticks.clone()));
+            let first = candidates.min_by_key(|ticks| ticks.end);
+            known.push(first.unwrap_or(Tick::MAX..Tick::MAX));
+        }
+        displacements
+    }
+
+    fn may_name(&self, handover: &IssuedCommand, client: ClientIndex) -> bool {
+        match &handover.kind {
+            CommandKind::Handover { client: Some(named), .. } => {
+                *named == self.history.get_client(client).identity.build_client_id(client)
+            }
+            CommandKind::Handover { to: Some(to), .. } => {
+                let mut connections = self.history.list_connections(client);
+                connections
+                    .any(|other| other.node == *to && other.handshake.start < handover.decided_at)
+            }
+            _ => false,
+        }
+    }
+
+    /// A displaced holder stays fenced, unless a later handover names its client.
+    fn find_fence(&self, (write, id): SentWrite) -> Option<Tick> {
+        let is_lifted = |displacement: &Range<Tick>| {
+            self.handovers.iter().any(|handover| {
+                handover.decided_at > displacement.start
+                    && (handover.started_at < write.ticks.end
+                        || write.outcome == Some(Outcome::Abandoned))
+                    && self.may_name(handover, write.client)
+            })
         };
-        writes.into_iter().map(|write| (write.0, get_deadline(write))).collect()
+        let displacements = self.displacements.get(&self.get_holder(id))?.iter();
+        displacements.filter(|ticks| !is_lifted(ticks)).map(|ticks| ticks.end).min()
+    }
+
+    /// The write of a closed connection cannot follow a write that had to wait for its outcome.
+    fn find_overtaking_write(&self, (write, id): SentWrite) -> Option<Tick> {
+        let connection = self.history.get_connection(id);
+        let must_wait = |other_id| {
+            let opened_at = self.history.get_connection(other_id).handshake.start;
+            if connection.was_held && self.history.get_identity(id).has_id() {
+                // The node cannot know of the hang-up, so only connection numbers order the two.
+                self.history.get_identity(other_id).has_id() && opened_at > connection.handshake.end
+            } else {
+                opened_at > write.ticks.end || !self.may_share_role(id, other_id)
+            }
+        };
+        self.find_successor(write.ticks.end, must_wait).map(|successor| successor.ticks.end)
+    }
+
+    fn get_deadline(&self, write: SentWrite) -> Tick {
+        let end = match write.0.outcome {
+            Some(Outcome::Abandoned) => self.find_overtaking_write(write),
+            _ => Some(write.0.ticks.end),
+        };
+        end.into_iter().chain(self.find_fence(write)).min().unwrap_or(Tick::MAX)
+    }
+}
+
+impl History {
+    pub(crate) fn list_sent_writes(&self, volume: VolumeId) -> impl Iterator<Item = SentWrite<'_>> {
+        let writes = self.requests.iter();
+        let writes = writes.filter(move |write| write.volume == volume && write.access.is_write());
+        writes.filter_map(|write| Some((write, write.connection?)))
+    }
+
+    /// Returns each write that was sent to `volume`, with its deadline.
+    pub(crate) fn list_bounded_writes(&self, volume: VolumeId) -> Vec<BoundedWrite<'_>> {
+        let fencing = Fencing::new(self, volume);
+        let bound_write = |(request, id)| BoundedWrite {
+            request,
+            deadline: fencing.get_deadline((request, id)),
+            is_certain: request.outcome == Some(Outcome::Written),
+        };
+        self.list_sent_writes(volume).map(bound_write).collect()
+    }
+
+    fn list_handovers(&self, volume: VolumeId) -> impl Iterator<Item = &IssuedCommand> {
+        let commands = self.commands.list_effective(volume);
+        commands.filter(|command| matches!(command.kind, CommandKind::Handover { .. }))
+    }
+
+    /// Whether anything before `tick` can have taken the writer role from `client`.
+    pub(crate) fn has_rival(&self, volume: VolumeId, client: ClientIndex, tick: Tick) -> bool {
+        let mut writes = self.list_sent_writes(volume).filter(|write| write.0.ticks.start < tick);
+        let first_node = self.list_connections(client).next().map(|connection| connection.node);
+        let has_id = self.get_client(client).identity.has_id();
+        writes.any(|(write, id)| {
+            write.client != client || !(has_id || Some(self.get_connection(id).node) == first_node)
+        }) || self.list_handovers(volume).any(|handover| handover.started_at < tick)
+            || self.commands.find_recovery(volume).is_some()
     }
 }

@@ -1,11 +1,12 @@
 //! What the clients sent and got back.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
-use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, Segment, VolumeId};
+use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, NodeId, Segment, VolumeId};
 
 use crate::{
-    ClientIndex, NodeIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
+    ClientIdentity, ClientIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
+    commands::CommandLog,
     pattern::{FILL_DATA, FILL_VALUE, decode_sectors, encode_sectors},
 };
 
@@ -13,6 +14,11 @@ pub type RequestIndex = usize;
 
 /// Orders the clients' actions, also those at one instant of virtual time.
 pub(crate) type Tick = u64;
+
+/// Returns the sectors of `blocks` in a volume of `sector_count`, whose last block may be partial.
+pub(crate) fn get_sectors(blocks: &Range<u64>, sector_count: u64) -> Range<u64> {
+    blocks.start * SECTORS_PER_BLOCK..sector_count.min(blocks.end * SECTORS_PER_BLOCK)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -53,6 +59,8 @@ pub struct Request {
     pub outcome: Option<Outcome>,
     pub submitted_at: Duration,
     pub finished_at: Option<Duration>,
+    /// The request that repeats this abandoned one.
+    pub resent_as: Option<RequestIndex>,
     /// `None` until the request is sent.
     pub(crate) connection: Option<ConnectionId>,
     pub(crate) ticks: Range<Tick>,
@@ -98,40 +106,81 @@ impl Request {
     }
 }
 
+pub(crate) struct ClientRecord {
+    pub identity: ClientIdentity,
+    pub exited_at: Tick,
+}
+
 pub(crate) struct Connection {
     pub client: ClientIndex,
-    pub node: NodeIndex,
-    pub opened_at: Tick,
+    pub node: NodeId,
+    /// From the start of the handshake to its end.
+    pub handshake: Range<Tick>,
+    pub volume: VolumeId,
+    /// Its requests and its hang-up may have reached the node late.
+    pub was_held: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct History {
     pub requests: Vec<Request>,
+    pub commands: CommandLog,
+    clients: Vec<ClientRecord>,
     /// By id.
     connections: Vec<Connection>,
-    /// The first handover call of each volume.
-    pub handovers: BTreeMap<VolumeId, Tick>,
+    pub acknowledged_write_count: u64,
     tick: Tick,
 }
 
 impl History {
-    fn advance_tick(&mut self) -> Tick {
+    pub fn advance_tick(&mut self) -> Tick {
         self.tick += 1;
         self.tick
     }
 
-    pub fn add_connection(&mut self, client: ClientIndex, node: NodeIndex) -> ConnectionId {
-        let opened_at = self.advance_tick();
-        self.connections.push(Connection { client, node, opened_at });
+    pub fn add_client(&mut self, identity: ClientIdentity) -> ClientIndex {
+        self.clients.push(ClientRecord { identity, exited_at: Tick::MAX });
+        self.clients.len() - 1
+    }
+
+    pub fn get_client(&self, client: ClientIndex) -> &ClientRecord {
+        &self.clients[client]
+    }
+
+    pub fn record_exit(&mut self, client: ClientIndex) {
+        self.clients[client].exited_at = self.advance_tick().min(self.clients[client].exited_at);
+    }
+
+    pub fn has_exited(&self, client: ClientIndex) -> bool {
+        self.clients[client].exited_at != Tick::MAX
+    }
+
+    pub fn add_connection(&mut self, client: ClientIndex, node: NodeId) -> ConnectionId {
+        let (handshake, volume) = (self.advance_tick()..Tick::MAX, VolumeId::default());
+        self.connections.push(Connection { client, node, handshake, volume, was_held: false });
         ConnectionId(self.connections.len() as u64 - 1)
+    }
+
+    pub fn record_handshake(&mut self, id: ConnectionId, volume: VolumeId) {
+        let tick = self.advance_tick();
+        let connection = &mut self.connections[id.0 as usize];
+        (connection.handshake.end, connection.volume) = (tick, volume);
+    }
+
+    pub fn record_hold(&mut self, id: ConnectionId) {
+        self.connections[id.0 as usize].was_held = true;
     }
 
     pub fn get_connection(&self, id: ConnectionId) -> &Connection {
         &self.connections[id.0 as usize]
     }
 
-    pub fn record_handover(&mut self, volume: VolumeId) {
-        self.handovers.entry(volume).or_insert(self.tick);
+    pub fn get_identity(&self, id: ConnectionId) -> ClientIdentity {
+        self.clients[self.get_connection(id).client].identity
+    }
+
+    pub fn list_connections(&self, client: ClientIndex) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().filter(move |connection| connection.client == client)
     }
 
     pub fn add_request(
@@ -157,6 +206,7 @@ impl History {
             outcome: None,
             submitted_at: now,
             finished_at: None,
+            resent_as: None,
             connection: None,
             ticks: Tick::MAX..Tick::MAX,
         });
@@ -167,6 +217,7 @@ impl History {
         let tick = self.advance_tick();
         let request = &mut self.requests[index];
         (request.connection, request.ticks.start) = (Some(connection), tick);
+        request.volume = self.connections[connection.0 as usize].volume;
         let offset = request.sectors.start * SECTOR_SIZE;
         let length = request.sectors.end * SECTOR_SIZE - offset;
         match request.access {
@@ -183,6 +234,7 @@ impl History {
 
     pub fn finish_request(&mut self, index: RequestIndex, outcome: Outcome, now: Duration) {
         let tick = self.advance_tick();
+        self.acknowledged_write_count += u64::from(outcome == Outcome::Written);
         let request = &mut self.requests[index];
         (request.outcome, request.finished_at, request.ticks.end) =
             (Some(outcome), Some(now), tick);

@@ -16,8 +16,9 @@ pub(crate) enum Input {
     Request(ConnectionId, u64, IoRequest),
     Close(ConnectionId, CloseKind),
     FinishProbe(ConnectionId),
-    /// With the clients that have exited.
+    /// With the clients that are provably dead.
     AnswerCheck(ClientCheck, Vec<ClientId>),
+    SetSilent(ConnectionId, bool),
     Call(u64, Call, Duration),
     Shutdown,
 }
@@ -38,6 +39,9 @@ impl Input {
             Self::FinishProbe(connection) => node.finish_probe(connection),
             Self::AnswerCheck(check, dead_clients) => {
                 node.answer_client_check(check, |client| dead_clients.contains(client))
+            }
+            Self::SetSilent(connection, is_silent) => {
+                node.set_connection_silent(connection, is_silent)
             }
             Self::Call(token, call, timeout) => node.start_call(token, call, timeout),
             Self::Shutdown => node.start_shutdown(),

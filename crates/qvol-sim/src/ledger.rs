@@ -7,12 +7,12 @@ use std::{
 };
 
 use qvol_core::{
-    BLOCK_SIZE, Entry, Epoch, LogIndex, Operation, ReplicaAddress, ReplicaId, Stamp, VolumeConfig,
-    VolumeId,
+    BLOCK_SIZE, CommandId, Entry, Epoch, LogIndex, Operation, ReplicaAddress, ReplicaCondition,
+    ReplicaId, Stamp, VolumeConfig, VolumeId,
 };
 
 use crate::{
-    SECTORS_PER_BLOCK,
+    NodeIndex, SECTORS_PER_BLOCK,
     disk::{Observation, ReplicaRecord},
     pattern::{Value, decode_sectors},
 };
@@ -72,6 +72,17 @@ impl VolumeLedger {
         self.entries.insert((index, epoch), state);
     }
 
+    /// A voter may hold the only copy of a write until a committed config has removed it.
+    fn check_deletion(&self, replica: ReplicaId, record: &ReplicaRecord) {
+        let Some(config) = self.configs.get(&self.committed_stamp) else { return };
+        let is_needed = config.has_voter(replica) || config.get_retained(replica).is_some();
+        assert!(
+            record.config.is_none() || config.is_deleted || !is_needed,
+            "{replica:?} was deleted although the committed config {:?} needs it",
+            config.stamp
+        );
+    }
+
     fn record_application(&mut self, epoch: Epoch, index: LogIndex) {
         if let Some(first_epoch) = self.applied.insert(index, epoch) {
             return assert_eq!(first_epoch, epoch, "two entries were applied at index {index}");
@@ -87,8 +98,14 @@ impl VolumeLedger {
 #[derive(Default)]
 pub(crate) struct Ledger {
     volumes: BTreeMap<VolumeId, VolumeLedger>,
-    replica_volumes: BTreeMap<ReplicaId, VolumeId>,
-    durable_records: BTreeMap<ReplicaId, Arc<ReplicaRecord>>,
+    /// The last record that each replica has saved.
+    records: BTreeMap<ReplicaId, Arc<ReplicaRecord>>,
+    deleted_replicas: BTreeSet<ReplicaId>,
+    committed_commands: BTreeSet<CommandId>,
+    replica_hosts: BTreeMap<ReplicaId, NodeIndex>,
+    /// The first condition other than intact that each replica has had.
+    doubts: BTreeMap<ReplicaId, ReplicaCondition>,
+    durable_records: BTreeMap<(VolumeId, ReplicaId), Arc<ReplicaRecord>>,
     /// Only configs are tracked, for runs whose entries would not fit in memory.
     pub skips_entries: bool,
     /// The distinct configs saved so far, of all volumes.
@@ -96,12 +113,23 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn record(&mut self, replica: ReplicaId, observation: Observation) {
+    pub fn record(&mut self, host: NodeIndex, replica: ReplicaId, observation: Observation) {
         if let Observation::RecordSaved(record) = &observation {
-            self.replica_volumes.insert(replica, record.volume);
+            self.records.insert(replica, record.clone());
+            self.replica_hosts.insert(replica, host);
+            // A crash can separate the deletions of a replica and of its record.
+            if record.condition != ReplicaCondition::Intact
+                && !self.deleted_replicas.contains(&replica)
+            {
+                self.doubts.entry(replica).or_insert_with(|| record.condition.clone());
+            }
         }
-        let Some(volume) = self.replica_volumes.get(&replica) else { return };
-        let ledger = self.volumes.entry(*volume).or_default();
+        let Some(current) = self.records.get(&replica) else { return };
+        let (volume, recovery_index) = match &observation {
+            Observation::RecordDurable(record) => (record.volume, record.recovery_index),
+            _ => (current.volume, current.recovery_index),
+        };
+        let ledger = self.volumes.entry(volume).or_default();
         match observation {
             Observation::RecordSaved(record) => {
                 let Some(config) = &record.config else { return };
@@ -114,18 +142,28 @@ impl Ledger {
                 assert_eq!(known, config, "two configs share a stamp");
             }
             Observation::RecordDurable(record) => {
-                self.durable_records.insert(replica, record.clone());
+                self.durable_records.insert((volume, replica), record.clone());
                 let Some(config) = &record.config else { return };
                 let is_committed = config.has_quorum(|member| {
-                    let record = self.durable_records.get(&member.replica);
+                    let record = self.durable_records.get(&(volume, member.replica));
                     let stored = record.and_then(|record| record.config.as_ref());
                     stored.is_some_and(|stored| stored.stamp == config.stamp)
                 });
                 if is_committed {
                     ledger.committed_stamp = ledger.committed_stamp.max(config.stamp);
+                    self.committed_commands.extend(config.last_command.map(|command| command.id));
+                }
+            }
+            Observation::Deleted(record) => {
+                if self.deleted_replicas.insert(replica) {
+                    ledger.check_deletion(replica, &record);
                 }
             }
             _ if self.skips_entries => {}
+            Observation::Appended(Entry { index, .. })
+            | Observation::EntryDurable(_, index)
+            | Observation::Applied(_, index)
+                if index <= recovery_index => {}
             Observation::Appended(entry) => ledger.record_entry(entry),
             Observation::EntryDurable(epoch, index) => {
                 ledger
@@ -137,9 +175,47 @@ impl Ledger {
         }
     }
 
+    /// Returns every replica that `host` has ever stored.
+    pub fn list_past_replicas(&self, host: NodeIndex) -> impl Iterator<Item = ReplicaId> {
+        let hosts = self.replica_hosts.iter();
+        hosts.filter_map(move |(replica, other)| (*other == host).then_some(*replica))
+    }
+
+    /// Exempts `replica` from the check that no voter is deleted.
+    pub fn allow_deletion(&mut self, replica: ReplicaId) {
+        self.deleted_replicas.insert(replica);
+    }
+
+    pub fn is_committed(&self, command: CommandId) -> bool {
+        self.committed_commands.contains(&command)
+    }
+
+    /// Whether `replica` has stored the committed entry in which the write `value` changed `block`.
+    pub fn is_stored_on(
+        &self,
+        replica: ReplicaId,
+        volume: VolumeId,
+        value: Value,
+        block: u64,
+    ) -> bool {
+        let ledger = &self.volumes[&volume];
+        // Later patches of a block repeat the value, and zero names no write.
+        let keys = ledger.entries_by_value.get(&value).filter(|_| value != 0).into_iter().flatten();
+        keys.filter(|(index, epoch)| ledger.applied.get(index) == Some(epoch)).any(|key| {
+            let entry = &ledger.entries[key];
+            entry.blocks.contains(&block) && entry.holders.contains(&replica)
+        })
+    }
+
+    pub fn get_doubts(&self) -> &BTreeMap<ReplicaId, ReplicaCondition> {
+        &self.doubts
+    }
+
     pub fn check_promise(&self, address: &ReplicaAddress) {
-        let durable_epoch =
-            self.durable_records.get(&address.replica).map(|record| record.promised);
+        let durable_epoch = self
+            .durable_records
+            .get(&(address.volume, address.replica))
+            .map(|record| record.promised);
         assert!(durable_epoch >= Some(address.epoch), "{address:?} promised before its sync ended");
     }
 

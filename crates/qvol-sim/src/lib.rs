@@ -5,10 +5,13 @@
 #![forbid(unsafe_code)]
 
 mod checks;
+mod commands;
 mod disk;
 mod fencing;
 mod fleet;
 mod history;
+mod history_checks;
+mod identity;
 mod input;
 mod ledger;
 mod linearizability;
@@ -18,20 +21,22 @@ mod queue;
 mod random;
 mod seeds;
 mod swarm;
+mod workload;
 mod world;
 
 use std::time::Duration;
 
-pub use disk::{DiskConditions, StorageKind};
+pub use disk::{Damage, DiskConditions, StorageKind};
 pub use fleet::{FleetOptions, Report, Scenario};
 pub use history::{Access, Outcome, Request, RequestIndex};
+pub use identity::ClientIdentity;
 pub use network::{ANY, Action, Envelope, LinkConditions, RuleId};
 pub use pattern::{MAX_FILL_BYTES, SECTOR_SIZE, Value};
 pub use seeds::{Failure, run_seeds};
-pub use swarm::{Fault, Plan, Summary, run_plan};
+pub use swarm::{DiskFault, Fault, Plan, Summary, run_plan};
+pub use workload::Workload;
 pub use world::{
-    CallToken, ClientIndex, DiskSnapshot, NodeIndex, Volume, VolumeIndex, Workload, World,
-    WorldOptions,
+    CallToken, ClientIndex, DiskSnapshot, NodeIndex, Volume, VolumeIndex, World, WorldOptions,
 };
 
 pub const SECTORS_PER_BLOCK: u64 = qvol_core::BLOCK_SIZE as u64 / SECTOR_SIZE;

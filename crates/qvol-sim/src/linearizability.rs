@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 
 use qvol_check::history::{self, Action, INITIAL_VALUE, Operation};
+use qvol_core::VolumeId;
 
 use crate::{
     Outcome, Request,
+    fencing::BoundedWrite,
     history::{History, Tick},
 };
 
@@ -73,115 +75,42 @@ fn build_operation(request: &Request, sector: u64, action: Action, end: Tick) ->
 }
 
 impl History {
-    pub fn check_linearizability(&self) -> Result<(), String> {
+    pub fn check_linearizability(
+        &self,
+        volume: VolumeId,
+        writes: &[BoundedWrite],
+    ) -> Result<(), String> {
         let mut sectors: BTreeMap<_, Vec<Operation>> = BTreeMap::new();
-        for read in &self.requests {
+        for read in self.requests.iter().filter(|read| read.volume == volume) {
             let Some(Outcome::Read(values)) = &read.outcome else { continue };
             for (value, sector) in values.iter().zip(read.sectors.start..) {
                 let action = value.map(|value| Action::Read(value.into()));
                 let operation =
                     action.map(|action| build_operation(read, sector, action, read.ticks.end));
-                sectors.entry((read.volume, sector)).or_default().extend(operation);
+                sectors.entry(sector).or_default().extend(operation);
             }
         }
-        for (write, deadline) in self.list_write_deadlines() {
+        for &BoundedWrite { request: write, deadline, is_certain } in writes {
             let value = if write.value == 0 {
                 FIRST_ZEROING_VALUE + write.ticks.start
             } else {
                 write.value.into()
             };
-            let action =
-                match (write.outcome == Some(Outcome::Written), write.ticks.start < deadline) {
-                    (true, true) => Action::Write(value),
-                    (false, true) => Action::IndeterminateWrite(value),
-                    (true, false) => {
-                        return Err(format!("{write:?} succeeded after its writer was displaced"));
-                    }
-                    (false, false) => continue,
-                };
-            let keys = (write.volume, write.sectors.start)..(write.volume, write.sectors.end);
-            for ((_, sector), operations) in sectors.range_mut(keys) {
+            let action = match (is_certain, write.ticks.start < deadline) {
+                (true, true) => Action::Write(value),
+                (false, true) => Action::IndeterminateWrite(value),
+                (true, false) => {
+                    return Err(format!("{write:?} succeeded after its writer was displaced"));
+                }
+                (false, false) => continue,
+            };
+            for (sector, operations) in sectors.range_mut(write.sectors.clone()) {
                 operations.push(build_operation(write, *sector, action, deadline));
             }
         }
-        sectors.into_iter().try_for_each(|((volume, _), operations)| {
-            check_sector(operations).map_err(|reason| format!("volume {volume}: {reason}"))
-        })
+        sectors.into_values().try_for_each(check_sector)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use qvol_core::{ConnectionId, VolumeId};
-
-    use super::*;
-    use crate::Access;
-
-    fn run_request(
-        history: &mut History,
-        connection: ConnectionId,
-        access: Access,
-        outcome: Outcome,
-    ) -> u32 {
-        let index = history.add_request(VolumeId(0), 0, access, 0..1, Duration::ZERO);
-        history.start_request(index, connection);
-        history.finish_request(index, outcome, Duration::ZERO);
-        history.requests[index].value
-    }
-
-    /// Runs `writes` in sequence, each on the connection to its node. Returns for each, and first for
-    /// the initial zeroes, whether a read may then return its value.
-    fn list_readable(writes: &[(usize, Access, Outcome)]) -> Vec<bool> {
-        let is_readable = |index: usize| {
-            let mut history = History::default();
-            let connections = [0, 1].map(|node| history.add_connection(0, node));
-            let mut values = vec![0];
-            for (node, access, outcome) in writes {
-                values.push(run_request(
-                    &mut history,
-                    connections[*node],
-                    *access,
-                    outcome.clone(),
-                ));
-            }
-            run_request(
-                &mut history,
-                connections[1],
-                Access::Read,
-                Outcome::Read(vec![Some(values[index])]),
-            );
-            history.check_linearizability().is_ok()
-        };
-        (0..=writes.len()).map(is_readable).collect()
-    }
-
-    #[test]
-    fn only_the_last_acknowledged_write_is_readable() {
-        let [write, zero] =
-            [Access::Write, Access::Zero].map(|access| (0, access, Outcome::Written));
-        assert_eq!(
-            list_readable(&[zero.clone(), write.clone(), write.clone()]),
-            [false, false, false, true]
-        );
-        assert_eq!(list_readable(&[write, zero]), [true, false, true]);
-    }
-
-    #[test]
-    fn an_abandoned_write_may_land_until_a_successor_has_written() {
-        let abandoned = (0, Access::Write, Outcome::Abandoned);
-        let successor = (1, Access::Write, Outcome::Written);
-        assert_eq!(list_readable(std::slice::from_ref(&abandoned)), [true, true]);
-        assert_eq!(
-            list_readable(&[abandoned, successor.clone(), successor]),
-            [false, false, false, true]
-        );
-    }
-
-    #[test]
-    fn a_displaced_connection_cannot_write_again() {
-        let writes = [0, 1, 0].map(|node| (node, Access::Write, Outcome::Written));
-        assert_eq!(list_readable(&writes), [false; 4]);
-    }
-}
+mod tests;

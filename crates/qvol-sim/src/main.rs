@@ -55,6 +55,13 @@ fn print_totals(summaries: &[Summary]) {
         sum(|summary| summary.epoch_count),
         sum(|summary| summary.voter_change_count),
     );
+    println!(
+        "{} faults destroyed stored data, and put {} replicas in doubt; {} commands were done, and {} volumes recovered",
+        sum(|summary| summary.loss_count),
+        sum(|summary| summary.doubt_count),
+        sum(|summary| summary.command_count),
+        sum(|summary| summary.recovery_count),
+    );
     let mut delays: Vec<_> =
         summaries.iter().filter_map(|summary| summary.writable_after).collect();
     delays.sort();

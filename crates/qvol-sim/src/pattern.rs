@@ -19,6 +19,8 @@ pub(crate) static FILL_DATA: LazyLock<Bytes> =
 
 fn build_word(value: Value, sector: u64) -> [u8; WORD_SIZE] {
     let position = if (1..FILL_VALUE).contains(&value) { sector } else { 0 };
+    // Folded, so that an offset that is truncated to 32 bits of sectors shows too.
+    let position = position ^ (position >> 32).wrapping_mul(0x9e37_79b9);
     (position << 32 | u64::from(value)).to_le_bytes()
 }
 

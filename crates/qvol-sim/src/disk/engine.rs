@@ -1,30 +1,100 @@
 //! The real storage engine on its simulated disk.
 
-use std::time::Duration;
+use std::{any::Any, time::Duration};
 
-use qvol_core::{BLOCK_SIZE, ReplicaId};
-use qvol_storage::{Engine, EngineOptions, FileId, Side, SimulatedDisk, SimulatedDiskOptions};
+use qvol_core::{BLOCK_BYTES, ReplicaId};
+use qvol_storage::{
+    Engine, EngineOptions, FileId, SectorDefect, Side, SimulatedDisk, SimulatedDiskOptions,
+};
 
-use super::{Backend, DiskConditions, Image};
+use super::{Backend, Damage, DiskConditions, Image};
+use crate::random::Draw;
+
+const FILE_KIND_COUNT: u32 = 4;
+
+fn get_file_kind(file: FileId) -> u32 {
+    match file {
+        FileId::Wal => 0,
+        FileId::Checkpoint(_) | FileId::Ballast => 1,
+        FileId::Table(_) => 2,
+        FileId::Blocks(..) => 3,
+    }
+}
+
+/// Draws a byte of a recent batch. The last batches and the headers get more than their share.
+fn draw_batch_offset(disk: &SimulatedDisk, rng: &mut fastrand::Rng) -> Option<u64> {
+    let writes = disk.list_wal_writes();
+    let recent_count = rng.draw_item(&[1, 1, 2, 4, usize::MAX]);
+    let bytes = rng.choice(&writes[writes.len().saturating_sub(recent_count)..])?;
+    let length = (bytes.end - bytes.start).min(rng.draw_item(&[64, 512, u64::MAX, u64::MAX]));
+    Some(bytes.start + rng.u64(..length))
+}
+
+/// Draws the kind of file first, because the WAL has most of the pages.
+fn draw_page(disk: &SimulatedDisk, rng: &mut fastrand::Rng) -> Option<(FileId, u64)> {
+    let kind = rng.u32(..FILE_KIND_COUNT);
+    if kind == get_file_kind(FileId::Wal) && rng.bool() {
+        return Some((FileId::Wal, draw_batch_offset(disk, rng)?));
+    }
+    let mut pages = disk.list_pages();
+    pages.retain(|(file, _)| get_file_kind(*file) == kind);
+    rng.choice(pages)
+}
 
 impl Image for SimulatedDisk {
     fn lose_power(&mut self) {
         SimulatedDisk::lose_power(self);
     }
 
-    fn corrupt_metadata(&mut self) {
-        // The WAL has most of the pages, so the other files would otherwise rarely be hit.
-        let kind = self.get_written_bytes() / BLOCK_SIZE as u64 % 3;
-        self.corrupt_random_bit(|file| {
-            matches!(
-                (kind, file),
-                (0, FileId::Wal) | (1, FileId::Checkpoint(_)) | (2, FileId::Table(_))
-            )
-        });
+    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng) {
+        match damage {
+            Damage::WalRot => {
+                if let Some(offset) = draw_batch_offset(self, rng) {
+                    match rng.choice(SectorDefect::ALL).filter(|_| rng.bool()) {
+                        Some(defect) => self.damage_sector(FileId::Wal, offset, defect),
+                        None => self.corrupt_byte(FileId::Wal, offset),
+                    }
+                }
+            }
+            Damage::CheckpointRot => {
+                for copy in rng.draw_item(&[&[0][..], &[1], &[0, 1]]) {
+                    self.corrupt_random_bit(|file| file == FileId::Checkpoint(*copy));
+                }
+            }
+            Damage::TableRot => {
+                self.corrupt_random_bit(|file| matches!(file, FileId::Table(_)));
+            }
+            Damage::UnreadableSector => {
+                if let Some((file, offset)) = draw_page(self, rng) {
+                    let offset = offset - offset % BLOCK_BYTES + rng.u64(..BLOCK_BYTES);
+                    self.damage_sector(file, offset, SectorDefect::Unreadable);
+                }
+            }
+            Damage::Truncation => {
+                if let Some((file, offset)) = draw_page(self, rng) {
+                    self.truncate_file(file, offset - offset % BLOCK_BYTES);
+                }
+            }
+        }
+    }
+
+    fn restore_some_files(&mut self, older: &dyn Image, rng: &mut fastrand::Rng) -> bool {
+        let older = (older as &dyn Any).downcast_ref().expect("a world has one kind of storage");
+        // Never none of the kinds, nor all.
+        let kind_mask = rng.u32(1..(1 << FILE_KIND_COUNT) - 1);
+        let is_restored = |file| kind_mask >> get_file_kind(file) & 1 == 1;
+        self.restore_files(older, is_restored);
+        is_restored(FileId::Wal)
+    }
+
+    fn fail_read(&mut self, skip_count: u64) {
+        self.fail_next_reads(skip_count, 1);
     }
 
     fn open(mut self: Box<Self>, options: EngineOptions) -> Box<dyn Backend> {
         self.fail_next_syncs(0);
+        // A node that finds damage refuses to start on a full disk, until the operator makes room.
+        self.set_capacity(SimulatedDiskOptions::default().capacity_bytes);
         Box::new(Engine::open(*self, options).expect("the engine recovers"))
     }
 }
@@ -50,13 +120,16 @@ impl Backend for Engine<SimulatedDisk> {
 
     fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
         for side in Side::BOTH {
-            self.get_disk_mut()
-                .corrupt_byte(FileId::Blocks(replica, side), block * BLOCK_SIZE as u64);
+            self.get_disk_mut().corrupt_byte(FileId::Blocks(replica, side), block * BLOCK_BYTES);
         }
     }
 
     fn set_sync_failing(&mut self, is_failing: bool) {
         self.get_disk_mut().fail_next_syncs(is_failing.into());
+    }
+
+    fn fail_read(&mut self, skip_count: u64) {
+        self.get_disk_mut().fail_read(skip_count);
     }
 
     fn copy_image(&self) -> Box<dyn Image> {

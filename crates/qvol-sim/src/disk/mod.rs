@@ -4,7 +4,7 @@ mod engine;
 mod model;
 mod observer;
 
-use std::time::Duration;
+use std::{any::Any, time::Duration};
 
 pub(crate) use observer::{Observation, ObservedStorage, ReplicaRecord};
 use qvol_core::{ReplicaId, Storage};
@@ -54,11 +54,30 @@ impl Default for DiskConditions {
     }
 }
 
+/// What happens to a data directory while its node is stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// One bit or sector of a WAL batch, most often of the last.
+    WalRot,
+    /// One bit of one checkpoint, or of each.
+    CheckpointRot,
+    TableRot,
+    /// A sector of any file, until it is rewritten.
+    UnreadableSector,
+    /// Of any file.
+    Truncation,
+}
+
 /// A disk that no process has open.
-pub(crate) trait Image {
+pub(crate) trait Image: Any {
     /// Loses some of what was not synced.
     fn lose_power(&mut self);
-    fn corrupt_metadata(&mut self);
+    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng);
+    /// Takes some of the files of `older`, which is an earlier copy of this disk. Returns whether
+    /// the WAL is among them.
+    fn restore_some_files(&mut self, older: &dyn Image, rng: &mut fastrand::Rng) -> bool;
+    /// Makes the read after the next `skip_count` fail, once.
+    fn fail_read(&mut self, skip_count: u64);
     fn open(self: Box<Self>, options: EngineOptions) -> Box<dyn Backend>;
 }
 
@@ -69,6 +88,8 @@ pub(crate) trait Backend: Storage {
     /// Has no effect if the disk holds no data for the block.
     fn corrupt_block(&mut self, replica: ReplicaId, block: u64);
     fn set_sync_failing(&mut self, is_failing: bool);
+    /// As [`Image::fail_read`].
+    fn fail_read(&mut self, skip_count: u64);
     fn copy_image(&self) -> Box<dyn Image>;
     fn into_image(self: Box<Self>) -> Box<dyn Image>;
 }

@@ -11,8 +11,11 @@ use qvol_core::{
     ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
 };
 
-use super::{Backend, DiskConditions, Image};
+use super::{Backend, Damage, DiskConditions, Image};
 use crate::random::Draw;
+
+/// Rot in the WAL loses at most this many durable mutations.
+const MAX_RECENT_COUNT: usize = 8;
 
 #[derive(Clone)]
 enum Mutation {
@@ -53,8 +56,10 @@ impl Mutation {
 
 #[derive(Clone)]
 pub(super) struct ModelImage {
-    durable: MemoryStorage,
-    /// The number of mutations in `durable`.
+    base: MemoryStorage,
+    /// The last durable mutations, which are not in `base` yet.
+    recent: VecDeque<Mutation>,
+    /// The number of mutations that have been durable.
     durable_position: WalPosition,
     unsynced: VecDeque<Mutation>,
     damaged: BTreeSet<ReplicaId>,
@@ -63,9 +68,10 @@ pub(super) struct ModelImage {
 
 impl ModelImage {
     pub fn new(seed: u64) -> Self {
-        let (durable, unsynced, damaged) = Default::default();
+        let (base, recent, unsynced, damaged) = Default::default();
         Self {
-            durable,
+            base,
+            recent,
             durable_position: 0,
             unsynced,
             damaged,
@@ -74,11 +80,16 @@ impl ModelImage {
     }
 
     fn sync(&mut self, position: WalPosition) {
-        for mutation in self.unsynced.drain(..(position - self.durable_position) as usize) {
-            // An error means that a failed sync lost the replica, which is then marked damaged.
-            mutation.apply(&mut self.durable).ok();
-        }
+        self.recent.extend(self.unsynced.drain(..(position - self.durable_position) as usize));
         self.durable_position = position;
+        self.apply_recent(MAX_RECENT_COUNT);
+    }
+
+    fn apply_recent(&mut self, kept_count: usize) {
+        for mutation in self.recent.drain(..self.recent.len().saturating_sub(kept_count)) {
+            // An error means that a failed sync lost the replica, which is then marked damaged.
+            mutation.apply(&mut self.base).ok();
+        }
     }
 
     fn get_position(&self) -> WalPosition {
@@ -92,18 +103,36 @@ impl Image for ModelImage {
         self.unsynced.truncate(kept_count);
     }
 
-    fn corrupt_metadata(&mut self) {
-        self.damaged.extend(self.rng.choice(self.durable.list_replicas()));
+    /// The model finds all damage at the next start, as the crash contract demands.
+    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng) {
+        if damage == Damage::WalRot {
+            let lost_count = rng.usize(..=self.recent.len());
+            self.recent.truncate(self.recent.len() - lost_count);
+            self.unsynced.clear();
+            self.apply_recent(0);
+            self.damaged.extend(self.base.list_replicas());
+        } else {
+            self.damaged.extend(rng.choice(self.base.list_replicas()));
+        }
     }
+
+    fn restore_some_files(&mut self, _: &dyn Image, rng: &mut fastrand::Rng) -> bool {
+        self.inject_damage(Damage::TableRot, rng);
+        false
+    }
+
+    /// The contract hides a transient error.
+    fn fail_read(&mut self, _: u64) {}
 
     fn open(mut self: Box<Self>, _: qvol_storage::EngineOptions) -> Box<dyn Backend> {
         // Even a process crash loses the mutations that were still in memory.
         self.unsynced.truncate(self.rng.usize(..=self.unsynced.len()));
         self.sync(self.get_position());
+        self.apply_recent(0);
         Box::new(ModelStorage {
-            live: self.durable.clone(),
+            live: self.base.clone(),
             requested_position: self.durable_position,
-            unapplied: self.durable.list_replicas().into_iter().collect(),
+            unapplied: self.base.list_replicas().into_iter().collect(),
             events: self.damaged.iter().copied().map(build_damage_event).collect(),
             image: *self,
             now: Duration::ZERO,
@@ -192,13 +221,16 @@ impl Backend for ModelStorage {
     }
 
     fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
-        self.image.durable.corrupt_block(replica, block);
+        self.image.apply_recent(0);
+        self.image.base.corrupt_block(replica, block);
         self.live.corrupt_block(replica, block);
     }
 
     fn set_sync_failing(&mut self, is_failing: bool) {
         self.must_fail_sync = is_failing;
     }
+
+    fn fail_read(&mut self, _: u64) {}
 
     fn copy_image(&self) -> Box<dyn Image> {
         Box::new(self.image.clone())

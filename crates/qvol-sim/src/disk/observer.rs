@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    fmt,
     sync::Arc,
     time::Duration,
 };
@@ -25,11 +26,27 @@ pub(crate) struct ReplicaRecord {
     pub promised: Epoch,
     pub config: Option<Arc<VolumeConfig>>,
     pub condition: ReplicaCondition,
+    /// Lower indexes belong to the volume that the replica was recovered from.
+    #[serde(default)]
+    pub recovery_index: LogIndex,
+}
+
+impl fmt::Display for ReplicaRecord {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { volume, promised, config, condition, .. } = self;
+        write!(formatter, "{condition:?} replica of {volume}, promised {}", promised.number)?;
+        let Some(config) = config else { return Ok(()) };
+        let (epoch, generation) = (config.stamp.epoch.number, config.stamp.generation);
+        let members = Vec::from_iter(config.get_members().map(|member| member.node));
+        write!(formatter, ", config {epoch}.{generation} of {members:?}")?;
+        write!(formatter, "{}", if config.is_deleted { ", deleted" } else { "" })
+    }
 }
 
 pub(crate) enum Observation {
     RecordSaved(Arc<ReplicaRecord>),
     RecordDurable(Arc<ReplicaRecord>),
+    Deleted(Arc<ReplicaRecord>),
     Appended(Entry),
     EntryDurable(Epoch, LogIndex),
     Applied(Epoch, LogIndex),
@@ -134,6 +151,8 @@ impl Storage for ObservedStorage {
     }
 
     fn delete_replica(&mut self, replica: ReplicaId) {
+        let record = self.records.get(&replica).cloned();
+        self.observations.extend(record.map(|record| (replica, Observation::Deleted(record))));
         self.backend.delete_replica(replica);
     }
 

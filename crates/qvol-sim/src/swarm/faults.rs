@@ -1,26 +1,22 @@
 //! Injects one fault of a randomized run.
 
-use std::{mem::discriminant, time::Duration};
+use std::{mem::discriminant, ops::Range};
 
 use qvol_core::{BLOCK_SIZE, Channel, Message, ReplicaRequest, VolumeCall};
 
 use super::{Fault, Repair, Run};
 use crate::{
     ANY, Access, Action, DiskConditions, LinkConditions, NodeIndex, RuleId, SECTOR_SIZE,
-    VolumeIndex, from_millis, random::Draw,
+    VolumeIndex, from_millis, history::get_sectors, random::Draw,
 };
-
-/// Long enough for every peer to hear a heartbeat and to save the disk position in it.
-const WITNESS_TIME: Duration = from_millis(3000);
 
 impl Run {
     pub(super) fn inject_fault(&mut self, fault: Fault) {
-        self.summary.fault_count += 1;
-        let volume = self.rng.usize(self.world.list_volumes());
+        let volume = self.draw_volume();
         // Faults on the controller's node cause takeovers, so it gets more than its share.
         let (node, host) = match self.rng.draw_percent(30) {
             true => (self.world.get_controller(volume), self.world.get_controller(volume)),
-            false => (self.draw_node(), self.rng.usize(self.world.list_hosts())),
+            false => (self.draw_node(), self.draw_host()),
         };
         self.world.trace(format_args!("FAULT {fault:?}"));
         let disk = DiskConditions::default();
@@ -75,22 +71,29 @@ impl Run {
             Fault::Flapping => self.flap_links(node),
             Fault::LinkReset => self.world.reset_links(node),
             Fault::BadLinks => self.degrade_links(),
-            Fault::Wipe | Fault::Rollback | Fault::SyncError | Fault::MetadataRot => {
-                self.inject_state_loss(fault, host)
-            }
-            Fault::BitRot => self.corrupt_block(volume),
             Fault::Burst => self.submit_burst(volume),
-            Fault::Reconnect | Fault::ReplaceWriter | Fault::SecondWriter | Fault::Handover => {
-                self.change_writer(fault, node, volume);
+            Fault::LargeZeroing => self.submit_large_zeroing(volume),
+            Fault::Reconnect => {
+                let client = self.draw_writer(volume);
+                self.reconnect_writer(client, node);
             }
-            Fault::MoveReplica | Fault::AbortMove | Fault::Resize | Fault::Delete => {
+            Fault::ReplaceWriter => self.replace_writers(node, volume),
+            Fault::SecondWriter => _ = self.add_second_writer(node, volume),
+            Fault::Migration => self.migrate_writer(node, volume),
+            Fault::LateWrites => self.hold_writer(node, volume, false),
+            Fault::SilentClient => self.hold_writer(node, volume, true),
+            Fault::Handover => self.hand_over(node, volume),
+            Fault::Delete => self.delete_volume(node, volume),
+            Fault::Recover if self.plan.allows_overlapping_losses => self.start_recovery(volume),
+            Fault::Recover => {}
+            Fault::MoveReplica | Fault::AbortMove | Fault::Resize => {
                 self.start_admin_call(fault, host, volume);
             }
             Fault::PublishCatalog => self.world.publish_catalog(),
         }
     }
 
-    fn schedule_repair(&mut self, repair: Repair) {
+    pub(super) fn schedule_repair(&mut self, repair: Repair) {
         let outage = self.rng.draw_scale(self.plan.max_outage / 256, self.plan.max_outage);
         self.repairs.push((self.world.get_time() + outage, repair));
     }
@@ -194,110 +197,31 @@ impl Run {
         self.schedule_repair(Repair::Links);
     }
 
-    /// Whether no config that may still take effect has a replica that lost state. Until then a
-    /// second such fault could destroy a majority, which the protocol does not promise to survive.
-    fn is_redundant(&self) -> bool {
-        self.world.list_volumes().all(|volume| {
-            let committed_stamp = self.world.get_config(volume).stamp;
-            let mut configs =
-                self.world.list_configs(volume).filter(|config| config.stamp >= committed_stamp);
-            configs.all(|config| {
-                !self.untrusted_replicas.iter().any(|replica| config.has_member(*replica))
-            })
-        })
-    }
-
-    fn mark_untrusted(&mut self, host: NodeIndex) {
-        let replicas =
-            self.world.list_volumes().flat_map(|volume| self.world.list_replicas(volume, host));
-        self.untrusted_replicas.extend(replicas.map(|member| member.replica));
-    }
-
-    fn inject_state_loss(&mut self, fault: Fault, mut host: NodeIndex) {
-        if fault == Fault::Rollback && self.snapshot.is_none() {
-            return self.snapshot = self.world.take_snapshot(host);
-        }
-        if !self.is_redundant() {
-            return;
-        }
-        if let Some(snapshot) = self.snapshot.as_ref().filter(|_| fault == Fault::Rollback) {
-            host = snapshot.get_node();
-        }
-        // These are detected only if the peers have witnessed a later state.
-        if matches!(fault, Fault::Rollback | Fault::MetadataRot) {
-            self.world.crash(host);
-            self.restore_nodes(&self.world.list_nodes().collect::<Vec<_>>());
-            self.run_for(WITNESS_TIME);
-        }
-        if !self.world.is_running(host) {
-            return;
-        }
-        self.state_loss_count += 1;
-        self.mark_untrusted(host);
-        match fault {
-            Fault::Wipe => self.apply_node_fault(host, |world| world.wipe_disk(host)),
-            Fault::MetadataRot => self.apply_node_fault(host, |world| world.corrupt_metadata(host)),
-            Fault::Rollback => {
-                let snapshot = self.snapshot.take().expect("the snapshot was taken above");
-                self.apply_node_fault(host, |world| world.restore_snapshot(snapshot));
-            }
-            _ => {
-                self.world.set_sync_failing(host, true);
-                let delay = self.rng.draw_scale(from_millis(10), from_millis(1000));
-                self.run_for(delay);
-                self.world.set_sync_failing(host, false);
-                self.mark_untrusted(host);
-            }
-        }
-    }
-
-    /// Each block rots at most once, so that a good copy of every acknowledged write remains.
-    fn corrupt_block(&mut self, volume: VolumeIndex) {
-        let block = self.rng.u64(..self.plan.workload.hot_block_count);
-        let member = self.rng.draw_item(&self.world.get_config(volume).voters);
-        if !self.corrupt_blocks.contains(&(volume, block)) {
-            self.world.corrupt_block(member, block);
-            self.corrupt_blocks.push((volume, block));
-        }
+    /// Returns the sectors of a region of a sparse volume, or else all.
+    fn draw_region(&mut self) -> Range<u64> {
+        let sector_count = self.plan.volume_bytes / SECTOR_SIZE;
+        let region = self.rng.choice(&self.plan.regions);
+        region.map_or(0..sector_count, |blocks| get_sectors(blocks, sector_count))
     }
 
     fn submit_burst(&mut self, volume: VolumeIndex) {
         const REQUEST_SECTORS: u64 = 1024;
-        let client = self.rng.draw_item(&self.writers[volume]);
-        let sector_count = self.plan.volume_bytes / SECTOR_SIZE;
+        let client = self.draw_writer(volume);
+        let sectors = self.draw_region();
         if self.world.get_pending_count(client) <= self.plan.workload.queue_depth {
-            for start in (0..sector_count).step_by(REQUEST_SECTORS as usize) {
-                self.world.submit(
-                    client,
-                    Access::Write,
-                    start..sector_count.min(start + REQUEST_SECTORS),
-                );
+            for start in sectors.clone().step_by(REQUEST_SECTORS as usize) {
+                let end = sectors.end.min(start + REQUEST_SECTORS);
+                self.world.submit(client, Access::Write, start..end);
             }
         }
     }
 
-    fn change_writer(&mut self, fault: Fault, node: NodeIndex, volume: VolumeIndex) {
-        let writers = &mut self.writers[volume];
-        if fault == Fault::Reconnect {
-            let client = self.rng.draw_item(writers);
-            let node = if self.rng.bool() { node } else { self.world.get_client_node(client) };
-            return self.world.reconnect_client(client, node);
-        }
-        let kept_count = if fault == Fault::ReplaceWriter { 0 } else { writers.len().min(2) };
-        writers
-            .drain(..writers.len() - kept_count)
-            .for_each(|client| self.world.remove_client(client));
-        self.add_writer(node, volume);
-        if fault == Fault::Handover {
-            let to = Some(self.world.get_node_id(node)).filter(|_| self.rng.bool());
-            let via = self.rng.usize(self.world.list_hosts());
-            let command = qvol_core::Command {
-                id: qvol_core::CommandId(self.rng.u64(..)),
-                expected_stamp: self.world.get_config(volume).stamp,
-                action: qvol_core::CommandAction::Handover { to, client: None },
-            };
-            self.world.start_volume_call(via, volume, VolumeCall::Command(command));
-        }
+    fn submit_large_zeroing(&mut self, volume: VolumeIndex) {
+        const MAX_REQUEST_SECTORS: u64 = u32::MAX as u64 / SECTOR_SIZE;
+        let client = self.draw_writer(volume);
+        let sectors = self.draw_region();
+        let end = self.rng.u64(sectors) + 1;
+        self.world.submit(client, Access::Zero, end.saturating_sub(MAX_REQUEST_SECTORS)..end);
     }
 
     fn start_admin_call(&mut self, fault: Fault, via: NodeIndex, volume: VolumeIndex) {
@@ -311,18 +235,6 @@ impl Run {
             Fault::Resize => {
                 let growth = self.rng.draw_item(&[SECTOR_SIZE, BLOCK_SIZE as u64]);
                 VolumeCall::Resize { size_bytes: config.size_bytes + growth }
-            }
-            // The first volume stays, so that every run has one to check.
-            Fault::Delete if volume > 0 && *self.deleted_volume.get_or_insert(volume) == volume => {
-                VolumeCall::Command(qvol_core::Command {
-                    id: qvol_core::CommandId(self.rng.u64(..)),
-                    expected_stamp: config.stamp,
-                    action: qvol_core::CommandAction::Delete(if self.rng.bool() {
-                        qvol_core::DeleteCondition::NoWriteAfter(u64::MAX)
-                    } else {
-                        qvol_core::DeleteCondition::Unused
-                    }),
-                })
             }
             _ => VolumeCall::AbortMove,
         };

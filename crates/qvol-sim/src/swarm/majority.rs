@@ -1,13 +1,11 @@
 //! The second phase of a run: with only a smallest quorum running, a write must succeed in time.
 
-use qvol_core::VolumeConfig;
-
-use super::{Run, WRITABLE_TIMEOUT};
-use crate::{Access, NodeIndex, Outcome, SECTORS_PER_BLOCK, VolumeIndex, random::Draw};
+use super::{Run, WRITABLE_TIMEOUT, damage::Extent};
+use crate::{Access, NodeIndex, Outcome, SECTORS_PER_BLOCK, VolumeIndex, World, random::Draw};
 
 impl Run {
     pub(super) fn check_majority_is_writable(&mut self) {
-        let volume = self.rng.draw_item(&self.list_live_volumes());
+        let volume = self.draw_volume();
         let mut nodes = self.draw_majority(volume);
         nodes.extend(
             self.world.list_nodes().skip(self.plan.world.host_count).filter(|_| self.rng.bool()),
@@ -19,37 +17,46 @@ impl Run {
         self.restore_nodes(&nodes);
 
         // The latest writer goes on if it can. If it has lost its node or its role, a new one starts.
-        let writers = std::mem::take(&mut self.writers[volume]);
-        let kept = writers
-            .last()
-            .copied()
-            .filter(|client| nodes.contains(&self.world.get_client_node(*client)));
-        writers
-            .iter()
-            .filter(|client| Some(**client) != kept)
-            .for_each(|client| self.world.remove_client(*client));
+        let kept = self.writers[volume].last().copied().filter(|client| {
+            nodes.contains(&self.world.get_client_node(*client))
+                && self.world.is_connected(*client)
+                && self.world.get_client_volume(*client) == volume
+        });
+        for other in self.world.list_volumes().take(self.writers.len()) {
+            if self.has_same_name(other, volume) {
+                let writers = std::mem::take(&mut self.writers[other]).into_iter();
+                writers
+                    .filter(|client| Some(*client) != kept)
+                    .for_each(|client| self.world.remove_client(client));
+            }
+        }
         let node = self.rng.draw_item(&nodes);
-        let mut client = kept.unwrap_or_else(|| self.world.add_client(node, volume));
+        let mut client = kept.unwrap_or_else(|| self.add_idle_client(node, volume));
         let start_time = self.world.get_time();
         loop {
             let request = self.world.submit(client, Access::Write, 0..8);
             let remaining = WRITABLE_TIMEOUT.saturating_sub(self.world.get_time() - start_time);
-            self.world
-                .try_run_until(remaining, |world| world.get_request(request).outcome.is_some());
-            match self.world.get_request(request).outcome {
+            let get_outcome =
+                |world: &World| world.get_request(world.find_last_attempt(request)).outcome.clone();
+            self.world.try_run_until(remaining, |world| get_outcome(world).is_some());
+            match get_outcome(&self.world) {
                 Some(Outcome::Written) => {
                     self.summary.writable_after = Some(self.world.get_time() - start_time);
                     break;
                 }
+                Some(_) if self.world.get_config(volume).is_deleted => break,
                 Some(_) => self.world.remove_client(client),
                 None => {
+                    let is_trusted = |member| self.damage.is_trusted(&self.world, member);
                     break assert!(
-                        !self.has_majority(volume) || self.may_wait_for_intact_copy(volume),
+                        !self.has_majority(volume, is_trusted)
+                            || self.world.get_config(volume).is_deleted
+                            || self.may_wait_for_intact_copy(volume),
                         "volume{volume} has a majority, and is not writable"
                     );
                 }
             }
-            client = self.world.add_client(node, volume);
+            client = self.add_idle_client(node, volume);
         }
         self.writers[volume].push(client);
     }
@@ -64,7 +71,7 @@ impl Run {
                 let index = self.world.get_node_index(member.node);
                 index != host
                     && hosts.contains(&index)
-                    && !self.untrusted_replicas.contains(&member.replica)
+                    && self.damage.is_trusted(&self.world, member)
             }) {
                 hosts.retain(|other| *other != host);
             }
@@ -72,23 +79,14 @@ impl Run {
         hosts
     }
 
-    /// Whether the running replicas are a quorum of the newest config that any of them holds.
-    fn has_majority(&self, volume: VolumeIndex) -> bool {
-        let replicas =
-            self.world.list_hosts().flat_map(|host| self.world.list_replicas(volume, host));
-        let configs = replicas.filter_map(|member| self.world.get_adopted_config(member));
-        let has_quorum = |config: &VolumeConfig| config.has_quorum(|member| self.is_voting(member));
-        configs.max_by_key(|config| config.stamp).is_some_and(|config| has_quorum(config))
-            && has_quorum(self.world.get_config(volume))
-    }
-
     /// Whether an unanswered write changes part of a corrupt block. It blocks while the intact copy is
     /// unreachable, and so does the next writer.
     fn may_wait_for_intact_copy(&self, volume: VolumeIndex) -> bool {
         self.world.list_requests().iter().any(|request| {
             let is_partial_write_to_corrupt_block = |sector: u64| {
+                let extents = [Extent::AnyBlock, Extent::Block(sector / SECTORS_PER_BLOCK)];
                 !sector.is_multiple_of(SECTORS_PER_BLOCK)
-                    && self.corrupt_blocks.contains(&(volume, sector / SECTORS_PER_BLOCK))
+                    && extents.into_iter().any(|extent| self.damage.has_loss(extent))
             };
             request.volume == self.world.get_volume(volume).id
                 && request.access.is_write()

@@ -3,14 +3,23 @@
 //! Each seed turns on its own subset of the faults, because a run with all of them mostly tests an
 //! unavailable cluster.
 
+mod client_faults;
+mod damage;
+mod disk_faults;
 mod faults;
+mod lost_blocks;
 mod majority;
+mod names;
+mod operator;
 mod plan;
 mod recovery;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-pub use self::plan::{Fault, Plan};
+use qvol_core::{Call, ConnectionId, Member, VolumeConfig};
+
+use self::damage::DamageLog;
+pub use self::plan::{DiskFault, Fault, Plan};
 use crate::{
     ClientIndex, DiskSnapshot, LinkConditions, NodeIndex, Outcome, RuleId, VolumeIndex, World,
     from_millis, random::Draw,
@@ -19,11 +28,13 @@ use crate::{
 /// The promise: a volume is writable within this time of a majority returning.
 const WRITABLE_TIMEOUT: Duration = from_millis(10_000);
 
-/// Ends a fault.
+/// Ends a fault, or a delay.
 enum Repair {
     Node(NodeIndex),
     Rules(Vec<RuleId>),
     Links,
+    Connection(ConnectionId),
+    Call(Call),
 }
 
 /// What a run exercised, to show that seeds pass for a reason.
@@ -36,6 +47,13 @@ pub struct Summary {
     pub read_count: u64,
     pub epoch_count: u64,
     pub voter_change_count: u64,
+    /// The faults that may have destroyed stored data.
+    pub loss_count: u64,
+    /// The replicas that came into doubt.
+    pub doubt_count: u64,
+    /// The handovers, deletes and recovers that were reported as done.
+    pub command_count: u64,
+    pub recovery_count: u64,
     /// From the return of a majority to the first write. `None` without a majority.
     pub writable_after: Option<Duration>,
 }
@@ -47,13 +65,13 @@ struct Run {
     /// By volume, oldest first.
     writers: Vec<Vec<ClientIndex>>,
     readers: Vec<ClientIndex>,
+    client_count: usize,
     repairs: Vec<(Duration, Repair)>,
-    snapshot: Option<DiskSnapshot>,
-    /// Replicas that may have lost state. Each volume may have one such voter.
-    untrusted_replicas: Vec<qvol_core::ReplicaId>,
-    state_loss_count: usize,
-    corrupt_blocks: Vec<(VolumeIndex, u64)>,
-    deleted_volume: Option<VolumeIndex>,
+    /// By host.
+    backups: BTreeMap<NodeIndex, DiskSnapshot>,
+    damage: DamageLog,
+    /// These have lost their majority for good.
+    abandoned_volumes: Vec<VolumeIndex>,
     summary: Summary,
 }
 
@@ -80,47 +98,57 @@ impl Run {
         let placements: Vec<_> = (0..plan.volume_count).map(draw_placement).collect();
         world.create_volumes(plan.volume_bytes, &placements);
         let mut run = Self {
-            writers: vec![Vec::new(); plan.volume_count],
+            writers: Vec::new(),
             world,
             plan,
             rng,
             readers: Vec::new(),
+            client_count: 0,
             repairs: Vec::new(),
-            snapshot: None,
-            untrusted_replicas: Vec::new(),
-            state_loss_count: 0,
-            corrupt_blocks: Vec::new(),
-            deleted_volume: None,
+            backups: BTreeMap::new(),
+            damage: DamageLog::default(),
+            abandoned_volumes: Vec::new(),
             summary: Summary::default(),
         };
         for volume in run.world.list_volumes() {
-            let node = run.draw_node();
-            run.add_writer(node, volume);
-            (0..run.plan.reader_count).for_each(|_| run.add_reader(volume));
+            run.world.set_regions(volume, run.plan.regions.clone());
         }
+        run.add_clients_to_new_volumes();
+        run.take_backups();
         run
+    }
+
+    fn add_clients_to_new_volumes(&mut self) {
+        for volume in self.world.list_volumes().skip(self.writers.len()) {
+            self.writers.push(Vec::new());
+            let node = self.draw_node();
+            self.add_writer(node, volume, None);
+            (0..self.plan.reader_count).for_each(|_| self.add_reader(volume));
+        }
+    }
+
+    /// Draws a volume that is not deleted, and creates one if there is none.
+    fn draw_volume(&mut self) -> VolumeIndex {
+        self.add_clients_to_new_volumes();
+        if self.list_live_volumes().is_empty() {
+            self.recreate_volume(0);
+        }
+        self.rng.draw_item(&self.list_live_volumes())
+    }
+
+    fn draw_host(&mut self) -> NodeIndex {
+        self.rng.usize(self.world.list_hosts())
     }
 
     fn draw_node(&mut self) -> NodeIndex {
         self.rng.usize(self.world.list_nodes())
     }
 
-    fn add_writer(&mut self, node: NodeIndex, volume: VolumeIndex) {
-        let client = self.world.add_client(node, volume);
-        self.world.set_workload(client, Some(self.plan.workload.clone()));
-        self.writers[volume].push(client);
-    }
-
-    fn add_reader(&mut self, volume: VolumeIndex) {
-        let node = self.draw_node();
-        let client = self.world.add_client(node, volume);
-        let workload = crate::Workload { write_percent: 0, queue_depth: 1, ..self.plan.workload };
-        self.world.set_workload(client, Some(workload));
-        self.readers.push(client);
-    }
-
     fn list_live_volumes(&self) -> Vec<VolumeIndex> {
-        self.world.list_volumes().filter(|volume| Some(*volume) != self.deleted_volume).collect()
+        let is_live = |volume: &VolumeIndex| {
+            !self.world.get_config(*volume).is_deleted && !self.abandoned_volumes.contains(volume)
+        };
+        self.world.list_volumes().filter(is_live).collect()
     }
 
     fn inject_faults(&mut self) {
@@ -135,8 +163,14 @@ impl Run {
             } else {
                 self.run_for(gap);
             }
-            let fault = self.rng.draw_item(&self.plan.faults);
-            self.inject_fault(fault);
+            self.summary.fault_count += 1;
+            if self.rng.draw_percent(self.plan.disk_fault_percent) {
+                let fault = self.rng.draw_item(&self.plan.disk_faults);
+                self.inject_disk_fault(fault);
+            } else {
+                let fault = self.rng.draw_item(&self.plan.faults);
+                self.inject_fault(fault);
+            }
         }
     }
 
@@ -155,23 +189,53 @@ impl Run {
                 Some((_, Repair::Node(node))) => self.world.restore_node(node),
                 Some((_, Repair::Rules(rules))) => self.world.remove_rules(&rules),
                 Some((_, Repair::Links)) => self.world.link_conditions = self.plan.links,
+                Some((_, Repair::Connection(connection))) => {
+                    let close_delay = self.rng.draw_scale(from_millis(1), from_millis(5000));
+                    self.world.release_connection(connection, close_delay);
+                }
+                Some((_, Repair::Call(call))) => {
+                    let via = self.draw_host();
+                    self.world.start_call(via, call);
+                }
                 None => return,
             }
         }
     }
 
+    /// Ends the faults of `nodes`, and of all links.
     fn restore_nodes(&mut self, nodes: &[NodeIndex]) {
-        self.repairs.clear();
+        self.repairs.retain(|(_, repair)| match repair {
+            Repair::Node(node) => !nodes.contains(node),
+            Repair::Call(_) => true,
+            Repair::Rules(_) | Repair::Links | Repair::Connection(_) => false,
+        });
         self.world.link_conditions =
             LinkConditions { latency: self.plan.links.latency, ..Default::default() };
         self.world.remove_all_rules();
+        self.world.release_all_connections();
         nodes.iter().for_each(|node| self.world.restore_node(*node));
     }
 
-    fn is_voting(&self, member: qvol_core::Member) -> bool {
-        self.world.get_adopted_config(member).is_some()
-            && self.world.get_tail(member).iter().all(|entry| entry.operation.is_well_formed())
-            && !self.untrusted_replicas.contains(&member.replica)
+    fn has_unreadable_entry(&self, member: Member) -> bool {
+        self.world.get_tail(member).iter().any(|entry| !entry.operation.is_well_formed())
+    }
+
+    /// Whether the running replicas that `is_counted` accepts are a quorum of the newest config that
+    /// any replica holds, and of the committed one.
+    fn has_majority(&self, volume: VolumeIndex, is_counted: impl Fn(Member) -> bool) -> bool {
+        let replicas =
+            self.world.list_hosts().flat_map(|host| self.world.list_replicas(volume, host));
+        let configs = replicas.filter_map(|member| self.world.get_adopted_config(member));
+        let has_quorum = |config: &VolumeConfig| {
+            config.has_quorum(|member| {
+                let adopted = self.world.get_adopted_config(member);
+                adopted.is_some_and(|adopted| adopted.volume == config.volume)
+                    && !self.has_unreadable_entry(member)
+                    && is_counted(member)
+            })
+        };
+        configs.max_by_key(|config| config.stamp).is_some_and(|config| has_quorum(config))
+            && has_quorum(self.world.get_config(volume))
     }
 
     fn summarize(mut self) -> Summary {
@@ -180,15 +244,21 @@ impl Run {
             self.summary.read_count += u64::from(matches!(request.outcome, Some(Outcome::Read(_))));
         }
         for volume in self.world.list_volumes() {
+            self.summary.recovery_count +=
+                u64::from(self.world.get_volume(volume).origin.is_some());
             self.summary.epoch_count += self.world.count_epochs(volume) as u64;
             let mut voters: Vec<_> =
                 self.world.list_configs(volume).map(|config| &config.voters).collect();
             voters.dedup();
             self.summary.voter_change_count += voters.len() as u64 - 1;
         }
+        let commands = self.world.history.commands.list_all();
         Summary {
+            command_count: commands.filter(|command| command.is_done == Some(true)).count() as u64,
             digest: self.world.get_digest(),
             virtual_time: self.world.get_time(),
+            loss_count: self.damage.count_losses() as u64,
+            doubt_count: self.world.ledger.get_doubts().len() as u64,
             ..self.summary
         }
     }

@@ -1,13 +1,13 @@
 //! Derives a run's cluster, workload and set of faults from its seed.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use clap::ValueEnum;
-use qvol_core::{BLOCK_SIZE, Settings};
+use qvol_core::{BLOCK_BYTES, MAX_VOLUME_BYTES, Settings};
 
 use crate::{
-    LinkConditions, SECTOR_SIZE, StorageKind, Workload, WorldOptions, from_micros, from_millis,
-    random::Draw,
+    Damage, LinkConditions, SECTOR_SIZE, StorageKind, Workload, WorldOptions, from_micros,
+    from_millis, random::Draw,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -35,33 +35,83 @@ pub enum Fault {
     LinkReset,
     /// Loss, duplication, reordering and a low bandwidth on every link.
     BadLinks,
-    Wipe,
-    Rollback,
-    SyncError,
-    /// One bit of the WAL, a checkpoint or a block table, while the host is off.
-    MetadataRot,
-    BitRot,
-    /// Writes the whole volume at once, which fills the windows if the volume is large.
+    /// Writes a whole region at once, which fills the windows if it is large.
     Burst,
+    /// Zeroes as much as one request can.
+    LargeZeroing,
     /// The writer hangs up and resends its requests, maybe through another node.
     Reconnect,
     /// The writer exits, and a new one starts.
     ReplaceWriter,
     /// A new writer starts while the old one goes on.
     SecondWriter,
+    /// A client with the writer's ID starts on another machine.
+    Migration,
+    /// A proxy delivers the writes of a connection that its client has replaced.
+    LateWrites,
+    /// A TCP client loses its network.
+    SilentClient,
     Handover,
     MoveReplica,
     AbortMove,
     Resize,
+    /// Forced or not, and often followed by a new volume of the same name.
     Delete,
+    /// Only in runs that allow overlapping losses.
+    Recover,
     PublishCatalog,
 }
 
-impl Fault {
-    fn loses_state(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback | Self::SyncError | Self::MetadataRot)
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Together with a crash or a power loss, as are the next four.
+    Damage(Damage),
+    /// Of the whole data directory, in place or as a copy.
+    Restore,
+    PartialRestore,
+    /// An exact copy of the directory, which nothing tells from an old backup.
+    UncleanMove,
+    Wipe,
+    /// The operator vouches for a copy, truthfully.
+    DeclareExact,
+    CleanMove,
+    /// Of the whole machine, markers included.
+    Rollback,
+    /// Copies every disk, for the restores.
+    Backup,
+    /// Fails once.
+    ReadError,
+    SyncError,
+    BlockRot,
+    LateWitness,
 }
+
+/// Every seed draws from these.
+const COMMON_DISK_FAULTS: [DiskFault; 9] = [
+    DiskFault::Damage(Damage::WalRot),
+    DiskFault::Damage(Damage::WalRot),
+    DiskFault::Damage(Damage::CheckpointRot),
+    DiskFault::Damage(Damage::UnreadableSector),
+    DiskFault::ReadError,
+    DiskFault::Backup,
+    DiskFault::Restore,
+    DiskFault::PartialRestore,
+    DiskFault::LateWitness,
+];
+const OPTIONAL_DISK_FAULTS: [DiskFault; 9] = [
+    DiskFault::Damage(Damage::TableRot),
+    DiskFault::Damage(Damage::Truncation),
+    DiskFault::UncleanMove,
+    DiskFault::DeclareExact,
+    DiskFault::Wipe,
+    DiskFault::CleanMove,
+    DiskFault::Rollback,
+    DiskFault::SyncError,
+    DiskFault::BlockRot,
+];
+/// In blocks: the sizes of a table page and of an extent, and the limits of 32-bit counts of bytes
+/// and of sectors.
+const BOUNDARIES: [u64; 4] = [1 << 8, 1 << 14, 1 << 20, 1 << 29];
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -69,11 +119,21 @@ pub struct Plan {
     pub links: LinkConditions,
     pub volume_count: usize,
     pub volume_bytes: u64,
+    /// The ranges of blocks that the clients use, if the volumes are sparse.
+    pub regions: Vec<Range<u64>>,
     pub workload: Workload,
     /// For each volume.
     pub reader_count: usize,
+    /// The share of the clients that have an ID and a pinned volume, and of those that use TCP.
+    pub guest_percent: u32,
+    pub tcp_percent: u32,
     /// Drawn from uniformly, so a repeat is a weight.
     pub faults: Vec<Fault>,
+    pub disk_faults: Vec<DiskFault>,
+    /// The share of the faults that is drawn from `disk_faults`.
+    pub disk_fault_percent: u32,
+    /// A disk may lose state before the previous loss is repaired, which can cost a majority.
+    pub allows_overlapping_losses: bool,
     pub fault_duration: Duration,
     pub min_fault_gap: Duration,
     pub max_fault_gap: Duration,
@@ -109,6 +169,11 @@ impl Plan {
         } else {
             hot_block_count + 2
         };
+        let is_sparse = block_count < BOUNDARIES[0] && rng.draw_percent(25);
+        let regions = if is_sparse { draw_regions(&mut rng, block_count) } else { Vec::new() };
+        let block_count = regions.last().map_or(block_count, |region| region.end);
+        let fault_percent = rng.draw_item(&[15, 30, 60]);
+        let first_fault = rng.draw_item(&[Fault::PowerLoss, Fault::Pause, Fault::Partition]);
         let workload = Workload {
             queue_depth: rng.draw_item(&[1, 2, 4, 8]),
             max_think_time: Duration::ZERO,
@@ -123,13 +188,24 @@ impl Plan {
             world,
             links,
             volume_count: rng.draw_item(&[1, 1, 1, 2, 3]),
-            volume_bytes: block_count * BLOCK_SIZE as u64 - rng.draw_item(&[0, SECTOR_SIZE]),
+            volume_bytes: block_count * BLOCK_BYTES - rng.draw_item(&[0, SECTOR_SIZE]),
+            regions,
             workload: Workload {
                 max_think_time: request_gap * workload.queue_depth as u32,
                 ..workload
             },
             reader_count: rng.usize(..=2),
-            faults: draw_faults(&mut rng),
+            guest_percent: rng.draw_item(&[0, 50, 100, 100]),
+            tcp_percent: rng.draw_item(&[0, 50, 100]),
+            faults: draw_faults(&mut rng, &[first_fault], Fault::value_variants(), fault_percent),
+            disk_faults: draw_faults(
+                &mut rng,
+                &COMMON_DISK_FAULTS,
+                &OPTIONAL_DISK_FAULTS,
+                fault_percent,
+            ),
+            disk_fault_percent: rng.draw_item(&[5, 15, 40]),
+            allows_overlapping_losses: rng.draw_percent(25),
             fault_duration: Duration::from_secs(rng.u64(3..=25)),
             min_fault_gap: rng.draw_item(&[from_micros(100), from_millis(20)]),
             max_fault_gap: from_millis(rng.draw_item(&[1000, 2000, 4000])),
@@ -139,20 +215,25 @@ impl Plan {
     }
 }
 
-fn draw_faults(rng: &mut fastrand::Rng) -> Vec<Fault> {
-    let percent = rng.draw_item(&[15, 30, 60]);
-    let mut faults = vec![rng.draw_item(&[Fault::PowerLoss, Fault::Pause, Fault::Partition])];
-    for &fault in Fault::value_variants() {
+/// Returns `common`, and each of `optional` with a chance of `percent` and a random weight.
+fn draw_faults<T: Copy>(
+    rng: &mut fastrand::Rng,
+    common: &[T],
+    optional: &[T],
+    percent: u32,
+) -> Vec<T> {
+    let mut faults = common.to_vec();
+    for &fault in optional {
         if rng.draw_percent(percent) {
             faults.extend(std::iter::repeat_n(fault, rng.usize(1..=3)));
         }
     }
-    // Together these can destroy both copies of an acknowledged write.
-    if faults.contains(&Fault::BitRot) {
-        let keeps_bit_rot = rng.bool();
-        faults.retain(
-            |fault| if keeps_bit_rot { !fault.loses_state() } else { *fault != Fault::BitRot },
-        );
-    }
     faults
+}
+
+/// Returns the first blocks of a volume of up to 8 TiB, some around a boundary, and its last ones.
+fn draw_regions(rng: &mut fastrand::Rng, length: u64) -> Vec<Range<u64>> {
+    let boundary = rng.draw_item(&BOUNDARIES);
+    let end = rng.draw_item(&[boundary * 3, MAX_VOLUME_BYTES / BLOCK_BYTES]);
+    [0, boundary - 1, end - length].map(|start| start..start + length).into()
 }

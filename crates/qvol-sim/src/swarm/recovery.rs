@@ -1,44 +1,135 @@
 //! The last phase of a run: with every fault ended, each volume must recover completely.
 
+use std::time::Duration;
+
 use qvol_core::{HostCall, IoError};
 
-use super::{Fault, Run, WRITABLE_TIMEOUT};
-use crate::{Access, Outcome, VolumeIndex, from_millis};
+use super::{Fault, Repair, Run, WRITABLE_TIMEOUT};
+use crate::{Access, ClientIdentity, ClientIndex, Outcome, VolumeIndex, from_millis, random::Draw};
+
+/// Longer than the timeout of a call.
+const SETTLE_TIMEOUT: Duration = from_millis(11_000);
+/// The promise for a migration's target, whose source is connected and idle.
+const YIELD_TIMEOUT: Duration = from_millis(2500);
 
 impl Run {
     pub(super) fn check_recovery(&mut self) {
         self.world.trace(format_args!("PHASE everything runs"));
         self.restore_nodes(&self.world.list_nodes().collect::<Vec<_>>());
+        for (time, _) in
+            self.repairs.iter_mut().filter(|(_, repair)| matches!(repair, Repair::Call(_)))
+        {
+            *time = self.world.get_time() + self.rng.draw_duration(self.plan.max_fault_gap);
+        }
         self.run_for(self.plan.max_fault_gap);
-        for client in self.writers.concat().into_iter().chain(self.readers.clone()) {
-            self.world.remove_client(client);
+        self.run_until(SETTLE_TIMEOUT, |world| !world.has_unanswered_calls());
+        // A recovery adds a volume.
+        let mut volume = 0;
+        while volume < self.world.list_volumes().end {
+            self.remove_all_clients();
+            self.repair_volume(volume);
+            volume += 1;
         }
-        for volume in self.list_live_volumes() {
-            self.world.wait_until_healthy(volume);
-            let node = self.draw_node();
-            let client = self.world.add_client(node, volume);
-            self.world.check_success(client, Access::Write, 0..1);
-            self.world.set_workload(client, Some(self.plan.workload.clone()));
-            self.writers[volume] = vec![client];
-        }
+        self.add_clients_to_new_volumes();
+        self.remove_all_clients();
+
+        let volumes = self.list_live_volumes();
+        let clients: Vec<_> =
+            volumes.iter().map(|volume| self.start_last_writer(*volume)).collect();
         self.check_controllers_are_stable();
-        for volume in self.list_live_volumes() {
-            let client = self.writers[volume][0];
+        for (volume, client) in volumes.into_iter().zip(clients) {
             self.world.set_workload(client, None);
             self.world.run_until(WRITABLE_TIMEOUT, |world| world.get_pending_count(client) == 0);
-            // Rot in a block or in its table shows only when the block is read.
-            if !self.corrupt_blocks.is_empty() || self.plan.faults.contains(&Fault::MetadataRot) {
+            self.world.check_replicas_are_identical(volume);
+            self.check_post_copy_migration(client, volume);
+        }
+        self.check_names();
+        self.world.check_history();
+        self.check_errors();
+        self.check_doubts();
+    }
+
+    fn remove_all_clients(&mut self) {
+        let writers = self.writers.iter_mut().flat_map(std::mem::take);
+        writers.chain(self.readers.drain(..)).for_each(|client| self.world.remove_client(client));
+    }
+
+    /// Lets the volume become healthy, by the operator's hand only where the faults allow that.
+    fn repair_volume(&mut self, volume: VolumeIndex) {
+        // Rot in a block or in its table shows only when the block is read.
+        for _ in 0..2 {
+            if !self.wait_for_majority(volume) {
+                return;
+            }
+            if self.damage.count_losses() > 0 {
                 self.scrub_volume(volume);
             }
-            self.world.check_replicas_are_identical(volume);
         }
-        if let Some(volume) = self.deleted_volume
-            && self.world.get_config(volume).is_deleted
-        {
-            self.check_deletion(volume);
+        if self.wait_for_majority(volume) {
+            self.overwrite_lost_blocks(volume);
+            self.world.wait_until_healthy(volume);
         }
-        self.check_errors();
-        self.world.check_history();
+    }
+
+    /// Returns whether the volume has a controller. If not, it is deleted or has been recovered.
+    fn wait_for_majority(&mut self, volume: VolumeIndex) -> bool {
+        for _ in 0..2 {
+            let status = self.world.get_volume_status(self.world.get_controller(volume), volume);
+            if self.world.get_config(volume).is_deleted {
+                return false;
+            }
+            if status.is_some() {
+                return true;
+            }
+            assert!(
+                !self.has_majority(volume, |_| true),
+                "volume{volume} has a majority, and no controller"
+            );
+            let mut voters = self.world.get_config(volume).voters.iter();
+            assert!(
+                self.damage.has_overlap() || voters.any(|voter| self.has_unreadable_entry(*voter)),
+                "volume{volume} lost its majority, although its replicas lost state one at a time"
+            );
+            self.world.list_hosts().for_each(|host| self.declare_copy_exact(host));
+            self.run_for(from_millis(600));
+            if !self.has_majority(volume, |_| true) {
+                break;
+            }
+        }
+        self.rescue_volume(volume);
+        false
+    }
+
+    fn start_last_writer(&mut self, volume: VolumeIndex) -> ClientIndex {
+        let node = self.draw_node();
+        let client = self.add_idle_client(node, volume);
+        self.world.check_success(client, Access::Write, 0..1);
+        self.world.set_workload(client, Some(self.plan.workload.clone()));
+        client
+    }
+
+    /// The source of the migration is `source`, which is idle. Both clients exit afterwards.
+    fn check_post_copy_migration(&mut self, source: ClientIndex, volume: VolumeIndex) {
+        let identity = self.world.get_identity(source);
+        if identity.has_id() {
+            let machine = identity.machine.map(|machine| machine + usize::from(u16::MAX));
+            let node = self.draw_node();
+            let target =
+                self.world.add_client_as(node, volume, ClientIdentity { machine, ..identity });
+            let start_time = self.world.get_time();
+            self.world.check_success(target, Access::Write, 0..1);
+            let delay = self.world.get_time() - start_time;
+            assert!(delay < YIELD_TIMEOUT, "a migration's target waited for {delay:?}");
+            self.world.disconnect_client(target);
+        }
+        self.world.disconnect_client(source);
+    }
+
+    /// A crash, a power loss, one failed read or a clean move must cost no replica its vote.
+    fn check_doubts(&self) {
+        for (replica, condition) in self.world.ledger.get_doubts() {
+            assert!(self.damage.is_exposed(*replica), "{replica:?} is {condition:?} for no reason");
+        }
     }
 
     /// Without faults, a controller moves at most once, to its writer's node.
@@ -59,50 +150,28 @@ impl Run {
     }
 
     fn scrub_volume(&mut self, volume: VolumeIndex) {
-        self.world.wait_until_healthy(volume);
         for member in self.world.get_config(volume).voters.clone() {
             let call = HostCall::StartScrub(self.world.get_volume(volume).id);
-            let result = self.world.call_host(self.world.get_node_index(member.node), call);
-            // Damaged metadata may have come to light since the volume was healthy.
-            assert!(result.is_ok() || !self.is_voting(member), "the scrub returned {result:?}");
+            let host = self.world.get_node_index(member.node);
+            // A replica in doubt refuses.
+            self.world.call_host(host, call).ok();
         }
-        self.run_for(from_millis(1000));
-    }
-
-    /// Every replica must go. Only if no host knows of the deletion any more, which takes two disks
-    /// that lost state, is the store's tombstone applied as the catalog agent would.
-    fn check_deletion(&mut self, volume: VolumeIndex) {
-        let id = self.world.get_volume(volume).id;
-        let is_known = self
-            .world
-            .list_hosts()
-            .any(|host| self.world.get_host_status(host).deleted_volumes.contains(&id));
-        if !is_known && self.state_loss_count >= 2 {
-            for host in self.world.list_hosts() {
-                let result = self.world.call_host(host, HostCall::TombstoneVolume(id));
-                assert!(result.is_ok(), "the tombstone call returned {result:?}");
-            }
-        }
-        self.world.wait_until_replica_count(volume, 0);
+        self.run_for(from_millis(500));
     }
 
     /// A transient condition blocks a request. Only these faults may fail one.
     fn check_errors(&self) {
-        let has_fault =
-            |faults: &[Fault]| faults.iter().any(|fault| self.plan.faults.contains(fault));
-        let deleted_id = self.deleted_volume.map(|volume| self.world.get_volume(volume).id);
         for (index, request) in self.world.list_requests().iter().enumerate() {
             let Some(Outcome::Failed(error)) = request.outcome else { continue };
             let is_expected = match error {
-                IoError::NotWriter => has_fault(&[
-                    Fault::Reconnect,
-                    Fault::ReplaceWriter,
-                    Fault::SecondWriter,
-                    Fault::Handover,
-                ]),
-                IoError::NoSpace => has_fault(&[Fault::FullDisk]),
-                IoError::Deleted => Some(request.volume) == deleted_id,
-                IoError::Corrupt | IoError::OutOfRange => false,
+                IoError::NotWriter => {
+                    self.world.history.has_rival(request.volume, request.client, request.ticks.end)
+                }
+                IoError::NoSpace => self.plan.faults.contains(&Fault::FullDisk),
+                IoError::Deleted => (self.world.find_volume(request.volume))
+                    .is_some_and(|volume| self.world.get_config(volume).is_deleted),
+                IoError::Corrupt => self.damage.may_be_corrupt(request.get_blocks()),
+                IoError::OutOfRange => false,
             };
             assert!(is_expected, "request {index} failed with {error:?}");
         }

@@ -1,44 +1,69 @@
 //! Administrative calls, and views of a volume that no single node has.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use qvol_core::{
-    BlockContent, BlockRun, Call, CallError, CallResult, CommandAction, HostCall, HostStatus,
-    MAX_ENTRY_BLOCKS, Member, Progress, Query, QueryResult, ReplicaCondition, Reply, Storage,
-    VolumeCall, VolumeConfig, VolumeId, VolumeLocation, VolumeStatus,
+    BlockContent, BlockRun, Call, CallError, CallResult, Command, CommandAction, CommandId,
+    HostCall, HostStatus, MAX_ENTRY_BLOCKS, Member, Progress, Query, QueryResult, ReplicaAction,
+    ReplicaCondition, Reply, Storage, VolumeCall, VolumeConfig, VolumeLocation, VolumeStatus,
 };
 
-use super::{NodeIndex, World};
+use super::{NodeIndex, VolumeIndex, World};
 use crate::{from_millis, input::Input};
 
-const CALL_TIMEOUT: Duration = from_millis(10_000);
-
-pub type VolumeIndex = usize;
+pub(super) const CALL_TIMEOUT: Duration = from_millis(10_000);
 
 #[derive(Clone, Copy, Debug)]
 pub struct CallToken(usize);
-
-#[derive(Clone, Debug)]
-pub struct Volume {
-    pub id: VolumeId,
-    pub name: String,
-    /// The size at creation.
-    pub size_bytes: u64,
-}
 
 impl World {
     /// A call through a node that stops is never answered.
     pub fn start_call(&mut self, via: NodeIndex, call: Call) -> CallToken {
         let token = self.call_results.len();
         self.trace(format_args!("n{via} call {token} is {call:?}"));
-        if let Call::Volume(location, VolumeCall::Command(command)) = &call
-            && matches!(command.action, CommandAction::Handover { .. })
+        let tick = self.history.advance_tick();
+        self.history.commands.record_call(token, &call, tick);
+        if let Call::Host(_, HostCall::CommandReplica(command)) = &call
+            && command.action == ReplicaAction::Discard
         {
-            self.history.record_handover(location.volume);
+            self.ledger.allow_deletion(command.expected.replica);
+        }
+        if self.is_running(via) {
+            self.machines[via].unanswered_calls.insert(token);
         }
         self.call_results.push(None);
         self.push_input(via, Input::Call(token as u64, call, CALL_TIMEOUT));
         CallToken(token)
+    }
+
+    /// Returns a command whose caller has just read the volume's committed config.
+    pub fn build_command(&mut self, volume: VolumeIndex, action: CommandAction) -> Call {
+        let (id, config) = (CommandId(self.rng.u64(..)), self.get_config(volume));
+        let command = Command { id, expected_stamp: config.stamp, action };
+        Call::Volume(VolumeLocation::from(&**config), VolumeCall::Command(command))
+    }
+
+    /// Tells the checks that the operator has issued `call`, which may start much later.
+    pub fn record_command(&mut self, call: &Call) {
+        let tick = self.history.advance_tick();
+        self.history.commands.record_command(call, tick);
+    }
+
+    pub(super) fn handle_call_result(&mut self, node: NodeIndex, token: usize, result: CallResult) {
+        self.trace(format_args!("n{node} call {token} returns {result:?}"));
+        if let Ok(Reply::Outcome(outcome)) = &result {
+            let tick = self.history.advance_tick();
+            self.history.commands.record_outcome(token, outcome, tick);
+        }
+        self.machines[node].unanswered_calls.remove(&token);
+        assert!(
+            self.call_results[token].replace(result).is_none(),
+            "call {token} was answered twice"
+        );
+    }
+
+    pub fn has_unanswered_calls(&self) -> bool {
+        self.machines.iter().any(|machine| !machine.unanswered_calls.is_empty())
     }
 
     pub fn start_volume_call(
@@ -94,77 +119,6 @@ impl World {
         }
     }
 
-    /// Creates one volume for each list of hosts, all at once, and waits until each has a controller.
-    pub fn create_volumes(
-        &mut self,
-        size_bytes: u64,
-        placements: &[Vec<NodeIndex>],
-    ) -> Vec<VolumeIndex> {
-        let first_index = self.volumes.len();
-        let mut creations = Vec::new();
-        for hosts in placements {
-            let id = VolumeId(self.rng.u64(..));
-            self.volumes.push(Volume {
-                id,
-                name: format!("volume{}", self.volumes.len()),
-                size_bytes,
-            });
-            let call = HostCall::CreateReplica { volume: id, required_bytes: 0 };
-            let start_call = |host: &NodeIndex| {
-                self.start_call(*host, Call::Host(self.get_node_id(*host), call.clone()))
-            };
-            creations.push(hosts.iter().map(start_call).collect::<Vec<_>>());
-        }
-        for ((hosts, tokens), index) in placements.iter().zip(creations).zip(first_index..) {
-            let to_voter = |(host, token): (&NodeIndex, CallToken)| match self.wait_for_call(token)
-            {
-                Ok(Reply::Replica(replica)) => Member { replica, node: self.get_node_id(*host) },
-                other => panic!("creating a replica on n{host} returned {other:?}"),
-            };
-            let voters = hosts.iter().zip(tokens).map(to_voter).collect();
-            let Volume { id, name, .. } = self.volumes[index].clone();
-            let config = Box::new(VolumeConfig::new(id, name, size_bytes, voters));
-            for host in hosts {
-                self.start_call(
-                    *host,
-                    Call::Host(self.get_node_id(*host), HostCall::ActivateVolume(config.clone())),
-                );
-            }
-        }
-        let volumes: Vec<_> = (first_index..self.volumes.len()).collect();
-        for volume in &volumes {
-            let id = self.volumes[*volume].id;
-            self.run_until(CALL_TIMEOUT, |world| {
-                world
-                    .ledger
-                    .get_committed_config(id)
-                    .is_some_and(|config| config.stamp.epoch.number > 0)
-            });
-        }
-        self.publish_catalog();
-        volumes
-    }
-
-    /// Gives each running host the volumes' current locations, as a working store would.
-    pub fn publish_catalog(&mut self) {
-        let configs = (0..self.volumes.len()).map(|volume| self.get_config(volume));
-        let configs = configs.filter(|config| !config.is_deleted);
-        let locations =
-            configs.map(|config| (config.name.clone(), VolumeLocation::from(&**config)));
-        self.catalog.volumes = Arc::new(locations.collect());
-        for host in self.list_hosts() {
-            self.start_call(host, Call::SetCatalog(self.catalog.clone()));
-        }
-    }
-
-    pub fn get_volume(&self, volume: VolumeIndex) -> &Volume {
-        &self.volumes[volume]
-    }
-
-    pub fn list_volumes(&self) -> std::ops::Range<VolumeIndex> {
-        0..self.volumes.len()
-    }
-
     /// Returns the newest config that is durable on a quorum, whether or not any node knows that.
     pub fn get_config(&self, volume: VolumeIndex) -> &Arc<VolumeConfig> {
         self.ledger.get_committed_config(self.volumes[volume].id).expect("the volume was created")
@@ -175,8 +129,11 @@ impl World {
         self.ledger.list_configs(self.volumes[volume].id)
     }
 
+    /// Before the first takeover, this is the first voter's node.
     pub fn get_controller(&self, volume: VolumeIndex) -> NodeIndex {
-        self.get_node_index(self.get_config(volume).stamp.epoch.node)
+        let config = self.get_config(volume);
+        let epoch = Some(config.stamp.epoch).filter(|epoch| epoch.number > 0);
+        self.get_node_index(epoch.map_or(config.voters[0].node, |epoch| epoch.node))
     }
 
     /// Returns the config that `member` has adopted, if its host is running and it still votes.
@@ -214,10 +171,14 @@ impl World {
 
     /// Reads the first `block_count` blocks from a replica's storage, and returns one run for each.
     pub fn inspect_blocks(&mut self, member: Member, block_count: u64) -> Vec<BlockRun> {
+        self.inspect_range(member, 0..block_count)
+    }
+
+    pub(crate) fn inspect_range(&mut self, member: Member, range: Range<u64>) -> Vec<BlockRun> {
         let node = self.get_node_index(member.node);
         let mut blocks = Vec::new();
-        for start in (0..block_count).step_by(MAX_ENTRY_BLOCKS as usize) {
-            let query = Query::Blocks(start..block_count.min(start + MAX_ENTRY_BLOCKS));
+        for start in range.clone().step_by(MAX_ENTRY_BLOCKS as usize) {
+            let query = Query::Blocks(start..range.end.min(start + MAX_ENTRY_BLOCKS));
             let storage = self.get_storage_mut(node).expect("the replica's host is running");
             storage.start_inspection(member.replica, query);
             self.run_until(CALL_TIMEOUT, |world| {

@@ -3,75 +3,23 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use qvol_core::{
-    ClientCheck, ClientId, CloseKind, ConnectionId, IoError, IoReply, MAX_ENTRY_BLOCKS, OpenError,
+    ClientCheck, ClientId, CloseKind, ConnectionId, IoError, IoReply, OpenError, OpenedVolume,
+    VolumeSelector,
 };
 
-use super::{NodeIndex, Task, VolumeIndex, World};
+use super::{NodeIndex, Task, Volume, VolumeIndex, World};
 use crate::{
-    Access, Outcome, Request, RequestIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, from_millis,
-    input::Input, random::Draw,
+    Access, ClientIdentity, Outcome, Request, RequestIndex, SECTOR_SIZE, Workload, from_millis,
+    history::get_sectors, input::Input, random::Draw,
 };
 
 const MAX_RECONNECT_DELAY: Duration = from_millis(100);
 
 pub type ClientIndex = usize;
 
-/// Random requests, in a closed loop.
-#[derive(Clone, Debug)]
-pub struct Workload {
-    pub queue_depth: usize,
-    /// Each request follows the previous one of its slot after up to this long.
-    pub max_think_time: Duration,
-    pub write_percent: u32,
-    /// Of the writes, those that zero; of the reads, those that ask for the block status.
-    pub sparse_percent: u32,
-    pub unaligned_percent: u32,
-    /// Requests of more blocks than one entry holds.
-    pub large_percent: u32,
-    /// Other requests start in this many blocks at the start of the volume.
-    pub hot_block_count: u64,
-}
-
-impl Default for Workload {
-    fn default() -> Self {
-        Self {
-            queue_depth: 4,
-            max_think_time: from_millis(20),
-            write_percent: 50,
-            sparse_percent: 10,
-            unaligned_percent: 20,
-            large_percent: 0,
-            hot_block_count: 8,
-        }
-    }
-}
-
-impl Workload {
-    fn draw_request(&self, rng: &mut fastrand::Rng, sector_count: u64) -> (Access, Range<u64>) {
-        let access =
-            match (rng.draw_percent(self.write_percent), rng.draw_percent(self.sparse_percent)) {
-                (true, false) => Access::Write,
-                (true, true) => Access::Zero,
-                (false, false) => Access::Read,
-                (false, true) => Access::Extents,
-            };
-        let block_count = match rng.draw_percent(self.large_percent) {
-            true => rng.u64(MAX_ENTRY_BLOCKS..2 * MAX_ENTRY_BLOCKS),
-            false => rng.draw_item(&[1, 1, 1, 2, 3]),
-        };
-        let mut start = rng.u64(..self.hot_block_count) * SECTORS_PER_BLOCK;
-        let mut length = block_count * SECTORS_PER_BLOCK;
-        if rng.draw_percent(self.unaligned_percent) {
-            start += rng.u64(..SECTORS_PER_BLOCK);
-            length -= rng.u64(..SECTORS_PER_BLOCK);
-        }
-        let start = start % sector_count;
-        (access, start..sector_count.min(start + length))
-    }
-}
-
 pub(super) struct Client {
     node: NodeIndex,
+    /// Unless the client is pinned, this follows the name.
     volume: VolumeIndex,
     connection: Option<ConnectionId>,
     /// In sectors, once the handshake of `connection` has ended.
@@ -81,13 +29,27 @@ pub(super) struct Client {
     workload: Option<Workload>,
     /// The scheduled [`Task::Generate`]s.
     thinking_count: usize,
-    has_exited: bool,
 }
 
 impl World {
-    /// Starts a client process, which connects to `node`.
+    /// Starts a client process, which connects to `node` with a plain name.
     pub fn add_client(&mut self, node: NodeIndex, volume: VolumeIndex) -> ClientIndex {
-        let client = self.clients.len();
+        self.add_client_as(node, volume, ClientIdentity::default())
+    }
+
+    /// As [`Self::add_client`], with the volume's id in the export name.
+    pub fn add_pinned_client(&mut self, node: NodeIndex, volume: VolumeIndex) -> ClientIndex {
+        self.add_client_as(node, volume, ClientIdentity { is_pinned: true, ..Default::default() })
+    }
+
+    pub fn add_client_as(
+        &mut self,
+        node: NodeIndex,
+        volume: VolumeIndex,
+        identity: ClientIdentity,
+    ) -> ClientIndex {
+        let client = self.history.add_client(identity);
+        self.trace(format_args!("client{client} is {identity:?}"));
         self.clients.push(Client {
             node,
             volume,
@@ -96,7 +58,6 @@ impl World {
             pending: BTreeSet::new(),
             workload: None,
             thinking_count: 0,
-            has_exited: false,
         });
         self.machines[node].clients.push(client);
         self.connect_client(client);
@@ -107,8 +68,21 @@ impl World {
         self.clients[client].node
     }
 
+    pub fn get_client_volume(&self, client: ClientIndex) -> VolumeIndex {
+        self.clients[client].volume
+    }
+
+    pub fn get_identity(&self, client: ClientIndex) -> ClientIdentity {
+        self.history.get_client(client).identity
+    }
+
     pub fn get_client_id(&self, client: ClientIndex) -> ClientId {
-        ClientId::Process { boot_id: String::new(), pid: client as u32 + 1, start_time: 0 }
+        self.get_identity(client).build_client_id(client)
+    }
+
+    /// Returns the client's connection, once its handshake has ended.
+    pub(super) fn get_open_connection(&self, client: ClientIndex) -> Option<ConnectionId> {
+        self.clients[client].connection.filter(|_| self.is_connected(client))
     }
 
     pub fn is_connected(&self, client: ClientIndex) -> bool {
@@ -131,14 +105,28 @@ impl World {
 
     /// Closes the client's connection without waiting for its requests, and ends its process.
     pub fn remove_client(&mut self, client: ClientIndex) {
-        self.clients[client].has_exited = true;
-        self.hang_up(client);
+        self.end_client(client, CloseKind::ProvenClosed);
+    }
+
+    /// As [`Self::remove_client`], with NBD_CMD_DISC if the client has no unanswered request.
+    pub fn disconnect_client(&mut self, client: ClientIndex) {
+        let is_idle = self.is_connected(client) && self.get_pending_count(client) == 0;
+        self.end_client(
+            client,
+            if is_idle { CloseKind::Disconnected } else { CloseKind::ProvenClosed },
+        );
+    }
+
+    fn end_client(&mut self, client: ClientIndex, kind: CloseKind) {
+        self.trace(format_args!("client{client} exits: {kind:?}"));
+        self.history.record_exit(client);
+        self.hang_up(client, kind);
         self.machines[self.clients[client].node].clients.retain(|other| *other != client);
     }
 
     /// Closes the client's connection without waiting for its requests, and resends them via `node`.
     pub fn reconnect_client(&mut self, client: ClientIndex, node: NodeIndex) {
-        self.hang_up(client);
+        self.hang_up(client, CloseKind::ProvenClosed);
         let old_node = std::mem::replace(&mut self.clients[client].node, node);
         self.machines[old_node].clients.retain(|other| *other != client);
         self.machines[node].clients.push(client);
@@ -163,6 +151,11 @@ impl World {
         &self.history.requests[request]
     }
 
+    /// Returns `request`, or the last one that repeats it.
+    pub fn find_last_attempt(&self, request: RequestIndex) -> RequestIndex {
+        self.get_request(request).resent_as.map_or(request, |next| self.find_last_attempt(next))
+    }
+
     pub fn list_requests(&self) -> &[Request] {
         &self.history.requests
     }
@@ -173,23 +166,14 @@ impl World {
         self.ledger.is_applied(request.volume, request.value)
     }
 
-    /// Panics unless what the clients saw is linearizable.
-    pub fn check_history(&self) {
-        if let Err(reason) = self.history.check_linearizability() {
-            panic!("not linearizable: {reason}");
-        }
-    }
-
     fn send_request(&mut self, client: ClientIndex, index: RequestIndex) {
-        if let Client { node, connection: Some(connection), sector_count: Some(_), .. } =
-            self.clients[client]
-        {
+        if let Some(connection) = self.get_open_connection(client) {
             let io_request = self.history.start_request(index, connection);
             let Request { access, sectors, value, .. } = self.get_request(index);
             self.trace(format_args!(
                 "client{client} request {index}: {access:?} {sectors:?} value {value}"
             ));
-            self.push_input(node, Input::Request(connection, index as u64, io_request));
+            self.send_to_node(connection, Input::Request(connection, index as u64, io_request));
         }
     }
 
@@ -199,33 +183,28 @@ impl World {
     }
 
     pub(super) fn connect_client(&mut self, client: ClientIndex) {
-        let Client { node, volume, connection: None, has_exited: false, .. } = self.clients[client]
-        else {
+        let Client { node, volume, connection: None, .. } = self.clients[client] else {
             return;
         };
-        if self.is_running(node) {
-            let connection = self.history.add_connection(client, node);
+        if self.is_running(node) && !self.history.has_exited(client) {
+            self.close_dead_plain_connections(node);
+            let connection = self.history.add_connection(client, self.get_node_id(node));
             self.trace(format_args!(
                 "client{client} opens {connection:?} to volume{volume} on n{node}"
             ));
             self.clients[client].connection = Some(connection);
-            let name = self.volumes[volume].name.clone();
-            self.push_input(
-                node,
-                Input::Open(connection, name.as_str().into(), self.get_client_id(client)),
-            );
+            let Volume { name, id, .. } = self.volumes[volume].clone();
+            let selector =
+                VolumeSelector { name, id: self.get_identity(client).is_pinned.then_some(id) };
+            self.push_input(node, Input::Open(connection, selector, self.get_client_id(client)));
         }
     }
 
     /// The node reads no more requests from a connection that its client has closed.
-    fn hang_up(&mut self, client: ClientIndex) {
+    fn hang_up(&mut self, client: ClientIndex, kind: CloseKind) {
         let Client { node, connection: Some(closed), .. } = self.clients[client] else { return };
-        if let Some(process) = &mut self.machines[node].process {
-            process.inbox.retain(
-                |input| !matches!(input, Input::Request(connection, ..) if *connection == closed),
-            );
-        }
-        self.push_input(node, Input::Close(closed, CloseKind::ProvenClosed));
+        self.take_unread_requests(node, closed);
+        self.send_to_node(closed, Input::Close(closed, kind));
         self.abandon_connection(client);
     }
 
@@ -238,9 +217,10 @@ impl World {
         }
         for index in std::mem::take(&mut self.clients[client].pending) {
             self.history.finish_request(index, Outcome::Abandoned, self.get_time());
-            if !self.clients[client].has_exited {
+            if !self.history.has_exited(client) {
                 let Request { access, sectors, .. } = self.get_request(index);
-                self.submit(client, *access, sectors.clone());
+                let resent = self.submit(client, *access, sectors.clone());
+                self.history.requests[index].resent_as = Some(resent);
             }
         }
     }
@@ -251,42 +231,56 @@ impl World {
         (self.clients[client].connection == Some(connection)).then_some(client)
     }
 
+    /// A held connection loses what it holds, and its client learns of that at once.
     pub(super) fn handle_close(&mut self, node: NodeIndex, connection: ConnectionId) {
-        let Some(client) = self.find_client(connection) else { return };
+        self.held_traffic.remove(&connection);
+        self.take_unread_requests(node, connection);
         self.push_input(node, Input::Close(connection, CloseKind::Lost));
-        self.abandon_connection(client);
-        self.schedule_connection(client);
-    }
-
-    pub(super) fn handle_probe(&mut self, node: NodeIndex, connection: ConnectionId) {
-        if self.find_client(connection).is_some() {
-            self.push_input(node, Input::FinishProbe(connection));
+        if let Some(client) = self.find_client(connection) {
+            self.abandon_connection(client);
+            self.schedule_connection(client);
         }
     }
 
+    pub(super) fn handle_probe(&mut self, connection: ConnectionId) {
+        if self.find_client(connection).is_some() {
+            self.send_to_node(connection, Input::FinishProbe(connection));
+        }
+    }
+
+    /// A node can prove the exit of a process on its own machine.
     pub(super) fn handle_client_check(&mut self, node: NodeIndex, check: ClientCheck) {
-        let exited = (0..self.clients.len()).filter(|client| {
-            self.clients[*client].has_exited && self.clients[*client].node == node
-        });
-        let dead_clients = exited.map(|client| self.get_client_id(client)).collect();
+        let is_dead = |client: &ClientIndex| {
+            let ClientIdentity { is_tcp, machine, .. } = self.get_identity(*client);
+            self.history.has_exited(*client) && !is_tcp && machine.is_none_or(|own| own == node)
+        };
+        let dead_clients = (0..self.clients.len()).filter(is_dead);
+        let dead_clients = dead_clients.map(|client| self.get_client_id(client)).collect();
         self.push_input(node, Input::AnswerCheck(check, dead_clients));
     }
 
     pub(super) fn handle_opened(
         &mut self,
         connection: ConnectionId,
-        result: Result<u64, OpenError>,
+        result: Result<OpenedVolume, OpenError>,
     ) {
         let Some(client) = self.find_client(connection) else { return };
         self.trace(format_args!("client{client} handshake returns {result:?}"));
-        let Ok(size_bytes) = result else {
-            self.hang_up(client);
+        let Ok(OpenedVolume { volume: id, size_bytes }) = result else {
+            self.hang_up(client, CloseKind::ProvenClosed);
             return self.schedule_after(from_millis(500), Task::Connect(client));
         };
+        let volume = self.find_volume(id).expect("a volume is durable before it opens");
+        let (opened, requested) =
+            (&self.volumes[volume], &self.volumes[self.clients[client].volume]);
         assert!(
-            size_bytes >= self.volumes[self.clients[client].volume].size_bytes,
-            "the volume shrank"
+            opened.name == requested.name
+                && (id == requested.id || !self.get_identity(client).is_pinned),
+            "client{client} asked for {requested:?}, and got {opened:?}"
         );
+        assert!(size_bytes >= opened.size_bytes, "the volume shrank");
+        self.clients[client].volume = volume;
+        self.history.record_handshake(connection, id);
         self.clients[client].sector_count = Some(size_bytes / SECTOR_SIZE);
         for request in self.clients[client].pending.clone() {
             self.send_request(client, request);
@@ -332,7 +326,10 @@ impl World {
         let client = &mut self.clients[index];
         client.thinking_count -= 1;
         if let (Some(workload), Some(sector_count)) = (&client.workload, client.sector_count) {
-            let (access, sectors) = workload.draw_request(&mut self.rng, sector_count);
+            let region = self.rng.choice(&self.volumes[client.volume].regions);
+            let sectors =
+                region.map_or(0..sector_count, |blocks| get_sectors(blocks, sector_count));
+            let (access, sectors) = workload.draw_request(&mut self.rng, sectors);
             self.submit(index, access, sectors);
         }
     }

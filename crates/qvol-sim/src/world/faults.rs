@@ -2,32 +2,21 @@
 
 use std::time::Duration;
 
-use qvol_core::{CatalogSnapshot, Member, Role};
+use qvol_core::{DiskMarker, Member, Role};
 
 use super::{NodeIndex, World, machine::DEFAULT_POLL_TIME};
-use crate::{DiskConditions, disk::Image, from_millis, input::Input};
+use crate::{DiskConditions, from_millis, input::Input};
 
 /// How long the event loop keeps polling after it has asked the node to stop.
 const SHUTDOWN_TIMEOUT: Duration = from_millis(2000);
-
-/// A copy of a host's data directory.
-pub struct DiskSnapshot {
-    node: NodeIndex,
-    image: Box<dyn Image>,
-    catalog: CatalogSnapshot,
-}
-
-impl DiskSnapshot {
-    pub fn get_node(&self) -> NodeIndex {
-        self.node
-    }
-}
 
 impl World {
     /// Kills the process. Its peers and clients see their connections close.
     pub fn crash(&mut self, node: NodeIndex) {
         self.reset_links(node);
+        self.drop_held_traffic(node);
         let machine = &mut self.machines[node];
+        machine.unanswered_calls.clear();
         if let Some(process) = machine.process.take() {
             machine.image = Some(process.node.into_storage().backend.into_image());
             self.trace(format_args!("n{node} stops"));
@@ -42,7 +31,7 @@ impl World {
         self.trace(format_args!("n{node} loses power"));
         self.machines[node].has_power = false;
         self.crash(node);
-        self.machines[node].image.as_mut().expect("a stopped node has an image").lose_power();
+        self.get_image_mut(node).lose_power();
     }
 
     /// Stops the process as SIGTERM does.
@@ -53,6 +42,11 @@ impl World {
             let process = world.machines[node].process.as_ref();
             process.is_none_or(|process| process.inbox.is_empty() && process.node.is_stopped())
         });
+        let machine = &mut self.machines[node];
+        let process = machine.process.as_ref().filter(|process| !process.is_paused);
+        if let Some(position) = process.and_then(|process| process.node.get_disk_position()) {
+            machine.markers.save(DiskMarker { position, is_clean_stop: true });
+        }
         self.crash(node);
     }
 
@@ -93,37 +87,6 @@ impl World {
             node,
             DiskConditions { is_stalled, ..self.machines[node].disk_conditions },
         );
-    }
-
-    /// Cuts the power, and replaces the disk with an empty one. The host list survives as its seeds.
-    pub fn wipe_disk(&mut self, node: NodeIndex) {
-        self.cut_power(node);
-        self.trace(format_args!("n{node} is wiped"));
-        let machine = &mut self.machines[node];
-        machine.image = Some(self.options.storage.create_image(self.rng.u64(..)));
-        machine.catalog.volumes = Default::default();
-    }
-
-    /// Cuts the power, and flips a bit of the WAL, a checkpoint or a block table.
-    pub fn corrupt_metadata(&mut self, node: NodeIndex) {
-        self.cut_power(node);
-        self.trace(format_args!("n{node} has its metadata corrupted"));
-        self.machines[node].image.as_mut().expect("a stopped node has an image").corrupt_metadata();
-    }
-
-    /// Copies the disk of a running host, as a block-level snapshot does.
-    pub fn take_snapshot(&self, node: NodeIndex) -> Option<DiskSnapshot> {
-        self.trace(format_args!("n{node} has its disk copied"));
-        let image = self.get_storage(node)?.backend.copy_image();
-        Some(DiskSnapshot { node, image, catalog: self.machines[node].catalog.clone() })
-    }
-
-    /// Cuts the power of the snapshot's host, and rolls its disk back.
-    pub fn restore_snapshot(&mut self, DiskSnapshot { node, mut image, catalog }: DiskSnapshot) {
-        self.cut_power(node);
-        self.trace(format_args!("n{node} is rolled back"));
-        image.lose_power();
-        (self.machines[node].image, self.machines[node].catalog) = (Some(image), catalog);
     }
 
     /// Has no effect if the replica's node is stopped, or its disk holds no data for the block.

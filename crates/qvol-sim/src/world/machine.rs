@@ -1,16 +1,19 @@
 //! One machine, and the iteration of its node's event loop.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use qvol_core::{
-    CatalogSnapshot, Channel, Event, IncidentKind, Message, Node, NodeId, NodeOptions,
+    CatalogSnapshot, Channel, Event, IncidentKind, Message, Node, NodeId, NodeOptions, ReplicaId,
     ReplicaReply, Role,
 };
 
-use super::{ClientIndex, NodeIndex, Task, World, links::Link};
+use super::{ClientIndex, NodeIndex, Task, World, links::Link, markers::Markers};
 use crate::{
     DiskConditions,
-    disk::{Image, ObservedStorage},
+    disk::{Image, Observation, ObservedStorage},
     from_micros,
     input::Input,
 };
@@ -43,10 +46,13 @@ pub(super) struct Machine {
     /// Without power, a machine does not even refuse connections.
     pub has_power: bool,
     pub catalog: CatalogSnapshot,
+    pub markers: Markers,
     pub disk_conditions: DiskConditions,
     /// The CPU time of one iteration. Inputs that arrive meanwhile form the next batch.
     pub poll_time: Duration,
     pub clients: Vec<ClientIndex>,
+    /// By token.
+    pub unanswered_calls: BTreeSet<usize>,
     /// When the network interface has finished its backlog.
     pub send_end_time: Duration,
     pub receive_end_time: Duration,
@@ -66,9 +72,11 @@ impl Machine {
             image: Some(image),
             has_power: true,
             catalog,
+            markers: Markers::default(),
             disk_conditions: DiskConditions::default(),
             poll_time: DEFAULT_POLL_TIME,
             clients: Vec::new(),
+            unanswered_calls: BTreeSet::new(),
             send_end_time: Duration::ZERO,
             receive_end_time: Duration::ZERO,
             receive_slowdown: 1,
@@ -90,7 +98,7 @@ impl World {
             seed: self.rng.u64(..),
             start_time: UNIX_START_TIME + now,
             catalog: machine.catalog.clone(),
-            evidence: Default::default(),
+            evidence: machine.markers.build_evidence(),
         };
         machine.has_power = true;
         machine.process = Some(Box::new(Process {
@@ -112,6 +120,11 @@ impl World {
 
     pub fn is_running(&self, node: NodeIndex) -> bool {
         self.machines[node].process.is_some()
+    }
+
+    /// Returns the number of a running node's start, once that is durable.
+    pub fn get_boot_number(&self, node: NodeIndex) -> Option<u64> {
+        Some(self.machines[node].process.as_ref()?.node.get_disk_position()?.boot_number)
     }
 
     pub(crate) fn get_storage(&self, node: NodeIndex) -> Option<&ObservedStorage> {
@@ -156,8 +169,9 @@ impl World {
         for incident in node.list_incidents() {
             assert!(incident.kind != IncidentKind::InvariantViolated, "n{index}: {incident:?}");
         }
-        for (replica, observation) in node.get_storage_mut().observations.drain(..) {
-            self.ledger.record(replica, observation);
+        let observations = std::mem::take(&mut node.get_storage_mut().observations);
+        if let Some(position) = node.get_disk_position() {
+            machine.markers.save_progress(position, now);
         }
         let events: Vec<Event> = std::iter::from_fn(|| node.pop_event()).collect();
         let deadline = process.started_at + node.get_deadline();
@@ -170,12 +184,41 @@ impl World {
         let summary = now.as_nanos() as u64 ^ (index as u64) << 48 ^ (events.len() as u64) << 40;
         self.digest = (self.digest ^ summary).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         self.schedule_poll(index, completion.map_or(deadline, |time| time.min(deadline)));
+        for (replica, observation) in observations {
+            self.handle_observation(index, replica, observation);
+        }
         for event in events {
             self.handle_event(index, event);
         }
     }
 
-    fn handle_event(&mut self, node: NodeIndex, event: Event) {
+    fn handle_observation(
+        &mut self,
+        node: NodeIndex,
+        replica: ReplicaId,
+        observation: Observation,
+    ) {
+        match &observation {
+            Observation::RecordSaved(record) => {
+                self.trace(format_args!("n{node} saves {replica:?}: {record}"))
+            }
+            Observation::Deleted(record) => {
+                self.trace(format_args!("n{node} deletes {replica:?}: {record}"))
+            }
+            Observation::RecordDurable(record) => self.notice_recovery(record.volume),
+            _ => {}
+        }
+        self.ledger.record(node, replica, observation);
+    }
+
+    pub(super) fn handle_event(&mut self, node: NodeIndex, event: Event) {
+        let event = match event {
+            Event::Completed { connection, .. } | Event::Probe { connection } => {
+                self.send_to_client(connection, event)
+            }
+            _ => Some(event),
+        };
+        let Some(event) = event else { return };
         match event {
             Event::Send { to, message } => {
                 if let Message::FromReplica(address, ReplicaReply::Promise(_)) = &message {
@@ -183,19 +226,15 @@ impl World {
                 }
                 self.send_message(node, self.get_node_index(to), message);
             }
-            Event::Opened { connection, result } => {
-                self.handle_opened(connection, result.map(|opened| opened.size_bytes))
-            }
-            Event::Close { connection } => self.handle_close(node, connection),
-            Event::Probe { connection } => self.handle_probe(node, connection),
-            Event::CheckClients(check) => self.handle_client_check(node, check),
+            Event::Opened { connection, result } => self.handle_opened(connection, result),
             Event::Completed { connection, cookie, result } => {
                 self.handle_completed(connection, cookie as usize, result);
             }
+            Event::Close { connection } => self.handle_close(node, connection),
+            Event::Probe { connection } => self.handle_probe(connection),
+            Event::CheckClients(check) => self.handle_client_check(node, check),
             Event::CallCompleted { token, result } => {
-                self.trace(format_args!("n{node} call {token} returns {result:?}"));
-                let earlier = self.call_results[token as usize].replace(result);
-                assert!(earlier.is_none(), "call {token} was answered twice");
+                self.handle_call_result(node, token as usize, result)
             }
             Event::CatalogChanged => {
                 let machine = &mut self.machines[node];

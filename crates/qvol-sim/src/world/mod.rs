@@ -2,19 +2,24 @@
 
 mod admin;
 mod clients;
+mod directories;
 mod faults;
 mod links;
 mod machine;
+mod markers;
+mod proxies;
+mod volumes;
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
-pub use admin::{CallToken, Volume, VolumeIndex};
-pub use clients::{ClientIndex, Workload};
-pub use faults::DiskSnapshot;
-use qvol_core::{CallResult, CatalogSnapshot, HostInfo, NodeId, Role, Settings};
+pub use admin::CallToken;
+pub use clients::ClientIndex;
+pub use directories::DiskSnapshot;
+use qvol_core::{CallResult, CatalogSnapshot, ConnectionId, HostInfo, NodeId, Role, Settings};
 use qvol_storage::EngineOptions;
+pub use volumes::{Volume, VolumeIndex};
 
-use self::{clients::Client, machine::Machine};
+use self::{clients::Client, machine::Machine, proxies::HeldTraffic};
 use crate::{
     Envelope, LinkConditions, StorageKind, history::History, input::Input, ledger::Ledger,
     network::Rules, queue::EventQueue,
@@ -61,6 +66,10 @@ enum Task {
     Input(NodeIndex, Input),
     Connect(ClientIndex),
     Generate(ClientIndex),
+    /// The keepalives of a held connection time out.
+    Silence(ConnectionId),
+    /// The hang-up of a held connection arrives.
+    Close(ConnectionId),
 }
 
 /// A cluster whose whole behavior follows from [`WorldOptions`] and the calls made on it.
@@ -77,6 +86,7 @@ pub struct World {
     node_indexes: BTreeMap<NodeId, NodeIndex>,
     rules: Rules,
     clients: Vec<Client>,
+    held_traffic: BTreeMap<ConnectionId, HeldTraffic>,
     volumes: Vec<Volume>,
     /// What the store would hold.
     catalog: CatalogSnapshot,
@@ -135,6 +145,7 @@ impl World {
             machines,
             rules: Rules::default(),
             clients: Vec::new(),
+            held_traffic: BTreeMap::new(),
             volumes: Vec::new(),
             catalog,
             call_results: Vec::new(),
@@ -187,6 +198,8 @@ impl World {
                 Some(Task::Input(node, input)) => self.push_input(node, input),
                 Some(Task::Connect(client)) => self.connect_client(client),
                 Some(Task::Generate(client)) => self.generate_request(client),
+                Some(Task::Silence(connection)) => self.report_silence(connection),
+                Some(Task::Close(connection)) => self.close_held_connection(connection),
                 None => return false,
             }
         }

@@ -1,0 +1,131 @@
+//! The operator's commands that change who may write or destroy data, and their reported outcomes.
+
+use std::collections::BTreeMap;
+
+use qvol_core::{
+    Call, ClientId, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall, NodeId,
+    ReplicaAction, ReplicaId, VolumeCall, VolumeId,
+};
+
+use crate::history::Tick;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum CommandKind {
+    /// Without a target, this is also the first half of a forced delete.
+    Handover {
+        to: Option<NodeId>,
+        client: Option<ClientId>,
+    },
+    Delete(DeleteCondition),
+    Recover {
+        source: ReplicaId,
+        new_volume: VolumeId,
+    },
+    /// Deletes one replica.
+    Discard(ReplicaId),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct IssuedCommand {
+    pub id: CommandId,
+    pub volume: VolumeId,
+    pub kind: CommandKind,
+    pub started_at: Tick,
+    /// When the first outcome said that the command cannot take effect any more.
+    pub decided_at: Tick,
+    /// `None` while the outcome is unknown or superseded.
+    pub is_done: Option<bool>,
+}
+
+impl IssuedCommand {
+    pub fn may_be_applied(&self) -> bool {
+        self.is_done != Some(false)
+    }
+}
+
+/// Returns the id, the volume and the kind of the command in `call`. A cancellation has no kind,
+/// and neither has an unfence, which changes nothing for the living.
+fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)> {
+    match call {
+        Call::Volume(location, VolumeCall::Command(command)) => {
+            let kind = match command.action.clone() {
+                CommandAction::Delete(condition) => Some(CommandKind::Delete(condition)),
+                CommandAction::FenceWriter => {
+                    Some(CommandKind::Handover { to: None, client: None })
+                }
+                CommandAction::Handover { to, client } => {
+                    Some(CommandKind::Handover { to, client })
+                }
+                CommandAction::Unfence(_) | CommandAction::Cancel => None,
+            };
+            Some((command.id, location.volume, kind))
+        }
+        Call::Host(_, HostCall::CommandReplica(command)) => {
+            let source = command.expected.replica;
+            let (id, kind) = match command.action {
+                ReplicaAction::Recover { new_volume } => {
+                    (new_volume.0, CommandKind::Recover { source, new_volume })
+                }
+                ReplicaAction::Discard => {
+                    (source.0 ^ command.expected.refusal_count, CommandKind::Discard(source))
+                }
+            };
+            Some((CommandId(id), command.expected.volume, Some(kind)))
+        }
+        _ => None,
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct CommandLog {
+    commands: BTreeMap<CommandId, IssuedCommand>,
+    /// By token: the calls that carry a command, a copy of it, or its cancellation.
+    calls: BTreeMap<usize, CommandId>,
+}
+
+impl CommandLog {
+    /// Does nothing unless `call` is a new command.
+    pub fn record_command(&mut self, call: &Call, started_at: Tick) {
+        if let Some((id, volume, Some(kind))) = parse_call(call) {
+            let (decided_at, is_done) = (Tick::MAX, None);
+            let command = IssuedCommand { id, volume, kind, started_at, decided_at, is_done };
+            self.commands.entry(id).or_insert(command);
+        }
+    }
+
+    pub fn record_call(&mut self, token: usize, call: &Call, tick: Tick) {
+        self.record_command(call, tick);
+        self.calls.extend(parse_call(call).map(|(id, ..)| (token, id)));
+    }
+
+    /// Panics if `outcome` contradicts an earlier one.
+    pub fn record_outcome(&mut self, token: usize, outcome: &CommandOutcome, tick: Tick) {
+        let Some(command) = self.calls.get(&token).and_then(|id| self.commands.get_mut(id)) else {
+            return;
+        };
+        command.decided_at = command.decided_at.min(tick);
+        if *outcome != CommandOutcome::Superseded {
+            let is_done = *outcome == CommandOutcome::Done;
+            assert!(
+                *command.is_done.get_or_insert(is_done) == is_done,
+                "{command:?} is {outcome:?}"
+            );
+        }
+    }
+
+    pub fn list_all(&self) -> impl Iterator<Item = &IssuedCommand> {
+        self.commands.values()
+    }
+
+    /// Returns the commands to `volume` that were not reported as failed.
+    pub fn list_effective(&self, volume: VolumeId) -> impl Iterator<Item = &IssuedCommand> {
+        self.list_all().filter(move |command| command.volume == volume && command.may_be_applied())
+    }
+
+    /// Returns the recover command that makes `volume`, and its source.
+    pub fn find_recovery(&self, volume: VolumeId) -> Option<(&IssuedCommand, ReplicaId)> {
+        let command = self.commands.get(&CommandId(volume.0))?;
+        let CommandKind::Recover { source, .. } = command.kind else { return None };
+        Some((command, source))
+    }
+}

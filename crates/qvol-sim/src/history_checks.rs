@@ -1,0 +1,74 @@
+//! Checks what the clients and the operator were told against each other, and against the replicas.
+
+use qvol_core::DeleteCondition;
+
+use crate::{
+    Outcome, VolumeIndex, World,
+    commands::{CommandKind, IssuedCommand},
+    fencing::BoundedWrite,
+};
+
+impl World {
+    /// Panics unless each volume is linearizable, and each command did what its outcome says.
+    pub fn check_history(&self) {
+        for volume in self.list_volumes() {
+            let (id, writes) = (self.get_volume(volume).id, self.list_writes(volume));
+            if let Err(reason) = self.history.check_linearizability(id, &writes) {
+                panic!("volume{volume} is not linearizable: {reason}");
+            }
+        }
+        self.history.commands.list_all().for_each(|command| self.check_command(command));
+    }
+
+    /// Returns the volume's writes. A recovered volume starts with every acknowledged write that its
+    /// source stored, unless the source is in doubt, and with any of the others.
+    fn list_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
+        let mut writes = self.history.list_bounded_writes(self.get_volume(volume).id);
+        if let Some(origin) = self.get_volume(volume).origin {
+            let is_source_intact = !self.ledger.get_doubts().contains_key(&origin.source);
+            let inherited = self.list_writes(origin.volume).into_iter();
+            let inherited = inherited.filter(|write| write.request.ticks.start < origin.tick);
+            writes.extend(inherited.map(|BoundedWrite { request, deadline, is_certain }| {
+                let is_stored = request.get_blocks().all(|block| {
+                    self.ledger.is_stored_on(origin.source, request.volume, request.value, block)
+                });
+                let is_certain = is_certain && is_stored && is_source_intact;
+                let deadline = if is_certain { deadline.min(origin.tick) } else { origin.tick };
+                BoundedWrite { request, deadline, is_certain }
+            }));
+        }
+        writes
+    }
+
+    fn check_command(&self, command: &IssuedCommand) {
+        let is_applied = match command.kind {
+            CommandKind::Recover { new_volume, .. } => self.find_volume(new_volume).is_some(),
+            CommandKind::Discard(_) => return,
+            _ => self.ledger.is_committed(command.id),
+        };
+        assert!(
+            command.is_done.is_none_or(|is_done| is_done == is_applied),
+            "{command:?} has is_applied={is_applied}"
+        );
+        if is_applied && let CommandKind::Delete(condition) = command.kind {
+            self.check_applied_deletion(command, condition);
+        }
+    }
+
+    /// A delete acts only on the state that its caller saw, and takes no disk from a living guest.
+    fn check_applied_deletion(&self, command: &IssuedCommand, condition: DeleteCondition) {
+        let writes = self.history.list_sent_writes(command.volume).map(|(write, _)| write);
+        let acknowledged = writes.filter(|write| write.outcome == Some(Outcome::Written));
+        let Some(last) = acknowledged.max_by_key(|write| write.ticks.start) else { return };
+        assert!(last.ticks.start < command.started_at, "{command:?} destroyed the later {last:?}");
+        let client = self.history.get_client(last.client);
+        assert!(
+            matches!(condition, DeleteCondition::NoWriteAfter(_))
+                || !client.identity.has_id()
+                || client.exited_at < command.started_at
+                || self.history.has_rival(command.volume, last.client, command.started_at),
+            "{command:?} was applied while client{} was the writer",
+            last.client
+        );
+    }
+}

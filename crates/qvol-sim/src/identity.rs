@@ -1,0 +1,40 @@
+//! What a node can observe of a client.
+
+use std::net::Ipv6Addr;
+
+use qvol_core::{ClientId, ProcessId};
+
+use crate::ClientIndex;
+
+/// The default is a process on a Unix socket that opens a plain name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientIdentity {
+    /// The `ID` in the export name. A migration or a restart copies it.
+    pub label: Option<u32>,
+    /// The export name includes the volume's id.
+    pub is_pinned: bool,
+    pub is_tcp: bool,
+    /// Stands for the boot id, or for the address. Every node shares the machine `None`.
+    pub machine: Option<usize>,
+}
+
+impl ClientIdentity {
+    /// Returns the identity of a guest that was started with the printed options.
+    pub fn for_guest(label: u32, machine: usize, is_tcp: bool) -> Self {
+        Self { label: Some(label), is_pinned: true, is_tcp, machine: Some(machine) }
+    }
+
+    pub fn has_id(&self) -> bool {
+        self.label.is_some()
+    }
+
+    pub(crate) fn build_client_id(&self, client: ClientIndex) -> ClientId {
+        let label = self.label.map(|label| format!("guest{label}"));
+        let machine = self.machine.map_or(0, |machine| machine + 1);
+        if self.is_tcp {
+            return ClientId::Remote { address: Ipv6Addr::from(machine as u128).into(), label };
+        }
+        let (boot_id, pidfs_inode) = (format!("boot{machine}"), Some(client as u64));
+        ClientId::Local { process: ProcessId { boot_id, pidfs_inode, ..Default::default() }, label }
+    }
+}

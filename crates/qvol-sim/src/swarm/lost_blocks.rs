@@ -1,0 +1,57 @@
+//! The operator overwrites the blocks of which the faults have destroyed every copy.
+
+use std::ops::Range;
+
+use qvol_core::{BLOCK_BYTES, IoError, MAX_ENTRY_BLOCKS, VolumeCall};
+
+use super::Run;
+use crate::{Access, ClientIndex, Outcome, SECTOR_SIZE, VolumeIndex, history::get_sectors};
+
+/// A recovery from a replica with a bad table page makes all blocks of that page corrupt.
+const TABLE_PAGE_BLOCKS: u64 = 256;
+
+impl Run {
+    pub(super) fn overwrite_lost_blocks(&mut self, volume: VolumeIndex) {
+        if !self.damage.may_be_corrupt(0..u64::MAX) {
+            return;
+        }
+        let is_recovered = self.world.get_volume(volume).origin.is_some();
+        let alignment = if is_recovered { TABLE_PAGE_BLOCKS } else { 1 };
+        let size_bytes = self.grow_volume(volume, alignment * BLOCK_BYTES);
+        let client = self.world.add_pinned_client(self.world.get_controller(volume), volume);
+        for region in self.world.list_regions(volume) {
+            let start = region.start - region.start % alignment;
+            let end = region.end.next_multiple_of(alignment);
+            for first_block in (start..end).step_by(MAX_ENTRY_BLOCKS as usize) {
+                let blocks = first_block..end.min(first_block + MAX_ENTRY_BLOCKS);
+                self.overwrite_if_corrupt(client, blocks, size_bytes / SECTOR_SIZE);
+            }
+        }
+        self.world.remove_client(client);
+    }
+
+    /// No client can overwrite what lies past the end of the volume. Returns the new size.
+    fn grow_volume(&mut self, volume: VolumeIndex, alignment_bytes: u64) -> u64 {
+        let size_bytes = self.world.get_config(volume).size_bytes.next_multiple_of(alignment_bytes);
+        let via = self.world.get_controller(volume);
+        let result = self.world.call_volume(via, volume, VolumeCall::Resize { size_bytes });
+        assert!(result.is_ok(), "growing volume{volume} returned {result:?}");
+        size_bytes
+    }
+
+    /// Leaves the readable blocks as they are, for the later checks.
+    fn overwrite_if_corrupt(&mut self, client: ClientIndex, blocks: Range<u64>, sector_count: u64) {
+        let sectors = get_sectors(&blocks, sector_count);
+        let read = self.world.submit(client, Access::Read, sectors.clone());
+        if self.world.wait_for_outcome(read) != Outcome::Failed(IoError::Corrupt) {
+            return;
+        }
+        let middle = blocks.start.midpoint(blocks.end);
+        if middle == blocks.start {
+            self.world.check_success(client, Access::Zero, sectors);
+        } else {
+            self.overwrite_if_corrupt(client, blocks.start..middle, sector_count);
+            self.overwrite_if_corrupt(client, middle..blocks.end, sector_count);
+        }
+    }
+}

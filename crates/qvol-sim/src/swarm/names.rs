@@ -1,0 +1,90 @@
+//! The end of a run: each name leads to the one volume that should have it.
+
+use std::time::Duration;
+
+use qvol_core::{CommandAction, CommandOutcome, DeleteCondition, HostCall, Reply};
+
+use super::Run;
+use crate::{VolumeIndex, from_millis};
+
+/// The promise: a host finds any volume that has a majority within this time.
+const OPEN_TIMEOUT: Duration = from_millis(5000);
+
+impl Run {
+    pub(super) fn check_names(&mut self) {
+        for volume in 0..self.plan.volume_count {
+            let mut namesakes = self.list_live_volumes();
+            namesakes.retain(|other| self.has_same_name(*other, volume));
+            if self.damage.has_overlap() {
+                continue;
+            }
+            if namesakes.len() > 1 {
+                self.check_conflict_is_refused(volume, &namesakes);
+                self.rng.shuffle(&mut namesakes);
+                namesakes.split_off(1).into_iter().for_each(|other| self.force_deletion(other));
+            }
+            if let Some(&expected) = namesakes.first() {
+                let opened = self.open_name(volume);
+                assert_eq!(opened, Some(expected), "the name of volume{volume} leads elsewhere");
+            }
+        }
+        for volume in self.world.list_volumes() {
+            if self.world.get_config(volume).is_deleted {
+                self.check_deletion(volume);
+            }
+        }
+    }
+
+    pub(super) fn has_same_name(&self, first: VolumeIndex, second: VolumeIndex) -> bool {
+        self.world.get_volume(first).name == self.world.get_volume(second).name
+    }
+
+    /// Returns the volume that a plain client of a random node opens under the name of `volume`.
+    fn open_name(&mut self, volume: VolumeIndex) -> Option<VolumeIndex> {
+        let node = self.draw_node();
+        let client = self.world.add_client(node, volume);
+        let is_open = self.world.try_run_until(OPEN_TIMEOUT, |world| world.is_connected(client));
+        self.world.remove_client(client);
+        is_open.then(|| self.world.get_client_volume(client))
+    }
+
+    /// A recovered volume lacks what its origin's majority has written since.
+    fn check_conflict_is_refused(&mut self, volume: VolumeIndex, namesakes: &[VolumeIndex]) {
+        let origin = self.open_name(volume).and_then(|opened| self.world.get_volume(opened).origin);
+        let Some(origin) = origin.filter(|origin| namesakes.contains(&origin.volume)) else {
+            return;
+        };
+        panic!("a plain name opened a copy of volume{}, which has a majority", origin.volume);
+    }
+
+    fn force_deletion(&mut self, volume: VolumeIndex) {
+        for action in [CommandAction::FenceWriter, CommandAction::Delete(DeleteCondition::NoWriter)]
+        {
+            // A config change of the controller's own can come first.
+            let is_done = (0..3).any(|_| {
+                let (via, call) =
+                    (self.draw_host(), self.world.build_command(volume, action.clone()));
+                let token = self.world.start_call(via, call);
+                self.world.wait_for_call(token) == Ok(Reply::Outcome(CommandOutcome::Done))
+            });
+            assert!(is_done, "{action:?} fails on the healthy volume{volume}");
+        }
+    }
+
+    /// Every replica must go. Only if no host knows of the deletion any more, which takes two disks
+    /// that lost state, is the store's tombstone applied as the catalog agent would.
+    fn check_deletion(&mut self, volume: VolumeIndex) {
+        let id = self.world.get_volume(volume).id;
+        let is_known = self
+            .world
+            .list_hosts()
+            .any(|host| self.world.get_host_status(host).deleted_volumes.contains(&id));
+        if !is_known && self.damage.count_losses() >= 2 {
+            for host in self.world.list_hosts() {
+                let result = self.world.call_host(host, HostCall::TombstoneVolume(id));
+                assert!(result.is_ok(), "the tombstone call returned {result:?}");
+            }
+        }
+        self.world.wait_until_replica_count(volume, 0);
+    }
+}

@@ -1,0 +1,118 @@
+//! Damages, copies and restores the data directories of hosts.
+
+use qvol_core::{CatalogSnapshot, DiskPosition, Storage};
+
+use super::{NodeIndex, World, markers::Markers};
+use crate::{Damage, disk::Image};
+
+/// A copy of a host's disks.
+pub struct DiskSnapshot {
+    node: NodeIndex,
+    image: Box<dyn Image>,
+    catalog: CatalogSnapshot,
+    markers: Markers,
+    /// `image` holds nothing later. `None` if the node's start was not durable yet.
+    max_position: Option<DiskPosition>,
+}
+
+impl World {
+    /// Cuts the power, and replaces the disk with an empty one. The host list survives as its seeds.
+    pub fn wipe_disk(&mut self, node: NodeIndex) {
+        self.cut_power(node);
+        self.trace(format_args!("n{node} is wiped"));
+        let machine = &mut self.machines[node];
+        machine.image = Some(self.options.storage.create_image(self.rng.u64(..)));
+        machine.catalog.volumes = Default::default();
+        machine.markers.replace_wal_file(&mut self.rng);
+    }
+
+    /// Kills the process if it runs, and damages its data directory.
+    pub fn damage_directory(&mut self, node: NodeIndex, damage: Damage) {
+        self.crash(node);
+        self.trace(format_args!("n{node} suffers {damage:?}"));
+        let mut rng = self.rng.fork();
+        self.get_image_mut(node).inject_damage(damage, &mut rng);
+    }
+
+    /// Makes the node's read after the next `skip_count` fail once. A start's reads count too.
+    pub fn fail_read(&mut self, node: NodeIndex, skip_count: u64) {
+        self.trace(format_args!("n{node} fails a read after {skip_count}"));
+        match self.get_storage_mut(node) {
+            Some(storage) => storage.backend.fail_read(skip_count),
+            None => self.get_image_mut(node).fail_read(skip_count),
+        }
+    }
+
+    /// Copies the disks of a running host, as a block-level snapshot does.
+    pub fn take_snapshot(&mut self, node: NodeIndex) -> Option<DiskSnapshot> {
+        self.trace(format_args!("n{node} has its disk copied"));
+        let storage = self.get_storage_mut(node)?;
+        let (image, position) = (storage.backend.copy_image(), storage.request_sync());
+        let machine = &self.machines[node];
+        let published = machine.process.as_ref()?.node.get_disk_position();
+        Some(DiskSnapshot {
+            node,
+            image,
+            catalog: machine.catalog.clone(),
+            markers: machine.markers.clone(),
+            max_position: published.map(|published| DiskPosition { position, ..published }),
+        })
+    }
+
+    /// Cuts the power of the snapshot's host, and rolls back all of it, markers included. Only
+    /// witnesses can reveal that.
+    pub fn restore_snapshot(&mut self, snapshot: DiskSnapshot) {
+        let (node, markers) = (snapshot.node, snapshot.markers.clone());
+        self.restore_data_disk(snapshot);
+        self.machines[node].markers = markers;
+    }
+
+    /// Cuts the power of the snapshot's host, and rolls its data disk back. Files keep their inodes.
+    pub fn restore_data_disk(&mut self, snapshot: DiskSnapshot) {
+        let DiskSnapshot { node, mut image, catalog, markers, .. } = snapshot;
+        self.cut_power(node);
+        self.trace(format_args!("n{node} is rolled back"));
+        image.lose_power();
+        let machine = &mut self.machines[node];
+        (machine.image, machine.catalog) = (Some(image), catalog);
+        machine.markers.restore_wal_file(&markers);
+    }
+
+    /// Without markers, only witnesses can reveal a rollback in place.
+    pub fn delete_markers(&mut self, node: NodeIndex) {
+        self.machines[node].markers.clear();
+    }
+
+    /// Whether the host has saved a marker of a state that `snapshot` lacks.
+    pub(crate) fn is_marker_newer_than(&self, snapshot: &DiskSnapshot) -> bool {
+        let markers = &self.machines[snapshot.node].markers;
+        snapshot.max_position.is_some_and(|position| markers.is_newer_than(position))
+    }
+
+    /// Kills the process of the snapshot's host, and copies some of the old files back.
+    pub fn restore_some_files(&mut self, DiskSnapshot { node, mut image, .. }: DiskSnapshot) {
+        self.crash(node);
+        self.trace(format_args!("n{node} has some files restored"));
+        image.lose_power();
+        let mut rng = self.rng.fork();
+        if self.get_image_mut(node).restore_some_files(&*image, &mut rng) {
+            self.machines[node].markers.replace_wal_file(&mut rng);
+        }
+    }
+
+    /// Kills the process if it runs, and replaces its data directory with an exact copy.
+    pub fn copy_directory(&mut self, node: NodeIndex) {
+        self.crash(node);
+        self.trace(format_args!("n{node} has its data directory copied"));
+        self.machines[node].markers.replace_wal_file(&mut self.rng);
+    }
+
+    /// Whether the stopped node's last act was to record a clean stop.
+    pub(crate) fn has_stopped_cleanly(&self, node: NodeIndex) -> bool {
+        self.machines[node].markers.has_clean_stop()
+    }
+
+    pub(super) fn get_image_mut(&mut self, node: NodeIndex) -> &mut dyn Image {
+        self.machines[node].image.as_deref_mut().expect("a stopped node has an image")
+    }
+}

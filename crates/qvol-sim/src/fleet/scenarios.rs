@@ -79,6 +79,14 @@ impl Fleet {
         delays
     }
 
+    /// Each has cost both of its hosts a TLS handshake.
+    fn report_connections(&self, report: &mut Report) {
+        let link_counts = (0..self.hosts.len()).map(|host| self.count_links(host) as f64);
+        let mean_count = link_counts.clone().sum::<f64>() / self.hosts.len() as f64;
+        report.add("connections of a host, mean", mean_count);
+        report.add("connections of a host, maximum", link_counts.fold(0.0, f64::max));
+    }
+
     fn count_replacements(&mut self) -> f64 {
         let statuses = self.list_host_statuses();
         statuses.iter().map(|status| status.counters.replacements_started as f64).sum()
@@ -95,9 +103,7 @@ pub(super) fn run_steady(options: &FleetOptions, report: &mut Report) -> Fleet {
     let host_count = options.host_count as f64;
     report.add("messages a second and host", fleet.traffic.message_count as f64 / host_count);
     report.add("iterations a second and host", fleet.traffic.poll_count as f64 / host_count);
-    let link_counts = (0..options.host_count).map(|host| fleet.count_links(host) as f64);
-    report.add("connections of a host, mean", link_counts.clone().sum::<f64>() / host_count);
-    report.add("connections of a host, maximum", link_counts.fold(0.0, f64::max));
+    fleet.report_connections(report);
     fleet
 }
 
@@ -118,6 +124,7 @@ pub(super) fn run_power_loss(options: &FleetOptions, report: &mut Report) -> Fle
     fleet.start_hosts(0..options.host_count, START_SPREAD);
     let delays = fleet.measure_time_to_writable();
     report.add_distribution("time to writable", &delays, MAX_WRITABLE_MILLIS);
+    fleet.report_connections(report);
     fleet.wait_until(SECOND, TIMEOUT, Fleet::is_healthy);
     report.add_distribution("write latency after that", &take(&mut fleet.latencies), 30_000.0);
 
@@ -228,11 +235,17 @@ pub(super) fn run_outage(options: &FleetOptions, report: &mut Report) -> Fleet {
 
     let hosts = fleet.list_rack_hosts(options.rack_count / 2);
     fleet.cut_power(hosts.clone());
+    take(&mut fleet.traffic);
     fleet.run_for(2 * REPLACE_DELAY);
+    let host_seconds =
+        (options.host_count - hosts.len()) as f64 * 2.0 * REPLACE_DELAY.as_secs_f64();
+    let message_rate = fleet.traffic.message_count as f64 / host_seconds;
+    report.add("half the racks lost: messages a second and host", message_rate);
     report.add_at_most("half the racks lost: replacements", fleet.count_replacements(), 0.0);
     fleet.start_hosts(hosts, START_SPREAD);
     let delays = fleet.measure_time_to_writable();
     report.add_distribution("time to writable", &delays, MAX_WRITABLE_MILLIS);
+    fleet.report_connections(report);
     fleet.wait_until(SECOND, TIMEOUT, Fleet::is_healthy);
     report.add_at_most("replacements as the racks return", fleet.count_replacements(), 0.0);
     fleet

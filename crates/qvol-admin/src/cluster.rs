@@ -149,8 +149,8 @@ impl Cluster {
         }
     }
 
-    /// Surveys the volume's own nodes or, if neither the cached catalog nor a lookup leads to it,
-    /// all hosts.
+    /// Surveys the volume's own nodes or, if neither the cached catalog nor a lookup leads to one
+    /// that serves, all hosts.
     pub async fn find_volume(&self, name: &str) -> ApiResult<(Survey, SurveyedVolume)> {
         qvol_core::validate_name(name).map_err(ApiError::invalid)?;
         let mut catalog = self.get_catalog().await?;
@@ -163,10 +163,12 @@ impl Cluster {
                 _ => {}
             }
         }
-        let first_nodes = catalog.volumes.get(name).map_or(&[][..], |location| &location.nodes);
+        let rivals = catalog.rivals.get(name).into_iter().flatten();
+        let locations = catalog.volumes.get(name).into_iter().chain(rivals);
+        let first_nodes = Vec::from_iter(locations.flat_map(|location| location.nodes.clone()));
         let (mut survey, asked_nodes) =
-            self.survey_volume(catalog.clone(), name, first_nodes).await;
-        if !survey.find_volume(name).is_ok_and(|volume| volume.config.is_some()) {
+            self.survey_volume(catalog.clone(), name, &first_nodes).await;
+        if !survey.find_volume(name).is_ok_and(|volume| volume.is_serving()) {
             let other_nodes = catalog.hosts.keys().filter(|node| !asked_nodes.contains(node));
             let other_nodes: Vec<NodeId> = other_nodes.copied().collect();
             survey.answers.extend(self.survey_hosts(catalog.clone(), &other_nodes).await.answers);

@@ -7,10 +7,7 @@ use qvol_core::{
     VolumeState,
 };
 
-use crate::{
-    survey::{Survey, SurveyedVolume},
-    *,
-};
+use crate::{survey::Survey, *};
 
 /// Well below the 30 s after which a guest remounts its disk read-only.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -18,10 +15,15 @@ const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> StatusReport {
     let volumes = survey.list_volumes();
     let hosts = survey.list_hosts(&volumes);
-    let mut counts = VolumeCounts { total: volumes.len(), ..VolumeCounts::default() };
-    let mut resyncs = Vec::new();
     let mut problems = diagnose_hosts(&hosts);
-    for volume in volumes.iter().map(|volume| &volume.report) {
+    let mut current = Vec::new();
+    for group in survey.group_by_name(&volumes) {
+        problems.extend(group.diagnose());
+        current.extend(group.volumes.iter().filter(|volume| !group.is_leftover(volume)));
+    }
+    let mut counts = VolumeCounts { total: current.len(), ..VolumeCounts::default() };
+    let mut resyncs = Vec::new();
+    for volume in current.iter().map(|volume| &volume.report) {
         *match volume.state {
             VolumeState::Healthy => &mut counts.healthy,
             VolumeState::Rebuilding => &mut counts.rebuilding,
@@ -39,8 +41,6 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
         }));
         problems.extend(diagnose_volume(volume));
     }
-    let by_name = volumes.chunk_by(|left, right| left.report.name == right.report.name);
-    problems.extend(by_name.filter_map(diagnose_name));
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
     problems.extend(split_groups::list_split_volumes(survey).into_iter().map(diagnose_split));
@@ -52,14 +52,14 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
 }
 
 impl Problem {
-    fn new(kind: ProblemKind, subject: String, cause: String, action: String) -> Self {
+    pub(crate) fn new(kind: ProblemKind, subject: String, cause: String, action: String) -> Self {
         use ProblemKind::*;
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
             | StateLost | InvariantViolated | NameConflict => Severity::Critical,
             HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | ReplacementSuspended
             | StoreUnavailable | WriterDisplaced | TooManyFences | DrainBlocked
-            | VolumeDegraded => Severity::Warning,
+            | LeftoverVolume | VolumeDegraded => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
@@ -97,28 +97,6 @@ pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
         ));
     }
     problems
-}
-
-/// Reports a name that several `volumes` have. One that only a stale catalog mentions does not count.
-fn diagnose_name(volumes: &[SurveyedVolume]) -> Option<Problem> {
-    let describe_volume = |SurveyedVolume { report, .. }: &SurveyedVolume| {
-        let nodes = Vec::from_iter(report.replicas.iter().map(|replica| replica.node.as_str()));
-        format!("{} on {}", report.id, nodes.join(", "))
-    };
-    let reported = volumes.iter().filter(|volume| volume.config.is_some());
-    let descriptions: Vec<_> = reported.map(describe_volume).collect();
-    let name = &volumes.first()?.report.name;
-    (descriptions.len() > 1).then(|| {
-        Problem::new(
-            ProblemKind::NameConflict,
-            format!("volume {name}"),
-            format!("several volumes have this name: {}", descriptions.join("; ")),
-            format!(
-                "start their hosts; if this lasts, back up and delete the one that \
-                 `qvol volume show {name}` shows"
-            ),
-        )
-    })
 }
 
 /// Returns the kind, summary and action for a volume that is not healthy.

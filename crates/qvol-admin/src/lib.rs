@@ -19,6 +19,7 @@ mod latency;
 mod listener;
 mod maintenance;
 mod metrics;
+mod names;
 mod page;
 mod recovery;
 mod report;

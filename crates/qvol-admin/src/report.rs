@@ -259,6 +259,7 @@ pub enum ProblemKind {
     WriterDisplaced,
     TooManyFences,
     DrainBlocked,
+    LeftoverVolume,
     VolumeDegraded,
     VolumeRebuilding,
     HostDraining,

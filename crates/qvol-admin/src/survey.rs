@@ -11,7 +11,7 @@ use qvol_core::{
     ReplicaStatus, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
 };
 
-use crate::*;
+use crate::{names::NameGroup, *};
 
 /// The local node's cached catalog, and the status of each host that answered.
 pub struct Survey {
@@ -53,15 +53,17 @@ impl Survey {
 
     pub fn find_volume(&self, name: &str) -> ApiResult<SurveyedVolume> {
         let mut volumes = self.merge_volumes(|candidate| candidate == name);
-        // A name has two ids if a host missed a deletion. The catalog says which one is current.
-        let current_id = self.catalog.volumes.get(name).map(|location| location.volume);
-        if volumes.iter().any(|volume| volume.config.is_some()) {
-            volumes.retain(|volume| volume.config.is_some());
-        }
-        volumes.sort_by_key(|volume| {
-            (Some(volume.location.volume) != current_id, volume.report.state)
-        });
-        volumes.into_iter().next().ok_or_else(|| self.build_lookup_error(name))
+        let index = NameGroup { volumes: &volumes, catalog: &self.catalog }.find_owner();
+        index.map(|index| volumes.swap_remove(index)).ok_or_else(|| self.build_lookup_error(name))
+    }
+
+    /// `volumes` must be sorted by name.
+    pub(crate) fn group_by_name<'a>(
+        &'a self,
+        volumes: &'a [SurveyedVolume],
+    ) -> impl Iterator<Item = NameGroup<'a>> {
+        let groups = volumes.chunk_by(|left, right| left.report.name == right.report.name);
+        groups.map(|volumes| NameGroup { volumes, catalog: &self.catalog })
     }
 
     /// A name is unknown only if every host has answered, and they are enough to hold a volume.
@@ -96,8 +98,7 @@ impl Survey {
                 }
             }
             for replica in &host.replicas {
-                if let Some(config) = replica.config.as_ref().filter(|c| is_selected(&c.name)) {
-                    deleted_volumes.extend(config.recovered_from);
+                if replica.config.as_ref().is_some_and(|config| is_selected(&config.name)) {
                     evidence.entry(replica.volume).or_default().replicas.push(replica);
                 }
             }
@@ -110,6 +111,14 @@ impl Survey {
         volumes.sort_by(|left, right| {
             (&left.report.name, &left.report.id).cmp(&(&right.report.name, &right.report.id))
         });
+        // The cached catalog may list a volume that has lost its name since.
+        let mut outdated = HashSet::new();
+        for group in self.group_by_name(&volumes) {
+            let listings = group.volumes.iter().filter(|volume| volume.config.is_none());
+            outdated
+                .extend(listings.filter(|it| group.is_leftover(it)).map(|it| it.location.volume));
+        }
+        volumes.retain(|volume| !outdated.contains(&volume.location.volume));
         volumes
     }
 

@@ -114,6 +114,9 @@ pub struct VolumeRecord {
     pub stamp: (u64, u64),
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<VolumeId>,
+    /// The other volumes that hosts hold under this name. Only the reconciler adds any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<VolumeLocation>,
 }
 
 impl From<&VolumeConfig> for VolumeRecord {
@@ -125,6 +128,7 @@ impl From<&VolumeConfig> for VolumeRecord {
             nodes: Vec::from_iter(voters.map(|voter| voter.node).collect::<BTreeSet<_>>()),
             stamp: (config.stamp.epoch.number, config.stamp.generation),
             recovered_from: config.recovered_from,
+            rivals: Vec::new(),
         }
     }
 }
@@ -134,7 +138,7 @@ impl VolumeRecord {
         VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
     }
 
-    /// Whether the two differ in nothing but the stamp.
+    /// Whether the two differ in nothing but the stamp and the rivals.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         (self.volume, self.size_bytes, &self.nodes)
             == (other.volume, other.size_bytes, &other.nodes)

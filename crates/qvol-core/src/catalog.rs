@@ -89,4 +89,6 @@ pub struct CatalogSnapshot {
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     /// By volume name.
     pub volumes: Arc<BTreeMap<String, VolumeLocation>>,
+    /// By name, the volumes that have it too, besides the one in `volumes`. Normally empty.
+    pub rivals: Arc<BTreeMap<String, Vec<VolumeLocation>>>,
 }

@@ -101,7 +101,9 @@ pub enum OpenError {
          answer; see `qvol status`, and retry"
     )]
     Undetermined,
-    #[error("two volumes have this name, so neither is served; see `qvol status`")]
+    #[error(
+        "several volumes have this name; name one by its id, or see `qvol status` to end the conflict"
+    )]
     AmbiguousName,
     #[error(
         "the volume with this id was deleted; if another has its name now, `qvol volume uri` \

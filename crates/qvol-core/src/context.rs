@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use crate::{
     Channel, Counters, DiskId, Epoch, Event, Incarnation, IncidentKind, Member, Message, NodeId,
     ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages, directory::Directory,
-    incident::Incidents, peers::Peers, routes::Routes,
+    incident::Incidents, peers::Peers, routes::Routes, search::Searches,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +39,7 @@ pub(crate) struct Context {
     pub incidents: Incidents,
     pub directory: Directory,
     pub routes: Routes,
+    pub searches: Searches,
     pub peers: Peers,
     /// The resync throttle takes them in each poll.
     pub latency_samples: Vec<LatencySample>,
@@ -72,6 +73,9 @@ impl Context {
             rng,
             counters: Counters::default(),
             incidents: Incidents::default(),
+            searches: Searches::new(
+                directory.get_catalog().hosts.get(&id).map(|host| host.version),
+            ),
             directory,
             routes: Routes::default(),
             peers: Peers::default(),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use crate::{CatalogSnapshot, HostInfo, NodeId, VolumeLocation};
+use crate::{CatalogSnapshot, HostInfo, NodeId};
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Directory {
@@ -13,7 +13,7 @@ pub(crate) struct Directory {
     has_changed: bool,
 }
 
-fn hash_pair(left: u64, right: u64) -> u64 {
+pub(crate) fn hash_pair(left: u64, right: u64) -> u64 {
     fastrand::Rng::with_seed(left ^ right.rotate_left(32)).u64(..)
 }
 
@@ -43,7 +43,8 @@ impl Directory {
     }
 
     pub fn compute_volume_digest(&self) -> u64 {
-        self.catalog.volumes.values().fold(0, |digest, location| {
+        let rivals = self.catalog.rivals.values().flatten();
+        self.catalog.volumes.values().chain(rivals).fold(0, |digest, location| {
             digest
                 ^ location
                     .nodes
@@ -86,9 +87,10 @@ impl Directory {
         }
     }
 
-    pub fn set_volumes(&mut self, volumes: Arc<BTreeMap<String, VolumeLocation>>) {
-        self.has_changed |= volumes != self.catalog.volumes;
-        self.catalog.volumes = volumes;
+    /// Takes all of `catalog` but its hosts.
+    pub fn set_volumes(&mut self, CatalogSnapshot { volumes, rivals, .. }: CatalogSnapshot) {
+        self.has_changed |= volumes != self.catalog.volumes || rivals != self.catalog.rivals;
+        (self.catalog.volumes, self.catalog.rivals) = (volumes, rivals);
     }
 
     /// Returns up to `count` distinct hosts at random.

@@ -5,10 +5,11 @@ use std::{ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentId, BlockRun, CallResult, CatalogSnapshot, Claim, ClientId, ConnectionNumber,
-    Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch, HostCall, HostInfo, Incarnation,
-    IoError, IoReply, LogIndex, Member, NodeId, Operation, Patch, Query, QueryResult, ReplicaId,
-    Reply, Segment, Stamp, StoredName, VersionList, VolumeCall, VolumeConfig, VolumeId,
+    AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogSnapshot, Claim, ClientId,
+    ConnectionNumber, Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch, HostCall,
+    HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId, Operation, Patch, Query,
+    QueryResult, ReplicaId, Reply, SearchResult, SearchTarget, Segment, Stamp, StoredName,
+    VersionList, VolumeCall, VolumeConfig, VolumeId,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -53,13 +54,7 @@ pub enum Message {
         name: String,
         token: u64,
     },
-    NameFound {
-        name: String,
-        token: u64,
-        locations: Vec<Location>,
-        /// How many hosts the sender knows.
-        host_count: usize,
-    },
+    NameFound(NameAnswer),
     /// Asks a host to read the name from the store.
     FindStoredName {
         name: String,
@@ -70,6 +65,11 @@ pub enum Message {
         token: u64,
         stored: StoredName,
     },
+    /// The receiver answers those that are new to it, and passes them on.
+    Broadcasts(BroadcastBatch),
+    /// A standalone frontend asks a host to broadcast for it, and to pass the results on.
+    StartSearch(Vec<SearchTarget>),
+    SearchResult(Box<SearchResult>),
 
     /// A controller asks for a pending replica, to add it as a learner.
     Recruit {
@@ -106,6 +106,18 @@ pub struct Heartbeat {
     pub introduction: Option<HostInfo>,
     pub host_digest: u64,
     pub free_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NameAnswer {
+    pub name: String,
+    pub token: u64,
+    /// Each volume of this name that the sender holds or controls.
+    pub locations: Vec<Location>,
+    /// Those of which it has a replica that votes.
+    pub intact_volumes: Vec<VolumeId>,
+    /// How many hosts the sender knows.
+    pub host_count: usize,
 }
 
 /// The newest that one node knows of a volume.
@@ -446,6 +458,10 @@ impl Message {
                 .iter()
                 .map(|segment| if let Segment::Data(bytes) = segment { bytes.len() } else { 8 })
                 .sum(),
+            Self::Broadcasts(batch) => batch
+                .iter()
+                .map(|(it, _)| 20 + 9 * it.targets.len() + 128 * usize::from(it.host.is_some()))
+                .sum(),
             Self::Catalog(catalog) => 128 * catalog.hosts.len() + 64 * catalog.volumes.len(),
             Self::CallReply { result: Ok(Reply::Host(status)), .. } => {
                 CONFIG_BYTES * (status.volumes.len() + status.replicas.len())
@@ -469,6 +485,7 @@ impl Message {
                 | Self::Locate(_)
                 | Self::FindName { .. }
                 | Self::FindStoredName { .. }
+                | Self::StartSearch(_)
         )
     }
 }

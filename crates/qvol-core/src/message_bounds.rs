@@ -2,7 +2,7 @@
 
 use crate::{
     ControllerMessage, FrontendMessage, HostCall, MAX_CLIENT_COUNT, MAX_COUNTER, Message,
-    ReplicaReply, ReplicaRequest, VolumeConfig,
+    NameAnswer, ReplicaReply, ReplicaRequest, VolumeConfig,
 };
 
 impl Message {
@@ -30,7 +30,7 @@ impl Message {
                 positions.iter().map(|position| position.boot_number).fold(0, u64::max)
             }
             Self::TakeOver(config) => get_max_config_counter(config),
-            Self::NameFound { locations, .. } => locations
+            Self::NameFound(NameAnswer { locations, .. }) => locations
                 .iter()
                 .map(|location| get_max_config_counter(&location.config))
                 .fold(0, u64::max),

@@ -3,20 +3,17 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    Epoch, Location, Message, NodeId, VolumeConfig, VolumeId, VolumeLocation,
+    Epoch, Location, Message, NodeId, SearchTarget, VolumeConfig, VolumeId, VolumeLocation,
     context::Context,
-    timing::{Backoff, LEASE_INTERVAL, STARTUP_GRACE},
+    timing::{Backoff, LEASE_INTERVAL, from_millis},
 };
 
 /// A route that nothing has used for this long is forgotten.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The grace delays the search for a volume that has moved, so only a large fleet gets a long one.
-const STARTUP_GRACE_PER_HOST: Duration = Duration::from_millis(50);
-/// After this long without an answer the hints may all be outdated, so random hosts are asked too.
-const SWEEP_DELAY: Duration = Duration::from_secs(2);
-const SWEEP_HOST_COUNT: usize = 2;
-/// All routes share one sweep in this interval, so that an overload does not multiply the dials.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Longer than an election. After this long without a controller, the hints may all be outdated.
+const SEARCH_DELAY: Duration = from_millis(500);
+/// A caller that still needs a controller asks at least this often.
+const MAX_LOCATE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Route {
@@ -32,13 +29,13 @@ pub(crate) struct Route {
     nodes: Vec<NodeId>,
     backoff: Backoff,
     used_at: Duration,
-    unanswered_since: Option<Duration>,
+    /// When a controller was first and last needed, since one was last confirmed.
+    wait: Option<(Duration, Duration)>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Routes {
     by_volume: BTreeMap<VolumeId, Route>,
-    swept_at: Duration,
 }
 
 impl Routes {
@@ -70,7 +67,6 @@ impl Routes {
         let config = &location.config;
         let route = self.by_volume.entry(config.volume).or_default();
         route.used_at = now;
-        route.unanswered_since = None;
         let mut is_news = route.config.as_ref().is_none_or(|known| known.stamp < config.stamp);
         if is_news {
             route.config = Some(config.clone());
@@ -83,7 +79,7 @@ impl Routes {
         let epoch = config.stamp.epoch;
         if location.has_controller && Some(epoch) >= route.controller {
             is_news |= route.controller.replace(epoch) != Some(epoch);
-            route.confirmed_at = Some(now);
+            (route.confirmed_at, route.wait) = (Some(now), None);
             if from != epoch.node {
                 route.relay = Some(from);
             }
@@ -97,16 +93,35 @@ impl Routes {
 }
 
 impl Context {
-    /// Whether this node is so new that it asks no other host about a volume whose hosts are silent.
-    /// After a power loss they are merely starting too, and each new peer costs a TLS handshake.
-    pub fn is_in_startup_grace(&self) -> bool {
-        let host_count = self.directory.get_catalog().hosts.len() as u32;
-        self.now < STARTUP_GRACE.min(STARTUP_GRACE_PER_HOST * host_count)
+    /// Asks the route's nodes where the volume is, and all hosts once that leads to no controller.
+    pub fn locate_volume(&mut self, volume: VolumeId) {
+        let now = self.now;
+        let route = self.routes.by_volume.get_mut(&volume).filter(|route| !route.is_deleted);
+        let Some(route) = route else { return };
+        let wait = route.wait.filter(|(_, last_at)| now < *last_at + MAX_LOCATE_INTERVAL);
+        let since = wait.map_or(now, |(since, _)| since);
+        route.wait = Some((since, now));
+        if now >= since + SEARCH_DELAY {
+            self.searches.request_target(SearchTarget::Volume(volume), now);
+        }
+        self.ask_route(volume);
+    }
+
+    /// Asks the nodes that a search has found, at once.
+    pub fn follow_hint(&mut self, hint: &VolumeLocation) {
+        let known_count = self.routes.get(hint.volume).map_or(0, |route| route.nodes.len());
+        self.routes.add_hint(hint, self.now);
+        if let Some(route) = self.routes.by_volume.get_mut(&hint.volume)
+            && route.nodes.len() > known_count
+        {
+            route.backoff.reset();
+        }
+        self.ask_route(hint.volume);
     }
 
     /// Asks the route's nodes where the volume is, unless they were asked just now.
-    pub fn locate_volume(&mut self, volume: VolumeId) {
-        let (now, is_in_grace) = (self.now, self.is_in_startup_grace());
+    pub fn ask_route(&mut self, volume: VolumeId) {
+        let now = self.now;
         let Some(route) = self.routes.by_volume.get_mut(&volume) else { return };
         if now > route.used_at + LEASE_INTERVAL {
             route.backoff.reset();
@@ -117,13 +132,6 @@ impl Context {
         }
         let mut nodes = route.nodes.clone();
         nodes.extend(route.controller.map(|epoch| epoch.node));
-        if now > *route.unanswered_since.get_or_insert(now) + SWEEP_DELAY
-            && now >= self.routes.swept_at + SWEEP_INTERVAL
-            && (!is_in_grace || route.controller.is_some())
-        {
-            self.routes.swept_at = now;
-            nodes.extend(self.directory.sample_hosts(SWEEP_HOST_COUNT, &mut self.rng));
-        }
         nodes.sort_unstable();
         nodes.dedup();
         nodes.into_iter().for_each(|node| self.send(node, Message::Locate(volume)));

@@ -17,8 +17,7 @@ pub(crate) const LEASE_INTERVAL: Duration = from_millis(250);
 pub(crate) const IDLE_LEASE_ROUNDS: u32 = 8;
 pub(crate) const IDLE_LEASE_INTERVAL: Duration = LEASE_INTERVAL.saturating_mul(IDLE_LEASE_ROUNDS);
 /// After a power loss, every new connection competes with the first writes of the whole fleet. So for
-/// this long after its start, a node keeps the controllers that it gained by failover, and in a large
-/// fleet asks no other host about a volume whose hosts are silent.
+/// this long after its start, a node keeps the controllers that it gained by failover.
 pub(crate) const STARTUP_GRACE: Duration = Duration::from_secs(10);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);

@@ -12,7 +12,9 @@ use std::{
 use qvol_core::{CatalogSnapshot, compute_checksum};
 
 /// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
-const MAGIC: &[u8] = b"qvolcat1";
+const MAGIC: &[u8] = b"qvolcat2";
+/// Release 0.1.0 saved no rivals.
+const VERSION_1_MAGIC: &[u8] = b"qvolcat1";
 /// Creating thousands of volumes changes the catalog constantly, and each save writes all of it.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -30,9 +32,17 @@ pub fn load_catalog(path: &Path) -> Option<CatalogSnapshot> {
 }
 
 fn decode_catalog(bytes: &[u8]) -> Option<CatalogSnapshot> {
-    let (checksum, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
-    (u32::from_le_bytes(*checksum) == compute_checksum(body))
-        .then(|| postcard::from_bytes(body).ok())?
+    let (magic, rest) = bytes.split_at_checked(MAGIC.len())?;
+    let (checksum, body) = rest.split_first_chunk()?;
+    match magic {
+        _ if u32::from_le_bytes(*checksum) != compute_checksum(body) => None,
+        MAGIC => postcard::from_bytes(body).ok(),
+        VERSION_1_MAGIC => {
+            let (hosts, volumes) = postcard::from_bytes(body).ok()?;
+            Some(CatalogSnapshot { hosts, volumes, ..CatalogSnapshot::default() })
+        }
+        _ => None,
+    }
 }
 
 /// Replaces the file atomically. After a power loss it may be the previous one, which is harmless.
@@ -122,6 +132,14 @@ mod tests {
         assert!(writer.is_changed);
         writer.finish(&build_catalog("second"));
         assert_eq!(load_catalog(&path), Some(build_catalog("second")));
+    }
+
+    #[test]
+    fn file_of_version_1_is_loaded() {
+        let catalog = build_catalog("disk");
+        let body = postcard::to_stdvec(&(&catalog.hosts, &catalog.volumes)).unwrap();
+        let bytes = [b"qvolcat1", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
+        assert_eq!(decode_catalog(&bytes), Some(catalog));
     }
 
     #[test]

@@ -181,6 +181,7 @@ impl Fleet {
                 Some(Reply::Outcome(CommandOutcome::Done))
             }
             Call::GetCatalog => Some(Reply::Catalog(CatalogSnapshot {
+                rivals: Arc::default(),
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
                 volumes: Arc::new(self.volumes.clone()),
             })),

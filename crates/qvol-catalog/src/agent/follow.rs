@@ -5,12 +5,23 @@ use std::{
     rc::Rc,
 };
 
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
+use qvol_core::{HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
 
-use super::{commit::commit, context::Context, survey::VolumeIndex, sync::PAGE_SIZE};
-use crate::{Entry, Guard, StoreError, Transaction, records::*};
+use super::{
+    commit::commit,
+    context::Context,
+    survey::{STRAGGLER_DELAY, VolumeIndex},
+    sync::PAGE_SIZE,
+};
+use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 
 const MAX_CONCURRENT_UPDATE_COUNT: usize = 256;
+/// Every node caches them, and probes them at each handshake.
+const MAX_RIVAL_COUNT: usize = 16;
 
 /// Compares every record with the survey, and corrects it. Skips `creating_names`, whose intents
 /// write their own records. Fails if any difference remains.
@@ -24,10 +35,14 @@ pub(super) async fn follow_replicas(
     let mut entries: BTreeMap<String, Option<Entry>> = names;
     let visit = |entry: Entry| {
         let name = entry.key[VOLUME_PREFIX.len()..].to_owned();
-        if plan_update(&context.survey.borrow().volumes, &name, Some(&entry)).is_some() {
-            entries.insert(name, Some(entry));
-        } else {
+        let index = &context.survey.borrow().volumes;
+        let stored = decode::<VolumeRecord>(&entry);
+        let record = plan_record(index, &name, stored.as_ref(), false);
+        // A rival's tombstone may be in the store alone.
+        if record == stored && record.is_none_or(|record| record.rivals.is_empty()) {
             entries.remove(&name);
+        } else {
+            entries.insert(name, Some(entry));
         }
     };
     context.list_entries(VOLUME_PREFIX, PAGE_SIZE, visit).await?;
@@ -52,43 +67,113 @@ pub(super) async fn update_record(
     name: &str,
     entry: Option<&Entry>,
 ) -> Result<(), StoreError> {
-    let plan = plan_update(&context.survey.borrow().volumes, name, entry);
-    let Some((transaction, record)) = plan else { return Ok(()) };
-    let result = commit(context, transaction).await;
-    if let (Err(StoreError::Conflict), Some(record)) = (&result, record)
-        && context.get_entry(&get_tombstone_key(record.volume)).await?.is_some()
+    let stored = entry.and_then(decode::<VolumeRecord>);
+    let plan = |is_outdated| {
+        plan_record(&context.survey.borrow().volumes, name, stored.as_ref(), is_outdated)
+    };
+    let mut record = plan(false);
+    if let Some(contested) = record.as_ref().filter(|record| !record.rivals.is_empty()) {
+        let rivals = contested.rivals.iter().map(|rival| rival.volume);
+        read_tombstones(context, rivals.chain([contested.volume])).await?;
+        record = plan(is_from_backup(context, name, stored.as_ref()).await);
+    }
+    if let Some(new) = &record
+        && stored.as_ref().is_none_or(|stored| stored.volume != new.volume)
+        && new.recovered_from.is_none()
+        && !may_take_name(context, name, new).await
     {
-        context.survey.borrow_mut().volumes.mark_deleted(record.volume);
+        record = None;
+    }
+    if record == stored {
+        return Ok(());
+    }
+    let key = get_volume_key(name);
+    let mut guards = vec![Guard::Equals(key.clone(), entry.and_then(|entry| entry.value.clone()))];
+    guards.extend(record.as_ref().map(|new| Guard::Equals(get_tombstone_key(new.volume), None)));
+    let mut writes = vec![(key, record.as_ref().map(encode))];
+    if let Some(stored) = stored.filter(|it| context.survey.borrow().volumes.is_deleted(it.volume))
+        // An existing tombstone may say that the volume's copies are kept.
+        && context.get_entry(&get_tombstone_key(stored.volume)).await?.is_none()
+    {
+        guards.push(Guard::Equals(get_tombstone_key(stored.volume), None));
+        writes.push(build_tombstone(stored.volume, name));
+    }
+    let result = commit(context, Transaction { guards, writes }).await;
+    if let (Err(StoreError::Conflict), Some(record)) = (&result, record) {
+        read_tombstones(context, [record.volume]).await?;
     }
     result
 }
 
-/// Returns the transaction that corrects `entry` and the record that it writes, or `None` if
-/// `entry` is true. Only a reported deletion or recovery takes a name from its volume.
-fn plan_update(
+/// Marks those of `volumes` as deleted that have a tombstone in the store.
+async fn read_tombstones(
+    context: &Context,
+    volumes: impl IntoIterator<Item = VolumeId>,
+) -> Result<(), StoreError> {
+    let volumes = BTreeMap::from_iter(volumes.into_iter().map(|it| (get_tombstone_key(it), it)));
+    let request = StoreRequest::Get(volumes.keys().cloned().collect());
+    let tombstones = context.io.execute(request).await?.entries;
+    let index = &mut context.survey.borrow_mut().volumes;
+    tombstones.iter().filter_map(|it| volumes.get(&it.key)).for_each(|it| index.mark_deleted(*it));
+    Ok(())
+}
+
+/// Whether more than an old report speaks for `record`. The hosts that a recovery left behind may
+/// be gone for good, and must not keep the name once the recovered volume is deleted.
+async fn may_take_name(context: &Context, name: &str, record: &VolumeRecord) -> bool {
+    let Ok(cached) = context.get_local_catalog().await else { return true };
+    let is_cached = cached.volumes.get(name).is_some_and(|listed| listed.volume == record.volume);
+    if is_cached || !context.sync.borrow().is_repaired {
+        return true;
+    }
+    let name_hash = compute_name_hash(name);
+    let has_replica = async |node: &NodeId| {
+        let reply = context.call_host(*node, HostCall::FindReplicas([name_hash].into())).await;
+        matches!(reply, Ok(Reply::Replicas(held)) if held.contains(&(name_hash, record.volume)))
+    };
+    let answers = FuturesUnordered::from_iter(record.nodes.iter().map(has_replica));
+    let deadline = context.io.get_time() + STRAGGLER_DELAY;
+    context.io.run_until(deadline, answers.any(async |is_held| is_held)).await == Some(true)
+}
+
+/// Whether a restore has brought `stored` back, after this node had seen its volume lose the name.
+async fn is_from_backup(context: &Context, name: &str, stored: Option<&VolumeRecord>) -> bool {
+    let Some(stored) = stored.filter(|_| !context.sync.borrow().is_repaired) else { return false };
+    let cached = context.get_local_catalog().await;
+    cached.is_ok_and(|it| it.volumes.get(name).is_none_or(|listed| listed.volume != stored.volume))
+}
+
+/// Returns what the record of `name` should be. Only a deletion or a recovery takes a name from its
+/// volume, or a repair if the record `is_outdated` and no host has that volume.
+fn plan_record(
     index: &VolumeIndex,
     name: &str,
-    entry: Option<&Entry>,
-) -> Option<(Transaction, Option<VolumeRecord>)> {
-    let key = get_volume_key(name);
-    let mut transaction = Transaction::default();
-    let mut reported = index.find_volumes(name);
-    let record = match entry.and_then(decode::<VolumeRecord>) {
-        Some(stored) if index.is_deleted(stored.volume) => {
-            transaction.writes.push(build_tombstone(stored.volume, name));
-            reported.next()
-        }
-        Some(stored) => Some(reported.find(|record| {
-            record.volume == stored.volume
-                && record.stamp > stored.stamp
-                && !record.is_equivalent(&stored)
-        })?),
-        None => Some(reported.next()?),
+    stored: Option<&VolumeRecord>,
+    is_outdated: bool,
+) -> Option<VolumeRecord> {
+    let reported = Vec::from_iter(index.find_volumes(name));
+    let find_reported = |volume| reported.iter().copied().find(|record| record.volume == volume);
+    let stored_rivals = stored.map_or(&[][..], |stored| &stored.rivals);
+    let stored = stored.filter(|stored| {
+        let is_gone = is_outdated && !reported.is_empty() && find_reported(stored.volume).is_none();
+        !index.is_deleted(stored.volume) && !is_gone
+    });
+    let mut owner = match stored {
+        Some(stored) => find_reported(stored.volume)
+            .filter(|record| record.stamp > stored.stamp && !record.is_equivalent(stored))
+            .unwrap_or(stored),
+        None => reported.first()?,
     };
-    transaction
-        .guards
-        .push(Guard::Equals(key.clone(), entry.and_then(|entry| entry.value.clone())));
-    transaction.guards.extend(record.map(|new| Guard::Equals(get_tombstone_key(new.volume), None)));
-    transaction.writes.push((key, record.map(encode)));
-    Some((transaction, record.cloned()))
+    // One step for each volume at most, so that no report can cause an endless loop.
+    for _ in &reported {
+        let successor = reported.iter().find(|record| record.recovered_from == Some(owner.volume));
+        owner = successor.unwrap_or(&owner);
+    }
+    // Later locations replace earlier ones.
+    let known = stored_rivals.iter().cloned().chain(stored.map(VolumeRecord::get_location));
+    let known = known.chain(reported.iter().map(|record| record.get_location()));
+    let mut rivals: BTreeMap<_, VolumeLocation> = known.map(|it| (it.volume, it)).collect();
+    rivals.retain(|volume, _| *volume != owner.volume && !index.is_deleted(*volume));
+    let rivals = rivals.into_values().take(MAX_RIVAL_COUNT).collect();
+    Some(VolumeRecord { rivals, ..owner.clone() })
 }

@@ -161,8 +161,12 @@ impl Reconciler {
         let visit = |entry: Entry| {
             if self.status_revisions.insert(entry.key.clone(), entry.revision)
                 != Some(entry.revision)
-                && let Some(report) = decode::<HostReport>(&entry)
+                && let Some(mut report) = decode::<HostReport>(&entry)
             {
+                // A backup also has the reports of retired hosts, which nothing ever corrects.
+                if entry.revision < context.sync.borrow().history_revision {
+                    report.replicas.clear();
+                }
                 self.has_truncated_report |= report.replicas.len() >= MAX_REPORTED_VOLUME_COUNT;
                 context.survey.borrow_mut().volumes.merge_report(report);
             }

@@ -41,7 +41,6 @@ impl VolumeIndex {
         self.version += 1;
         self.deleted.extend(report.deleted_volumes);
         for replica in report.replicas {
-            self.deleted.extend(replica.record.recovered_from);
             let records = self.by_name.entry(replica.name).or_default();
             match records.iter_mut().find(|known| known.volume == replica.record.volume) {
                 Some(known) if known.stamp < replica.record.stamp => *known = replica.record,
@@ -63,10 +62,14 @@ impl VolumeIndex {
         self.deleted.range(range).next().is_some()
     }
 
-    /// Returns the volumes called `name` that are not known to be deleted.
+    /// Returns the volumes called `name` that are not known to be deleted. Those that a recovery has
+    /// superseded come last.
     pub fn find_volumes(&self, name: &str) -> impl Iterator<Item = &VolumeRecord> {
         let records = self.by_name.get(name).into_iter().flatten();
-        records.filter(|record| !self.is_deleted(record.volume))
+        let mut records = Vec::from_iter(records.filter(|record| !self.is_deleted(record.volume)));
+        let superseded = Vec::from_iter(records.iter().filter_map(|record| record.recovered_from));
+        records.sort_by_key(|record| superseded.contains(&record.volume));
+        records.into_iter()
     }
 
     pub fn list_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
@@ -179,6 +182,7 @@ impl Survey {
                     nodes: nodes.clone(),
                     stamp: (0, 0),
                     recovered_from: None,
+                    rivals: Vec::new(),
                 };
                 self.volumes.by_name.insert(name.clone(), vec![record]);
                 self.volumes.version += 1;

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{Call, CatalogSnapshot, HostInfo, VolumeLocation};
+use qvol_core::{Call, CatalogSnapshot, HostInfo};
 
 use super::{
     context::{CALL_TIMEOUT, Context, Failure},
@@ -53,6 +53,8 @@ struct Cursor {
 pub(super) struct SyncState {
     /// [`Identity::history`], or 0 before the first poll.
     pub history: u64,
+    /// The revision that started `history`. Older entries may come from a backup.
+    pub history_revision: Revision,
     pub is_repaired: bool,
     /// The store's revision at the last poll.
     pub revision: Revision,
@@ -66,8 +68,8 @@ pub(super) struct SyncState {
     cursor: Option<Cursor>,
     /// When polling starts the first full sync of `history`. Chosen once that is possible.
     first_full_sync_time: Option<Duration>,
-    /// Shared with the node, unless that has taken a peer's copy instead.
-    applied_volumes: Arc<BTreeMap<String, VolumeLocation>>,
+    /// It has no hosts. Its volumes are shared with the node, unless that has taken a peer's copy instead.
+    applied_catalog: CatalogSnapshot,
     retained_names: BTreeSet<String>,
     retention_deadline: Duration,
     started_poll_count: u64,
@@ -187,6 +189,7 @@ async fn poll_identity(context: &Context) -> Result<Head, StoreError> {
         let keys = [IDENTITY_KEY, HEAD_KEY, REPAIRED_KEY, LEADER_KEY];
         let (revision, [identity, head, repaired, leader]) = context.get_entries(keys).await?;
         let history = read_history(context, identity.as_ref())?;
+        let history_revision = identity.as_ref().map_or(0, |entry| entry.revision);
         let identity_value = identity.and_then(|entry| entry.value);
         let head = head.map_or_else(Head::default, |entry| Head {
             revision: entry.revision,
@@ -202,7 +205,7 @@ async fn poll_identity(context: &Context) -> Result<Head, StoreError> {
                     state.first_full_sync_time = None;
                     context.survey.borrow_mut().reset();
                 }
-                state.history = history;
+                (state.history, state.history_revision) = (history, history_revision);
                 state.identity_value = identity_value;
                 state.revision = revision;
                 state.head_revision = state.head_revision.max(head.revision);
@@ -255,9 +258,9 @@ async fn update_local_catalog(
 ) -> Result<(), Failure> {
     let io = &context.io;
     let now = io.get_time();
-    let (cursor, revision, volumes) = {
+    let (cursor, revision, applied_catalog) = {
         let state = context.sync.borrow();
-        (state.cursor, state.revision, state.applied_volumes.clone())
+        (state.cursor, state.revision, state.applied_catalog.clone())
     };
     let changes = match cursor.filter(|cursor| now < cursor.next_full_sync_time) {
         Some(cursor) => read_changes(context, cursor, head).await?.zip(Some(cursor)),
@@ -266,7 +269,7 @@ async fn update_local_catalog(
     let (catalog, cursor) = match changes {
         Some((entries, cursor)) => {
             // The node merges hosts, so only changed ones are sent. The volumes are copied on write.
-            let mut catalog = CatalogSnapshot { hosts: Arc::default(), volumes };
+            let mut catalog = applied_catalog;
             let mut state = context.sync.borrow_mut();
             for name in entries.iter().filter_map(|entry| apply_entry(&mut catalog, entry)) {
                 state.retained_names.remove(name);
@@ -283,12 +286,12 @@ async fn update_local_catalog(
             (read_full_catalog(context, &cached).await?, cursor)
         }
     };
-    let volumes = catalog.volumes.clone();
-    if !catalog.hosts.is_empty() || !Arc::ptr_eq(&volumes, &cached.volumes) {
+    let applied_catalog = CatalogSnapshot { hosts: Arc::default(), ..catalog.clone() };
+    if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
         io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
     }
     let mut state = context.sync.borrow_mut();
-    (state.cursor, state.applied_volumes) = (Some(cursor), volumes);
+    (state.cursor, state.applied_catalog) = (Some(cursor), applied_catalog);
     if now >= state.retention_deadline {
         state.retained_names.clear();
     }
@@ -358,8 +361,13 @@ fn apply_entry<'a>(catalog: &mut CatalogSnapshot, entry: &'a Entry) -> Option<&'
         return None;
     }
     let name = entry.key.strip_prefix(VOLUME_PREFIX)?;
+    let (record, rivals) = (decode::<VolumeRecord>(entry), Arc::make_mut(&mut catalog.rivals));
+    match record.as_ref().filter(|record| !record.rivals.is_empty()) {
+        Some(record) => rivals.insert(name.into(), record.rivals.clone()),
+        None => rivals.remove(name),
+    };
     let volumes = Arc::make_mut(&mut catalog.volumes);
-    match decode::<VolumeRecord>(entry) {
+    match record {
         Some(record) => volumes.insert(name.into(), record.get_location()),
         None => volumes.remove(name),
     };

@@ -141,6 +141,10 @@ impl Connections {
         self.is_changed = true;
     }
 
+    pub fn is_opening(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| connection.opening_since.is_some())
+    }
+
     pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind) {
         self.is_changed = true;
         let Some(Connection {

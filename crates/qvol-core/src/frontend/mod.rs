@@ -43,6 +43,12 @@ impl Frontend {
         self.dirty.insert(volume);
     }
 
+    /// Whether the connection's handshake has not been answered.
+    pub fn is_opening(&self, id: ConnectionId) -> bool {
+        let attachment = self.connections.get(&id).and_then(|volume| self.attachments.get(volume));
+        attachment.is_some_and(|attachment| attachment.connections.is_opening(id))
+    }
+
     pub fn remove_connection(&mut self, context: &Context, id: ConnectionId, kind: CloseKind) {
         if let Some(attachment) =
             self.connections.remove(&id).and_then(|volume| self.mark_dirty(volume))

@@ -22,9 +22,8 @@ impl<S: Storage> Node<S> {
                 self.frontend.handle_message(context, from, address, message);
             }
             Message::Location(location) => self.handle_location(from, location),
-            Message::NameFound { name, token, locations, host_count } => {
-                self.handle_name_found(from, &name, token, locations, host_count)
-            }
+            Message::NameFound(answer) => self.handle_name_answer(from, answer),
+            Message::SearchResult(result) => self.handle_search_result(result),
             Message::StoredNameFound { name, token, stored } => {
                 self.handle_stored_name(&name, token, stored)
             }
@@ -56,6 +55,8 @@ impl<S: Storage> Node<S> {
                 self.replicas.shorten_idle_lease(context, volume);
                 self.send_location(from, volume);
             }
+            Message::Broadcasts(batch) => self.handle_broadcasts(&batch),
+            Message::StartSearch(targets) => self.start_frontend_search(from, &targets),
             Message::FindName { name, token } => self.answer_name_query(from, name, token),
             Message::FindStoredName { name, token } => {
                 self.enqueue_store_query(NameQuery { from, name, token })

@@ -129,7 +129,7 @@ impl<S: Storage> Node<S> {
             catalog.hosts = directory.get_catalog().hosts.clone();
         }
         if volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest()) {
-            catalog.volumes = directory.get_catalog().volumes.clone();
+            catalog = CatalogSnapshot { hosts: catalog.hosts, ..directory.get_catalog().clone() };
         }
         if !catalog.hosts.is_empty() || !catalog.volumes.is_empty() {
             self.context.send(from, Message::Catalog(catalog));
@@ -139,7 +139,7 @@ impl<S: Storage> Node<S> {
     pub(super) fn handle_catalog(&mut self, catalog: CatalogSnapshot) {
         self.context.directory.merge_hosts(&catalog.hosts);
         if self.is_taking_volumes_from_peers() && !catalog.volumes.is_empty() {
-            self.context.directory.set_volumes(catalog.volumes);
+            self.context.directory.set_volumes(catalog);
         }
         self.lookups.is_dirty = true;
     }

@@ -1,5 +1,6 @@
 //! All roles of one process, as one state machine.
 
+mod broadcasts;
 mod calls;
 mod dispatch;
 mod gossip;
@@ -24,7 +25,7 @@ use crate::{
     DiskEvidence, DiskPosition, HostInfo, Incident, IoError, IoReply, IoRequest, MarkerState,
     Message, NodeId, OpenError, OpenedVolume, RecordError, Settings, Storage, VolumeId,
     VolumeSelector, context::Context, controller::Controller, directory::Directory,
-    frontend::Frontend, replica::ReplicaSet, takeover::Candidate,
+    frontend::Frontend, replica::ReplicaSet, search::Overlay, takeover::Candidate,
 };
 
 /// A longer gap between two polls means that the process was paused, and counts as only this much.
@@ -89,6 +90,7 @@ pub struct Node<S> {
     calls: BTreeMap<u64, OutgoingCall>,
     majority_probes: MajorityProbes,
     gossip: Gossip,
+    overlay: Overlay,
     timers: Timers,
     marker_state: MarkerState,
     start_time: Duration,
@@ -127,6 +129,7 @@ impl<S: Storage> Node<S> {
             calls: BTreeMap::new(),
             majority_probes: MajorityProbes::default(),
             gossip: Gossip::default(),
+            overlay: Overlay::default(),
             timers: Timers::default(),
             marker_state: MarkerState::default(),
             start_time,
@@ -241,6 +244,7 @@ impl<S: Storage> Node<S> {
     /// A connection to `peer` was established, by either side; a seed is introduced this way.
     pub fn handle_link_up(&mut self, peer: NodeId, channel: Channel) {
         if channel == Channel::Control {
+            self.overlay.record_link_change(peer, true);
             self.introduce_host(peer);
         }
         for controller in self.controllers.values_mut() {
@@ -251,7 +255,11 @@ impl<S: Storage> Node<S> {
     /// A connection to `peer` broke or was refused. Only a hint that speeds up retries.
     pub fn handle_link_down(&mut self, peer: NodeId, channel: Channel) {
         match channel {
-            Channel::Control => self.replicas.handle_link_down(&mut self.context, peer),
+            Channel::Control => {
+                self.overlay.record_link_change(peer, false);
+                self.lookups.record_link_failure(peer);
+                self.replicas.handle_link_down(&mut self.context, peer);
+            }
             Channel::Data => self.frontend.handle_link_change(peer),
             Channel::Resync => {}
         }

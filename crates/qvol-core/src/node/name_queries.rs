@@ -1,9 +1,11 @@
 //! Answers other nodes' questions about a name: from this host's replicas, or from the store.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use super::Node;
-use crate::{Event, Message, NameQuery, NodeId, Reply, Storage, StoredName};
+use crate::{
+    Event, Message, NameAnswer, NameQuery, NodeId, Reply, Storage, StoredName, VolumeConfig,
+};
 
 /// Further queries are dropped, and their senders repeat them.
 const MAX_QUEUED_QUERY_COUNT: usize = 256;
@@ -17,14 +19,26 @@ pub(super) struct StoreQueries {
 }
 
 impl<S: Storage> Node<S> {
-    pub(super) fn answer_name_query(&mut self, from: NodeId, name: String, token: u64) {
+    /// Returns the configs of this node's controllers and replicas.
+    pub(super) fn list_own_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
         let controlled = self.controllers.values().map(|controller| controller.get_config());
-        let configs =
-            controlled.chain(self.replicas.get_configs()).filter(|config| config.name == name);
-        let volumes: BTreeSet<_> = configs.map(|config| config.volume).collect();
-        let locations = volumes.iter().filter_map(|volume| self.get_location(*volume)).collect();
-        let host_count = self.context.directory.get_catalog().hosts.len();
-        self.context.send(from, Message::NameFound { name, token, locations, host_count });
+        controlled.chain(self.replicas.get_configs())
+    }
+
+    pub(super) fn answer_name_query(&mut self, from: NodeId, name: String, token: u64) {
+        let configs = self.list_own_configs().filter(|config| config.name == name);
+        let volumes = BTreeSet::from_iter(configs.map(|config| config.volume));
+        let answer = NameAnswer {
+            name,
+            token,
+            locations: volumes.iter().filter_map(|volume| self.get_location(*volume)).collect(),
+            intact_volumes: volumes
+                .into_iter()
+                .filter(|it| self.replicas.has_intact(*it))
+                .collect(),
+            host_count: self.context.directory.get_catalog().hosts.len(),
+        };
+        self.context.send(from, Message::NameFound(answer));
     }
 
     pub(super) fn enqueue_store_query(&mut self, query: NameQuery) {

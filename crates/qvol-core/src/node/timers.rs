@@ -68,6 +68,8 @@ impl<S: Storage> Node<S> {
         });
         self.frontend.tick(context, is_lease_due);
         self.lookups.is_dirty = true;
+        self.recheck_handshakes();
+        self.advance_broadcasts();
         self.advance_calls(None);
         self.run_elections();
         if is_lease_due {

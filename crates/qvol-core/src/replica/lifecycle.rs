@@ -18,10 +18,6 @@ use crate::{
 const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
 /// A replica that no controller has claimed for this long asks whether it is still a member.
 const ORPHAN_DELAY: Duration = Duration::from_secs(2);
-/// After this long it also asks a random host: those that it knows may all have lost their disks.
-const ORPHAN_SWEEP_DELAY: Duration = Duration::from_secs(10);
-/// Each random host costs a TLS handshake, so a whole fleet asks about this many in each round.
-const MAX_SWEEP_COUNT: usize = 20;
 
 impl<S: Storage> ReplicaSet<S> {
     /// Sends `message` once everything that this host has done so far is durable.
@@ -187,7 +183,6 @@ impl<S: Storage> ReplicaSet<S> {
 
     /// Asks for the location of each replica that has no controller, which may retire it.
     pub(super) fn locate_orphans(&self, context: &mut Context) {
-        let mut swept_volumes = Vec::new();
         for replica in self.replicas.values() {
             let absence = context.get_elapsed(replica.lease_expiry);
             let Some(config) = replica.record.config.as_ref().filter(|_| absence > ORPHAN_DELAY)
@@ -200,15 +195,6 @@ impl<S: Storage> ReplicaSet<S> {
                 context.routes.add_hint(hint, context.now);
             }
             context.locate_volume(config.volume);
-            swept_volumes.extend((absence > ORPHAN_SWEEP_DELAY).then_some(config.volume));
-        }
-        let host_count = context.directory.get_catalog().hosts.len();
-        if !swept_volumes.is_empty() && context.rng.usize(..=host_count) < MAX_SWEEP_COUNT {
-            for node in context.directory.sample_hosts(1, &mut context.rng) {
-                swept_volumes
-                    .iter()
-                    .for_each(|volume| context.send(node, Message::Locate(*volume)));
-            }
         }
     }
 

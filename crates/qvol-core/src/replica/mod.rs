@@ -179,6 +179,10 @@ impl<S: Storage> ReplicaSet<S> {
         self.replicas.values().filter(move |replica| replica.record.volume == volume)
     }
 
+    pub fn has_intact(&self, volume: VolumeId) -> bool {
+        self.find_replicas(volume).any(Replica::is_intact)
+    }
+
     /// Returns what this host's replicas and tombstones say about `volume`.
     pub fn list_locations(
         &self,

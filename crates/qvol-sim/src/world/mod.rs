@@ -116,7 +116,7 @@ impl World {
         let hosts: Vec<_> = (0..options.host_count).map(build_host).collect();
         let catalog = CatalogSnapshot {
             hosts: Arc::new(hosts.iter().map(|host| (host.get_id(), host.clone())).collect()),
-            volumes: Arc::default(),
+            ..CatalogSnapshot::default()
         };
         let frontends = (0..options.frontend_count as u64).map(|index| Role::Frontend {
             id: NodeId(u64::MAX - index),

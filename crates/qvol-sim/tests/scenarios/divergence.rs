@@ -52,6 +52,8 @@ fn a_majority_that_agrees_keeps_serving_when_the_only_holder_of_a_write_returns(
         run_divergent_scenario(host_count, |cluster| {
             write_via(cluster, A, X);
             let holder = cluster.get_member(A);
+            // A search would make these hosts witnesses of B.
+            let isolation = cluster.partition(&[B], &[D, E]);
             cluster.cut_power(C);
             let snapshot = cluster.take_snapshot(B).unwrap();
             for _ in 0..restart_count {
@@ -62,6 +64,7 @@ fn a_majority_that_agrees_keeps_serving_when_the_only_holder_of_a_write_returns(
             let blocks = cluster.inspect_blocks(holder, 3);
             cluster.set_paused(A, true);
             cluster.restore_snapshot(snapshot);
+            cluster.remove_rules(&isolation);
             [B, C].into_iter().for_each(|node| cluster.start_node(node));
             let value = write_via(cluster, B, Y);
 
@@ -130,6 +133,8 @@ fn a_volume_that_waits_because_its_replicas_disagree_names_the_diverged_one() {
         let snapshot = cluster.take_snapshot(B).unwrap();
         write_via(cluster, A, X);
         let blocks = cluster.inspect_blocks(holder, 3);
+        // A commit index is durable only with the next sync.
+        write_via(cluster, A, Z + 1);
         cluster.cut_power(A);
         cluster.restore_snapshot(snapshot);
         [B, C].into_iter().for_each(|node| cluster.start_node(node));

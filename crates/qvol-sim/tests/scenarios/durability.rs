@@ -155,13 +155,13 @@ fn a_rolled_back_disk_does_not_vote() {
 #[test]
 fn a_promise_that_another_member_contradicts_is_void() {
     run_scenario(|cluster| {
-        // The candidate on E has witnessed nothing, and C cannot hear from B, which has.
+        // The candidate on E has witnessed nothing, and C cannot hear from B and D, which have.
         let isolation = cluster.partition(&[C], &[E]);
         cluster.set_preferred_controller(F, E);
         let invitations = cluster
             .intercept(Action::Hold, &[F], &[E], |message| matches!(message, Message::TakeOver(_)));
         let (client, value) = roll_back_c(cluster);
-        cluster.partition(&[B], &[C]);
+        cluster.partition(&[B, D], &[C]);
         cluster.start_node(C);
         cluster.run_for(from_millis(3000));
         assert_eq!(cluster.get_counters(C).replicas_lost, 0);

@@ -15,6 +15,7 @@ mod membership;
 mod overload;
 mod reads;
 mod retention;
+mod search;
 mod slow_disk;
 mod stalls;
 mod takeover;

@@ -242,7 +242,10 @@ fn a_queued_write_of_a_closed_connection_never_starts() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         let acks = cluster.intercept(Action::Hold, ANY, &[A], match_reply!(Ack { .. }));
+        let appends = cluster.intercept(Action::Watch, &[A], ANY, match_request!(Append { .. }));
         let started = cluster.start_write(client, X);
+        // The first acknowledgement may still be of the previous write.
+        cluster.wait_for_match(appends);
         cluster.wait_for_match(acks);
         cluster.start_write(client, X);
         cluster.run_for(from_millis(1));

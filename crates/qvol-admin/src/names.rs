@@ -1,0 +1,103 @@
+//! Says which of several volumes has their name, as a handshake decides it, and what the others are.
+
+use qvol_core::{CatalogSnapshot, VolumeState};
+
+use crate::{survey::SurveyedVolume, *};
+
+/// The volumes that have one name and are not known to be deleted.
+pub struct NameGroup<'a> {
+    pub volumes: &'a [SurveyedVolume],
+    pub catalog: &'a CatalogSnapshot,
+}
+
+impl SurveyedVolume {
+    /// Whether the volume has a controller, or a member that hears one.
+    pub fn is_serving(&self) -> bool {
+        self.config.is_some() && self.report.state != VolumeState::Unavailable
+    }
+}
+
+impl NameGroup<'_> {
+    /// Returns the index of the volume that the name most likely means.
+    pub fn find_owner(&self) -> Option<usize> {
+        (0..self.volumes.len()).min_by_key(|index| {
+            let volume = &self.volumes[*index];
+            let is_listed = (self.catalog.volumes.get(&volume.report.name))
+                .is_some_and(|listed| listed.volume == volume.location.volume);
+            (self.is_superseded(volume), !volume.is_serving(), volume.config.is_none(), !is_listed)
+        })
+    }
+
+    /// Whether `volume` has no majority, and another is served under its name or recovered from it.
+    pub fn is_leftover(&self, volume: &SurveyedVolume) -> bool {
+        let has_successor = || self.volumes.iter().any(SurveyedVolume::is_serving);
+        !volume.is_serving()
+            && (self.is_superseded(volume) || (has_successor() && !self.is_in_conflict()))
+    }
+
+    fn is_superseded(&self, volume: &SurveyedVolume) -> bool {
+        let mut configs = self.volumes.iter().filter_map(|other| other.config.as_ref());
+        configs.any(|config| config.recovered_from == Some(volume.location.volume))
+    }
+
+    /// Whether handshakes by the plain name are refused, or would be if all volumes served.
+    fn is_in_conflict(&self) -> bool {
+        let serving = Vec::from_iter(self.volumes.iter().filter(|volume| volume.is_serving()));
+        match serving[..] {
+            [] => {
+                let reported = self.volumes.iter().filter(|volume| volume.config.is_some());
+                reported.filter(|volume| !self.is_superseded(volume)).count() > 1
+            }
+            [sole] => {
+                let mut rivals = self.catalog.rivals.get(&sole.report.name).into_iter().flatten();
+                let is_rival = rivals.any(|rival| rival.volume == sole.location.volume);
+                self.volumes.len() > 1 && (is_rival || self.is_superseded(sole))
+            }
+            _ => true,
+        }
+    }
+
+    /// Reports a conflict, and each leftover.
+    pub fn diagnose(&self) -> Vec<Problem> {
+        let (leftovers, contenders): (Vec<_>, Vec<_>) =
+            self.volumes.iter().partition(|volume| self.is_leftover(volume));
+        let mut problems = Vec::from_iter(leftovers.into_iter().map(|volume| {
+            let kind = if self.is_superseded(volume) { "the recovery kept" } else { "hosts hold" };
+            Problem::new(
+                ProblemKind::LeftoverVolume,
+                format!("volume {}", volume.report.name),
+                format!(
+                    "{kind} copies of another volume of this name: {}",
+                    describe_volume(volume)
+                ),
+                format!("if nothing in them is needed, run {}", format_delete_command(volume)),
+            )
+        }));
+        if self.is_in_conflict() {
+            let descriptions = Vec::from_iter(contenders.iter().map(|it| describe_volume(it)));
+            let commands = Vec::from_iter(contenders.iter().map(|it| format_delete_command(it)));
+            problems.push(Problem::new(
+                ProblemKind::NameConflict,
+                format!("volume {}", self.volumes[0].report.name),
+                format!(
+                    "several volumes have this name, so only clients that name an id are served: {}",
+                    descriptions.join("; ")
+                ),
+                format!("back up the one that is not needed, and run {}", commands.join(" or ")),
+            ));
+        }
+        problems
+    }
+}
+
+fn describe_volume(volume: &SurveyedVolume) -> String {
+    let nodes = Vec::from_iter(volume.report.replicas.iter().map(|replica| replica.node.as_str()));
+    let state = if volume.is_serving() { "serving" } else { "no majority" };
+    format!("{} on {} ({state})", volume.report.id, nodes.join(", "))
+}
+
+fn format_delete_command(volume: &SurveyedVolume) -> String {
+    let VolumeReport { name, id, .. } = &volume.report;
+    let option = if volume.is_serving() { "" } else { " --without-majority" };
+    format!("`qvol volume delete {name} --id {id}{option}`")
+}

@@ -1,0 +1,108 @@
+//! Sends, answers and passes on the broadcasts of [`crate::search`].
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use super::Node;
+use crate::{
+    Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, Storage, VolumeId,
+    VolumeLocation,
+};
+
+/// A standalone frontend asks this many connected hosts to search, and one at random.
+const CONNECTED_HOST_COUNT: usize = 2;
+
+impl<S: Storage> Node<S> {
+    pub(super) fn advance_broadcasts(&mut self) {
+        let is_host = self.is_host();
+        let context = &mut self.context;
+        let round = context.searches.start_round(context.directory.get_own_host(), context.now);
+        match round {
+            Some((host, targets)) if is_host => {
+                let token = context.allocate_token();
+                let broadcast = Arc::new(Broadcast { origin: context.id, token, host, targets });
+                self.overlay.enqueue_broadcast(&broadcast, 0);
+            }
+            Some((_, targets)) => {
+                let connected = self.overlay.list_connected_hosts();
+                let mut nodes = context.rng.choose_multiple(connected, CONNECTED_HOST_COUNT);
+                nodes.extend(context.directory.sample_hosts(1, &mut context.rng));
+                for node in nodes {
+                    context.send(node, Message::StartSearch(targets.clone()));
+                }
+            }
+            None => {}
+        }
+        if let Some(batch) = self.overlay.take_batch(context.now) {
+            self.answer_broadcasts(&batch);
+        }
+        let context = &mut self.context;
+        for (node, message) in self.overlay.build_messages(context.id, &context.directory) {
+            context.send(node, message);
+        }
+    }
+
+    pub(super) fn handle_broadcasts(&mut self, batch: &BroadcastBatch) {
+        for (broadcast, hop_count) in batch.iter() {
+            if let Some(host) = &broadcast.host {
+                self.context.directory.merge_host(broadcast.origin, host);
+            }
+            self.overlay.enqueue_broadcast(broadcast, *hop_count);
+        }
+    }
+
+    pub(super) fn start_frontend_search(&mut self, frontend: NodeId, targets: &[SearchTarget]) {
+        for target in targets {
+            self.context.searches.request_for_frontend(frontend, *target, self.context.now);
+        }
+    }
+
+    /// Only the hosts of a serving or deleted volume answer, because each answer may need a dial.
+    fn answer_broadcasts(&mut self, batch: &BroadcastBatch) {
+        let names =
+            self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
+        let names = BTreeSet::from_iter(names);
+        for (broadcast, _) in batch.iter() {
+            let mut volumes = BTreeSet::new();
+            for &target in &broadcast.targets {
+                let named = names.range((target, VolumeId(0))..=(target, VolumeId(u64::MAX)));
+                volumes.extend(named.map(|(_, volume)| *volume));
+                if let SearchTarget::Volume(volume) = target {
+                    volumes.insert(volume);
+                }
+            }
+            for volume in volumes {
+                if let Some(result) = self.build_search_result(volume) {
+                    self.context.send(broadcast.origin, Message::SearchResult(Box::new(result)));
+                }
+            }
+        }
+    }
+
+    fn build_search_result(&self, volume: VolumeId) -> Option<SearchResult> {
+        let known = self.get_location(volume)?;
+        if !(known.has_controller || (known.is_committed && known.config.is_deleted)) {
+            return None;
+        }
+        let mut nodes = BTreeSet::from([self.context.id]);
+        if known.has_controller {
+            nodes.extend(known.config.get_members().map(|member| member.node));
+            nodes.insert(known.config.stamp.epoch.node);
+        }
+        let hosts = &self.context.directory.get_catalog().hosts;
+        Some(SearchResult {
+            name: known.config.name.clone(),
+            hosts: nodes.iter().filter_map(|node| hosts.get(node)).cloned().collect(),
+            location: VolumeLocation { volume, nodes: nodes.into_iter().collect() },
+        })
+    }
+
+    pub(super) fn handle_search_result(&mut self, result: Box<SearchResult>) {
+        let context = &mut self.context;
+        result.hosts.iter().for_each(|host| context.directory.merge_host(host.get_id(), host));
+        for frontend in context.searches.list_frontends(&result) {
+            context.send(frontend, Message::SearchResult(result.clone()));
+        }
+        self.lookups.add_hint(&result.name, &result.location);
+        context.follow_hint(&result.location);
+    }
+}

@@ -21,7 +21,9 @@ use crate::{BlockRun, Entry, Epoch, Extent, LogIndex, NodeId, ReplicaId, VolumeI
 
 /// Grows with the mutations of one disk, and never goes back across restarts: right after opening,
 /// the durable position is at least every durable position returned before, and it is below every
-/// position of a lost mutation that a sync had covered (which only a rolled-back disk has).
+/// position of a lost mutation that a sync had covered (which only a rolled-back disk has), unless
+/// each replica that the mutation changed is reported as damaged. Only a disk that has lost its
+/// records too starts over at zero.
 pub type WalPosition = u64;
 
 /// Names a small opaque value (under 64 KiB) that the protocol keeps beside the blocks.
@@ -75,7 +77,8 @@ impl Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Query {
     /// Returns [`QueryResult::Blocks`] that cover the range exactly, in order, with checksums
-    /// verified. At most [`crate::MAX_ENTRY_BLOCKS`] blocks.
+    /// verified. At most [`crate::MAX_ENTRY_BLOCKS`] blocks. This is the only query that a replica
+    /// answers once it is known to be damaged. Any block may then have an outdated version.
     Blocks(Range<u64>),
     /// Returns [`QueryResult::Extents`] that cover a non-empty prefix of the range of blocks.
     Extents(Range<u64>),

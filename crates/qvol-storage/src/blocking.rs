@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::{Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, SECTOR_SIZE};
 
 /// The pauses before the repetitions of a request.
-const RETRY_DELAYS: [Duration; 3] =
+pub const RETRY_DELAYS: [Duration; 3] =
     [Duration::from_millis(1), Duration::from_millis(30), Duration::from_millis(300)];
 /// A failing device can take seconds for each read. So after this many failures within one read,
 /// each part that fails counts as unreadable as a whole.

@@ -3,13 +3,16 @@
 use std::{fmt, ops::Range, path::PathBuf, str::FromStr, time::Duration};
 
 use bytes::Bytes;
-use qvol_core::ReplicaId;
+use qvol_core::{MAX_VOLUME_BYTES, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Buffer, FORMAT_VERSION, MIN_WAL_BYTES};
 
 /// The unit that a device writes atomically, and in which it fails.
 pub const SECTOR_SIZE: usize = 512;
+
+/// Leaves room for the byte that each sweep adds to a block file.
+pub const MAX_FILE_BYTES: u64 = MAX_VOLUME_BYTES + (16 << 30);
 
 /// One of the two files in which a replica's block can be, at the same offset in either.
 ///
@@ -86,12 +89,14 @@ impl FromStr for FileId {
 /// Requests are unordered. A crash keeps or loses each 512-byte sector of an unsynced write.
 #[derive(Debug)]
 pub enum Request {
-    /// Returns [`Response::Data`]. Bytes past the end of the file read as zeroes.
+    /// Returns [`Response::Data`]. Bytes past the end of the file, or of a missing one, read as zeroes.
     Read { file: FileId, offset: u64, buffer: Buffer },
     /// Creates the file if it is missing.
     Write { file: FileId, offset: u64, buffers: Vec<Bytes>, is_durable: bool },
     /// Makes the file's completed writes durable. Succeeds if the file is missing.
     Sync { file: FileId },
+    /// Creates the file if it is missing, adds a zero byte, syncs it, and returns [`Response::Length`].
+    GrowAndSync { file: FileId },
     /// Frees a range, which then reads as zeroes. Succeeds if the file is missing.
     Punch { file: FileId, offset: u64, length: u64 },
     /// Creates the file and reserves `length` bytes for it.
@@ -113,6 +118,7 @@ pub enum Request {
 pub enum Response {
     Done,
     Data(Buffer),
+    Length(u64),
     Space { capacity_bytes: u64, free_bytes: u64 },
 }
 
@@ -186,6 +192,12 @@ pub enum OpenError {
          above, and free some space or repair the disk"
     )]
     WriteBackFailed,
+    #[error(
+        "a file in data directory {0} cannot reach {MAX_FILE_BYTES} bytes, which the largest volume \
+         needs; use XFS, or ext4 with 4 KiB blocks and the huge_file feature (`tune2fs -O huge_file`), \
+         and set no limit on file sizes (`ulimit -f`)"
+    )]
+    FileSizeLimit(PathBuf),
     #[error("the WAL size is {0} bytes; it must be at least {MIN_WAL_BYTES}")]
     WalTooSmall(u64),
     #[error(

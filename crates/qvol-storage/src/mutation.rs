@@ -10,7 +10,10 @@ use qvol_core::{
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Side, table::Summary};
+use crate::{
+    Side,
+    table::{Summary, SyncedFiles},
+};
 
 pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 
@@ -150,6 +153,8 @@ pub enum ReplicaMutation {
     RestoreSummary(Box<Summary>),
     /// Only in a checkpoint.
     RestoreUnusedBlocks(Box<[RangeSet<u64>; 2]>),
+    /// Only in a checkpoint.
+    RestoreSyncedFiles(SyncedFiles),
 }
 
 impl Mutation {

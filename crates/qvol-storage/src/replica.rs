@@ -10,7 +10,7 @@ use crate::{
     cache::PageCache,
     mutation::{Change, ReplicaMutation},
     overlay::{Block, Overlay, find_leading_version},
-    table::{EXTENT_PAGES, PAGE_BLOCKS, Summary, TablePage, get_pages},
+    table::{EXTENT_PAGES, PAGE_BLOCKS, Summary, SyncedFiles, TablePage, get_pages},
 };
 
 /// Numbers the stretches of mutations between two snapshots. Each is swept and checkpointed whole.
@@ -35,6 +35,7 @@ pub struct Replica {
     pub progress: Progress,
     pub tail: BTreeMap<LogIndex, (Epoch, Change)>,
     pub summary: Summary,
+    pub synced_files: SyncedFiles,
     /// Oldest first, and only for generations that changed the replica.
     pub overlays: Vec<(Generation, Overlay)>,
     pub damage: Option<String>,
@@ -68,6 +69,7 @@ impl Replica {
             ReplicaMutation::MarkDamaged(reason) => _ = self.damage.get_or_insert(reason),
             ReplicaMutation::ClearDamage => {
                 self.damage = None;
+                self.synced_files = SyncedFiles::default();
                 self.summary.has_block_file = [false; 2];
                 for extent in self.summary.extents.values_mut() {
                     extent.salvaged_pages = extent.stored_pages;
@@ -89,6 +91,7 @@ impl Replica {
             ReplicaMutation::RestoreProgress(progress) => self.progress = *progress,
             ReplicaMutation::RestoreSummary(summary) => self.summary = *summary,
             ReplicaMutation::RestoreUnusedBlocks(blocks) => self.unused_blocks = *blocks,
+            ReplicaMutation::RestoreSyncedFiles(files) => self.synced_files = files,
         }
     }
 

@@ -8,7 +8,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
-    little_endian::{U32, U64},
+    little_endian::{U16, U32, U64},
 };
 
 use crate::{
@@ -57,11 +57,21 @@ pub struct Sector {
     entries: [TableEntry; SECTOR_BLOCKS],
     replica: U64,
     sector_index: U64,
-    reserved: [u8; 12],
+    write_back_number: U64,
+    write_back_start: U16,
+    /// Not zero if entries were lost. A sweep may rewrite the sector before that is durably known.
+    is_damaged: u8,
+    reserved: u8,
     checksum: U32,
 }
 
 impl Sector {
+    fn is_valid(&self, replica: ReplicaId, sector_index: u64) -> bool {
+        self.checksum == self.compute_checksum()
+            && self.replica == replica.0
+            && self.sector_index == sector_index
+    }
+
     fn compute_checksum(&self) -> u32 {
         compute_checksum(&self.as_bytes()[..SECTOR_SIZE - size_of::<U32>()])
     }
@@ -101,33 +111,71 @@ impl TablePage {
     }
 
     pub fn fill(&mut self, block: &Block) {
-        self.0.iter_mut().for_each(|sector| sector.entries.fill(block.into()));
+        for sector in &mut self.0 {
+            sector.entries.fill(block.into());
+            sector.is_damaged = 0;
+        }
     }
 
     /// Sets the location and checksum of each sector, before the page is written.
-    pub fn seal(&mut self, replica: ReplicaId, page: u64) {
+    pub fn seal(&mut self, replica: ReplicaId, page: u64, write_back: WriteBackId) {
         for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
             sector.replica = replica.0.into();
             sector.sector_index = sector_index.into();
-            sector.reserved.fill(0);
+            sector.write_back_number = write_back.number.into();
+            sector.write_back_start = write_back.start.into();
+            sector.reserved = 0;
             sector.checksum = sector.compute_checksum().into();
         }
     }
 
-    /// Verifies a page that was read, and returns whether it is intact. The blocks of a damaged
-    /// sector become corrupt at the lowest version, so that any other copy can replace them.
-    pub fn verify(&mut self, replica: ReplicaId, page: u64) -> bool {
-        let mut is_intact = true;
+    /// Verifies a page that was read, and returns whether it is intact or `is_salvaged`. The blocks
+    /// of a damaged sector become corrupt at the lowest version, so that any other copy can replace them.
+    pub fn verify(&mut self, replica: ReplicaId, page: u64, is_salvaged: bool) -> bool {
         for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
-            if sector.checksum != sector.compute_checksum()
-                || sector.replica != replica.0
-                || sector.sector_index != sector_index
-            {
+            if !sector.is_valid(replica, sector_index) {
                 sector.entries.fill((&Block::new(1, Content::Corrupt)).into());
-                is_intact = false;
+                sector.is_damaged = 1;
+            }
+            if is_salvaged {
+                sector.is_damaged = 0;
             }
         }
-        is_intact
+        self.0.iter().all(|sector| sector.is_damaged == 0)
+    }
+
+    /// Whether `write_back`, or a later one, wrote a sector of this page.
+    pub fn is_written_since(&self, replica: ReplicaId, page: u64, write_back: WriteBackId) -> bool {
+        self.0.iter().zip(page * PAGE_SECTORS as u64..).any(|(sector, sector_index)| {
+            let (number, start) = (sector.write_back_number.get(), sector.write_back_start.get());
+            sector.is_valid(replica, sector_index)
+                && (number > write_back.number || WriteBackId { number, start } == write_back)
+        })
+    }
+}
+
+/// Names a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteBackId {
+    /// That of the checkpoint that follows it.
+    pub number: u64,
+    /// The low bits of the start id. A restart reuses the number of the sweep that a crash cut off.
+    pub start: u16,
+}
+
+/// What a replica's files held when they were last synced. An older copy of one differs from that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SyncedFiles {
+    /// The last page of the table that was written, and by which sweep.
+    pub table_page: Option<(u64, WriteBackId)>,
+    /// By side. A block file has no room for a number, so each sweep that uses it adds a byte.
+    pub block_file_lengths: [u64; 2],
+}
+
+impl SyncedFiles {
+    pub fn require_length(&mut self, side: Side, length: u64) {
+        let old_length = &mut self.block_file_lengths[side as usize];
+        *old_length = length.max(*old_length);
     }
 }
 
@@ -179,6 +227,15 @@ impl Summary {
     pub fn get_stored_extent(&self, page: u64) -> Option<&ExtentSummary> {
         let extent = self.extents.get(&(page / EXTENT_PAGES))?;
         (extent.stored_pages & get_page_bit(page) != 0).then_some(extent)
+    }
+
+    /// Returns how many pages long the table must be.
+    pub fn get_required_page_count(&self) -> u64 {
+        let get_end_page = |(index, extent): (&u64, &ExtentSummary)| {
+            let last_bit = (extent.stored_pages & !extent.salvaged_pages).checked_ilog2()?;
+            Some(index * EXTENT_PAGES + u64::from(last_bit) + 1)
+        };
+        self.extents.iter().rev().find_map(get_end_page).unwrap_or(0)
     }
 
     /// Returns the value of every block of `page`, which is not stored.

@@ -14,12 +14,13 @@ use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
 use serde::{Deserialize, Serialize};
 
-use super::{Engine, Purpose, sweep::Sweep};
+use super::{Engine, Purpose, io::FailureStreak, sweep::Sweep};
 use crate::{
     Disk, DiskResult, FileId, Request,
     frame::FrameBuilder,
     mutation::{Mutation, ReplicaMutation},
     replica::Generation,
+    table::WriteBackId,
     wal::WalPoint,
 };
 
@@ -56,6 +57,8 @@ pub struct RunningCheckpoint {
     written_copy_count: u8,
     /// Some data may not have been written, so the generation has to be swept again.
     must_retry: bool,
+    /// Set by the sweep's first I/O error: whether errors have lasted too long for another attempt.
+    is_failure_permanent: Option<bool>,
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ pub struct Checkpointer {
     /// Damage that the next checkpoint records, because its WAL record may not be durable by then.
     damage: BTreeMap<ReplicaId, String>,
     retry_time: Duration,
+    sweep_failures: FailureStreak,
 }
 
 impl Checkpointer {
@@ -90,6 +94,15 @@ impl Checkpointer {
         if self.running.is_some() {
             self.damage.entry(replica).or_insert_with(|| reason.into());
         }
+    }
+
+    /// Records an I/O error of the running sweep. Returns whether such errors count as permanent.
+    pub fn record_sweep_failure(&mut self, now: Duration) -> bool {
+        self.running.as_mut().is_some_and(|running| {
+            *running
+                .is_failure_permanent
+                .get_or_insert_with(|| self.sweep_failures.record_failure(now))
+        })
     }
 
     pub fn has_closed_generation(&self) -> bool {
@@ -150,7 +163,11 @@ impl<D: Disk> Engine<D> {
         let Some(index) = closed.partition_point(is_durable).checked_sub(1) else { return };
         // One sweep covers all durable generations, and only the last snapshot is needed.
         closed.drain(..index);
-        let sweep = Sweep::new(&mut self.state, closed[0].generation);
+        let id = WriteBackId {
+            number: self.checkpointer.number + 1,
+            start: self.wal.get_start_id() as u16,
+        };
+        let sweep = Sweep::new(&mut self.state, closed[0].generation, id);
         self.checkpointer.sweep_count += 1;
         self.reset_credit();
         self.checkpointer.running = Some(RunningCheckpoint {
@@ -158,6 +175,7 @@ impl<D: Disk> Engine<D> {
             frame: Vec::new(),
             written_copy_count: 0,
             must_retry: false,
+            is_failure_permanent: None,
         });
     }
 
@@ -176,6 +194,7 @@ impl<D: Disk> Engine<D> {
         if self.checkpointer.running.as_ref().is_none_or(|running| running.must_retry) {
             return self.abort_checkpoint();
         }
+        self.checkpointer.sweep_failures = FailureStreak::default();
         let closed = &self.checkpointer.closed[0];
         let wal_point = self.wal.get_point(closed.end_sequence, closed.end_position);
         let wal_bytes =
@@ -209,6 +228,7 @@ impl<D: Disk> Engine<D> {
             if let Some(replica) = replica {
                 push(ReplicaMutation::RestoreSummary(Box::new(replica.summary.clone())));
                 push(ReplicaMutation::RestoreUnusedBlocks(Box::new(replica.unused_blocks.clone())));
+                push(ReplicaMutation::RestoreSyncedFiles(replica.synced_files.clone()));
             } else {
                 // The WAL holds the deletion, which already took effect on the files.
                 push(ReplicaMutation::MarkDamaged("its files were deleted".into()));
@@ -256,6 +276,7 @@ impl<D: Disk> Engine<D> {
     fn release_generation(&mut self) {
         self.checkpointer.running = None;
         self.checkpointer.damage.clear();
+        self.log_failures = FailureStreak::default();
         let Some(closed) = self.checkpointer.closed.pop_front() else { return };
         self.wal.release(self.wal.get_point(closed.end_sequence, closed.end_position));
         self.checkpointer.checkpointed_weight = closed.end_weight;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qvol_core::{ReplicaId, StorageError};
 
-use super::{Engine, Purpose};
+use super::{Engine, Purpose, io::FailureStreak};
 use crate::{
     Disk, DiskError, DiskResult, FileId,
     mutation::{Change, ChangeContent, Mutation},
@@ -15,8 +15,6 @@ use crate::{
 /// While a sweep runs, the WAL's headroom is used up no faster than in this time.
 const PACING_TIME: Duration = Duration::from_millis(15);
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(30);
-/// After this many failed writes in a row, the disk as a whole counts as failed.
-const MAX_LOG_FAILURE_COUNT: u32 = 4;
 
 impl<D: Disk> Engine<D> {
     /// Checks that the replica can take changes with `payload_bytes` of data.
@@ -121,7 +119,7 @@ impl<D: Disk> Engine<D> {
     pub(super) fn finish_wal_write(&mut self, write: WalWrite, result: DiskResult) {
         match (write, result) {
             (WalWrite::Frame { sequence }, Ok(_)) => {
-                self.log_failure_count = 0;
+                self.log_failures = FailureStreak::default();
                 self.wal.finish_frame(sequence);
             }
             (WalWrite::Frame { sequence }, Err(error)) => {
@@ -136,35 +134,29 @@ impl<D: Disk> Engine<D> {
                 }
                 // The error may belong to an unsynced write of the running sweep.
                 self.checkpointer.require_retry();
-                self.handle_replica_failure(replica, error);
+                self.handle_write_failure(&error);
             }
         }
     }
 
-    /// Handles a failed write of the WAL or the checkpoint. The caller writes all of it again.
+    /// Handles a failed write of the WAL or the checkpoint. The caller writes all of it again, so
+    /// nothing is lost. But a disk that has failed for good has to be replaced.
     pub(super) fn handle_log_failure(&mut self, error: DiskError) {
-        tracing::warn!(%error, "cannot write the WAL or the checkpoint");
-        if error == DiskError::NoSpace {
-            self.release_ballast();
-        } else if let DiskError::Failed(reason) = error {
-            self.log_failure_count += 1;
-            if self.log_failure_count >= MAX_LOG_FAILURE_COUNT {
-                for replica in self.state.list_replicas() {
-                    self.damage_replica(replica, reason.clone());
-                }
+        self.handle_write_failure(&error);
+        if let DiskError::Failed(reason) = error
+            && self.log_failures.record_failure(self.now)
+        {
+            for replica in self.state.list_replicas() {
+                self.damage_replica(replica, reason.clone());
             }
         }
     }
 
-    /// Handles a failed write or sync of a replica's file. Only a lack of resources is harmless.
-    pub(super) fn handle_replica_failure(&mut self, replica: ReplicaId, error: DiskError) {
-        match error {
-            DiskError::NoSpace => self.release_ballast(),
-            DiskError::Exhausted(reason) => tracing::warn!(reason, "disk I/O has to be repeated"),
-            DiskError::Failed(reason) => {
-                self.checkpointer.record_damage(replica, &reason);
-                self.damage_replica(replica, reason);
-            }
+    /// Handles a failed request whose effect is repeated, or is not needed.
+    pub(super) fn handle_write_failure(&mut self, error: &DiskError) {
+        tracing::warn!(%error, "a disk request failed");
+        if *error == DiskError::NoSpace {
+            self.release_ballast();
         }
     }
 }

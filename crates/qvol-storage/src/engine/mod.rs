@@ -3,6 +3,8 @@
 mod checkpoint;
 mod checkpoint_copies;
 mod congestion;
+mod file_check;
+mod io;
 mod log;
 mod memory;
 mod query;
@@ -12,6 +14,7 @@ mod space;
 mod sparse;
 mod sweep;
 mod sweep_plan;
+mod sweep_sync;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -30,6 +33,7 @@ use slab::Slab;
 use self::{
     checkpoint::Checkpointer,
     congestion::Congestion,
+    io::{FailureStreak, Io},
     memory::get_table_page_limit,
     query::{PendingQuery, QueryRead},
     reclaim::Reclaimer,
@@ -108,17 +112,6 @@ enum Purpose {
     Timer,
 }
 
-struct Io<D> {
-    disk: D,
-    purposes: Slab<Purpose>,
-}
-
-impl<D: Disk> Io<D> {
-    fn start(&mut self, purpose: Purpose, request: Request) {
-        self.disk.start(self.purposes.insert(purpose), request);
-    }
-}
-
 /// All replicas and records of one disk.
 pub struct Engine<D> {
     options: EngineOptions,
@@ -130,8 +123,8 @@ pub struct Engine<D> {
     next_batch_time: Duration,
     /// When the last timer that was started expires.
     timer_deadline: Duration,
-    /// Writes of the WAL or of the checkpoint that failed in a row.
-    log_failure_count: u32,
+    /// Of the writes of the WAL and of the checkpoint.
+    log_failures: FailureStreak,
     checkpointer: Checkpointer,
     congestion: Congestion,
     reclaimer: Reclaimer,
@@ -164,13 +157,13 @@ impl<D: Disk> Engine<D> {
         let chunk_bytes = get_chunk_bytes(options.wal_bytes);
         Self {
             options,
-            io: Io { disk, purposes: Slab::new() },
+            io: Io::new(disk),
             now: Duration::ZERO,
             state,
             wal,
             next_batch_time: Duration::ZERO,
             timer_deadline: Duration::ZERO,
-            log_failure_count: 0,
+            log_failures: FailureStreak::default(),
             checkpointer: Checkpointer::default(),
             congestion: Congestion::default(),
             reclaimer: Reclaimer::default(),
@@ -251,6 +244,12 @@ impl<D: Disk> Engine<D> {
         }
     }
 
+    /// Damages a replica whose files lack what the running checkpoint may be about to claim.
+    fn damage_replica_files(&mut self, replica: ReplicaId, reason: String) {
+        self.checkpointer.record_damage(replica, &reason);
+        self.damage_replica(replica, reason);
+    }
+
     /// Makes the disk's descriptor readable at `deadline`, unless an earlier timer is pending.
     fn start_timer(&mut self, deadline: Duration) {
         if self.timer_deadline <= self.now || deadline < self.timer_deadline {
@@ -261,8 +260,12 @@ impl<D: Disk> Engine<D> {
     }
 
     fn handle_completions(&mut self) {
-        while let Some((tag, result)) = self.io.disk.pop_completion() {
-            let purpose = self.io.purposes.remove(tag);
+        let is_healthy = |state: &State, file: FileId| {
+            file.get_replica().and_then(|id| state.get_healthy_replica(id)).is_some()
+        };
+        while let Some((purpose, result)) =
+            self.io.pop_completion(|file| is_healthy(&self.state, file))
+        {
             self.handle_completion(purpose, result);
         }
     }
@@ -484,7 +487,7 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn suppress_sync_wakeup(&mut self) {
-        if self.io.purposes.len() == 1 && self.wal.is_writing_last_frame() {
+        if self.io.get_request_count() == 1 && self.wal.is_writing_last_frame() {
             self.io.disk.suppress_wakeup();
         }
     }

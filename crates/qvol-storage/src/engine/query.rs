@@ -10,10 +10,11 @@ use qvol_core::{
 
 use super::{Engine, Purpose};
 use crate::{
-    Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, Side,
+    Buffer, Disk, DiskResult, FileId, Request, Response, Side,
     overlay::{Block, Content},
-    replica::MissingPage,
+    replica::{MissingPage, Replica},
     scan::{self, Piece},
+    state::State,
     table::{EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, get_page_bit, get_pages},
 };
 
@@ -39,10 +40,18 @@ pub struct PendingQuery {
     /// At the time of the lookup.
     sweep_count: u64,
     must_repeat: bool,
+    /// The caller knew that the replica is damaged, and wants what is left of its blocks.
+    accepts_damage: bool,
     error: Option<StorageError>,
 }
 
 impl PendingQuery {
+    fn get_replica<'a>(&self, state: &'a State) -> Option<&'a Replica> {
+        state
+            .get_replica(self.replica)
+            .filter(|replica| self.accepts_damage || replica.damage.is_none())
+    }
+
     /// A scrub has to see the disk, so [`Query::Changes`] never uses the block cache.
     fn uses_block_cache(&self) -> bool {
         matches!(&self.query, Query::Blocks(blocks) if blocks.end - blocks.start <= MAX_CACHED_READ_BLOCKS)
@@ -91,7 +100,10 @@ impl<D: Disk> Engine<D> {
     }
 
     fn insert_query(&mut self, token: Option<u64>, replica: ReplicaId, query: Query) {
+        let accepts_damage =
+            matches!(query, Query::Blocks(_)) && self.state.get_healthy_replica(replica).is_none();
         let query_key = self.queries.insert(PendingQuery {
+            accepts_damage,
             token,
             replica,
             query,
@@ -107,7 +119,7 @@ impl<D: Disk> Engine<D> {
 
     fn evaluate_query(&mut self, query_key: usize) {
         let pending = &mut self.queries[query_key];
-        let Some(replica) = self.state.get_healthy_replica(pending.replica) else {
+        let Some(replica) = pending.get_replica(&self.state) else {
             return self.finish_query(query_key, Err(StorageError::Unavailable));
         };
         let cache = &mut self.table_cache;
@@ -209,7 +221,7 @@ impl<D: Disk> Engine<D> {
         write_stamp: u64,
         result: DiskResult,
     ) {
-        if matches!(result, Err(DiskError::Exhausted(_))) {
+        if result.is_err() {
             return self.finish_query(query_key, Err(StorageError::Busy));
         }
         let id = self.queries[query_key].replica;
@@ -243,10 +255,10 @@ impl<D: Disk> Engine<D> {
             if extent.stored_pages & get_page_bit(page) == 0 {
                 continue;
             }
-            let is_intact = TablePage::view_mut(&mut buffer).verify(id, page);
-            if !is_intact && extent.salvaged_pages & get_page_bit(page) == 0 {
+            let is_salvaged = extent.salvaged_pages & get_page_bit(page) != 0;
+            if !TablePage::view_mut(&mut buffer).verify(id, page, is_salvaged) {
                 let reason = format!("page {page} of {} is unreadable", FileId::Table(id));
-                self.handle_replica_failure(id, DiskError::Failed(reason));
+                self.damage_replica_files(id, reason);
             }
             verified_pages.push((page, buffer));
         }
@@ -271,7 +283,7 @@ impl<D: Disk> Engine<D> {
         let pending = &mut self.queries[query_key];
         pending.read_count -= 1;
         pending.must_repeat |= may_be_overwritten;
-        if matches!(result, Err(DiskError::Exhausted(_))) {
+        if result.is_err() {
             pending.error = Some(StorageError::Busy);
         } else if !pending.must_repeat {
             let data = take_data(result, pieces.len());
@@ -305,9 +317,7 @@ impl<D: Disk> Engine<D> {
         if let Some(error) = pending.error {
             return self.finish_query(query_key, Err(error));
         }
-        if mem::take(&mut pending.must_repeat)
-            || self.state.get_healthy_replica(pending.replica).is_none()
-        {
+        if mem::take(&mut pending.must_repeat) || pending.get_replica(&self.state).is_none() {
             return self.evaluate_query(query_key);
         }
         let mut runs = mem::take(&mut pending.runs);
@@ -328,15 +338,12 @@ impl<D: Disk> Engine<D> {
     }
 }
 
-/// Returns the data of a read, or zeroes if it failed. Those then fail their checksums, unless
-/// they are the right data.
-pub fn take_data(result: DiskResult, block_count: usize) -> Buffer {
+/// Returns the data of a read that succeeded. Unreadable pages are zero, and then fail their
+/// checksums, unless that is the right data.
+fn take_data(result: DiskResult, block_count: usize) -> Buffer {
     match result {
         Ok(Response::Data(buffer)) => buffer,
-        result => {
-            result.inspect_err(|error| tracing::warn!(%error, "a read failed")).ok();
-            Buffer::new(block_count * BLOCK_SIZE)
-        }
+        _ => Buffer::new(block_count * BLOCK_SIZE),
     }
 }
 

@@ -131,8 +131,9 @@ impl<D: Disk> Engine<D> {
                 self.space.request_measurement();
             }
         }
+        // The blocks are unused, so a punch that fails costs only their space.
         if let Err(error) = result {
-            self.handle_replica_failure(id, error);
+            self.handle_write_failure(&error);
         }
     }
 }

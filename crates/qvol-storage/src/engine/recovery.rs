@@ -10,9 +10,10 @@ use super::{
     Engine, EngineOptions, MIN_WAL_BYTES,
     checkpoint::{CheckpointHeader, RETRY_DELAY},
     checkpoint_copies::StoredCheckpoint,
+    file_check::{adopt_file_lengths, find_file_defects},
 };
 use crate::{
-    Buffer, Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request, Response, Side,
+    Buffer, Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request, Response,
     blocking::{read_sectors, run_with_retries, sync_file, write_durably},
     buffer::Arena,
     format_1,
@@ -22,10 +23,10 @@ use crate::{
 };
 
 /// The length of each file in bytes.
-type FileLengths = BTreeMap<FileId, u64>;
+pub type FileLengths = BTreeMap<FileId, u64>;
 
 /// Exceeds the attempts after which a sweep gives up on a replica.
-const MAX_WRITE_BACK_ATTEMPT_COUNT: u32 = 8;
+const MAX_WRITE_BACK_ATTEMPT_COUNT: u32 = 24;
 
 impl<D: Disk> Engine<D> {
     /// Opens `disk`, initializing it if it is empty. This is the only method that blocks.
@@ -93,8 +94,12 @@ impl<D: Disk> Engine<D> {
         engine.checkpointer.number = header.number;
         while engine.state.pop_deleted_replica(u64::MAX).is_some() {}
         engine.reclaimer.replicas.extend(engine.state.list_replicas());
-        let defects = engine.check_replica_files(&files);
-        engine.load_tails(&files)?;
+        engine.assign_files(&files);
+        let defects = find_file_defects(&mut engine.io.disk, &engine.state, &files)?;
+        if format_version == format_1::VERSION {
+            adopt_file_lengths(&mut engine.io.disk, &mut engine.state, &files)?;
+        }
+        engine.load_tails()?;
 
         // Everything has decoded. Nothing was written before this point.
         engine.io.disk.record_format()?;
@@ -121,8 +126,11 @@ impl<D: Disk> Engine<D> {
         defects: Vec<(ReplicaId, String)>,
     ) -> Result<(), DiskError> {
         let mutations: Vec<_> = (defects.into_iter())
-            .filter(|(id, _)| self.state.get_healthy_replica(*id).is_some())
-            .map(|(id, reason)| Mutation::Replica(id, ReplicaMutation::MarkDamaged(reason)))
+            .flat_map(|(id, reason)| {
+                // The replica may be newer than the checkpoint.
+                [ReplicaMutation::Create, ReplicaMutation::MarkDamaged(reason)]
+                    .map(|mutation| Mutation::Replica(id, mutation))
+            })
             .collect();
         if let Some(checkpoint) = checkpoint {
             self.checkpointer.next_copy = checkpoint.store(&mut self.io.disk, &mutations)?;
@@ -140,33 +148,22 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    /// Removes the files of unknown replicas, and returns the replicas that lack a file.
-    fn check_replica_files(&mut self, files: &FileLengths) -> Vec<(ReplicaId, String)> {
+    /// Notes which block files exist, and which files belong to no replica.
+    fn assign_files(&mut self, files: &FileLengths) {
         for &file in files.keys() {
-            if file.get_replica().is_some_and(|id| !self.state.replicas.contains_key(&id)) {
-                self.orphaned_files.push(file);
+            match (file, file.get_replica().map(|id| self.state.replicas.get_mut(&id))) {
+                (_, Some(None)) => self.orphaned_files.push(file),
+                (FileId::Blocks(_, side), Some(Some(replica))) => {
+                    replica.may_have_block_file[side as usize] = true
+                }
+                _ => {}
             }
         }
-        let mut defects = Vec::new();
-        for (&id, replica) in &mut self.state.replicas {
-            let needs_table = (replica.summary.extents.values())
-                .any(|extent| extent.stored_pages != extent.salvaged_pages);
-            let mut required_files = Vec::from_iter(needs_table.then_some(FileId::Table(id)));
-            for side in Side::BOTH {
-                let file = FileId::Blocks(id, side);
-                replica.may_have_block_file[side as usize] = files.contains_key(&file);
-                required_files
-                    .extend(replica.summary.has_block_file[side as usize].then_some(file));
-            }
-            let missing_file = required_files.into_iter().find(|file| !files.contains_key(file));
-            defects.extend(missing_file.map(|file| (id, format!("{file} is missing"))));
-        }
-        defects
     }
 
     /// Gives each tail entry its own copy of its data, reading what bypassed the WAL. An entry with
     /// a bad block gets none: once it is committed, its blocks are read and verified one by one.
-    fn load_tails(&mut self, files: &FileLengths) -> Result<(), DiskError> {
+    fn load_tails(&mut self) -> Result<(), DiskError> {
         for (&id, replica) in &mut self.state.replicas {
             for (index, (_, change)) in &mut replica.tail {
                 let offset = change.first_block.saturating_mul(BLOCK_BYTES);
@@ -177,10 +174,7 @@ impl<D: Disk> Engine<D> {
                 };
                 let (file, buffer) =
                     (FileId::Blocks(id, side), self.write_arena.allocate(payload.get_length()));
-                if files.contains_key(&file) {
-                    payload.bytes =
-                        read_sectors(&mut self.io.disk, file, offset, buffer)?.0.freeze();
-                }
+                payload.bytes = read_sectors(&mut self.io.disk, file, offset, buffer)?.0.freeze();
                 if !payload.is_intact() {
                     tracing::error!(index, %file, "the data of a tail entry is unreadable");
                     payload.bytes = Bytes::new();
@@ -224,7 +218,7 @@ impl<D: Disk> Engine<D> {
                     self.advance_sweep();
                     self.advance_reclaim();
                 }
-                if self.io.purposes.is_empty() {
+                if self.io.get_request_count() == 0 {
                     break;
                 }
                 self.io.disk.wait_for_completion();

@@ -4,7 +4,7 @@
 //! which hides every block that the sweep may have touched, and the next sweep writes it again.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     mem,
     time::Duration,
 };
@@ -17,12 +17,13 @@ use super::{
     Engine, Purpose,
     sparse::list_sparse_ranges,
     sweep_plan::{ExtentPlan, get_swept_overlay},
+    sweep_sync::UnsyncedFiles,
 };
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Side,
     replica::Generation,
     state::State,
-    table::{EXTENT_BLOCKS, ExtentSummary},
+    table::{EXTENT_BLOCKS, ExtentSummary, WriteBackId},
 };
 
 /// Bounds the time that one call of `submit` spends planning.
@@ -39,6 +40,14 @@ pub struct SweepIo {
     /// The first page and the page count of a read, or the first block and block count of a write.
     first_index: u64,
     count: usize,
+    /// Set for the final syncs.
+    synced_file: Option<FileId>,
+}
+
+impl SweepIo {
+    fn new(replica: ReplicaId) -> Self {
+        Self { replica, job_key: None, first_index: 0, count: 0, synced_file: None }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,7 +67,7 @@ struct Job {
     request_count: usize,
     /// The job's share of [`Sweep::unswept_count`].
     change_count: usize,
-    /// A request lacked space or resources, so the summary must stay as it is.
+    /// A request failed and will be repeated, so the summary must stay as it is.
     is_abandoned: bool,
 }
 
@@ -74,6 +83,7 @@ struct Cursor {
 }
 
 pub struct Sweep {
+    id: WriteBackId,
     /// They take turns, because a file system serializes the allocations within one file.
     cursors: VecDeque<Cursor>,
     /// The cursors that wait for a [`Request::AllocateRanges`].
@@ -81,14 +91,14 @@ pub struct Sweep {
     jobs: Slab<Job>,
     queue: VecDeque<(SweepIo, Request)>,
     in_flight_count: usize,
-    unsynced_files: BTreeSet<FileId>,
+    unsynced: UnsyncedFiles,
     change_count: usize,
     unswept_count: usize,
     is_finished: bool,
 }
 
 impl Sweep {
-    pub fn new(state: &mut State, generation: Generation) -> Self {
+    pub fn new(state: &mut State, generation: Generation, id: WriteBackId) -> Self {
         let (mut cursors, mut change_count) = (VecDeque::new(), 0);
         for (&id, replica) in &mut state.replicas {
             if let Some(overlay) = replica.merge_overlays(generation) {
@@ -102,12 +112,13 @@ impl Sweep {
             }
         }
         Self {
+            id,
             cursors,
             allocating_cursors: BTreeMap::new(),
             jobs: Slab::new(),
             queue: VecDeque::new(),
             in_flight_count: 0,
-            unsynced_files: BTreeSet::new(),
+            unsynced: UnsyncedFiles::default(),
             change_count,
             unswept_count: change_count,
             is_finished: false,
@@ -143,12 +154,13 @@ impl Sweep {
             _ => (0, 0),
         };
         if let Request::Write { file, .. } = request {
-            self.unsynced_files.insert(file);
+            self.unsynced.record_write(file);
         }
         let job = &mut self.jobs[job_key];
         job.request_count += 1;
         let first_index = offset / BLOCK_BYTES;
-        let io = SweepIo { replica: job.replica, job_key: Some(job_key), first_index, count };
+        let io =
+            SweepIo { job_key: Some(job_key), first_index, count, ..SweepIo::new(job.replica) };
         if job.stage == Stage::WritingTable {
             // Queries that miss the cache in this extent wait for it.
             self.queue.push_front((io, request));
@@ -184,13 +196,10 @@ impl<D: Disk> Engine<D> {
             // The checkpoint no longer lists the punched ranges, so a crash must not restore them.
             let punched_files = mem::take(&mut self.reclaimer.unsynced_files);
             let sweep = self.get_sweep();
-            sweep.unsynced_files.extend(punched_files);
-            sweep.queue.extend(mem::take(&mut sweep.unsynced_files).into_iter().map(|file| {
+            punched_files.into_iter().for_each(|file| sweep.unsynced.record_write(file));
+            sweep.queue.extend(sweep.unsynced.take_requests().map(|(file, request)| {
                 let replica = file.get_replica().expect("a sweep writes only files of replicas");
-                (
-                    SweepIo { replica, job_key: None, first_index: 0, count: 0 },
-                    Request::Sync { file },
-                )
+                (SweepIo { synced_file: Some(file), ..SweepIo::new(replica) }, request)
             }));
         }
         let queue_depth = self.get_sweep_queue_depth();
@@ -248,7 +257,7 @@ impl<D: Disk> Engine<D> {
             if !ranges.is_empty() {
                 replica.may_have_block_file[Side::A as usize] = true;
                 sweep.allocating_cursors.insert(replica.id, cursor);
-                let io = SweepIo { replica: replica.id, job_key: None, first_index: 0, count: 0 };
+                let io = SweepIo::new(replica.id);
                 return sweep.queue.push_back((io, Request::AllocateRanges { ranges }));
             }
         }
@@ -314,17 +323,22 @@ impl<D: Disk> Engine<D> {
             self.earn_credit_for_sync();
         }
         self.get_sweep().in_flight_count -= 1;
-        let is_retryable = matches!(result, Err(DiskError::NoSpace | DiskError::Exhausted(_)));
+        let is_retryable =
+            result.as_ref().is_err_and(|error| self.handle_sweep_failure(io.replica, error));
         let stage = io.job_key.map(|job_key| self.get_sweep().jobs[job_key].stage);
         let mut table_pages = Vec::new();
-        if is_retryable {
-            self.checkpointer.require_retry();
-        }
         if stage == Some(Stage::ReadingTable) && !is_retryable {
             let pages = io.first_index..io.first_index + io.count as u64;
             table_pages = self.verify_table_pages(io.replica, pages, result);
-        } else if let Err(error) = result {
-            self.handle_replica_failure(io.replica, error);
+        } else if let Some(file) = io.synced_file
+            && let Some(replica) = self.state.replicas.get_mut(&io.replica)
+        {
+            let sweep = &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep;
+            match result {
+                Ok(response) => sweep.unsynced.finish_sync(replica, file, &response, sweep.id),
+                Err(_) if is_retryable => sweep.unsynced.undo_writes(replica, file),
+                Err(_) => {}
+            }
         }
         let sweep = self.get_sweep();
         let Some(job_key) = io.job_key else {
@@ -338,6 +352,21 @@ impl<D: Disk> Engine<D> {
         job.is_abandoned |= is_retryable;
         job.request_count -= 1;
         self.advance_job(job_key);
+    }
+
+    /// Returns whether the sweep is repeated. The overlay and the WAL still hold all that it writes,
+    /// so it gives up on the replica only to keep that from holding the checkpoint for good.
+    fn handle_sweep_failure(&mut self, replica: ReplicaId, error: &DiskError) -> bool {
+        self.handle_write_failure(error);
+        if let DiskError::Failed(reason) = error
+            && (self.state.get_healthy_replica(replica).is_none()
+                || self.checkpointer.record_sweep_failure(self.now))
+        {
+            self.damage_replica_files(replica, reason.clone());
+            return false;
+        }
+        self.checkpointer.require_retry();
+        true
     }
 
     /// Counts up to `change_count` changes of the job as swept.
@@ -361,7 +390,7 @@ impl<D: Disk> Engine<D> {
                 (Stage::ReadingTable, Some(replica)) => {
                     job.stage = Stage::WritingBlocks;
                     self.reclaimer.replicas.insert(replica.id);
-                    job.plan.merge(replica, &mut job.pages)
+                    job.plan.merge(replica, &mut job.pages, sweep.id)
                 }
                 (Stage::WritingBlocks, Some(replica)) => {
                     job.stage = Stage::WritingTable;
@@ -379,10 +408,13 @@ impl<D: Disk> Engine<D> {
     fn finish_job(&mut self, job_key: usize) {
         let write_stamp = self.checkpointer.sweep_count;
         self.record_progress(job_key, usize::MAX);
-        let job = self.get_sweep().jobs.remove(job_key);
+        let sweep = &mut self.checkpointer.running.as_mut().expect("a sweep is running").sweep;
+        let job = sweep.jobs.remove(job_key);
         let Some(replica) = self.state.replicas.get_mut(&job.replica) else { return };
         let (plan, summary) = (job.plan, &mut replica.summary);
         if !job.is_abandoned {
+            let last_page = job.written_pages.last().map(|(page, _)| *page);
+            sweep.unsynced.record_extent(job.replica, summary, &plan, last_page);
             summary.replace_extent(plan.index, plan.summary);
             summary.zeroed_pages.extend(plan.zeroed_pages);
             for (has_file, uses) in summary.has_block_file.iter_mut().zip(plan.uses_side) {

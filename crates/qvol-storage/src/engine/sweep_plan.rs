@@ -11,7 +11,8 @@ use crate::{
     overlay::{Block, Content, Overlay, list_overlaps},
     replica::Replica,
     table::{
-        EXTENT_BLOCKS, EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, get_page_bit, get_pages,
+        EXTENT_BLOCKS, EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, WriteBackId,
+        get_page_bit, get_pages,
     },
 };
 
@@ -93,6 +94,7 @@ impl ExtentPlan {
         &mut self,
         replica: &mut Replica,
         pages: &mut BTreeMap<u64, Buffer>,
+        write_back: WriteBackId,
     ) -> Vec<Request> {
         let overlay = get_swept_overlay(replica);
         let mut writes = Vec::new();
@@ -118,7 +120,7 @@ impl ExtentPlan {
             }
             moved_blocks
                 .extend(list_overlaps(&overlay.reservations, blocks).map(|(range, _)| range));
-            table_page.seal(replica.id, page);
+            table_page.seal(replica.id, page, write_back);
         }
         let unused_blocks =
             Side::BOTH.map(|side| self.find_unused_blocks(replica, side, pages, &moved_blocks));

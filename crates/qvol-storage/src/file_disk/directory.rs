@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Write},
+    io::{self, Seek, SeekFrom, Write},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     thread,
@@ -10,9 +10,12 @@ use std::{
 };
 
 use qvol_core::BLOCK_SIZE;
-use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use rustix::{
+    fs::{FallocateFlags, OFlags, fallocate},
+    process::{Resource, getrlimit},
+};
 
-use crate::{Buffer, FORMAT_VERSION, FileId, OpenError};
+use crate::{Buffer, FORMAT_VERSION, FileId, MAX_FILE_BYTES, OpenError};
 
 const FORMAT_FILE: &str = "format";
 const FORMAT_PREFIX: &str = "qvol data directory, format version ";
@@ -139,9 +142,11 @@ impl Directory {
     }
 
     fn check_file_system(&self) -> Result<(), OpenError> {
+        const SEEKING: &str = "seeking";
         let run_probe = || {
             let file =
                 self.open_file(PROBE_FILE, true).map_err(|cause| ("O_DIRECT open", cause))?;
+            check_file_size_limit(&file).map_err(|cause| (SEEKING, cause))?;
             file.write_all_at(&Buffer::new(BLOCK_SIZE), 0).map_err(|cause| ("writing", cause))?;
             file.sync_data().map_err(|cause| ("fsync", cause))?;
             punch_hole(&file, 0, BLOCK_SIZE as u64).map_err(|cause| ("hole punching", cause))
@@ -149,6 +154,7 @@ impl Directory {
         let result = run_probe();
         _ = fs::remove_file(self.path.join(PROBE_FILE));
         match result {
+            Err((SEEKING, _)) => Err(OpenError::FileSizeLimit(self.path.clone())),
             // A node on a full disk still has to start, serve reads and free space.
             Err((action, cause)) if !is_out_of_space(&cause) => {
                 Err(self.build_error(action, cause))
@@ -156,6 +162,15 @@ impl Directory {
             _ => Ok(()),
         }
     }
+}
+
+/// A write is acknowledged before it reaches its file, which is too late to find that it cannot.
+fn check_file_size_limit(mut file: &File) -> io::Result<()> {
+    if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < MAX_FILE_BYTES) {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    // Linux refuses an offset beyond the largest size that the file can have.
+    file.seek(SeekFrom::Start(MAX_FILE_BYTES)).map(drop)
 }
 
 fn is_out_of_space(error: &io::Error) -> bool {

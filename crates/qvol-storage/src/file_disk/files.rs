@@ -60,6 +60,14 @@ impl OpenFile {
         Ok(())
     }
 
+    /// Returns the new length.
+    fn grow_and_sync(&self) -> io::Result<u64> {
+        let length = self.get_length() + 1;
+        self.grow(length)?;
+        self.handle.sync_data()?;
+        Ok(length)
+    }
+
     fn truncate(&self, length: u64) -> io::Result<()> {
         let _guard = lock(&self.growth_lock);
         self.handle.set_len(length)?;
@@ -133,7 +141,9 @@ impl Files {
         let (file, result) = match request {
             Request::Read { file, offset, mut buffer } => {
                 let result = self.open(file, false).and_then(|open| open.read(offset, &mut buffer));
-                result.map_err(|error| convert_error(file, error))?;
+                if ignore_missing(result).map_err(|error| convert_error(file, error))?.is_none() {
+                    buffer.fill(0);
+                }
                 return Ok(Response::Data(buffer));
             }
             Request::Write { file, offset, buffers, is_durable } => {
@@ -141,6 +151,10 @@ impl Files {
                 (file, retry_allocation(write, || self.get_free_bytes()))
             }
             Request::Sync { file } => (file, self.run_if_present(file, File::sync_data)),
+            Request::GrowAndSync { file } => {
+                let result = self.open(file, true).and_then(|open| open.grow_and_sync());
+                return result.map(Response::Length).map_err(|error| convert_error(file, error));
+            }
             Request::Punch { file, offset, length } => {
                 (file, self.run_if_present(file, |handle| punch_hole(handle, offset, length)))
             }
@@ -162,6 +176,23 @@ impl Files {
             }
         };
         result.map(|()| Response::Done).map_err(|error| convert_error(file, error))
+    }
+
+    /// Like [`Self::execute`], but does not keep a file open only because it was read or synced. A
+    /// start examines the files of all replicas, which can outnumber the descriptors.
+    pub fn execute_at_start(&self, request: Request) -> DiskResult {
+        let closed_file = match request {
+            Request::Read { file, .. } | Request::Sync { file }
+                if self.get_open_file(file).is_none() =>
+            {
+                file.get_replica().map(|_| file)
+            }
+            _ => None,
+        };
+        let result = self.execute(request);
+        let open_file = closed_file.and_then(|file| lock(&self.open_files).remove(&file));
+        drop(open_file);
+        result
     }
 
     fn open(&self, file: FileId, may_create: bool) -> io::Result<Arc<OpenFile>> {

@@ -120,7 +120,7 @@ impl Disk for FileDisk {
     }
 
     fn run_blocking(&mut self, request: Request) -> DiskResult {
-        self.files.execute(request)
+        self.files.execute_at_start(request)
     }
 
     fn wait_for_completion(&mut self) {

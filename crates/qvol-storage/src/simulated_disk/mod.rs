@@ -302,8 +302,8 @@ impl SimulatedDisk {
         self.completed_count += 1;
         match request {
             Request::Read { file, offset, mut buffer } => {
-                let missing = || DiskError::Failed(format!("{file} does not exist"));
-                let content = self.files.get(&file).ok_or_else(missing)?;
+                let missing_file = SimulatedFile::default();
+                let content = self.files.get(&file).unwrap_or(&missing_file);
                 let (skip_count, count) = self.failing_reads;
                 let is_failing = skip_count == 0 && count > 0;
                 self.failing_reads = (skip_count.saturating_sub(1), count - u64::from(is_failing));
@@ -326,6 +326,12 @@ impl SimulatedDisk {
                         !earlier.is_empty()
                     });
                 }
+            }
+            Request::GrowAndSync { file } => {
+                self.execute(Request::Sync { file }, start_number)?;
+                let file = self.files.entry(file).or_default();
+                file.length += 1;
+                return Ok(Response::Length(file.length));
             }
             Request::Punch { file, offset, length } => {
                 if let Some(file) = self.files.get_mut(&file) {
@@ -431,7 +437,9 @@ impl Disk for SimulatedDisk {
         };
         latency += match request {
             Request::Sleep { .. } | Request::MeasureSpace => Duration::ZERO,
-            Request::Sync { .. } | Request::Write { is_durable: true, .. } => {
+            Request::Sync { .. }
+            | Request::GrowAndSync { .. }
+            | Request::Write { is_durable: true, .. } => {
                 self.sync_delay + self.queue_operations(SYNC_STAGE_COUNT)
             }
             _ => self.queue_operations(1),

@@ -186,6 +186,10 @@ impl Wal {
         self.ring.capacity
     }
 
+    pub fn get_start_id(&self) -> u64 {
+        self.start_id
+    }
+
     pub fn get_salt(&self) -> u64 {
         self.ring.salt
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qvol_core::{Epoch, LogIndex, ReplicaId};
+use qvol_core::{BLOCK_BYTES, Epoch, LogIndex, ReplicaId};
 
 use super::{BatchHeader, WalPoint};
 use crate::{
@@ -68,10 +68,22 @@ impl Replay {
             {
                 self.state.damage_replica(*id, reason);
             }
+            self.require_bypassed_data(&mutation);
             self.state.apply(mutation, position);
         }
         self.head =
             WalPoint { sequence: sequence + 1, offset: offset + length, position, start_id };
+    }
+
+    /// Data that bypassed the WAL was durable before its batch, so a shorter block file is truncated.
+    fn require_bypassed_data(&mut self, mutation: &Mutation) {
+        if let Some(change) = mutation.get_change()
+            && let Some(side) = change.get_payload().and_then(|payload| payload.side)
+            && let Some(replica) =
+                mutation.get_replica().and_then(|id| self.state.replicas.get_mut(&id))
+        {
+            replica.synced_files.require_length(side, change.get_blocks().end * BLOCK_BYTES);
+        }
     }
 
     /// Records the loss of the batches from the head up to `next`.

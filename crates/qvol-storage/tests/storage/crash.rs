@@ -87,11 +87,15 @@ pub trait Machine {
     /// Ends the process that has `disk` open, and returns the disk for the next one.
     fn crash(&self, disk: Self::Disk, is_power_loss: bool) -> Self::Disk;
     fn stall_until(&self, disk: &mut Self::Disk, time: Duration);
+    /// Makes a few of the next requests fail.
+    fn inject_errors(&self, _disk: &mut Self::Disk, _rng: &mut Rng) {}
     /// With `None`, not even space that the engine frees becomes available.
     fn set_free_bytes(&self, disk: &mut Self::Disk, free_bytes: Option<u64>);
 }
 
-struct SimulatedMachine;
+struct SimulatedMachine {
+    has_io_errors: bool,
+}
 
 impl Machine for SimulatedMachine {
     type Disk = SimulatedDisk;
@@ -108,6 +112,15 @@ impl Machine for SimulatedMachine {
 
     fn stall_until(&self, disk: &mut SimulatedDisk, time: Duration) {
         disk.stall_until(time);
+    }
+
+    fn inject_errors(&self, disk: &mut SimulatedDisk, rng: &mut Rng) {
+        match self.has_io_errors.then(|| rng.u8(..3)) {
+            Some(0) => disk.fail_next_reads(rng.u64(..8), 1),
+            Some(1) => disk.fail_next_writes(1),
+            Some(_) => disk.fail_next_syncs(1),
+            None => {}
+        }
     }
 
     fn set_free_bytes(&self, disk: &mut SimulatedDisk, free_bytes: Option<u64>) {
@@ -130,11 +143,11 @@ pub struct Scenario<M: Machine> {
     commit_percent: u32,
 }
 
-fn build_simulated_scenario(seed: u64) -> Scenario<SimulatedMachine> {
+fn build_simulated_scenario(seed: u64, has_io_errors: bool) -> Scenario<SimulatedMachine> {
     let mut rng = Rng::with_seed(seed);
     let max_latency = Duration::from_micros([200, 5000][rng.usize(..2)]);
     let disk = SimulatedDisk::new(seed, SimulatedDiskOptions { max_latency, ..<_>::default() });
-    Scenario::new(rng, SimulatedMachine, disk)
+    Scenario::new(rng, SimulatedMachine { has_io_errors }, disk)
 }
 
 impl<M: Machine> Scenario<M> {
@@ -341,7 +354,12 @@ impl<M: Machine> Scenario<M> {
                     let free_bytes = (self.rng.u8(..8) != 0).then_some(free_bytes);
                     self.machine.set_free_bytes(self.harness.get_disk_mut(), free_bytes);
                 }
-                50..150 => _ = self.harness.request_sync(),
+                number @ 50..150 => {
+                    self.harness.request_sync();
+                    if number < 75 {
+                        self.machine.inject_errors(self.harness.get_disk_mut(), &mut self.rng);
+                    }
+                }
                 150..250 => self.start_read(replica),
                 250..500 => (0..self.rng.u8(1..12)).for_each(|_| self.harness.run_step()),
                 _ => {
@@ -377,12 +395,17 @@ pub fn run_seeds(default_count: u64, run_seed: impl Fn(u64) + Sync + RefUnwindSa
 
 #[test]
 fn state_after_a_crash_is_a_prefix_of_the_mutations() {
-    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed).run(false));
+    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed, false).run(false));
 }
 
 #[test]
 fn running_out_of_space_loses_and_damages_nothing() {
-    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed).run(true));
+    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed, false).run(true));
+}
+
+#[test]
+fn transient_io_errors_lose_and_damage_nothing() {
+    run_seeds(DEFAULT_SEED_COUNT / 2, |seed| build_simulated_scenario(seed, true).run(false));
 }
 
 #[test]

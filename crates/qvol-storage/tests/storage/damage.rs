@@ -1,4 +1,4 @@
-//! Bit rot, missing files and I/O errors.
+//! Bit rot in the WAL, the checkpoints and the files of replicas.
 
 use qvol_core::{
     BlockContent, BlockRun, Query, RecordKey, ReplicaId, Storage, StorageError, compute_checksum,
@@ -15,7 +15,7 @@ use crate::{
 const PAGE_BYTES: u64 = 4096;
 
 /// Both replicas have blocks 0..4 with seed 1 in their files.
-fn create_checkpointed() -> Harness {
+pub fn create_checkpointed() -> Harness {
     let mut harness = Harness::create(EngineOptions::for_simulation());
     harness.write(FIRST, 0..4, 1);
     harness.write(SECOND, 0..4, 1);
@@ -24,7 +24,7 @@ fn create_checkpointed() -> Harness {
 }
 
 /// The first replica's tail holds entry 2, of blocks 0..64, whose first block is corrupt.
-fn create_with_unreadable_tail_entry() -> Harness {
+pub fn create_with_unreadable_tail_entry() -> Harness {
     let mut harness = create_checkpointed();
     harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
     harness.sync();
@@ -41,11 +41,11 @@ pub fn corrupt_frame(disk: &mut SimulatedDisk, later_count: usize, offset: u64) 
 
 /// Asserts that exactly `expected` are damaged, now and after restarts, and that the others and a
 /// new replica work.
-fn assert_damage(mut harness: Harness, expected: &[ReplicaId]) -> Harness {
+pub fn assert_damage(mut harness: Harness, expected: &[ReplicaId]) -> Harness {
     for new_replica in [10, 11, 12].map(ReplicaId) {
         assert_eq!(harness.damaged, expected);
         for &replica in expected {
-            let result = harness.run_query(replica, Query::Blocks(0..1));
+            let result = harness.run_query(replica, Query::Extents(0..1));
             assert_eq!(result, Err(StorageError::Unavailable));
         }
         if !expected.contains(&SECOND) {
@@ -249,13 +249,6 @@ fn two_damaged_checkpoint_copies_damage_all_replicas() {
 }
 
 #[test]
-fn missing_replica_file_damages_that_replica() {
-    for file in [FileId::Table(FIRST), FileId::Blocks(FIRST, Side::A)] {
-        assert_damage(create_checkpointed().restart(|disk| disk.remove_file(file)), &[FIRST]);
-    }
-}
-
-#[test]
 fn damaged_table_damages_that_replica_and_can_be_salvaged() {
     let mut harness = create_checkpointed();
     harness.write(FIRST, 100..104, 2);
@@ -263,6 +256,8 @@ fn damaged_table_damages_that_replica_and_can_be_salvaged() {
     let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Table(FIRST), 0));
     assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
     let mut harness = assert_damage(harness, &[FIRST]);
+    // What is left can still repair another replica.
+    harness.assert_data(FIRST, 100..104, 2);
 
     harness.clear_damage(FIRST);
     harness.sync();
@@ -275,7 +270,11 @@ fn damaged_table_damages_that_replica_and_can_be_salvaged() {
 #[test]
 fn zeroed_table_page_is_not_mistaken_for_unwritten_blocks() {
     let punch = Request::Punch { file: FileId::Table(FIRST), offset: 0, length: PAGE_BYTES };
-    let mut harness = create_checkpointed().restart(|disk| drop(disk.run_blocking(punch)));
+    let mut harness = create_checkpointed();
+    // A start examines only the page that was written last.
+    harness.write(FIRST, 1000..1001, 2);
+    harness.checkpoint();
+    let mut harness = harness.restart(|disk| drop(disk.run_blocking(punch)));
     assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
     assert_damage(harness, &[FIRST]);
 }
@@ -311,33 +310,6 @@ fn bad_block_of_a_large_tail_entry_hides_its_data_and_is_corrupt_once_committed(
 }
 
 #[test]
-fn failed_write_or_sync_damages_only_the_replica_being_written() {
-    let faults = [SimulatedDisk::fail_next_writes, SimulatedDisk::fail_next_syncs];
-    for inject_fault in faults {
-        // The faulty I/O is a WAL write, a write that bypasses the WAL, or part of the sweep.
-        for (block_count, is_in_sweep) in [(64, false), (1, true)] {
-            let mut harness = create_checkpointed();
-            inject_fault(harness.get_disk_mut(), u32::from(!is_in_sweep));
-            harness.write(FIRST, 0..block_count, 2);
-            assert_eq!(harness.damaged.is_empty(), is_in_sweep);
-            inject_fault(harness.get_disk_mut(), u32::from(is_in_sweep));
-            harness.run_until(|harness| !harness.damaged.is_empty());
-            harness.sync();
-            assert_damage(harness, &[FIRST]);
-        }
-    }
-}
-
-#[test]
-fn wal_that_keeps_failing_damages_all_replicas() {
-    let mut harness = create_checkpointed();
-    harness.get_disk_mut().fail_next_writes(10);
-    harness.write(FIRST, 0..1, 2);
-    harness.sync();
-    assert_damage(harness, &[FIRST, SECOND]);
-}
-
-#[test]
 fn random_bit_rot_never_gives_wrong_data() {
     let mut defect_count = 0;
     for seed in 0..300 {
@@ -363,7 +335,8 @@ fn random_bit_rot_never_gives_wrong_data() {
         assert!(harness.get_durable_position() >= position);
         for block in 0..40 {
             let version = [1, 3, 3].get(block as usize).copied().unwrap_or(2);
-            if harness.run_query(FIRST, Query::Blocks(block..block + 1)).is_err() {
+            let result = harness.run_query(FIRST, Query::Blocks(block..block + 1));
+            if result.is_err() || harness.damaged.contains(&FIRST) {
                 assert!(harness.damaged.contains(&FIRST));
                 defect_count += 1;
                 break;
@@ -378,15 +351,4 @@ fn random_bit_rot_never_gives_wrong_data() {
         }
     }
     assert!(defect_count > 50, "only {defect_count} defects were hit");
-}
-
-#[test]
-fn failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable() {
-    let mut harness = create_with_unreadable_tail_entry();
-    // The first write of this entry's batch is the one that bypasses the WAL.
-    harness.append_entry(FIRST, build_entry(3, build_write(1024..1088, 3))).unwrap();
-    harness.get_disk_mut().fail_next_writes(1);
-    harness.sync();
-    harness.checkpoint();
-    assert_damage(harness.restart(|_| {}), &[FIRST]);
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, iter, os::unix::fs::MetadataExt, path::Path, thread, time::Duration};
 
-use qvol_core::{BlockContent, Query, Storage, StorageError};
+use qvol_core::{BlockContent, Storage, StorageError};
 use qvol_storage::{
     Backend, Disk, EngineOptions, FileDisk, FileDiskOptions, FileId, OpenError, Request, Side,
 };
@@ -98,7 +98,7 @@ fn a_suppressed_wakeup_loses_no_completion_and_ends_at_the_next_poll() {
 }
 
 #[test]
-fn truncated_files_give_corrupt_blocks_or_damage() {
+fn truncated_files_are_noticed_at_start() {
     let directory = create_directory();
     let mut harness = open_harness(directory.path(), MAY_FORMAT);
     harness.create_replica(SECOND).unwrap();
@@ -111,10 +111,9 @@ fn truncated_files_give_corrupt_blocks_or_damage() {
         fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap();
     }
     let mut harness = open_harness(directory.path(), MAY_FORMAT);
+    assert_eq!(harness.damaged, [FIRST, SECOND]);
     harness.assert_data(FIRST, 0..2, 1);
     assert_eq!(harness.read(FIRST, 0..4)[1].content, BlockContent::Corrupt);
-    assert_eq!(harness.run_query(SECOND, Query::Blocks(0..1)), Err(StorageError::Unavailable));
-    assert_eq!(harness.damaged, [SECOND]);
 }
 
 #[test]

@@ -7,6 +7,8 @@ mod files;
 mod filtered_disk;
 mod format;
 mod harness;
+mod io_errors;
+mod old_files;
 mod open;
 mod overwrites;
 mod resources;

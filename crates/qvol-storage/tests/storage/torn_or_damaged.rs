@@ -30,6 +30,8 @@ enum Fault {
     /// It hit one copy of the checkpoint, or the WAL outside all metadata.
     SparesMetadata,
     Any,
+    /// It hit a copy of the checkpoint while the other was being written, and so may be torn.
+    LastCheckpoint,
 }
 
 struct Scenario {
@@ -133,14 +135,15 @@ impl Scenario {
         self.has_had_fault |= is_faulty;
         self.harness = Harness::open(disk, options);
         let recovered_position = self.harness.get_durable_position();
-        assert!(recovered_position >= position);
+        let has_lost_all = fault == Fault::LastCheckpoint && recovered_position == 0;
+        assert!(recovered_position >= position || has_lost_all);
         let mut damaged = std::mem::take(&mut self.harness.damaged);
         // A replica whose only batch is lost is unknown, and so cannot vote either.
         let is_unknown = |id: &&ReplicaId| self.harness.get_progress(**id).is_none();
         damaged.extend(self.replicas.keys().filter(is_unknown));
         // A deletion that was not durable brings a damaged replica back.
         let doubt_count = damaged.iter().filter_map(|id| self.replicas.remove(id)).count();
-        assert!(doubt_count == 0 || fault == Fault::Any, "needless doubt");
+        assert!(doubt_count == 0 || fault == Fault::Any || has_lost_all, "needless doubt");
         damaged.into_iter().for_each(|id| self.harness.delete_replica(id));
         Vec::from_iter(self.replicas.keys().copied())
             .into_iter()
@@ -153,7 +156,16 @@ fn damage_sector(disk: &mut SimulatedDisk, rng: &mut Rng) -> Fault {
     let defect = rng.choice(SectorDefect::ALL).unwrap();
     let batch = disk.list_wal_writes().into_iter().nth_back(rng.usize(..6)).unwrap_or(0..4096);
     let (file, offset, fault) = match rng.u8(..8) {
-        0 => (FileId::Checkpoint(rng.u8(..2)), rng.u64(..8192), Fault::SparesMetadata),
+        0 => {
+            let [first, second] = [0, 1].map(|copy| disk.read_file(FileId::Checkpoint(copy)));
+            let length = first.len().min(second.len());
+            let fault = if first[..length] == second[..length] {
+                Fault::SparesMetadata
+            } else {
+                Fault::LastCheckpoint
+            };
+            (FileId::Checkpoint(rng.u8(..2)), rng.u64(..8192), fault)
+        }
         1 => (FileId::Wal, rng.u64(..1 << 20), Fault::Any),
         2..5 => (FileId::Wal, batch.start, Fault::Any),
         // No batch of this test has 3,584 bytes of metadata, and each starts a page.

@@ -1,0 +1,148 @@
+//! Tracks the requests in flight. Repeats a read that fails, and confines its error to its pages.
+
+use std::{ops::ControlFlow, time::Duration};
+
+use qvol_core::BLOCK_SIZE;
+use slab::Slab;
+
+use super::Purpose;
+use crate::{
+    Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, blocking::RETRY_DELAYS,
+};
+
+/// An error costs a replica only once it has lasted this long. That outlasts a device's reset.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The failures in which [`FAILURE_TIMEOUT`] must pass, so that two far apart do not suffice.
+const MIN_FAILURE_COUNT: u32 = 8;
+
+/// Failures of one kind of write, with no success between them.
+#[derive(Default)]
+pub struct FailureStreak {
+    start_time: Duration,
+    count: u32,
+}
+
+impl FailureStreak {
+    /// Returns whether the failures count as permanent.
+    pub fn record_failure(&mut self, now: Duration) -> bool {
+        if self.count == 0 {
+            self.start_time = now;
+        }
+        self.count = self.count.saturating_add(1);
+        self.count >= MIN_FAILURE_COUNT && now >= self.start_time + FAILURE_TIMEOUT
+    }
+}
+
+enum ReadStage {
+    Reading,
+    Sleeping,
+    /// Each page is read by itself. Those before `index` are done.
+    ReadingPages {
+        output: Buffer,
+        index: usize,
+    },
+}
+
+struct Read {
+    file: FileId,
+    offset: u64,
+    length: usize,
+    failure_count: u32,
+    stage: ReadStage,
+}
+
+impl Read {
+    /// Returns the next request, or the result, in which unreadable pages are zero.
+    fn advance(
+        &mut self,
+        result: DiskResult,
+        may_retry: impl Fn(FileId) -> bool,
+    ) -> ControlFlow<DiskResult, Request> {
+        let (file, offset) = (self.file, self.offset);
+        match (&mut self.stage, result) {
+            (ReadStage::Sleeping, _) => {
+                self.stage = ReadStage::Reading;
+                return ControlFlow::Continue(Request::Read {
+                    file,
+                    offset,
+                    buffer: Buffer::new(self.length),
+                });
+            }
+            (ReadStage::Reading, Err(DiskError::Failed(reason))) => {
+                tracing::warn!(reason, offset, "a read failed");
+                if let Some(duration) = self.get_retry_delay().filter(|_| may_retry(file)) {
+                    (self.stage, self.failure_count) =
+                        (ReadStage::Sleeping, self.failure_count + 1);
+                    return ControlFlow::Continue(Request::Sleep { duration });
+                }
+                self.stage = ReadStage::ReadingPages { output: Buffer::new(self.length), index: 0 };
+            }
+            (ReadStage::ReadingPages { output, index }, Ok(Response::Data(page))) => {
+                output[*index * BLOCK_SIZE..][..BLOCK_SIZE].copy_from_slice(&page);
+                *index += 1;
+            }
+            (ReadStage::ReadingPages { index, .. }, Err(DiskError::Failed(_))) => *index += 1,
+            (_, result) => return ControlFlow::Break(result),
+        }
+        let ReadStage::ReadingPages { output, index } = &mut self.stage else {
+            unreachable!("the other stages have returned")
+        };
+        if *index * BLOCK_SIZE == self.length {
+            return ControlFlow::Break(Ok(Response::Data(output.split_to(self.length))));
+        }
+        let offset = offset + (*index * BLOCK_SIZE) as u64;
+        ControlFlow::Continue(Request::Read { file, offset, buffer: Buffer::new(BLOCK_SIZE) })
+    }
+
+    /// A peer repairs an unreadable block, but an unreadable table costs the whole replica.
+    fn get_retry_delay(&self) -> Option<Duration> {
+        let index = self.failure_count as usize;
+        let is_retried = matches!(self.file, FileId::Table(_))
+            && index < RETRY_DELAYS.len() + MIN_FAILURE_COUNT as usize;
+        RETRY_DELAYS.get(index).copied().or(is_retried.then(|| FAILURE_TIMEOUT / MIN_FAILURE_COUNT))
+    }
+}
+
+pub(super) struct Io<D> {
+    pub disk: D,
+    requests: Slab<(Purpose, Option<Read>)>,
+}
+
+impl<D: Disk> Io<D> {
+    pub fn new(disk: D) -> Self {
+        Self { disk, requests: Slab::new() }
+    }
+
+    pub fn get_request_count(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn start(&mut self, purpose: Purpose, request: Request) {
+        let read = match &request {
+            &Request::Read { file, offset, ref buffer } => {
+                let length = buffer.len();
+                Some(Read { file, offset, length, failure_count: 0, stage: ReadStage::Reading })
+            }
+            _ => None,
+        };
+        self.disk.start(self.requests.insert((purpose, read)), request);
+    }
+
+    /// A read is repeated only while `may_retry` accepts its file.
+    pub fn pop_completion(
+        &mut self,
+        may_retry: impl Fn(FileId) -> bool,
+    ) -> Option<(Purpose, DiskResult)> {
+        loop {
+            let (tag, result) = self.disk.pop_completion()?;
+            let step = match &mut self.requests[tag].1 {
+                Some(read) => read.advance(result, &may_retry),
+                None => ControlFlow::Break(result),
+            };
+            match step {
+                ControlFlow::Continue(request) => self.disk.start(tag, request),
+                ControlFlow::Break(result) => return Some((self.requests.remove(tag).0, result)),
+            }
+        }
+    }
+}

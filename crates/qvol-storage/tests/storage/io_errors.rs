@@ -1,0 +1,211 @@
+//! A transient or local I/O error costs only what it touched.
+
+use std::{cell::Cell, time::Duration};
+
+use qvol_core::{BlockContent, Query, Storage, StorageError};
+use qvol_storage::{DiskError, EngineOptions, FileId, Request, SectorDefect, Side, SimulatedDisk};
+
+use crate::{
+    damage::{assert_damage, create_checkpointed, create_with_unreadable_tail_entry},
+    filtered_disk::FilteredDisk,
+    harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero},
+};
+
+const PAGE_BYTES: u64 = 4096;
+
+fn fail_if(is_failing: bool) -> Result<(), DiskError> {
+    if is_failing { Err(DiskError::Failed("injected error".into())) } else { Ok(()) }
+}
+
+/// Has data in the files, in the WAL, and in a tail entry that bypassed the WAL.
+fn create_busy_disk() -> SimulatedDisk {
+    let mut harness = create_checkpointed();
+    harness.write(FIRST, 8..12, 2);
+    harness.append_entry(FIRST, build_entry(3, build_write(64..128, 3))).unwrap();
+    harness.sync();
+    let mut disk = harness.engine.into_disk();
+    disk.lose_power();
+    disk
+}
+
+#[test]
+fn one_failed_request_at_any_point_of_a_start_costs_nothing() {
+    for failing_index in 0.. {
+        let (mut disk, request_count) = (create_busy_disk(), Cell::new(0));
+        let filter =
+            |_: &Request| fail_if(request_count.replace(request_count.get() + 1) == failing_index);
+        let mut harness =
+            Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+        let is_after_start = request_count.get() <= failing_index;
+        assert_eq!(harness.get_tail(FIRST), [build_entry(3, build_write(64..128, 3))]);
+        harness.assert_data(FIRST, 0..4, 1);
+        harness.assert_data(FIRST, 8..12, 2);
+        assert_eq!(harness.damaged, []);
+        if is_after_start {
+            return assert!(failing_index > 16);
+        }
+    }
+}
+
+#[test]
+fn unreadable_sector_of_the_wal_costs_at_most_the_blocks_in_it() {
+    let batch = create_busy_disk().list_wal_writes().into_iter().nth_back(1).unwrap();
+    // Free space, the sector at which the next batch would start, and data of block 9.
+    let last_end = create_busy_disk().list_wal_writes().pop().unwrap().end;
+    for (offset, corrupt_count) in [(1 << 19, 0), (last_end, 0), (batch.start + 7000, 1)] {
+        let mut disk = create_busy_disk();
+        disk.damage_sector(FileId::Wal, offset, SectorDefect::Unreadable);
+        let mut harness = Harness::open(disk, EngineOptions::for_simulation());
+        let corrupt_runs = harness
+            .read(FIRST, 8..12)
+            .into_iter()
+            .filter(|run| run.content == BlockContent::Corrupt);
+        assert_eq!(corrupt_runs.map(|run| run.block_count).sum::<u64>(), corrupt_count);
+        assert_damage(harness, &[]);
+    }
+}
+
+#[test]
+fn unreadable_block_is_the_only_corrupt_one_of_its_read() {
+    let file = FileId::Blocks(FIRST, Side::A);
+    let mut harness =
+        create_checkpointed().restart(|disk| disk.make_unreadable(file, 2 * PAGE_BYTES));
+    let runs = harness.read(FIRST, 0..4);
+    let corrupt_runs = runs.iter().filter(|run| run.content == BlockContent::Corrupt);
+    assert!(corrupt_runs.flat_map(|run| run.get_blocks()).eq([2]));
+    assert_damage(harness, &[]);
+}
+
+#[test]
+fn table_that_stays_unreadable_damages_only_its_replica() {
+    let mut harness = create_checkpointed().restart(|_| {});
+    harness.get_disk_mut().make_unreadable(FileId::Table(FIRST), 0);
+    assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
+    harness.sync();
+    assert_damage(harness, &[FIRST]);
+}
+
+#[test]
+fn outage_of_the_whole_disk_for_some_seconds_damages_nothing() {
+    let (mut disk, is_failing) = (create_busy_disk(), Cell::new(false));
+    let filter =
+        |request: &Request| fail_if(is_failing.get() && !matches!(request, Request::Sleep { .. }));
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    // The WAL, a write that bypasses it, the sweep and a read of the table all fail.
+    is_failing.set(true);
+    harness.append_entry(SECOND, build_entry(2, build_write(1024..1088, 2))).unwrap();
+    harness.commit_entries(SECOND, 2);
+    let position = harness.request_sync();
+    harness.start_query(0, SECOND, Query::Blocks(0..4));
+    harness.run_for(Duration::from_secs(8));
+    assert!(harness.get_durable_position() < position && harness.results.is_empty());
+    is_failing.set(false);
+    harness.run_until(|harness| !harness.results.is_empty());
+    assert!(harness.results[0].1.is_ok());
+    harness.checkpoint();
+    assert_eq!(harness.damaged, []);
+    drop(harness);
+    disk.lose_power();
+    let mut harness = assert_damage(Harness::open(disk, options), &[]);
+    harness.assert_data(FIRST, 8..12, 2);
+    harness.assert_data(SECOND, 1024..1088, 2);
+}
+
+#[test]
+fn one_failed_write_or_sync_is_repeated() {
+    for inject_fault in [SimulatedDisk::fail_next_writes, SimulatedDisk::fail_next_syncs] {
+        // The faulty I/O is a WAL write, a write that bypasses the WAL, or part of the sweep.
+        for (block_count, is_in_sweep) in [(1, false), (64, false), (1, true)] {
+            let mut harness = create_checkpointed();
+            inject_fault(harness.get_disk_mut(), u32::from(!is_in_sweep));
+            harness.write(FIRST, 0..block_count, 2);
+            inject_fault(harness.get_disk_mut(), u32::from(is_in_sweep));
+            harness.checkpoint();
+            assert_damage(harness, &[]).assert_data(FIRST, 0..block_count, 2);
+        }
+    }
+}
+
+#[test]
+fn failed_sync_of_the_table_does_not_bring_back_a_discarded_page() {
+    for seed in 0..20 {
+        let mut harness = Harness::open(
+            SimulatedDisk::new(seed, <_>::default()),
+            EngineOptions::for_simulation(),
+        );
+        harness.create_replica(FIRST).unwrap();
+        // More pages than the table cache holds, so that the second sweep has to read some.
+        let first_blocks = (0..200).map(|page| page * 256);
+        first_blocks.clone().for_each(|block| harness.write(FIRST, block..block + 1, 1));
+        harness.checkpoint();
+        harness.apply(FIRST, build_zero(0..1 << 20)).unwrap();
+        harness.checkpoint();
+        // Partial discards write only the table, and fit in one generation.
+        for block in first_blocks.clone() {
+            let index = harness.get_progress(FIRST).unwrap().commit_index + 1;
+            harness
+                .append_entry(FIRST, build_entry(index, build_zero(block + 1..block + 2)))
+                .unwrap();
+        }
+        harness.commit_entries(FIRST, 200);
+        harness.sync();
+        harness.commit_entries(FIRST, 401);
+        harness.sync();
+        harness.run_for(Duration::from_secs(1));
+        harness.get_disk_mut().fail_next_syncs(1);
+        harness.checkpoint();
+        for block in first_blocks {
+            let run = harness.read(FIRST, block..block + 1).remove(0);
+            assert_eq!((run.version, run.content), (201, BlockContent::Zero));
+        }
+        assert_eq!(harness.damaged, []);
+    }
+}
+
+#[test]
+fn file_that_stays_unwritable_damages_only_its_replica_and_frees_the_wal() {
+    let mut disk = create_busy_disk();
+    let filter = |request: &Request| {
+        fail_if(matches!(request, Request::Write { file, .. } if file.get_replica() == Some(FIRST)))
+    };
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    (2..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
+    assert_eq!(harness.damaged, [FIRST]);
+    drop(harness);
+    assert_damage(Harness::open(disk, options), &[FIRST]);
+}
+
+#[test]
+fn failed_punch_damages_nothing() {
+    let mut disk = create_busy_disk();
+    let filter = |request: &Request| fail_if(matches!(request, Request::Punch { .. }));
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    harness.apply(SECOND, build_zero(0..4)).unwrap();
+    harness.checkpoint();
+    assert_eq!(harness.read(SECOND, 0..4)[0].content, BlockContent::Zero);
+    assert_eq!(harness.damaged, []);
+}
+
+#[test]
+fn wal_that_keeps_failing_damages_all_replicas() {
+    let mut harness = create_checkpointed();
+    harness.get_disk_mut().fail_next_writes(200);
+    harness.write(FIRST, 0..1, 2);
+    harness.sync();
+    assert_damage(harness, &[FIRST, SECOND]);
+}
+
+#[test]
+fn failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable() {
+    let mut harness = create_with_unreadable_tail_entry();
+    // The first write of this entry's batch is the one that bypasses the WAL.
+    let entry = build_entry(3, build_write(1024..1088, 3));
+    harness.append_entry(FIRST, entry.clone()).unwrap();
+    harness.get_disk_mut().fail_next_writes(1);
+    harness.sync();
+    harness.checkpoint();
+    assert_eq!(assert_damage(harness.restart(|_| {}), &[]).get_tail(FIRST)[1], entry);
+}

@@ -1,0 +1,98 @@
+//! A single file of a replica that is old, truncated or missing is noticed at start.
+
+use fastrand::Rng;
+use qvol_core::{BlockContent, Storage};
+use qvol_storage::{EngineOptions, FileId, Side, SimulatedDisk};
+
+use crate::{
+    crash::run_seeds,
+    damage::{assert_damage, create_checkpointed},
+    harness::{FIRST, Harness},
+};
+
+const TABLE: FileId = FileId::Table(FIRST);
+const BLOCKS: FileId = FileId::Blocks(FIRST, Side::A);
+
+#[test]
+fn missing_or_truncated_file_damages_that_replica() {
+    for file in [TABLE, BLOCKS] {
+        assert_damage(create_checkpointed().restart(|disk| disk.remove_file(file)), &[FIRST]);
+        let mut harness = create_checkpointed();
+        // The page that was written last is not the one that is cut off.
+        for blocks in [1000..1001, 0..1] {
+            harness.write(FIRST, blocks, 2);
+            harness.checkpoint();
+        }
+        assert_damage(harness.restart(|disk| disk.truncate_file(file, 8192)), &[FIRST]);
+    }
+}
+
+#[test]
+fn truncated_file_of_a_large_write_that_is_not_swept_damages_that_replica() {
+    let mut harness = create_checkpointed();
+    harness.write(FIRST, 1024..1088, 2);
+    assert_damage(harness.restart(|disk| disk.truncate_file(BLOCKS, 1050 << 12)), &[FIRST]);
+}
+
+#[test]
+fn older_copy_of_a_file_damages_that_replica_and_an_old_block_is_never_served() {
+    for files in [&[TABLE][..], &[BLOCKS], &[TABLE, BLOCKS]] {
+        let mut harness = create_checkpointed();
+        let backup = harness.get_disk().clone();
+        harness.write(FIRST, 1..2, 2);
+        harness.checkpoint();
+        let harness =
+            harness.restart(|disk| disk.restore_files(&backup, |file| files.contains(&file)));
+        let mut harness = assert_damage(harness, &[FIRST]);
+        if files.len() == 1 {
+            assert_eq!(harness.read(FIRST, 1..2)[0].content, BlockContent::Corrupt);
+        }
+    }
+}
+
+#[test]
+fn sweep_that_overwrites_the_evidence_before_a_crash_does_not_hide_the_damage() {
+    for step_count in 0..20 {
+        let mut harness = create_checkpointed();
+        let backup = harness.get_disk().clone();
+        harness.write(FIRST, 1..2, 2);
+        harness.checkpoint();
+        harness.write(FIRST, 2..3, 3);
+        let mut harness = harness.restart(|disk| disk.restore_files(&backup, |file| file == TABLE));
+        (0..step_count).for_each(|_| harness.run_step());
+        assert_eq!(harness.restart(|_| {}).damaged, [FIRST]);
+    }
+}
+
+#[test]
+fn random_older_copy_of_a_file_is_noticed_or_loses_nothing() {
+    const BLOCK_COUNT: u64 = 1024;
+    run_seeds(100, |seed| {
+        let mut rng = Rng::with_seed(seed);
+        let disk = SimulatedDisk::new(seed, <_>::default());
+        let mut harness = Harness::open(disk, EngineOptions::for_simulation());
+        harness.create_replica(FIRST).unwrap();
+        let (mut seeds, mut backup) = (vec![None; BLOCK_COUNT as usize], None);
+        let backup_round = rng.u64(..4);
+        for round in 0..4 {
+            for _ in 0..rng.u8(1..30) {
+                let (start, seed) = (rng.u64(..BLOCK_COUNT - 16), rng.u64(..));
+                let blocks = start..start + rng.u64(1..16);
+                seeds[blocks.start as usize..blocks.end as usize].fill(Some(seed));
+                harness.write(FIRST, blocks, seed);
+            }
+            if round == backup_round {
+                harness = harness.restart(|disk| backup = Some(disk.clone()));
+            }
+        }
+        harness.checkpoint();
+        let restored = rng.choice(FileId::list_replica_files(FIRST)).unwrap();
+        let mut harness =
+            harness.restart(|disk| disk.restore_files(&backup.unwrap(), |file| file == restored));
+        for (block, seed) in (0..).zip(seeds) {
+            if let Some(seed) = seed.filter(|_| harness.damaged.is_empty()) {
+                harness.assert_data(FIRST, block..block + 1, seed);
+            }
+        }
+    });
+}

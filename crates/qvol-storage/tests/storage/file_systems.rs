@@ -14,7 +14,7 @@ use std::{
 
 use fastrand::Rng;
 use qvol_core::BLOCK_BYTES;
-use qvol_storage::{Backend, FileDisk, FileDiskOptions};
+use qvol_storage::{Backend, FileDisk, FileDiskOptions, OpenError};
 use qvol_testing::enter_namespace;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use tempfile::TempDir;
@@ -120,10 +120,14 @@ impl Machine for LoopMachine {
     }
 }
 
-fn check_file_system(mkfs_command: &str) {
+fn enter_mount_namespace() -> bool {
     // The namespace's mounts end with the process.
     let probe_script = "grep -w xfs /proc/filesystems && losetup --find && xfs_io -V";
-    if enter_namespace(&["--mount"], probe_script, "root, loop devices, XFS and xfsprogs") {
+    enter_namespace(&["--mount"], probe_script, "root, loop devices, XFS and xfsprogs")
+}
+
+fn check_file_system(mkfs_command: &str) {
+    if enter_mount_namespace() {
         run_seeds(DEFAULT_SEED_COUNT, |seed| {
             let backend = if seed & 2 == 0 { Backend::Auto } else { Backend::Threads };
             let machine = LoopMachine::create(mkfs_command, backend);
@@ -141,4 +145,15 @@ fn xfs_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks() {
 #[test]
 fn ext4_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks() {
     check_file_system("mkfs.ext4 -q -b 4096 -m 0");
+}
+
+#[test]
+fn file_system_that_cannot_hold_the_largest_volume_is_refused() {
+    if enter_mount_namespace() {
+        for options in ["-b 4096 -O ^huge_file", "-b 1024"] {
+            let machine = LoopMachine::create(&format!("mkfs.ext4 -q {options}"), Backend::Auto);
+            let result = FileDisk::open(&machine.get_path("mount/data"), MAY_FORMAT);
+            assert!(matches!(result, Err(OpenError::FileSizeLimit(_))), "with {options}");
+        }
+    }
 }

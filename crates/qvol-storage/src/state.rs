@@ -33,6 +33,11 @@ impl State {
         self.get_replica(id).filter(|replica| replica.damage.is_none())
     }
 
+    /// Whether a restart could find the replica undamaged, as it does if a deletion is not durable.
+    pub fn needs_intact_files(&self, id: ReplicaId) -> bool {
+        self.replicas.get(&id).is_some_and(|replica| replica.damage.is_none())
+    }
+
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
         self.replicas.keys().copied().filter(|&id| self.get_replica(id).is_some()).collect()
     }

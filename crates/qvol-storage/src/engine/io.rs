@@ -2,7 +2,7 @@
 
 use std::{ops::ControlFlow, time::Duration};
 
-use qvol_core::BLOCK_SIZE;
+use qvol_core::{BLOCK_SIZE, ReplicaId};
 use slab::Slab;
 
 use super::Purpose;
@@ -56,7 +56,7 @@ impl Read {
     fn advance(
         &mut self,
         result: DiskResult,
-        may_retry: impl Fn(FileId) -> bool,
+        may_retry: impl Fn(ReplicaId) -> bool,
     ) -> ControlFlow<DiskResult, Request> {
         let (file, offset) = (self.file, self.offset);
         match (&mut self.stage, result) {
@@ -70,7 +70,9 @@ impl Read {
             }
             (ReadStage::Reading, Err(DiskError::Failed(reason))) => {
                 tracing::warn!(reason, offset, "a read failed");
-                if let Some(duration) = self.get_retry_delay().filter(|_| may_retry(file)) {
+                if let Some(duration) =
+                    self.get_retry_delay().filter(|_| file.get_replica().is_some_and(may_retry))
+                {
                     (self.stage, self.failure_count) =
                         (ReadStage::Sleeping, self.failure_count + 1);
                     return ControlFlow::Continue(Request::Sleep { duration });
@@ -128,10 +130,10 @@ impl<D: Disk> Io<D> {
         self.disk.start(self.requests.insert((purpose, read)), request);
     }
 
-    /// A read is repeated only while `may_retry` accepts its file.
+    /// A read is repeated only while `may_retry` accepts its replica.
     pub fn pop_completion(
         &mut self,
-        may_retry: impl Fn(FileId) -> bool,
+        may_retry: impl Fn(ReplicaId) -> bool,
     ) -> Option<(Purpose, DiskResult)> {
         loop {
             let (tag, result) = self.disk.pop_completion()?;

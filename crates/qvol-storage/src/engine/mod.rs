@@ -260,11 +260,8 @@ impl<D: Disk> Engine<D> {
     }
 
     fn handle_completions(&mut self) {
-        let is_healthy = |state: &State, file: FileId| {
-            file.get_replica().and_then(|id| state.get_healthy_replica(id)).is_some()
-        };
         while let Some((purpose, result)) =
-            self.io.pop_completion(|file| is_healthy(&self.state, file))
+            self.io.pop_completion(|id| self.state.needs_intact_files(id))
         {
             self.handle_completion(purpose, result);
         }

@@ -359,7 +359,7 @@ impl<D: Disk> Engine<D> {
     fn handle_sweep_failure(&mut self, replica: ReplicaId, error: &DiskError) -> bool {
         self.handle_write_failure(error);
         if let DiskError::Failed(reason) = error
-            && (self.state.get_healthy_replica(replica).is_none()
+            && (!self.state.needs_intact_files(replica)
                 || self.checkpointer.record_sweep_failure(self.now))
         {
             self.damage_replica_files(replica, reason.clone());

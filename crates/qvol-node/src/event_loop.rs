@@ -249,7 +249,7 @@ impl<S: Storage> EventLoop<S> {
                 Event::Close { connection } => {
                     self.clients.close_superseded(connection, &mut self.node)
                 }
-                Event::Probe { connection } => self.clients.start_probe(connection),
+                Event::Probe { connection } => self.clients.start_probe(connection, &mut self.node),
                 Event::CheckClients(check) => self.clients.check_clients(check, &mut self.node),
                 Event::Completed { connection, cookie, result } => {
                     self.clients.complete_request(connection, cookie, result, &mut self.node, now);

@@ -193,6 +193,19 @@ impl Connection {
         }
     }
 
+    /// Answers [`qvol_core::Event::Probe`]. A Unix socket's own kernel knows whether it is open.
+    pub fn start_probe(&mut self, node: &mut Node<impl Storage>) -> Result<(), CloseReason> {
+        let Phase::Serving(requests) = &mut self.phase else { return Ok(()) };
+        if self.client.is_remote() {
+            requests.probe.start();
+        } else if self.stream.probe_close() {
+            return Err(CloseReason::Replaced);
+        } else {
+            node.finish_probe(requests.id);
+        }
+        Ok(())
+    }
+
     fn advance_probe(&mut self, node: &mut Node<impl Storage>) -> Result<(), CloseReason> {
         if let Phase::Serving(requests) = &mut self.phase
             && requests.probe.is_running()

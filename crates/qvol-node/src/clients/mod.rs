@@ -247,11 +247,12 @@ impl Clients {
         self.needs_poll = true;
     }
 
-    pub fn start_probe(&mut self, id: ConnectionId) {
+    pub fn start_probe(&mut self, id: ConnectionId, node: &mut Node<impl Storage>) {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
-        if let Phase::Serving(requests) = &mut self.connections[index].phase {
-            requests.probe.start();
+        self.needs_poll = true;
+        if let Err(reason) = self.connections[index].start_probe(node) {
+            self.close_connection(index, &reason, node);
         }
     }
 

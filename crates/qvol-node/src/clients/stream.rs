@@ -133,9 +133,20 @@ impl Stream {
 
     /// Asks the kernel about a hangup that no event has reported yet.
     pub fn probe_hangup(&mut self) {
-        let mut descriptors = [PollFd::new(self.get_socket(), PollFlags::RDHUP)];
-        self.has_hung_up |=
-            rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(1);
+        self.has_hung_up |= self.poll_errors(PollFlags::RDHUP);
+    }
+
+    /// Asks the kernel whether the client of a Unix socket can no longer read a reply.
+    pub fn probe_close(&mut self) -> bool {
+        let is_closed = self.poll_errors(PollFlags::empty());
+        self.has_hung_up |= is_closed;
+        is_closed
+    }
+
+    /// Returns whether the socket has one of `flags`, a full hangup or an error.
+    fn poll_errors(&self, flags: PollFlags) -> bool {
+        let mut descriptors = [PollFd::new(self.get_socket(), flags)];
+        rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
     }
 
     /// Returns whether the client's kernel has acknowledged all that was sent, on a TCP socket.

@@ -2,7 +2,7 @@
 
 use std::{io::Write, process::Command};
 
-use qvol_nbd::wire::CMD_READ;
+use qvol_nbd::wire::{CMD_DISC, CMD_READ};
 
 use crate::{
     common::*,
@@ -41,6 +41,28 @@ fn writes_queued_to_a_paused_node_do_not_replace_those_repeated_through_another(
         assert_eq!(reader.run_request(&encode_header(CMD_READ, 0, SECTOR_COUNT * 512)), 0);
         let data = reader.receive_bytes(SECTOR_COUNT as usize * 512);
         assert_eq!(data.chunks(512).filter(|sector| sector[0] != 2).count(), 0, "{export}");
+    }
+}
+
+#[test]
+fn write_before_a_queued_disconnect_does_not_replace_a_newer_one() {
+    let cluster = start_cluster(&[]);
+    let [paused, other] = ["node4", "node2"].map(|name| cluster.get_node(name));
+    for export in ["disk", "disk@vm", &print_guest_export(&cluster)] {
+        for transport in [Transport::Tcp, Transport::Unix] {
+            let mut old = RawClient::open(&paused, transport, export);
+            cluster.control_nodes("pause", &["node4"]);
+            old.send_bytes(&[encode_write(0, 1, 4096), encode_header(CMD_DISC, 0, 0)].concat());
+            drop(old);
+            let mut new = RawClient::open(&other, transport, export);
+            new.write_block(0, 2);
+            new.disconnect();
+            cluster.control_nodes("resume", &["node4"]);
+
+            // Its handshake waits for the outcome of the old connection's write.
+            let value = RawClient::open(&paused, Transport::Unix, "disk").read_block(0);
+            assert_eq!(value, 2, "{transport:?} {export}");
+        }
     }
 }
 

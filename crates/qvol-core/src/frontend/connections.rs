@@ -28,8 +28,8 @@ enum Access {
     Refused(IoError),
 }
 
-/// The kernel of a TCP client goes on sending the data of a closed socket, which the client may have
-/// rewritten through another frontend. Without an ID only a probe, or the handshake, excludes that:
+/// The data of a closed socket can arrive late, or wait unread in a paused node. The client may have
+/// rewritten it through another frontend. Without an ID only a probe, or the handshake, excludes that:
 /// it proves that the socket was open after any other attachment last held the role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Probe {
@@ -326,7 +326,7 @@ impl Connections {
             if connection.opening_since.is_some() {
                 continue;
             }
-            if are_probes_invalid && connection.client.is_remote() && !connection.client.has_id() {
+            if are_probes_invalid && !connection.client.has_id() {
                 connection.probe = match connection.probe {
                     Probe::Valid => Probe::Needed,
                     Probe::Running { .. } => Probe::Running { is_valid: false },

@@ -62,7 +62,8 @@ pub enum Event {
     /// Close the socket without answering its requests, so that the client reconnects and resends
     /// them. Then call [`Node::close_connection`].
     Close { connection: ConnectionId },
-    /// Send the TCP client a byte, and call [`Node::finish_probe`] once its kernel acknowledges it.
+    /// Call [`Node::finish_probe`] once the socket proves to be open: over TCP, when the client's
+    /// kernel acknowledges a new byte.
     Probe { connection: ConnectionId },
     /// Pass this to [`Node::answer_client_check`].
     CheckClients(ClientCheck),

@@ -364,9 +364,10 @@ impl Fleet {
                 }
                 // A guest dies only with its host, which leaves no proof.
                 Event::CatalogChanged | Event::CheckClients(_) => {}
-                Event::Close { .. } | Event::Probe { .. } => {
-                    unreachable!("{event:?} for a local guest without an ID")
+                Event::Probe { connection } => {
+                    self.schedule_input(end_time, index, Input::FinishProbe(connection))
                 }
+                Event::Close { .. } => unreachable!("{event:?} for a guest without an ID"),
             }
         }
         for (token, request) in store_requests {

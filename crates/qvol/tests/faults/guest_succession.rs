@@ -76,3 +76,33 @@ fn paused_guest_whose_kernel_answers_is_not_silent() {
     guest.receive_bytes(16 + (16 << 20));
     guest.write_block(0, 3);
 }
+
+#[test]
+fn guest_migrates_away_and_back_after_its_node_restarted() {
+    let cluster = start_cluster(&[]);
+    let export = print_guest_export(&cluster);
+    let [home, away] = ["node1", "node4"].map(|name| cluster.get_node(name));
+    // In post-copy migration the target writes before the source exits.
+    for (value, is_post_copy) in [(10, false), (20, true)] {
+        let mut guest = open_from_machine(&home, 2, &export);
+        guest.write_block(0, value);
+        cluster.control_nodes("kill", &["node1"]);
+        cluster.control_nodes("start", &["node1"]);
+        guest = open_from_machine(&home, 2, &export);
+        assert_eq!(guest.read_block(0), value);
+
+        for (machine, node) in [(3, &away), (2, &home)] {
+            let mut source =
+                std::mem::replace(&mut guest, open_from_machine(node, machine, &export));
+            if is_post_copy {
+                guest.write_block(0, value + machine);
+                assert_eq!(source.run_request(&encode_header(CMD_READ, 0, 4096)), EPERM);
+                source.disconnect();
+            } else {
+                source.disconnect();
+                guest.write_block(0, value + machine);
+            }
+        }
+        guest.disconnect();
+    }
+}

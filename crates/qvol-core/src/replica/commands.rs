@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use super::{ReplicaSet, acceptor::Replica, disk::Disk, records::ReplicaRecord};
 use crate::{
-    CommandOutcome, LogIndex, Member, ReplicaAction, ReplicaCommand, ReplicaCondition,
-    ReplicaVersion, Storage, VolumeConfig, VolumeId, context::Context, node::Finding,
+    BlockContent, BlockRun, CommandOutcome, LogIndex, Member, ReplicaAction, ReplicaCommand,
+    ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId, context::Context,
+    node::Finding,
 };
 
 /// A resync may have copied versions from beyond the replica's last index. New writes must win.
 const RECOVERY_INDEX_GAP: LogIndex = 1 << 40;
+/// The storage turns a damaged table page into this many corrupt blocks of version 1, which can reach
+/// past the end of the volume.
+const SALVAGED_BLOCK_COUNT: u64 = 256;
 
 impl<S: Storage> ReplicaSet<S> {
     /// Returns the replica's config if `command` can still take effect, and otherwise its outcome,
@@ -112,6 +116,15 @@ impl<S: Storage> ReplicaSet<S> {
 
         self.disk.entry_queue.drop_entries(id, LogIndex::MAX);
         self.disk.storage.clear_damage(id);
+        if self.replicas[&id].is_damaged {
+            // No client could overwrite these, and they would hold up each learner.
+            let (first_block, block_count) = (old.get_block_count(), SALVAGED_BLOCK_COUNT);
+            let run =
+                BlockRun { first_block, block_count, version: 1, content: BlockContent::Zero };
+            if run.is_well_formed() {
+                _ = self.disk.storage.repair_blocks(id, vec![run]);
+            }
+        }
         // This record is the whole change. After a crash, the start repeats what follows it.
         replica.save(&mut self.disk);
         replica.complete_recovery(&mut self.disk);

@@ -1,5 +1,10 @@
 //! A replica that may have lost acknowledged state counts for nothing, however late the others are.
 
+use std::cell::Cell;
+
+use qvol_core::{CommandOutcome, HostCall, ReplicaAction, ReplicaCommand, Reply, VolumeId};
+use qvol_sim::Damage;
+
 use crate::cluster::*;
 
 /// Rolls `nodes` back to before a write, which their witnesses then show. Returns that write.
@@ -104,4 +109,60 @@ fn an_unreadable_tail_entry_is_restored_without_a_read() {
         // The entry is stored again before it is acknowledged again.
         assert_eq!(cluster.get_counters(C).entries_stored, u64::from(!is_commit_known));
     }
+}
+
+#[test]
+fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
+    let blocked_count = Cell::new(0);
+    // A is the controller, whose own writes have no witness.
+    for (damaged, holder) in [(A, B), (B, A)] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(F);
+            cluster.run_for(from_millis(1100));
+            let appends = cluster.intercept(Action::Drop, ANY, &[C], match_request!(Append { .. }));
+            let value = cluster.write(client, X);
+            [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+            cluster.damage_directory(damaged, Damage::WalRot);
+            cluster.delete_markers(damaged);
+            cluster.remove_rules(&[appends]);
+            cluster.start_node(damaged);
+
+            let read = cluster.start_read(client, X);
+            cluster.run_for(TIMEOUT);
+            let is_blocked = cluster.get_request(read).outcome.is_none();
+            blocked_count.set(blocked_count.get() + u32::from(is_blocked));
+            cluster.start_node(holder);
+            assert_eq!(cluster.finish_read(read), value);
+        });
+    }
+    // Half of the 32 runs are on the model, where all damage counts. Some on the engine is harmless.
+    assert!(blocked_count.get() > 16, "{blocked_count:?}");
+}
+
+#[test]
+fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
+        cluster.write(client, Y);
+    }
+    cluster.run_for(TIMEOUT);
+    let source = cluster.get_member(C);
+    [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+    (0..100).for_each(|_| cluster.damage_directory(C, Damage::TableRot));
+    cluster.start_node(C);
+    let volume = cluster.get_config(VOLUME).volume;
+    _ = cluster.call_host(C, HostCall::StartScrub(volume));
+    cluster.run_for(TIMEOUT);
+
+    let expected = cluster.get_host_status(C).replicas[0].version;
+    let action = ReplicaAction::Recover { new_volume: VolumeId(7) };
+    let command = ReplicaCommand { expected, action, is_cancelled: false };
+    let outcome = cluster.call_host(C, HostCall::CommandReplica(command));
+    assert_eq!(outcome, Ok(Reply::Outcome(CommandOutcome::Done)));
+    let blocks = cluster.inspect_blocks(source, 512);
+    assert!(blocks[X as usize].is_corrupt());
+    assert_eq!(blocks[16..].iter().find(|block| block.is_corrupt()), None);
 }

@@ -83,7 +83,10 @@ impl<S: Storage> EventLoop<S> {
         }
         let (credentials, settings) = (options.links.credentials.clone(), &options.node.settings);
         let clients = Clients::new(options.nbd, credentials, settings.writer_timeout, registry)?;
-        let links = Links::new(options.links, registry, LINK_TOKENS)?;
+        let mut links = Links::new(options.links, registry, LINK_TOKENS)?;
+        if let Some(path) = &options.catalog_cache {
+            links.open_address_file(path.with_file_name("addresses"));
+        }
         let node = Node::new(options.node, storage).map_err(io::Error::other)?;
         if node.get_id() != links.get_id() {
             return Err(io::Error::other(format!(

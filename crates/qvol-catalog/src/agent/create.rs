@@ -9,6 +9,7 @@ use qvol_core::{
 
 use super::{
     context::{Context, Failure, build_reply_error},
+    follow::may_take_name,
     intent::{
         Outcome, is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome,
     },
@@ -42,13 +43,15 @@ pub(super) async fn find_existing_volume(
 ) -> Result<Option<VolumeRecord>, Failure> {
     let max_age = context.sync.borrow().get_poll_interval();
     survey_hosts(context, max_age).await?;
-    loop {
-        let record = context.survey.borrow().volumes.find_volumes(name).next().cloned();
-        let Some(record) = record else { break };
-        if context.get_entry(&get_tombstone_key(record.volume)).await?.is_none() {
+    let records = Vec::from_iter(context.survey.borrow().volumes.find_volumes(name).cloned());
+    for record in records {
+        let has_lost_host =
+            record.nodes.iter().any(|it| context.survey.borrow().is_unreachable(*it));
+        if context.get_entry(&get_tombstone_key(record.volume)).await?.is_some() {
+            context.survey.borrow_mut().volumes.mark_deleted(record.volume);
+        } else if !has_lost_host || may_take_name(context, name, &record).await {
             return Ok(Some(record));
         }
-        context.survey.borrow_mut().volumes.mark_deleted(record.volume);
     }
     // A volume starts with two active replicas, so one missing host hides none.
     let survey = context.survey.borrow();

@@ -120,7 +120,7 @@ async fn read_tombstones(
 
 /// Whether more than an old report speaks for `record`. The hosts that a recovery left behind may
 /// be gone for good, and must not keep the name once the recovered volume is deleted.
-async fn may_take_name(context: &Context, name: &str, record: &VolumeRecord) -> bool {
+pub(super) async fn may_take_name(context: &Context, name: &str, record: &VolumeRecord) -> bool {
     let Ok(cached) = context.get_local_catalog().await else { return true };
     let is_cached = cached.volumes.get(name).is_some_and(|listed| listed.volume == record.volume);
     if is_cached || !context.sync.borrow().is_repaired {

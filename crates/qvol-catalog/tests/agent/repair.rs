@@ -224,6 +224,11 @@ fn handshake_refuses_a_name_that_two_volumes_have() {
     cluster.run_for(from_secs(15));
     let find_volume = |cluster: &mut Cluster| cluster.run_call(3, Call::FindVolume("disk".into()));
     assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
+    // This host knows of the second volume only from the catalog.
+    assert!(matches!(
+        cluster.run_call(0, Call::FindVolume("disk".into())),
+        Err(CallError::Refused(_))
+    ));
     cluster.kill_hosts(0..3);
     assert!(matches!(find_volume(&mut cluster), Err(CallError::Refused(_))));
 
@@ -334,7 +339,14 @@ fn catalog_follows_a_recovery() {
     cluster.run_for(CONVERGENCE_TIME);
     let record = &cluster.list_volumes()["disk"];
     assert_eq!((record.volume, record.recovered_from), (VolumeId(7), Some(old.volume)));
+    assert_eq!(Vec::from_iter(record.rivals.iter().map(|rival| rival.volume)), [old.volume]);
+    assert_eq!(cluster.store.list_values(DELETED_PREFIX).count(), 0);
     cluster.assert_converged();
+
+    // The reports of the lost hosts remain, and must not give the name to the old volume.
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.create_volume(0, "disk", &[]).unwrap();
 }
 
 #[test]

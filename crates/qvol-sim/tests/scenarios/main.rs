@@ -12,6 +12,7 @@ mod doubt;
 mod durability;
 mod idle;
 mod membership;
+mod names;
 mod overload;
 mod reads;
 mod retention;

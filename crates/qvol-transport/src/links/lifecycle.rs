@@ -85,7 +85,11 @@ impl Links {
         let expected_key = connection.link;
         let key =
             LinkKey { peer, channel: expected_key.map_or(Channel::Control, |key| key.channel) };
-        if expected_key != Some(key) {
+        if expected_key == Some(key) {
+            if let Some(name) = &self.peers.get_or_insert(peer).address {
+                self.resolver.record_success(name, connection.address);
+            }
+        } else {
             if let Some(expected_key) = connection.link.take() {
                 let address = connection.address;
                 self.record_failure(&address, &ConnectionError::WrongPeer(peer));

@@ -22,6 +22,7 @@ use std::{
     io, mem,
     net::{SocketAddr, TcpListener},
     ops::Range,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -214,12 +215,18 @@ impl Links {
         self.id
     }
 
+    /// Keeps the addresses of host names in `path`, so that a start needs no DNS.
+    pub fn open_address_file(&mut self, path: PathBuf) {
+        self.resolver.open_file(path);
+    }
+
     /// Adds or updates the `HOST:PORT` addresses of hosts.
     pub fn set_addresses<'a>(&mut self, addresses: impl IntoIterator<Item = (NodeId, &'a str)>) {
         for (id, address) in addresses {
             let peer = self.peers.get_or_insert(id);
             if peer.address.as_deref() != Some(address) {
                 peer.address = Some(address.to_owned());
+                self.resolver.add_name(address);
                 self.redial_moved_peer(id);
             }
         }
@@ -346,6 +353,7 @@ impl Links {
         self.close_expired_connections();
         self.request_overdue_dial_backs();
         self.dial_seeds();
+        self.resolver.run_maintenance(self.now);
         for key in self.peers.list_waiting_links() {
             self.mark_link_ready(key);
         }

@@ -1,76 +1,228 @@
 //! Resolves host names on short-lived threads, because `getaddrinfo` blocks.
+//!
+//! DNS only proposes addresses. The one at which a name's host was last authenticated is tried
+//! first, and is saved, so that neither an outage of DNS nor a wrong answer is one of the cluster.
 
 use std::{
-    collections::HashMap,
-    io,
+    collections::BTreeMap,
+    fs, io,
     net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
     sync::{Arc, OnceLock},
     task::Poll,
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
+
+use crate::durable_files::write_atomically;
 
 const MAX_THREADS: usize = 32;
 /// A dial starts a new lookup in the background if the last one is older.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// For a name without any address that nothing dials, and for a save that has failed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 type Lookup = Arc<OnceLock<io::Result<Vec<SocketAddr>>>>;
 
 #[derive(Default)]
 struct Entry {
-    /// From the last lookup that succeeded, so that an outage of DNS is not one of the cluster.
-    addresses: Vec<SocketAddr>,
+    /// Where the host was last authenticated. Until then, the first answer.
+    preferred: Option<SocketAddr>,
+    /// From the last lookup that succeeded.
+    answers: Vec<SocketAddr>,
     last_error: Option<String>,
     lookup: Option<Lookup>,
     start_time: Option<Instant>,
 }
 
-#[derive(Default)]
-pub struct Resolver {
-    entries: HashMap<String, Entry>,
-    /// Each running thread holds a clone.
-    thread_counter: Arc<()>,
-}
-
-impl Resolver {
-    /// Successive values of `attempt` rotate through the addresses of a name that has several.
-    pub fn resolve(
-        &mut self,
-        address: &str,
-        attempt: u32,
-        now: Instant,
-    ) -> Poll<io::Result<SocketAddr>> {
-        if let Ok(address) = address.parse() {
-            return Poll::Ready(Ok(address));
-        }
-        let entry = self.entries.entry(address.to_owned()).or_default();
-        if let Some(lookup) = entry.lookup.take_if(|lookup| lookup.get().is_some()) {
+impl Entry {
+    /// Takes the result of a lookup that has ended, and starts one if the last is `max_age` old.
+    fn refresh(&mut self, name: &str, max_age: Duration, now: Instant, thread_counter: &Arc<()>) {
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.get().is_some()) {
             match lookup.wait() {
-                Ok(addresses) => entry.addresses.clone_from(addresses),
-                Err(error) => entry.last_error = Some(error.to_string()),
+                Ok(answers) => self.answers.clone_from(answers),
+                Err(error) => self.last_error = Some(format!("DNS lookup failed: {error}")),
             }
+            self.preferred = self.preferred.or(self.answers.first().copied());
         }
-        if entry.lookup.is_none()
-            && entry.start_time.is_none_or(|time| now >= time + REFRESH_INTERVAL)
-            && Arc::strong_count(&self.thread_counter) <= MAX_THREADS
+        if self.lookup.is_none()
+            && self.start_time.is_none_or(|time| now >= time + max_age)
+            && Arc::strong_count(thread_counter) <= MAX_THREADS
         {
-            entry.start_time = Some(now);
-            entry.lookup = Some(start_lookup(address.to_owned(), self.thread_counter.clone())?);
-        }
-        match (entry.addresses.len(), &entry.last_error) {
-            (0, None) => Poll::Pending,
-            (0, Some(error)) => Poll::Ready(Err(io::Error::other(error.clone()))),
-            (count, _) => Poll::Ready(Ok(entry.addresses[attempt as usize % count])),
+            self.start_time = Some(now);
+            match start_lookup(name.to_owned(), thread_counter.clone()) {
+                Ok(lookup) => self.lookup = Some(lookup),
+                Err(error) => self.last_error = Some(error.to_string()),
+            }
         }
     }
 }
 
-fn start_lookup(address: String, thread_counter: Arc<()>) -> io::Result<Lookup> {
+/// A file with one line of `NAME ADDRESS` for each preferred address.
+struct AddressFile {
+    path: PathBuf,
+    text: String,
+    /// The save in progress, which returns whether it succeeded.
+    thread: Option<JoinHandle<bool>>,
+    retry_time: Option<Instant>,
+}
+
+impl AddressFile {
+    fn save_if_changed(&mut self, text: String, now: Instant) {
+        let thread = self.thread.take_if(|thread| thread.is_finished());
+        if thread.is_some_and(|thread| !thread.join().unwrap_or(false)) {
+            self.retry_time = Some(now + RETRY_INTERVAL);
+        }
+        let is_due = self.retry_time.map_or(text != self.text, |time| now >= time);
+        if !is_due || self.thread.is_some() {
+            return;
+        }
+        self.text.clone_from(&text);
+        let path = self.path.clone();
+        let save = move || {
+            let log_error = |error: &io::Error| {
+                tracing::warn!(path = %path.display(), %error, "cannot save the hosts' addresses");
+            };
+            write_atomically(&path, &text, 0o600).inspect_err(log_error).is_ok()
+        };
+        self.thread = thread::Builder::new().name("addresses".to_owned()).spawn(save).ok();
+        self.retry_time = self.thread.is_none().then(|| now + RETRY_INTERVAL);
+    }
+}
+
+#[derive(Default)]
+pub struct Resolver {
+    /// By `HOST:PORT`. A literal address has no entry.
+    entries: BTreeMap<String, Entry>,
+    /// Each running thread holds a clone.
+    thread_counter: Arc<()>,
+    file: Option<AddressFile>,
+    next_maintenance_time: Option<Instant>,
+}
+
+impl Resolver {
+    /// Loads the addresses in `path`, and saves later ones there. DNS makes up for a damaged file.
+    pub fn open_file(&mut self, path: PathBuf) {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        for (name, address) in text.lines().filter_map(|line| line.split_once(' ')) {
+            self.entries.entry(name.to_owned()).or_default().preferred = address.parse().ok();
+        }
+        self.file = Some(AddressFile { path, text, thread: None, retry_time: None });
+    }
+
+    /// Has `name` resolved in the background, in case its first dial comes while DNS is down.
+    pub fn add_name(&mut self, name: &str) {
+        if name.parse::<SocketAddr>().is_err() {
+            self.entries.entry(name.to_owned()).or_default();
+        }
+    }
+
+    /// The host called `name` was authenticated at `address`.
+    pub fn record_success(&mut self, name: &str, address: SocketAddr) {
+        if let Some(entry) = self.entries.get_mut(name) {
+            entry.preferred = Some(address);
+        }
+    }
+
+    /// Even values of `attempt` get the preferred address, and odd ones each other answer in turn.
+    pub fn resolve(
+        &mut self,
+        name: &str,
+        attempt: u32,
+        now: Instant,
+    ) -> Poll<io::Result<SocketAddr>> {
+        if let Ok(address) = name.parse() {
+            return Poll::Ready(Ok(address));
+        }
+        let entry = self.entries.entry(name.to_owned()).or_default();
+        entry.refresh(name, REFRESH_INTERVAL, now, &self.thread_counter);
+        let Some(preferred) = entry.preferred else {
+            let error = entry.last_error.clone().map(io::Error::other);
+            return error.map_or(Poll::Pending, |error| Poll::Ready(Err(error)));
+        };
+        let others = entry.answers.iter().filter(|answer| **answer != preferred);
+        let index = attempt as usize / 2 % others.clone().count().max(1);
+        let other = others.copied().nth(index).filter(|_| attempt % 2 == 1);
+        Poll::Ready(Ok(other.unwrap_or(preferred)))
+    }
+
+    /// Resolves the names that have no address yet, and saves the addresses if they have changed.
+    pub fn run_maintenance(&mut self, now: Instant) {
+        let Some(file) = &mut self.file else { return };
+        if self.next_maintenance_time.is_some_and(|time| now < time) {
+            return;
+        }
+        self.next_maintenance_time = Some(now + REFRESH_INTERVAL / 2);
+        for (name, entry) in self.entries.iter_mut().filter(|(_, it)| it.preferred.is_none()) {
+            entry.refresh(name, RETRY_INTERVAL, now, &self.thread_counter);
+        }
+        let entries = self.entries.iter();
+        let lines = entries.filter_map(|(name, it)| Some(format!("{name} {}\n", it.preferred?)));
+        file.save_if_changed(lines.collect(), now);
+    }
+}
+
+fn start_lookup(name: String, thread_counter: Arc<()>) -> io::Result<Lookup> {
     let lookup = Lookup::default();
     let result = lookup.clone();
     thread::Builder::new().name("resolver".to_owned()).spawn(move || {
-        result.get_or_init(|| address.to_socket_addrs().map(Vec::from_iter));
+        result.get_or_init(|| name.to_socket_addrs().map(Vec::from_iter));
         drop(thread_counter);
     })?;
     Ok(lookup)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its lookup fails without a query, because it has no port.
+    const UNRESOLVABLE_NAME: &str = "host1";
+    const LOCAL_NAME: &str = "localhost:7400";
+
+    #[track_caller]
+    fn maintain_until(resolver: &mut Resolver, mut condition: impl FnMut(&mut Resolver) -> bool) {
+        let start_time = Instant::now();
+        while !condition(resolver) {
+            assert!(start_time.elapsed() < Duration::from_secs(30), "timeout");
+            resolver.run_maintenance(Instant::now());
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn resolve_now(resolver: &mut Resolver, name: &str, attempt: u32) -> Option<SocketAddr> {
+        let Poll::Ready(result) = resolver.resolve(name, attempt, Instant::now()) else {
+            return None;
+        };
+        result.ok()
+    }
+
+    #[test]
+    fn working_address_is_tried_before_a_different_answer() {
+        let (mut resolver, working) = (Resolver::default(), "127.0.0.9:7400".parse().unwrap());
+        resolver.add_name(LOCAL_NAME);
+        resolver.record_success(LOCAL_NAME, working);
+        maintain_until(&mut resolver, |it| resolve_now(it, LOCAL_NAME, 1) != Some(working));
+        for attempt in [0, 2] {
+            assert_eq!(resolve_now(&mut resolver, LOCAL_NAME, attempt), Some(working));
+        }
+    }
+
+    #[test]
+    fn addresses_survive_a_restart_even_if_they_were_never_dialed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, working) = (directory.path().join("addresses"), "127.0.0.9:1".parse().unwrap());
+        let mut resolver = Resolver::default();
+        resolver.open_file(path.clone());
+        [UNRESOLVABLE_NAME, LOCAL_NAME].into_iter().for_each(|name| resolver.add_name(name));
+        resolver.record_success(UNRESOLVABLE_NAME, working);
+        maintain_until(&mut resolver, |_| {
+            fs::read_to_string(&path).is_ok_and(|text| text.lines().count() == 2)
+        });
+
+        let mut restarted = Resolver::default();
+        restarted.open_file(path);
+        assert_eq!(resolve_now(&mut restarted, UNRESOLVABLE_NAME, 0), Some(working));
+        assert!(resolve_now(&mut restarted, LOCAL_NAME, 0).is_some_and(|it| it.ip().is_loopback()));
+    }
 }

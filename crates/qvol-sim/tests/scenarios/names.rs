@@ -1,0 +1,68 @@
+//! A handshake opens the volume that serves under its name, whatever else the node holds.
+
+use qvol_core::{CommandAction, DeleteCondition, Message};
+
+use crate::cluster::*;
+
+fn start_deletion(cluster: &mut Cluster) -> qvol_sim::CallToken {
+    let call = cluster.build_command(VOLUME, CommandAction::Delete(DeleteCondition::NoWriter));
+    cluster.start_call(A, call)
+}
+
+/// Deletes the volume behind the back of C, and creates its name on B, D and E.
+fn replace_volume(cluster: &mut Cluster) -> qvol_sim::VolumeIndex {
+    let deletion = start_deletion(cluster);
+    cluster.wait_for_call(deletion).unwrap();
+    assert!(cluster.get_config(VOLUME).is_deleted);
+    let successor = cluster.recreate_volume(VOLUME, &[B, D, E]);
+    [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+    successor
+}
+
+#[test]
+fn a_leftover_replica_does_not_hide_the_next_volume_of_its_name() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.crash(C);
+    let successor = replace_volume(&mut cluster);
+    cluster.start_node(C);
+    let (client, pinned) = (cluster.add_client(C, successor), cluster.add_pinned_client(C, VOLUME));
+    cluster.run_until(from_millis(5000), |world| world.is_connected(client));
+    cluster.write(client, X);
+    assert!(!cluster.is_connected(pinned));
+}
+
+#[test]
+fn a_handshake_leaves_a_volume_that_is_deleted_out_of_its_reach() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.wait_for_controller(A);
+    // The lookup on C ends with the old volume, whose controller never answers the handshake.
+    let is_status = |message: &Message| matches!(message, Message::ToFrontend(..));
+    let statuses = cluster.intercept(Action::Drop, ANY, &[C], is_status);
+    let client = cluster.add_client(C, VOLUME);
+    cluster.wait_for_match(statuses);
+    cluster.partition(&[A, B], &[C]);
+    let successor = replace_volume(&mut cluster);
+    cluster.remove_rules(&[statuses]);
+    cluster.run_until(from_millis(5000), |world| world.is_connected(client));
+    let status = cluster.get_volume_status(D, successor).unwrap();
+    assert_eq!(status.frontends, [cluster.get_node_id(C)]);
+}
+
+#[test]
+fn an_uncommitted_deletion_does_not_block_a_handshake() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.wait_for_controller(A);
+    let configs = cluster.intercept(Action::Drop, &[A], &[B, C], match_request!(Configure(_)));
+    start_deletion(&mut cluster);
+    cluster.wait_for_match(configs);
+    cluster.run_for(from_millis(10));
+    assert!(cluster.list_configs(VOLUME).any(|config| config.is_deleted));
+    [A, B, C].into_iter().for_each(|node| cluster.crash(node));
+    cluster.start_node(A);
+    let client = cluster.add_client(E, VOLUME);
+    cluster.run_for(from_millis(2000));
+    cluster.crash(A);
+    [B, C].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_until(from_millis(5000), |world| world.is_connected(client));
+    cluster.write(client, X);
+}

@@ -1,0 +1,99 @@
+"""Nodes that are killed, stopped, paused or cut off, and keep their disks."""
+
+import time
+
+from cluster import FRONTENDS, NODES
+from nemesis import Nemesis
+
+ZOMBIE_PAUSE_SECONDS = 20
+
+
+def fail_controller(nemesis: Nemesis, volume: str) -> None:
+    nemesis.inject_fault([nemesis.statuses[volume]["controller"]])
+    nemesis.hold_faults(9)
+
+
+def resume_replaced_controller(nemesis: Nemesis, volume: str) -> None:
+    """The controller stays paused until its replicas are replaced, and for 20 s at least."""
+    controller = nemesis.statuses[volume]["controller"]
+    resume_time = time.monotonic() + ZOMBIE_PAUSE_SECONDS
+    nemesis.inject_fault([controller], "pause")
+    nemesis.wait_for_health()
+    nemesis.read_volumes()
+    time.sleep(max(0, resume_time - time.monotonic()))
+
+
+def restart_two_members(nemesis: Nemesis, volume: str) -> None:
+    """Stops a second member as soon as `ok-to-stop` allows it, which must block no volume."""
+    cluster, first = nemesis.cluster, nemesis.choose_killable_member(volume)
+    second = next(n for n in nemesis.list_members(volume) if n != first)
+    nemesis.inject_fault([first], "stop")
+    is_allowed = cluster.try_command("host", "ok-to-stop", second)
+    # After a longer absence, `first` may have been replaced.
+    if is_allowed and time.monotonic() - nemesis.health_time < 4:
+        nemesis.report_violation(f"ok-to-stop allowed {second} while {first} was down")
+    nemesis.end_fault([first])
+    nemesis.wait_until(
+        lambda: cluster.try_command("host", "ok-to-stop", second),
+        f"ok-to-stop to allow {second}",
+    )
+    nemesis.inject_fault([second])
+    nemesis.hold_faults(1)
+
+
+def lose_majority(nemesis: Nemesis, volume: str) -> None:
+    """The majority that returns includes a stale member."""
+    stale, second, third = nemesis.list_members(volume)
+    nemesis.inject_fault([stale])
+    nemesis.hold_faults(1)
+    nemesis.inject_fault([second])
+    # A replacement of `stale` that has already begun may have changed the members.
+    if time.monotonic() - nemesis.health_time < 4:
+        nemesis.recorder.append_event("no_majority", [volume])
+    time.sleep(nemesis.generator.uniform(1, 4))
+    nemesis.inject_fault([third])
+    nemesis.recorder.append_event("no_majority", [])
+    nemesis.end_fault([stale, nemesis.generator.choice([second, third])])
+    nemesis.hold_faults(2)
+
+
+def kill_all_nodes(nemesis: Nemesis, volume: str) -> None:
+    nemesis.inject_fault(nemesis.killable_nodes, "kill")
+    nemesis.end_fault(
+        [n for n in nemesis.list_members(volume)[:2] if n in nemesis.faults]
+    )
+    nemesis.hold_faults(1)
+
+
+def partition_nodes(nemesis: Nemesis, volume: str) -> None:
+    """Splits the nodes two against three. Both `qvol attach` processes are on the larger side."""
+    controller = nemesis.statuses[volume]["controller"]
+    minority = [
+        controller,
+        nemesis.generator.choice([n for n in NODES if n != controller]),
+    ]
+    nemesis.log_note(f"  partition {minority} from the rest")
+    nemesis.register_faults(dict.fromkeys(minority, "isolate"))
+    nemesis.cluster.cut_links(minority, [f for f in FRONTENDS if f not in minority])
+    nemesis.hold_faults(8)
+
+
+def cut_one_link(nemesis: Nemesis, volume: str) -> None:
+    """Everyone still reaches a majority of each volume, so no client may block."""
+    controller = nemesis.statuses[volume]["controller"]
+    peer = nemesis.generator.choice([f for f in FRONTENDS if f != controller])
+    nemesis.log_note(f"  cut the link between {controller} and {peer}")
+    nemesis.cluster.cut_links([controller], [peer])
+    nemesis.hold_faults(8)
+
+
+def block_one_direction(nemesis: Nemesis, volume: str) -> None:
+    """The controller's node can only dial, or only be dialled, as behind a firewall."""
+    controller = nemesis.statuses[volume]["controller"]
+    direction = nemesis.generator.choice(
+        [([controller], NODES), (FRONTENDS, [controller])]
+    )
+    nemesis.log_note(f"  drop connections from {direction[0]} to {direction[1]}")
+    nemesis.register_faults({controller: "isolate"})
+    nemesis.cluster.drop_connections([direction])
+    nemesis.hold_faults(8)

@@ -2,6 +2,7 @@
 """Checks a record against the promises in docs/guarantees.md."""
 
 import argparse
+import copy
 import errno
 import heapq
 import sys
@@ -25,6 +26,7 @@ class Request:
     is_fenced: bool
     is_read_back: bool
     lacks_majority: bool
+    is_after_delete: bool
     floors: list[int] = field(default_factory=list)
 
 
@@ -44,7 +46,9 @@ class Checker:
         self.fenced_clients: set[str] = set()
         self.standby_clients: set[str] = set()
         self.volumes_without_majority: set[str] = set()
-        self.is_reading_back = False
+        self.deleting_volumes: set[str] = set()
+        self.deleted_volumes: set[str] = set()
+        self.read_back_volumes: set[str] = set()
         self.unread_sectors: dict[str, set[int]] = {}
         self.unwritten_volumes: set[str] = set()
 
@@ -102,8 +106,23 @@ class Checker:
     def handle_fence(self, client: str) -> None:
         self.fenced_clients.add(client)
 
-    def handle_read_back(self) -> None:
-        self.is_reading_back = True
+    def handle_unfence(self, client: str) -> None:
+        self.displaced_clients.remove(client)
+        self.fenced_clients.remove(client)
+
+    def handle_recover(self, volume: str, new_volume: str) -> None:
+        self.handle_volume(new_volume, len(self.volumes[volume].floors))
+        self.volumes[new_volume] = copy.deepcopy(self.volumes[volume])
+
+    def handle_delete(self, volume: str) -> None:
+        self.deleting_volumes.add(volume)
+
+    def handle_deleted(self, volume: str) -> None:
+        self.deleted_volumes.add(volume)
+        self.unread_sectors[volume].clear()
+
+    def handle_read_back(self, *volumes: str) -> None:
+        self.read_back_volumes.update(volumes or self.volumes)
 
     def handle_violation(self, text: str) -> None:
         self.report("scenario", text)
@@ -120,8 +139,9 @@ class Checker:
             kind,
             range(first, first + count),
             is_fenced=kind not in READ_KINDS and client in self.fenced_clients,
-            is_read_back=self.is_reading_back and kind == "read",
+            is_read_back=volume in self.read_back_volumes and kind == "read",
             lacks_majority=volume in self.volumes_without_majority,
+            is_after_delete=volume in self.deleted_volumes,
         )
         self.requests[request_id] = request
         self.stalls.begin_request(client, request_id, self.now)
@@ -139,6 +159,8 @@ class Checker:
         volume = self.client_volumes[request.client]
         label = f"{request.kind} {request_id} of {request.client}"
         is_refused = error == errno.EPERM and request.client in self.displaced_clients
+        if volume in self.deleting_volumes:
+            is_refused = error in (errno.EPERM, errno.EIO)
         self.stalls.end_request(
             request.client, request_id, error == 0 or is_refused, self.now
         )
@@ -150,10 +172,10 @@ class Checker:
         self.counts[request.kind] += 1
         if request.lacks_majority:
             self.report("majority", f"{label} succeeded without a majority")
-        if request.is_fenced:
-            self.report(
-                "fencing", f"{label} succeeded after its successor's first write"
-            )
+        if request.is_after_delete:
+            self.report("deletion", f"{label} succeeded after its volume's deletion")
+        elif request.is_fenced:
+            self.report("fencing", f"{label} succeeded although its client is fenced")
         elif request.kind not in READ_KINDS:
             self.volumes[volume].acknowledge_write(request_id, request.sectors)
             self.unwritten_volumes.discard(volume)

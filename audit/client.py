@@ -3,8 +3,6 @@
 import errno
 import os
 import socket
-import subprocess
-import sys
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -14,18 +12,12 @@ from urllib.parse import parse_qs, unquote, urlparse
 
 import nbd
 from history import READ_KINDS, HistoryWriter
+from peer_process import PeerProcess
 from sectors import SECTOR_BYTES, decode_extents, decode_sectors, encode_sectors
 from workload import Volume
 
 QUEUE_DEPTH = 16
 RECONNECT_SECONDS = 0.1
-# Connects the inherited socket, reports that, and lives until its standard input closes.
-CONNECT_SCRIPT = """import socket, sys
-with socket.socket(fileno=int(sys.argv[1])) as connection:
-    connection.connect_ex(sys.argv[2])
-print(flush=True)
-sys.stdin.read()
-"""
 
 
 @dataclass
@@ -64,7 +56,10 @@ class Client:
         self.options = options
         self.is_generating = True
         self.handle: Any = None
-        self.peer_process: subprocess.Popen[bytes] | None = None
+        self.peer_process: PeerProcess | None = None
+        # Set to send NBD_CMD_DISC once the client is idle, and not to reconnect after it.
+        self.is_shutting_down = False
+        self.has_sent_disconnect = False
         self.connect_time = 0.0
         self.next_request_time = 0.0
         self.requests: dict[int, Request] = {}
@@ -73,6 +68,8 @@ class Client:
         self.queued: deque[tuple[str, range, bool]] = deque()
         # The start of the latest request that succeeded: a write, if `is_writer`.
         self.progress_time = 0.0
+        # The start of the latest write that the server answered with an error.
+        self.refusal_time = 0.0
 
     def is_idle(self) -> bool:
         return not self.requests and not self.queued
@@ -87,7 +84,10 @@ class Client:
         now = time.monotonic()
         try:
             if self.handle is None:
-                if now - self.connect_time > RECONNECT_SECONDS:
+                if (
+                    now - self.connect_time > RECONNECT_SECONDS
+                    and not self.has_sent_disconnect
+                ):
                     self.connect_time = now
                     self.connect()
                 return
@@ -121,25 +121,10 @@ class Client:
                 connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
             return
-        # On a Unix socket a client is the process that connected, so each needs its own.
-        with socket.socket(socket.AF_UNIX) as connection:
-            descriptor = connection.fileno()
-            self.peer_process = subprocess.Popen(
-                [
-                    sys.executable,
-                    "-c",
-                    CONNECT_SCRIPT,
-                    str(descriptor),
-                    *parse_qs(uri.query)["socket"],
-                ],
-                pass_fds=[descriptor],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-            )
-            assert self.peer_process.stdout
-            self.peer_process.stdout.readline()
-            self.handle.set_export_name(unquote(uri.path[1:]))
-            self.handle.aio_connect_socket(connection.detach())
+        self.peer_process = self.peer_process or PeerProcess()
+        connection = self.peer_process.connect(*parse_qs(uri.query)["socket"])
+        self.handle.set_export_name(unquote(uri.path[1:]))
+        self.handle.aio_connect_socket(connection.detach())
 
     def duplicate_socket(self) -> socket.socket:
         return socket.socket(fileno=os.dup(self.handle.aio_get_fd()))
@@ -156,15 +141,21 @@ class Client:
     def disconnect(self) -> None:
         self.record_completions()
         self.handle = None
-        if self.peer_process:
-            self.peer_process.communicate()
-            self.peer_process = None
         self.completions = [
             (request_id, errno.ENOTCONN) for request_id in self.requests
         ]
         self.record_completions()
 
+    def close(self) -> None:
+        """Ends the client as a killed process does: without NBD_CMD_DISC."""
+        self.disconnect()
+        if self.peer_process:
+            self.peer_process.close()
+
     def submit_requests(self, now: float) -> None:
+        if self.is_shutting_down and self.is_idle() and not self.has_sent_disconnect:
+            self.handle.aio_disconnect()
+            self.has_sent_disconnect = True
         while self.queued and len(self.requests) < QUEUE_DEPTH:
             self.submit_request(*self.queued.popleft())
         self.next_request_time = max(self.next_request_time, now - 0.05)
@@ -189,7 +180,7 @@ class Client:
             for r in self.requests.values()
         )
 
-    def submit_request(self, kind: str, sectors: range, is_sweep: bool) -> None:
+    def submit_request(self, kind: str, sectors: range, is_sweep: bool) -> int:
         request_id = next(self.options.request_ids)
         offset, length = sectors.start * SECTOR_BYTES, len(sectors) * SECTOR_BYTES
         request = Request(kind, sectors, None, time.monotonic(), is_sweep)
@@ -223,6 +214,7 @@ class Client:
             self.handle.aio_zero(length, offset, complete_request)
         else:
             self.handle.aio_trim(length, offset, complete_request)
+        return request_id
 
     def record_completions(self) -> None:
         for request_id, error in self.completions:
@@ -236,6 +228,8 @@ class Client:
             self.options.history.append_event("end", request_id, error, runs)
             if error == 0 and self.is_writer == (request.kind not in READ_KINDS):
                 self.progress_time = max(self.progress_time, request.start_time)
+            if error not in (0, errno.ENOTCONN) and request.kind not in READ_KINDS:
+                self.refusal_time = max(self.refusal_time, request.start_time)
             if error == errno.ENOTCONN and request.is_sweep:
                 self.queued.append((request.kind, request.sectors, True))
         self.completions.clear()

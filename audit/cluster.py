@@ -2,9 +2,12 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +16,7 @@ from network import Network
 NODES = [f"node{number}" for number in range(1, 6)]
 ATTACH_FRONTENDS = ["attach1", "attach2"]
 FRONTENDS = NODES + ATTACH_FRONTENDS
+DUPLICATE = "duplicate"
 BACKGROUND_VOLUMES = [f"background-{node}" for node in NODES]
 GROUP_IDS = {name: 61000 + index for index, name in enumerate(FRONTENDS)}
 # A small WAL wraps often, and a short delay lets faults start replacements.
@@ -26,7 +30,7 @@ class Cluster:
         self.directory = directory
         self.network = network
         self.environment = os.environ | {"QVOL_CONFIG": str(directory / "qvol.toml")}
-        self.attach_processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.frontend_processes: dict[str, subprocess.Popen[bytes]] = {}
         self.background_process: subprocess.Popen[bytes] | None = None
         self.volumes: list[str] = []
         self.nodes: dict[str, Any] = {}
@@ -56,25 +60,24 @@ class Cluster:
             for node in NODES:
                 self.start_node(node)
         for name, node in zip(ATTACH_FRONTENDS, NODES[1:]):
-            with (self.directory / "logs" / f"{name}.log").open("w") as log:
-                self.attach_processes[name] = subprocess.Popen(
-                    [
-                        self.binary,
-                        "attach",
-                        "--socket",
-                        self.get_socket(name),
-                        "--node",
-                        node,
-                    ],
-                    env=self.environment,
-                    group=self.get_group_id(name),
-                    stdout=log,
-                    stderr=log,
-                )
-            while not Path(self.get_socket(name)).exists():
-                if self.attach_processes[name].poll() is not None:
-                    raise CommandError(f"{name} exited; see its log")
-                time.sleep(0.05)
+            self.start_frontend(
+                name, ["attach", "--socket", self.get_socket(name), "--node", node]
+            )
+
+    def start_frontend(self, name: str, arguments: list[str]) -> None:
+        """Starts a process that `qvol dev` does not manage, and waits for its socket."""
+        with (self.directory / "logs" / f"{name}.log").open("a") as log:
+            self.frontend_processes[name] = subprocess.Popen(
+                [self.binary, *arguments],
+                env=self.environment,
+                group=self.get_group_id(name),
+                stdout=log,
+                stderr=log,
+            )
+        while not Path(self.get_socket(name)).exists():
+            if self.frontend_processes[name].poll() is not None:
+                raise CommandError(f"{name} exited; see its log")
+            time.sleep(0.05)
 
     def start_background_load(self, rate: int) -> None:
         """Loads all nodes through unrecorded volumes, at a rate that the recorder cannot reach."""
@@ -94,7 +97,7 @@ class Cluster:
 
     def stop(self) -> None:
         self.stop_background_load()
-        for process in self.attach_processes.values():
+        for process in self.frontend_processes.values():
             process.kill()
             process.wait()
         self.run_command("dev", "down")
@@ -115,18 +118,23 @@ class Cluster:
         """Returns the running processes only."""
         pids = {name: node["pid"] for name, node in self.get_node_statuses().items()}
         pids |= {
-            name: p.pid for name, p in self.attach_processes.items() if p.poll() is None
+            name: p.pid
+            for name, p in self.frontend_processes.items()
+            if p.poll() is None
         }
         return {name: pid for name, pid in pids.items() if pid}
 
     def get_group_id(self, frontend: str) -> int | None:
-        return GROUP_IDS[frontend] if self.network else None
+        return GROUP_IDS.get(frontend) if self.network else None
 
     def get_socket(self, frontend: str) -> str:
+        if frontend in NODES:
+            return str(self.nodes[frontend]["nbd_socket"])
         return str(self.directory / f"{frontend}.sock")
 
-    def get_uri(self, frontend: str, export: str) -> str:
-        if frontend in NODES:
+    def get_uri(self, frontend: str, export: str, is_local: bool = False) -> str:
+        """`is_local` selects a node's Unix socket instead of its TCP port."""
+        if frontend in NODES and not is_local:
             return f"nbd://{self.nodes[frontend]['nbd_address']}/{export}"
         return f"nbd+unix:///{export}?socket={self.get_socket(frontend)}"
 
@@ -137,11 +145,50 @@ class Cluster:
     def get_volume(self, name: str) -> Any:
         return json.loads(self.run_command("volume", "show", name, "--json"))
 
+    def get_data_directory(self, node: str) -> Path:
+        return Path(self.nodes[node]["data_dir"])
+
     def list_files(self, node: str) -> list[Path]:
-        return list(Path(self.nodes[node]["data_dir"]).rglob("*"))
+        return list(self.get_data_directory(node).rglob("*"))
 
     def start_node(self, node: str) -> None:
         self.run_command("dev", "node", "start", node, group_id=self.get_group_id(node))
+
+    @contextmanager
+    def run_store(self) -> Iterator[None]:
+        self.run_command("dev", "store", "restore")
+        yield
+        self.run_command("dev", "store", "kill")
+
+    @contextmanager
+    def run_duplicate(self, node: str) -> Iterator[None]:
+        """Runs the frontend DUPLICATE: a second `node`, with an empty disk and other ports."""
+        directory = self.directory / DUPLICATE
+        host = self.nodes[node]["peer_address"].partition(":")[0]
+        settings = {
+            "data_directory": directory / "data",
+            "state_directory": directory / "state",
+            "nbd_socket": self.get_socket(DUPLICATE),
+        }
+        listeners = ["peer_listen", "admin_listen", "status_listen", "nbd_listen"]
+        # The cluster has its own loopback address, and its ports are above these.
+        section = [f'{key} = "{host}:{7400 + i}"' for i, key in enumerate(listeners)]
+        section += [f'{key} = "{path}"' for key, path in settings.items()]
+        shared = (self.directory / "qvol.toml").read_text().partition("[hosts.")[0]
+        config = self.directory / f"{DUPLICATE}.toml"
+        config.write_text("\n".join([f"{shared}[hosts.{node}]", *section]))
+        options = [
+            "--format-if-empty",
+            "--credentials",
+            self.nodes[node]["credentials_dir"],
+        ]
+        self.start_frontend(DUPLICATE, ["node", "--config", str(config), *options])
+        yield
+        process = self.frontend_processes.pop(DUPLICATE)
+        process.kill()
+        process.wait()
+        shutil.rmtree(directory)
+        Path(self.get_socket(DUPLICATE)).unlink()
 
     def send_signal(self, frontend: str, number: signal.Signals) -> None:
         os.kill(self.get_pids()[frontend], number)

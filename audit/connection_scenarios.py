@@ -4,6 +4,13 @@ import time
 
 from cluster import NODES
 from nemesis import PROGRESS_TIMEOUT_SECONDS, Nemesis
+from proxy import Proxy
+from sectors import SECTOR_BYTES
+
+LATE_WRITES = [("write", range(i * 32, (i + 1) * 32), False) for i in range(8)]
+# More requests than a server reads at once and its socket holds, so that the close waits behind them.
+QUEUED_SECTORS = range(2048)
+LATE_BYTES = sum(len(sectors) for _, sectors, _ in LATE_WRITES) * SECTOR_BYTES
 
 
 def delay_closed_connection(nemesis: Nemesis, volume: str) -> None:
@@ -20,16 +27,72 @@ def delay_closed_connection(nemesis: Nemesis, volume: str) -> None:
     nemesis.wait_for_progress()
     client.is_generating = False
     recorder.wait_until(client.is_idle, PROGRESS_TIMEOUT_SECONDS)
-    writes = [("write", range(i * 32, (i + 1) * 32), False) for i in range(8)]
     port = client.get_local_port()
     network.drop_segments(port, only_fin=False)
-    client.queued.extend(writes)
+    client.queued.extend(LATE_WRITES)
     time.sleep(0.1)
     with recorder.lock:
         client.disconnect()
-        client.queued.extend(writes)
+        client.queued.extend(LATE_WRITES)
     recorder.wait_until(client.is_idle, PROGRESS_TIMEOUT_SECONDS)
     network.drop_segments(port, only_fin=True)
     time.sleep(2)
     nemesis.read_volumes()
     client.is_generating = True
+
+
+def delay_writes_in_proxy(nemesis: Nemesis, volume: str) -> None:
+    """A proxy holds writes while their client reconnects and overwrites them: on that node, then on another."""
+    cluster, recorder, node = nemesis.cluster, nemesis.recorder, nemesis.choose_node()
+    proxy = Proxy(cluster.nodes[node]["nbd_address"])
+    client = nemesis.replace_writer(
+        volume, node, f"nbd://{proxy.address}/{volume}@proxied"
+    )
+    for target in (node, nemesis.choose_node(node)):
+        recorder.stop_requests(client)
+        proxy.hold_requests()
+        client.queued.extend(LATE_WRITES)
+        nemesis.wait_until(
+            lambda: proxy.count_held_bytes() > LATE_BYTES, "the held writes"
+        )
+        proxy.target = cluster.nodes[target]["nbd_address"]
+        with recorder.lock:
+            client.disconnect()
+            client.queued.extend(LATE_WRITES)
+        recorder.stop_requests(client)
+        proxy.release_requests()
+        time.sleep(0.5)
+        recorder.read_volumes([client])
+        client.is_generating = True
+        nemesis.wait_for_reply(client)
+    nemesis.replace_writer(volume, nemesis.choose_frontend())
+    proxy.close()
+
+
+def queue_writes_on_paused_node(nemesis: Nemesis, volume: str) -> None:
+    """A TCP client without an ID leaves writes in a paused node's socket, and overwrites them elsewhere."""
+    cluster, recorder = nemesis.cluster, nemesis.recorder
+    paused_node, other_node = nemesis.generator.sample(NODES, 2)
+    recorder.shut_down_client(nemesis.writers[volume])
+    client = nemesis.open_client(
+        volume, paused_node, False, cluster.get_uri(paused_node, volume)
+    )
+    nemesis.wait_for_reply(client)
+    recorder.stop_requests(client)
+    nemesis.inject_fault([paused_node], "pause")
+    with recorder.lock:
+        for sector in QUEUED_SECTORS:
+            client.submit_request("write", range(sector, sector + 1), False)
+    time.sleep(0.2)
+    recorder.close_client(client)
+    client = nemesis.open_client(
+        volume, other_node, False, cluster.get_uri(other_node, volume)
+    )
+    client.queued.append(("write", QUEUED_SECTORS, False))
+    recorder.shut_down_client(client)
+    nemesis.end_fault([paused_node])
+    time.sleep(1.5)
+    recorder.read_volumes(
+        [next(c for c in recorder.clients if c.volume.name == volume)]
+    )
+    nemesis.open_client(volume, nemesis.choose_frontend(), is_writer=True)

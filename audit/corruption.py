@@ -1,10 +1,11 @@
-"""Overwrites data in a node's block files with a marker, and finds the markers that remain."""
+"""Damages a node's WAL and block files, and finds the damage that remains."""
 
 import random
 from contextlib import suppress
 from pathlib import Path
 
 from files import BLOCK_BYTES, list_live_blocks, select_block_files
+from sectors import SECTOR_BYTES
 
 MARKER = b"corrupted by the audit"
 CORRUPT_FRACTION = 0.02
@@ -49,3 +50,27 @@ def count_corrupt_blocks(files: list[Path]) -> int:
                 for block in list_live_blocks(path)
             )
     return count
+
+
+def corrupt_wal(path: Path, payload: bytes, generator: random.Random) -> str | None:
+    """Damages the batch that holds `payload`, and returns how. The node must be stopped."""
+    wal = path.read_bytes()
+    offset = wal.find(payload)
+    if offset < 0:
+        return None
+    pages = range(offset - offset % BLOCK_BYTES, -1, -BLOCK_BYTES)
+    header = next(page for page in pages if wal.startswith(b"qvol", page + 4))
+    sector = offset - offset % SECTOR_BYTES
+    trailer = sector + SECTOR_BYTES - 8
+    defects = {
+        "a bit of its data": (offset, bytes([wal[offset] ^ 1])),
+        "a bit of its header": (header + 25, bytes([wal[header + 25] ^ 1])),
+        "a bit at the end of a sector": (trailer, bytes([wal[trailer] ^ 1])),
+        "a zeroed data sector": (sector, bytes(SECTOR_BYTES)),
+        "a zeroed first page": (header, bytes(BLOCK_BYTES)),
+    }
+    name = generator.choice(list(defects))
+    with path.open("r+b") as file:
+        file.seek(defects[name][0])
+        file.write(defects[name][1])
+    return name

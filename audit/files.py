@@ -1,9 +1,15 @@
-"""Reads a node's data directory, as docs/storage.md defines it."""
+"""Reads and copies a node's data directory, as docs/storage.md defines it."""
 
+import subprocess
 from pathlib import Path
 
 BLOCK_BYTES = 4096
 SIDE_KINDS = {".blocks-a": 1, ".blocks-b": 2}
+
+
+def copy_files(source: Path, destination: Path) -> None:
+    """Files that `destination` already has keep their inodes, as when a disk is rolled back."""
+    subprocess.run(["cp", "-aT", source, destination], check=True)
 
 
 def select_block_files(files: list[Path]) -> list[Path]:

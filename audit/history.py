@@ -9,8 +9,12 @@ outage       clients             Only these may block from now on: no majority, 
 no_majority  volumes             Exactly these are known to lack a majority from now on
 standby      clients             Exactly these must wait for a live writer from now on
 displace     client              Another writer has started, so this one may get EPERM
-fence        client              The other writer was acknowledged, so later writes must fail
-read_back                        Writes have ended, and every sector must now be read
+fence        client              Another client has the role, so later writes must fail
+unfence      client              A handover has named this client, so it must be served again
+recover      volume, new volume  The new volume must hold all that the old one holds now
+delete       volume              A forced delete has been sent, so requests may fail
+deleted      volume              It has returned, so later requests must fail
+read_back    volume or nothing   Writes have ended, and every sector must now be read
 violation    text                A scenario's own check failed
 note         text
 """

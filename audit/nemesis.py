@@ -36,6 +36,9 @@ class Nemesis:
         self.fault_times: dict[str, float] = {}
         # Nodes whose replicas do not count toward a majority, besides those in `faults`.
         self.impaired_nodes: set[str] = set()
+        # Clients whose own network is down, and those whose writes may be refused.
+        self.isolated_clients: set[Client] = set()
+        self.displaced_clients: set[Client] = set()
 
     def log_note(self, text: str) -> None:
         print(time.strftime("%H:%M:%S"), text, flush=True)
@@ -44,18 +47,66 @@ class Nemesis:
     def report_violation(self, text: str) -> None:
         self.recorder.append_event("violation", text)
 
-    def open_client(self, volume: str, frontend: str, is_writer: bool) -> Client:
+    def open_client(
+        self, volume: str, frontend: str, is_writer: bool, uri: str | None = None
+    ) -> Client:
+        """The default `uri` has an ID of its own, and uses TCP if `frontend` is a node."""
         role = "writer" if is_writer else "reader"
-        name = f"{volume}-{role}{next(self.client_numbers)}-{frontend}"
-        uri = self.cluster.get_uri(frontend, f"{volume}@{name}")
+        name = (
+            f"{volume.partition(':')[0]}-{role}{next(self.client_numbers)}-{frontend}"
+        )
+        uri = uri or self.cluster.get_uri(frontend, f"{volume}@{name}")
         if volume in self.recorder.volumes:
-            client = self.recorder.open_client(name, uri, is_writer)
+            client = self.recorder.open_client(volume, name, uri, is_writer)
         else:
-            client = self.recorder.add_volume(name, uri)
+            client = self.recorder.add_volume(volume, name, uri)
         self.frontends[client] = frontend
         if is_writer:
             self.writers[volume] = client
         return client
+
+    def replace_writer(
+        self, volume: str, frontend: str, uri: str | None = None
+    ) -> Client:
+        """The writer disconnects cleanly, and another one starts."""
+        self.recorder.shut_down_client(self.writers[volume])
+        client = self.open_client(volume, frontend, True, uri)
+        self.wait_for_reply(client)
+        return client
+
+    def displace_client(self, client: Client) -> None:
+        self.displaced_clients.add(client)
+        self.recorder.append_event("displace", client.name)
+
+    def fence_client(self, client: Client) -> None:
+        """From now on `client` keeps sending writes, and none may succeed."""
+        with self.recorder.lock:
+            self.recorder.append_event("fence", client.name)
+            client.is_generating = True
+
+    def start_successor(
+        self, zombie: Client, frontend: str, uri: str | None = None
+    ) -> Client:
+        """Starts a writer that must displace `zombie`, which is fenced from its first write."""
+        zombie.is_generating = False
+        self.displace_client(zombie)
+        successor = self.open_client(zombie.volume.name, frontend, True, uri)
+        if self.wait_for_reply(successor):
+            self.fence_client(zombie)
+        return successor
+
+    def wait_for_reply(self, client: Client) -> bool:
+        """Waits for a new request to succeed, or to fail if `client` is displaced."""
+        start_time = time.monotonic()
+        return self.recorder.wait_until(
+            lambda: self.has_progressed(client, start_time), PROGRESS_TIMEOUT_SECONDS
+        )
+
+    def has_progressed(self, client: Client, start_time: float) -> bool:
+        is_refused = (
+            client in self.displaced_clients and client.refusal_time > start_time
+        )
+        return is_refused or client.progress_time > start_time
 
     def list_blocked_clients(self) -> list[Client]:
         absent = self.impaired_nodes.union(self.faults)
@@ -63,6 +114,7 @@ class Nemesis:
             client
             for client in self.recorder.clients
             if self.frontends[client] in self.faults
+            or client in self.isolated_clients
             or len(self.members[client.volume.name] & absent) > 1
         ]
 
@@ -133,7 +185,7 @@ class Nemesis:
             c for c in self.recorder.clients if c not in blocked and c.is_generating
         ]
         self.recorder.wait_until(
-            lambda: all(c.progress_time > start_time for c in clients),
+            lambda: all(self.has_progressed(c, start_time) for c in clients),
             PROGRESS_TIMEOUT_SECONDS,
         )
 
@@ -159,7 +211,9 @@ class Nemesis:
         """Reads every volume in full, through one client that must not block."""
         blocked = self.list_blocked_clients()
         clients = {c.volume.name: c for c in self.recorder.clients if c not in blocked}
-        clients |= {v: c for v, c in self.writers.items() if c not in blocked}
+        clients |= {
+            v: self.writers[v] for v in clients if self.writers[v] not in blocked
+        }
         self.recorder.read_volumes(list(clients.values()))
 
     def wait_until(self, condition: Callable[[], bool], description: str) -> None:
@@ -193,7 +247,7 @@ class Nemesis:
                 )
             time.sleep(0.2)
         self.statuses = statuses
-        self.members = {
+        self.members |= {
             name: {r["node"] for r in s["replicas"]}
             for name, s in self.statuses.items()
         }
@@ -207,6 +261,32 @@ class Nemesis:
             for replica in status["replicas"]
         )
 
+    def are_members_unchanged(self) -> bool:
+        """A replacement can begin only `replace_delay` after all volumes were last healthy."""
+        return time.monotonic() - self.health_time < REPLACE_DELAY_SECONDS - 2
+
+    def run_until_success(self, *arguments: str) -> None:
+        """Repeats a command, and logs each new error."""
+        errors: set[str] = set()
+
+        def try_command() -> bool:
+            try:
+                self.cluster.run_command(*arguments)
+            except CommandError as error:
+                if str(error) not in errors:
+                    errors.add(str(error))
+                    self.log_note(f"  {error}")
+                return False
+            return True
+
+        self.wait_until(try_command, f"`qvol {' '.join(arguments)}`")
+
+    def choose_frontend(self, *excluded: str) -> str:
+        return self.generator.choice([f for f in FRONTENDS if f not in excluded])
+
+    def choose_node(self, *excluded: str) -> str:
+        return self.generator.choice([n for n in NODES if n not in excluded])
+
     def list_members(self, volume: str) -> list[str]:
         members = sorted(self.members[volume])
         return self.generator.sample(members, len(members))
@@ -215,6 +295,4 @@ class Nemesis:
         return next(n for n in self.list_members(volume) if n in self.killable_nodes)
 
     def choose_non_member(self, volume: str) -> str:
-        return self.generator.choice(
-            [n for n in NODES if n not in self.members[volume]]
-        )
+        return self.choose_node(*self.members[volume])

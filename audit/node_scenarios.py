@@ -30,7 +30,7 @@ def restart_two_members(nemesis: Nemesis, volume: str) -> None:
     nemesis.inject_fault([first], "stop")
     is_allowed = cluster.try_command("host", "ok-to-stop", second)
     # After a longer absence, `first` may have been replaced.
-    if is_allowed and time.monotonic() - nemesis.health_time < 4:
+    if is_allowed and nemesis.are_members_unchanged():
         nemesis.report_violation(f"ok-to-stop allowed {second} while {first} was down")
     nemesis.end_fault([first])
     nemesis.wait_until(
@@ -48,7 +48,7 @@ def lose_majority(nemesis: Nemesis, volume: str) -> None:
     nemesis.hold_faults(1)
     nemesis.inject_fault([second])
     # A replacement of `stale` that has already begun may have changed the members.
-    if time.monotonic() - nemesis.health_time < 4:
+    if nemesis.are_members_unchanged():
         nemesis.recorder.append_event("no_majority", [volume])
     time.sleep(nemesis.generator.uniform(1, 4))
     nemesis.inject_fault([third])

@@ -2,6 +2,7 @@
 """Runs NBD clients and records their requests and replies. Overwrites the volumes' data."""
 
 import argparse
+import copy
 import itertools
 import random
 import select
@@ -18,6 +19,8 @@ from sectors import SECTOR_BYTES
 from workload import Volume
 
 SWEEP_TIMEOUT_SECONDS = 60
+# Longer than the checker's stall limit, which reports a wait that times out.
+REPLY_TIMEOUT_SECONDS = 15
 
 
 class Recorder:
@@ -42,9 +45,8 @@ class Recorder:
         with self.lock:
             self.history.append_event(*fields)
 
-    def add_volume(self, writer_name: str, writer_uri: str) -> Client:
+    def add_volume(self, name: str, writer_name: str, writer_uri: str) -> Client:
         """Zeroes the volume through its writer, which then starts its load."""
-        name = parse_volume_name(writer_uri)
         handle = nbd.NBD()
         handle.connect_uri(writer_uri)
         sector_count = handle.get_size() // SECTOR_BYTES
@@ -53,12 +55,15 @@ class Recorder:
         handle.shutdown()
         self.volumes[name] = Volume(name, sector_count, self.generator)
         self.append_event("volume", name, sector_count)
-        return self.open_client(writer_name, writer_uri, is_writer=True)
+        return self.open_client(name, writer_name, writer_uri, is_writer=True)
 
-    def open_client(self, name: str, uri: str, is_writer: bool) -> Client:
-        client = Client(
-            name, uri, self.volumes[parse_volume_name(uri)], is_writer, self.options
-        )
+    def add_recovered_volume(self, source_name: str, name: str) -> None:
+        self.volumes[name] = copy.copy(self.volumes[source_name])
+        self.volumes[name].name = name
+        self.append_event("recover", source_name, name)
+
+    def open_client(self, volume: str, name: str, uri: str, is_writer: bool) -> Client:
+        client = Client(name, uri, self.volumes[volume], is_writer, self.options)
         with self.lock:
             self.append_event("open", name, client.volume.name)
             self.clients.append(client)
@@ -66,9 +71,24 @@ class Recorder:
 
     def close_client(self, client: Client) -> None:
         with self.lock:
-            client.disconnect()
+            client.close()
             self.clients.remove(client)
             self.append_event("close", client.name)
+
+    def stop_requests(self, client: Client) -> None:
+        """Returns once `client` has nothing in flight."""
+        client.is_generating = False
+        self.wait_until(client.is_idle, REPLY_TIMEOUT_SECONDS)
+
+    def shut_down_client(self, client: Client) -> None:
+        """Closes `client` with NBD_CMD_DISC, which ends its role or its fence."""
+        with self.lock:
+            client.is_generating, client.is_shutting_down = False, True
+        self.wait_until(
+            lambda: client.has_sent_disconnect and client.handle is None,
+            REPLY_TIMEOUT_SECONDS,
+        )
+        self.close_client(client)
 
     def poll_clients(self) -> None:
         while self.is_running:
@@ -94,7 +114,12 @@ class Recorder:
                         bool(mask & ~select.POLLOUT), bool(mask & select.POLLOUT)
                     )
 
-    def wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    def wait_until(
+        self,
+        condition: Callable[[], bool],
+        timeout_seconds: float,
+        interval_seconds: float = 0.02,
+    ) -> bool:
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
             if not self.thread.is_alive():
@@ -102,7 +127,7 @@ class Recorder:
             with self.lock:
                 if condition():
                     return True
-            time.sleep(0.02)
+            time.sleep(interval_seconds)
         return False
 
     def read_volumes(self, clients: list[Client]) -> None:
@@ -129,6 +154,9 @@ class Recorder:
         )
         self.append_event("read_back")
         self.read_volumes(self.clients)
+        self.close()
+
+    def close(self) -> None:
         for client in list(self.clients):
             self.close_client(client)
         self.is_running = False
@@ -168,9 +196,11 @@ def main() -> None:
         arguments.record, arguments.seed, arguments.rate, arguments.timeout
     )
     for index, uri in enumerate(arguments.writers):
-        recorder.add_volume(f"writer{index}", uri)
+        recorder.add_volume(parse_volume_name(uri), f"writer{index}", uri)
     for index, uri in enumerate(arguments.readers):
-        recorder.open_client(f"reader{index}", uri, is_writer=False)
+        recorder.open_client(
+            parse_volume_name(uri), f"reader{index}", uri, is_writer=False
+        )
     print("recording", flush=True)
     recorder.wait_until(lambda: False, arguments.seconds)
     recorder.finish()

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from checker import check_record
-from cluster import FRONTENDS, GROUP_IDS, NODES, Cluster
+from cluster import FRONTENDS, GROUP_IDS, NODES, Cluster, CommandError
 from leaks import (
     Sample,
     format_samples,
@@ -24,7 +24,7 @@ from nemesis import Nemesis
 from network import Network, can_create_namespace
 from recorder import Recorder
 from resources import measure_processes, read_samples, sample_resources
-from scenarios import NETWORK_SCENARIOS, PROCESS_SCENARIOS, STORE_SCENARIOS
+from scenarios import NETWORK_SCENARIOS, OPERATOR_SCENARIOS, PROCESS_SCENARIOS
 
 WRITER_FRONTENDS = {"v1": "node1", "v2": "attach1", "v3": "node4", "v4": "attach2"}
 STORE_FAULTS = ["kill", "stall", "flap", "restore"]
@@ -82,7 +82,7 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
     nemesis.wait_for_health()
 
     scenarios = PROCESS_SCENARIOS + (NETWORK_SCENARIOS if cluster.network else [])
-    scenarios += [] if arguments.soak else STORE_SCENARIOS
+    scenarios += [] if arguments.soak else OPERATOR_SCENARIOS
     scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
     if not scenarios:
         sys.exit(f"scenario {arguments.scenario} does not exist or cannot run here")
@@ -154,6 +154,11 @@ def main() -> None:
         recorder.finish()
         samples = read_samples(resources_path)
         leaks = list_leaks(nemesis, samples) if arguments.soak else []
+    except CommandError:
+        # The record often shows the cause.
+        recorder.close()
+        check_record(record_path)
+        raise
     finally:
         stop.set()
         cluster.stop()

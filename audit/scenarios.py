@@ -7,6 +7,7 @@ import connection_scenarios
 import disk_scenarios
 import membership_scenarios
 import node_scenarios
+import recovery_scenarios
 import writer_scenarios
 from nemesis import Nemesis
 
@@ -27,15 +28,34 @@ PROCESS_SCENARIOS: list[Scenario] = [
     writer_scenarios.move_clients,
     writer_scenarios.migrate_writer,
     writer_scenarios.displace_writer,
+    writer_scenarios.start_second_guest,
+    writer_scenarios.kill_guest,
+    writer_scenarios.yield_to_destination,
+    writer_scenarios.restart_with_fences,
+    connection_scenarios.delay_writes_in_proxy,
+    connection_scenarios.queue_writes_on_paused_node,
+    command_scenarios.delay_handover,
+    disk_scenarios.corrupt_last_batch,
+    disk_scenarios.restore_snapshot,
+    disk_scenarios.restore_replica_files,
+    disk_scenarios.truncate_replica_files,
 ]
 NETWORK_SCENARIOS: list[Scenario] = [
     node_scenarios.partition_nodes,
     node_scenarios.cut_one_link,
     node_scenarios.block_one_direction,
     connection_scenarios.delay_closed_connection,
+    writer_scenarios.silence_guest,
 ]
-# These need the store, so a soak leaves them out.
-STORE_SCENARIOS: list[Scenario] = [
+# These need the store or replace any node's process, so a soak leaves them out.
+OPERATOR_SCENARIOS: list[Scenario] = [
     command_scenarios.resize_volume,
     command_scenarios.recreate_volume,
+    command_scenarios.recreate_under_guest,
+    command_scenarios.delay_delete,
+    recovery_scenarios.delay_recovery,
+    recovery_scenarios.recover_volume,
+    disk_scenarios.move_directories,
+    disk_scenarios.declare_copies_exact,
+    writer_scenarios.duplicate_node,
 ]

@@ -70,6 +70,19 @@ OUTAGE = [
     *advance_time(60),
     ["outage", []],
 ]
+# The reader stays on the old volume.
+RECOVERY = [["recover", "v", "w"], ["open", "new", "w"]]
+DELETION = [["delete", "v"], ["deleted", "v"]]
+
+
+def read_back_recovered(value):
+    return [
+        ["read_back", "w"],
+        *begin_request(50, "read", "new"),
+        *end_request(50, 0, value),
+        *write_sector(51, client="new"),
+    ]
+
 
 # Name: (steps, final value).
 LEGAL_HISTORIES = {
@@ -104,6 +117,15 @@ LEGAL_HISTORIES = {
         2,
     ),
     "refused zombie": (DISPLACEMENT + write_sector(4, error=errno.EPERM), 3),
+    "handover back to a fenced client": (
+        DISPLACEMENT + [["unfence", "writer"]] + write_sector(4),
+        4,
+    ),
+    "two volumes after a recovery": (
+        RECOVERY + write_sector(2) + read_back_recovered(1),
+        2,
+    ),
+    "errors from a deleted volume": (DELETION + write_sector(2, error=errno.EIO), None),
     "reply 9 s after an outage": (OUTAGE + advance_time(9) + end_request(2), 2),
     "reply after the majority returns": (
         [
@@ -145,6 +167,28 @@ ILLEGAL_HISTORIES = {
         "data",
     ),
     "zombie is acknowledged": (DISPLACEMENT + write_sector(4), 3, "fencing"),
+    "EPERM after the fence was lifted": (
+        DISPLACEMENT + [["unfence", "writer"]] + write_sector(4, error=errno.EPERM),
+        3,
+        "error",
+    ),
+    "recovery loses a write": (
+        write_sector(2) + RECOVERY + read_back_recovered(1),
+        2,
+        "data",
+    ),
+    "old volume's write reaches the recovered one": (
+        RECOVERY + write_sector(2) + read_back_recovered(2),
+        2,
+        "data",
+    ),
+    "recovered volume is not read back": (
+        RECOVERY + write_sector(2, client="new"),
+        1,
+        "incomplete",
+    ),
+    "read from a deleted volume": (DELETION + read_sector(2, 1), None, "deletion"),
+    "write to a deleted volume": (DELETION + write_sector(2), None, "deletion"),
     "write without a majority": (
         [["no_majority", ["v"]], *write_sector(2), ["no_majority", []]],
         2,

@@ -120,16 +120,8 @@ impl Service {
         }
         self.check_not_deleted(&survey, &volume, selector.id.is_some()).await.map_err(refuse)?;
 
-        let may_have_other_writes = |other: &ReplicaStatus| {
-            other.version.last_index > survivor.version.last_index
-                || (other.commit_index > 0
-                    && [other, survivor]
-                        .iter()
-                        .any(|copy| copy.condition == ReplicaCondition::Diverged))
-                || (is_intact(other) && !is_intact(survivor) && other.commit_index > 0)
-        };
-        let needs_choice =
-            from.is_none() && copies[1..].iter().any(|(_, other)| may_have_other_writes(other));
+        let needs_choice = from.is_none()
+            && copies[1..].iter().any(|(_, other)| may_have_other_writes(other, survivor));
         let commit_index = copies.iter().map(|(_, copy)| copy.commit_index).max().unwrap_or(0);
         Ok(RecoveryPlan {
             volume_id: id,
@@ -276,6 +268,12 @@ impl Service {
 
 fn is_intact(copy: &ReplicaStatus) -> bool {
     copy.condition == ReplicaCondition::Intact
+}
+
+/// Indexes compare only within one history, and vouch for the data only of an intact copy.
+fn may_have_other_writes(other: &ReplicaStatus, survivor: &ReplicaStatus) -> bool {
+    let is_comparable = is_intact(survivor) && other.condition != ReplicaCondition::Diverged;
+    other.version.last_index > if is_comparable { survivor.version.last_index } else { 0 }
 }
 
 fn check_no_majority(survey: &Survey, volume: &SurveyedVolume) -> Result<(), String> {

@@ -184,6 +184,13 @@ impl Cluster {
         self.run_for(Duration::from_secs(2));
     }
 
+    /// Starts a write on the connection of [`Self::attach_volume`].
+    pub fn write_block(&mut self, index: usize) {
+        let request = qvol_core::IoRequest::Write { offset: 0, data: vec![1; 4096].into() };
+        self.get_process(index).node.submit_request(ConnectionId(1), 0, request);
+        self.poll_host(index);
+    }
+
     pub fn detach_volume(&mut self, index: usize) {
         self.get_process(index).node.close_connection(ConnectionId(1), CloseKind::Disconnected);
         self.poll_host(index);

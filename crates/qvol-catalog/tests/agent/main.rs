@@ -1,6 +1,7 @@
 //! The agent against real nodes and the in-memory store. All times are virtual.
 
 mod cluster;
+mod deletion;
 mod intents;
 mod lookups;
 mod operations;

@@ -1,0 +1,87 @@
+//! What the store may and may not do to a volume that has no majority.
+
+use qvol_catalog::{records::*, *};
+use qvol_core::{HostCall, ReplicaAction, ReplicaCommand, VolumeId, VolumeLocation};
+
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
+
+fn start_cluster() -> (Cluster, VolumeLocation) {
+    let mut cluster = Cluster::new(7);
+    let location = cluster.create_volume(0, "disk", &[4, 5, 6]).unwrap();
+    cluster.attach_volume(1, "disk");
+    cluster.write_block(1);
+    cluster.run_for(from_secs(15));
+    (cluster, location)
+}
+
+fn count_replicas(cluster: &mut Cluster, volume: VolumeId) -> usize {
+    let hosts = cluster.list_running_hosts().into_iter();
+    let replicas = hosts.flat_map(|index| cluster.get_host_status(index).replicas);
+    replicas.filter(|replica| replica.volume == volume).count()
+}
+
+#[test]
+fn queued_delete_is_dropped_if_the_guest_writes_after_it() {
+    for has_later_write in [false, true] {
+        let (mut cluster, location) = start_cluster();
+        let volume = location.volume;
+        cluster.kill_hosts(4..6);
+        let last_index = cluster.get_host_status(6).replicas[0].commit_index;
+        assert!(last_index > 0);
+        let delete = Operation::QueueDelete { name: "disk".into(), location, last_index };
+        assert!(matches!(cluster.run_operation(0, delete), Err(IntentError::Pending(_))));
+        if has_later_write {
+            cluster.write_block(1);
+        }
+        // Lets the guest win the race against the intent.
+        cluster.store_fault = StoreFault::Down;
+        cluster.run_for(CONVERGENCE_TIME);
+        cluster.start_hosts(4..6);
+        cluster.run_for(from_secs(10));
+        cluster.store_fault = StoreFault::None;
+        cluster.run_for(CONVERGENCE_TIME);
+        assert_eq!(count_replicas(&mut cluster, volume), if has_later_write { 3 } else { 0 });
+        cluster.assert_converged();
+    }
+}
+
+#[test]
+fn delete_that_the_first_release_recorded_destroys_no_write() {
+    let (mut cluster, location) = start_cluster();
+    let action = serde_json::json!({ "delete": { "name": "disk", "location": location } });
+    let intent = serde_json::json!({ "id": 1, "unix_time": 1, "action": action });
+    let key = format!("{INTENT_PREFIX}delete/{}", location.volume);
+    cluster.write_store(vec![(key, Some(intent.to_string()))]);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, location.volume);
+    cluster.assert_converged();
+}
+
+#[test]
+fn abandoned_volume_frees_its_name_and_keeps_a_replica_that_returns() {
+    let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
+    cluster.kill_hosts(4..7);
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    let successor = cluster.create_volume(2, "disk", &[]).unwrap();
+    cluster.start_host(6);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, successor.volume);
+    assert_eq!(count_replicas(&mut cluster, volume), 1);
+}
+
+#[test]
+fn store_keeps_the_copy_that_a_recovery_did_not_choose() {
+    let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
+    cluster.kill_hosts(4..6);
+    cluster.run_for(from_secs(5));
+    let call = HostCall::CommandReplica(ReplicaCommand {
+        expected: cluster.get_host_status(6).replicas[0].version,
+        action: ReplicaAction::Recover { new_volume: VolumeId(7) },
+        is_cancelled: false,
+    });
+    cluster.run_call(0, qvol_core::Call::Host(get_node_id(6), call)).unwrap();
+    cluster.start_host(5);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
+    assert_eq!(count_replicas(&mut cluster, volume), 1);
+}

@@ -234,7 +234,7 @@ pub enum Action {
         name: String,
         location: VolumeLocation,
         /// A write with a higher index may be newer than the request, and cancels it.
-        #[serde(default)]
+        #[serde(default, skip_serializing_if = "is_zero")]
         last_index: LogIndex,
     },
     /// `is_acknowledged` is set once the host has stored its flag, which then rules.
@@ -247,6 +247,11 @@ pub enum Action {
         host: String,
         is_racing: bool,
     },
+}
+
+/// A guard compares an intent's text, so one that was stored without a field must encode without it.
+fn is_zero(index: &LogIndex) -> bool {
+    *index == 0
 }
 
 /// A new volume's id has its name's hash, then 26 bits of its intent's id and 14 of its attempt.

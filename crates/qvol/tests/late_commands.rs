@@ -285,18 +285,22 @@ fn one_of_two_concurrent_recoveries_wins() {
 fn recovery_whose_node_paused_does_not_undo_the_repeated_one() {
     let cluster = start_cluster(&["--nodes", "6"]);
     lose_majority(&cluster);
-    let plan = fetch_plan(&cluster, "node6");
-    // Its request to the survivor then waits in its own socket.
+    let plans = ["node6", "node5"].map(|node| fetch_plan(&cluster, node));
+    let mut late_recovery = start_recovery(&cluster, "node6", &plans[0]);
+    thread::sleep(REQUEST_DELAY);
     cluster.control_nodes("pause", &["node6"]);
-    let mut late_recovery = start_recovery(&cluster, "node6", &plan);
-    let new_id = cluster.run_json(&["volume", "recover", "vm", "--yes"])["new_volume_id"].take();
+    // This fails if the first request had left its node, and wins.
+    cluster.build_command(&["volume", "recover", "vm", "--yes"]).output().unwrap();
     run_qemu_io(&cluster.get_uri("node4", "vm"), &WRITE_NEW);
+    let new_id = get_id(&cluster.show_volume("vm"));
     cluster.control_nodes("resume", &["node6"]);
-    assert_contains(&late_recovery.wait_for_success(), r#""outcome":"failed""#);
+    late_recovery.wait_for_success();
+    let late_reply = start_recovery(&cluster, "node5", &plans[1]).wait_for_success();
 
     cluster.wait_until_healthy("vm");
-    assert_eq!(cluster.show_volume("vm")["id"], new_id);
     run_qemu_io(&cluster.get_uri("node6", "vm"), &READ_NEW);
+    assert_eq!(list_volume_ids(&cluster), [new_id]);
+    assert_contains(&late_reply, r#""outcome":"failed""#);
 }
 
 #[test]

@@ -48,10 +48,11 @@ fn queued_delete_is_dropped_if_the_guest_writes_after_it() {
 #[test]
 fn delete_that_the_first_release_recorded_destroys_no_write() {
     let (mut cluster, location) = start_cluster();
-    let action = serde_json::json!({ "delete": { "name": "disk", "location": location } });
-    let intent = serde_json::json!({ "id": 1, "unix_time": 1, "action": action });
+    let encoded_location = serde_json::to_string(&location).unwrap();
+    let action = format!(r#"{{"delete":{{"name":"disk","location":{encoded_location}}}}}"#);
+    let intent = format!(r#"{{"id":1,"unix_time":1,"action":{action}}}"#);
     let key = format!("{INTENT_PREFIX}delete/{}", location.volume);
-    cluster.write_store(vec![(key, Some(intent.to_string()))]);
+    cluster.write_store(vec![(key, Some(intent))]);
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_volumes()["disk"].volume, location.volume);
     cluster.assert_converged();

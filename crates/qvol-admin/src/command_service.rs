@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use qvol_catalog::{IntentError, Operation, OperationReply};
 use qvol_core::{
-    Call, CallError, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId, Reply,
-    VolumeCall, VolumeLocation, VolumeSelector,
+    Call, CallError, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId,
+    ReplicaCondition, Reply, VolumeCall, VolumeLocation, VolumeSelector,
 };
 
 use crate::{commands::CommandTarget, maintenance::find_host, server::Service, *};
@@ -19,7 +19,9 @@ impl CommandTarget for Service {
     async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
         let (survey, volume) = self.cluster.select_volume(selector).await?;
         let id = volume.location.volume;
-        let copies = survey.list_copies(id).into_iter();
+        // A diverged copy's indexes are not the volume's.
+        let mut copies = survey.list_copies(id);
+        copies.retain(|(_, copy)| copy.condition != ReplicaCondition::Diverged);
         let unconfirmed = VolumeVersion {
             id,
             version: None,
@@ -27,7 +29,7 @@ impl CommandTarget for Service {
             has_writer: false,
             writer_generation: 0,
             is_attached: false,
-            commit_index: copies.map(|(_, copy)| copy.commit_index).max().unwrap_or(0),
+            commit_index: copies.iter().map(|(_, copy)| copy.commit_index).max().unwrap_or(0),
         };
         let call = Call::Volume(volume.location, VolumeCall::GetStatus);
         match self.cluster.call(call, CONFIRMATION_TIMEOUT).await {

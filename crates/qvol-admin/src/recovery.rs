@@ -133,7 +133,7 @@ impl Service {
             doubtful_write_count: commit_index.saturating_sub(survivor.complete_index),
             survivor_damage: describe_damage(survivor),
             discarded_nodes: Vec::new(),
-            lost_nodes: list_lost_nodes(&survey, &volume),
+            lost_nodes: list_lost_nodes(&survey, volume.location.nodes),
         })
     }
 
@@ -207,7 +207,10 @@ impl Service {
 
     pub async fn plan_abandonment(&self, selector: &VolumeSelector) -> ApiResult<AbandonmentPlan> {
         let survey = self.cluster.survey_all().await?;
-        let volume = survey.select_volume(selector)?;
+        let volume = match survey.select_volume(selector) {
+            Ok(volume) => volume,
+            Err(error) => return plan_origin_abandonment(&survey, selector).ok_or(error),
+        };
         check_no_majority(&survey, &volume).map_err(|cause| {
             ApiError::refused(format!("cannot delete {selector} without a majority: {cause}"))
         })?;
@@ -215,7 +218,7 @@ impl Service {
         Ok(AbandonmentPlan {
             volume_id,
             copies: describe_copies(&survey, &survey.list_copies(volume_id)),
-            lost_nodes: list_lost_nodes(&survey, &volume),
+            lost_nodes: list_lost_nodes(&survey, volume.location.nodes),
         })
     }
 
@@ -264,6 +267,15 @@ impl Service {
         };
         Err(ApiError::refused(message).with_outcome(outcome))
     }
+}
+
+/// After a recovery, only the new volume's config may be left to tell of the old one.
+fn plan_origin_abandonment(survey: &Survey, selector: &VolumeSelector) -> Option<AbandonmentPlan> {
+    let volume_id = selector.id?;
+    let mut configs = survey.find_volumes(&selector.name).into_iter().filter_map(|new| new.config);
+    let config = configs.find(|config| config.recovered_from == Some(volume_id))?;
+    let lost_nodes = list_lost_nodes(survey, config.former_members.iter().map(|old| old.node));
+    Some(AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes })
 }
 
 fn is_intact(copy: &ReplicaStatus) -> bool {
@@ -317,7 +329,7 @@ fn describe_copies(survey: &Survey, copies: &[(NodeId, &ReplicaStatus)]) -> Vec<
     reports.collect()
 }
 
-fn list_lost_nodes(survey: &Survey, volume: &SurveyedVolume) -> Vec<String> {
-    let nodes = volume.location.nodes.iter().filter(|node| !survey.answers.contains_key(node));
-    nodes.map(|node| survey.get_name(*node)).collect()
+fn list_lost_nodes(survey: &Survey, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
+    let nodes = nodes.into_iter().filter(|node| !survey.answers.contains_key(node));
+    nodes.map(|node| survey.get_name(node)).collect()
 }

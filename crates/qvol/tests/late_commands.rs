@@ -399,6 +399,20 @@ fn name_of_a_volume_whose_hosts_are_gone_can_be_freed() {
 }
 
 #[test]
+fn name_of_a_recovered_volume_can_be_reused_while_the_old_hosts_stay_off() {
+    let cluster = start_cluster(&[]);
+    let old_id = get_id(&cluster.show_volume("vm"));
+    lose_majority(&cluster);
+    cluster.run(&["volume", "recover", "vm", "--yes"]);
+    cluster.wait_until_healthy("vm");
+    cluster.run(&["volume", "delete", "vm", "--id", &old_id, "--without-majority"]);
+    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_OLD);
+    cluster.run(&["volume", "delete", "vm"]);
+    cluster.create_volume("vm", "8MiB", &[]);
+    run_qemu_io(&cluster.get_uri("node4", "vm"), &["read -P 0 0 1M"]);
+}
+
+#[test]
 fn voter_and_learner_of_a_move_may_not_stop_together() {
     let cluster = start_cluster(&[]);
     run_qemu_io(&cluster.get_uri("node1", "vm"), &["write 0 8M"]);

@@ -67,6 +67,8 @@ impl Controller {
         match action {
             CommandAction::Delete(condition) => {
                 config.is_deleted = self.may_delete(context, *condition)?;
+                // So that an idle writer gets an error when it reconnects.
+                config.fence_writer();
                 Ok(config.is_deleted.then(|| "deleted".to_owned()))
             }
             CommandAction::FenceWriter => {

@@ -247,3 +247,6 @@ pub(crate) async fn change_writer_role(
     let cause = format!("its writer or config changed meanwhile; see `qvol volume show {name}`");
     Err(describe(ApiError::refused(cause)))
 }
+
+#[cfg(test)]
+mod tests;

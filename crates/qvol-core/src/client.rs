@@ -59,6 +59,12 @@ pub enum IoRequest {
     },
 }
 
+impl IoRequest {
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Zero { .. })
+    }
+}
+
 /// A part of the data of a read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Segment {

@@ -1,8 +1,8 @@
 //! Checks the counters in a peer's message once, so that no role's arithmetic on them overflows.
 
 use crate::{
-    ControllerMessage, FrontendMessage, HostCall, MAX_CLIENT_COUNT, MAX_COUNTER, Message,
-    NameAnswer, ReplicaReply, ReplicaRequest, VolumeConfig,
+    AttachmentReport, ClientId, ControllerMessage, FrontendMessage, HostCall, MAX_CLIENT_COUNT,
+    MAX_COUNTER, Message, NameAnswer, ReplicaReply, ReplicaRequest, VolumeConfig,
 };
 
 impl Message {
@@ -16,13 +16,7 @@ impl Message {
             Self::ToFrontend(_, ControllerMessage::Status(status)) => {
                 get_max_config_counter(&status.config)
             }
-            Self::ToController(_, FrontendMessage::Report(report))
-                if report.clients.len().max(report.unnumbered_connections.len())
-                    > MAX_CLIENT_COUNT
-                    || report.departures.len().max(report.claims.len()) > MAX_CLIENT_COUNT =>
-            {
-                return false;
-            }
+            Self::ToController(_, FrontendMessage::Report(report)) => return is_bounded(report),
             Self::ToController(_, FrontendMessage::DeadClients(clients)) => {
                 return clients.len() <= MAX_CLIENT_COUNT;
             }
@@ -45,6 +39,24 @@ impl Message {
         };
         max_counter <= MAX_COUNTER
     }
+}
+
+/// A report's clients can enter the config, which every member stores.
+fn is_bounded(report: &AttachmentReport) -> bool {
+    const MAX_TEXT_BYTES: usize = 128;
+    let is_short = |client: &ClientId| {
+        let boot_id = match client {
+            ClientId::Process { boot_id, .. } | ClientId::Labeled { boot_id, .. } => boot_id,
+            ClientId::Local { process, .. } => &process.boot_id,
+            ClientId::Remote { .. } => "",
+        };
+        boot_id.len().max(client.get_label().map_or(0, str::len)) <= MAX_TEXT_BYTES
+    };
+    let AttachmentReport { clients, unnumbered_connections, departures, claims, .. } = report;
+    let lengths = [clients.len(), unnumbered_connections.len(), departures.len(), claims.len()];
+    lengths.iter().all(|length| *length <= MAX_CLIENT_COUNT)
+        && clients.iter().all(|connected| is_short(&connected.client))
+        && claims.iter().all(|claim| is_short(&claim.client))
 }
 
 fn get_max_config_counter(config: &VolumeConfig) -> u64 {

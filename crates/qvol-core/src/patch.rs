@@ -65,6 +65,15 @@ impl Patch {
         Operation::Write { first_block: self.block, data: BlockData::new(block.freeze()) }
     }
 
+    /// Whether the patch replaces all that its block holds of a volume of `size_bytes`.
+    pub(crate) fn covers_block(&self, size_bytes: u64) -> bool {
+        let length = size_bytes.saturating_sub(self.block * BLOCK_BYTES).min(BLOCK_BYTES) as usize;
+        length <= self.get_payload_bytes() && {
+            let covered: RangeSet<usize> = self.parts.iter().map(Part::get_range).collect();
+            covered.gaps(&(0..length)).next().is_none()
+        }
+    }
+
     /// A patch that covers its block becomes a whole-block write, which needs no read.
     fn merge(&self, later: &Self) -> Option<Write> {
         let (mut parts, mut covered) = (Vec::new(), RangeSet::new());

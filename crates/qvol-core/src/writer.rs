@@ -161,6 +161,7 @@ impl VolumeConfig {
         self.writer.clone_from(&source.writer);
         self.fenced_clients.clone_from(&source.fenced_clients);
         self.fence_writer();
+        self.connection_floor = ConnectionNumber::default();
         for fence in &mut self.fenced_clients {
             fence.connections = Fence::NO_CONNECTIONS;
         }
@@ -244,7 +245,7 @@ mod tests {
     fn a_recovered_volume_fences_every_recorded_client() {
         let mut source = build_stored_config();
         source.connection_floor.counter = 9;
-        let mut config = VolumeConfig::default();
+        let mut config = source.clone();
         config.inherit_fences(&source);
         assert_eq!((config.fenced_clients.len(), &config.writer), (3, &None));
         assert!(config.is_fenced(&source.list_writing_clients()[0]));

@@ -145,6 +145,10 @@ impl Controller {
             } else {
                 match write {
                     Write::Blocks(operation) => self.append_operation(context, number, operation),
+                    // Otherwise a short last block could never be overwritten once it is corrupt.
+                    Write::Patch(patch) if patch.covers_block(self.config.size_bytes) => {
+                        self.append_operation(context, number, patch.apply_to(None))
+                    }
                     // The base of a patch is read from the committed blocks, so none may be pending.
                     patch if self.has_uncommitted_write(&blocks) => waiting.push((number, patch)),
                     Write::Patch(patch) => {

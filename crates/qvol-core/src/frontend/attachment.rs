@@ -88,7 +88,7 @@ impl Attachment {
         cookie: u64,
         request: IoRequest,
     ) {
-        if self.connections.is_fenced(id) && !self.is_deleted {
+        if self.connections.is_fenced(id, request.is_write()) && !self.is_deleted {
             self.fenced_requests.push((id, cookie, request));
             self.last_report = None;
         } else {
@@ -109,8 +109,7 @@ impl Attachment {
         cookie: u64,
         request: IoRequest,
     ) {
-        let is_write = matches!(request, IoRequest::Write { .. } | IoRequest::Zero { .. });
-        match self.connections.admit_request(context, &mut self.queue, id, is_write) {
+        match self.connections.admit_request(context, &mut self.queue, id, request.is_write()) {
             Ok(true) => self.queue.submit(context, id, cookie, request, self.config.size_bytes),
             Ok(false) => {}
             Err(error) => context.events.push_back(Event::Completed {

@@ -202,8 +202,11 @@ impl Connections {
         self.connections.values().any(|connection| connection.access == refused)
     }
 
-    pub fn is_fenced(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| connection.is_fenced)
+    /// Whether a fence would fail the request.
+    pub fn is_fenced(&self, id: ConnectionId, is_write: bool) -> bool {
+        self.connections.get(&id).is_some_and(|connection| {
+            connection.is_fenced && (is_write || connection.access != Access::ReadOnly)
+        })
     }
 
     pub fn may_write(&self, id: ConnectionId) -> bool {

@@ -37,8 +37,7 @@ impl Probe {
 
     /// Returns `request` if it may start now.
     pub fn admit(&mut self, cookie: u64, request: IoRequest) -> Option<IoRequest> {
-        let is_write = matches!(request, IoRequest::Write { .. } | IoRequest::Zero { .. });
-        if is_write && (self.is_required || self.is_running()) {
+        if request.is_write() && (self.is_required || self.is_running()) {
             self.held_writes.push((cookie, request));
             return None;
         }

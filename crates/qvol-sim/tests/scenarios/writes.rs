@@ -271,3 +271,20 @@ fn time_without_a_quorum_is_not_time_spent_waiting_for_the_writer() {
         cluster.finish_write(write);
     });
 }
+
+#[test]
+fn a_corrupt_last_block_that_is_not_whole_can_be_overwritten() {
+    let cluster = &mut Cluster::new(build_options(), 4096 + 1024);
+    let client = cluster.connect(A);
+    cluster.check_success(client, Access::Write, 8..10);
+    cluster.run_for(from_millis(500));
+    for node in [A, B, C] {
+        let member = cluster.get_member(node);
+        cluster.corrupt_block(member, Y);
+    }
+    let write = cluster.submit(client, Access::Write, 8..9);
+    assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::Corrupt));
+    cluster.check_success(client, Access::Write, 8..10);
+    cluster.check_success(client, Access::Read, 8..10);
+    cluster.check_history();
+}

@@ -53,9 +53,9 @@ impl Claimant<'_> {
     /// Whether `member`, one of the clients of `writer`, keeps the role when this one gets it.
     fn may_share_with(&self, writer: &Writer, member: &ClientId) -> bool {
         let Self { client, attachment, disk } = *self;
-        // A machine that joins under a dead host's name is another frontend.
-        let is_same_frontend =
-            (writer.attachment.frontend, writer.disk) == (attachment.frontend, disk);
+        // A machine that joins under a dead host's name is another frontend. 0.1.0 recorded no disk.
+        let is_same_frontend = writer.attachment.frontend == attachment.frontend
+            && [disk, DiskId::default()].contains(&writer.disk);
         member.may_be(client)
             || (is_same_frontend
                 && !(client.has_id() || member.has_id() || is_other_boot(member, client)))
@@ -357,4 +357,20 @@ fn check_fence_room(config: &VolumeConfig, added_count: usize) -> Result<(), Str
          already are; `qvol volume show {name}` lists them, and `qvol volume unfence {name} \
          CLIENT...` removes those that no longer run"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_clients_that_0_1_0_recorded_still_share_the_role() {
+        let [first, second]: [ClientId; 2] =
+            ["boot/process,inode=1", "192.0.2.1"].map(|text| text.parse().unwrap());
+        let claimant = Claimant { client: &first, attachment: Default::default(), disk: DiskId(1) };
+        assert!(claimant.may_share_with(&Writer::default(), &second));
+        assert!(
+            !claimant.may_share_with(&Writer { disk: DiskId(2), ..Writer::default() }, &second)
+        );
+    }
 }

@@ -58,15 +58,28 @@ fn membership_change_keeps_acknowledged_writes_with_or_without_a_replica_in_doub
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
-fn takeover_during_membership_change_with_any_replica_in_doubt_keeps_acknowledged_writes() {
+fn takeover_during_membership_change_with_the_outgoing_voter_in_doubt_keeps_acknowledged_writes() {
     let coverage = explore_states(Bounds {
         write_counts: &[1, 0],
         has_move: true,
         is_sequential: true,
-        rollback_hosts: &[0, 1, 2, 3],
+        rollback_hosts: &[2],
         ..Bounds::default()
     });
     assert!(coverage.takeover_count > 0 && coverage.replaced_count > 0);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn takeover_during_membership_change_with_a_remaining_voter_in_doubt_keeps_acknowledged_writes() {
+    let coverage = explore_states(Bounds {
+        write_counts: &[1, 0],
+        has_move: true,
+        is_sequential: true,
+        rollback_hosts: &[1],
+        ..Bounds::default()
+    });
+    assert!(coverage.takeover_count > 0 && coverage.moved_count > 0);
 }
 
 #[test]

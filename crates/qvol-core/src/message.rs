@@ -106,6 +106,8 @@ pub struct Heartbeat {
     pub introduction: Option<HostInfo>,
     pub host_digest: u64,
     pub free_bytes: u64,
+    /// The sender shares a volume with the receiver, and takes it for down without its heartbeats.
+    pub is_to_peer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

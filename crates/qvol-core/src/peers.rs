@@ -42,6 +42,10 @@ impl Peers {
         }
     }
 
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.peers.contains_key(&node)
+    }
+
     pub fn is_down(&self, node: NodeId, now: Duration) -> bool {
         self.peers.get(&node).is_some_and(|peer| now > peer.heard_at + DOWN_TIMEOUT)
     }

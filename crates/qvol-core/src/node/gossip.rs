@@ -107,6 +107,10 @@ impl<S: Storage> Node<S> {
             context.directory.merge_host(from, host);
         }
         self.replicas.handle_heartbeat(context, from, heartbeat);
+        // A leftover replica names hosts that no longer share a volume with its own.
+        if heartbeat.is_to_peer && !context.peers.contains(from) {
+            self.replicas.send_heartbeat(context, from);
+        }
         if ![context.directory.get_host_digest(), self.gossip.pulled_digest]
             .contains(&heartbeat.host_digest)
         {

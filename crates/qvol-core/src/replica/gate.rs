@@ -93,6 +93,7 @@ impl<S: Storage> ReplicaSet<S> {
             disk_position: self.disk.get_published_position(),
             introduction: own_host.filter(|_| !self.gate.checked.contains(&node)).cloned(),
             host_digest: context.directory.get_host_digest(),
+            is_to_peer: context.peers.contains(node),
             free_bytes: self.disk.storage.get_space().free_bytes,
         };
         context.send(node, Message::Heartbeat(Box::new(heartbeat)));

@@ -66,3 +66,24 @@ fn an_uncommitted_deletion_does_not_block_a_handshake() {
     cluster.run_until(from_millis(5000), |world| world.is_connected(client));
     cluster.write(client, X);
 }
+
+/// Otherwise that host takes them for down, and places no replica on them.
+#[test]
+fn the_host_of_a_leftover_hears_from_the_hosts_that_it_names() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    for node in [A, C] {
+        cluster.wipe_disk(node);
+        cluster.start_node(node);
+    }
+    cluster.run_for(TIMEOUT);
+    let is_heartbeat = |message: &Message| matches!(message, Message::Heartbeat(_));
+    for _ in 0..5 {
+        let rules =
+            [A, C].map(|node| cluster.intercept(Action::Watch, &[node], &[B], is_heartbeat));
+        cluster.run_for(from_millis(2500));
+        for rule in rules {
+            let count = cluster.get_matches(rule).len();
+            assert!((1..10).contains(&count), "{count} heartbeats");
+        }
+    }
+}

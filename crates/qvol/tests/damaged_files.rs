@@ -12,6 +12,7 @@ use std::{
 };
 
 use common::*;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 const NODES: [&str; 3] = ["node1", "node2", "node3"];
 const VOLUME: &str = "vm";
@@ -56,13 +57,26 @@ fn assert_healed(cluster: &TestCluster, byte: u8) {
     run_qemu_io(&cluster.get_uri("node2", VOLUME), &[&format!("read -P {byte} 0 64k")]);
 }
 
+/// Kills `node` as soon as it acknowledges a write, which is then in the last batch of its WAL.
+fn write_and_kill(cluster: &TestCluster, node: &str) {
+    let (uri, pid) = (cluster.get_uri(node, VOLUME), cluster.get_node(node).pid.unwrap());
+    // A disconnection would be logged, so the client stops itself instead.
+    let stop = format!("sigraise {}", Signal::STOP.as_raw());
+    let commands = ["write -P 2 1M 4k", "sleep 500", "write -P 0xa7 0 4k", &stop];
+    let writer = cluster.spawn("writer", &mut build_qemu_io_command(&uri, &commands));
+    let writer_pid = Pid::from_raw(writer.get_pid().cast_signed());
+    let (_, status) = waitpid(writer_pid, WaitOptions::UNTRACED).unwrap().unwrap();
+    kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+    assert!(status.stopped(), "{}", writer.read_log());
+    cluster.control_nodes("kill", &[node]);
+}
+
 /// Only node1 and node2 hold a write. node1 returns with a flipped bit in that write's batch, at
 /// `choose_offset` of the offset of its data, while node2 is paused.
 fn check_rot_in_the_last_write(choose_offset: impl Fn(&[u8], usize) -> usize) {
     let cluster = start_cluster();
     cluster.control_nodes("kill", &["node3"]);
-    run_qemu_io(&cluster.get_uri("node1", VOLUME), &["write -P 0xa7 0 4k"]);
-    cluster.control_nodes("kill", &["node1"]);
+    write_and_kill(&cluster, "node1");
     cluster.control_nodes("pause", &["node2"]);
 
     let path = cluster.get_node("node1").data_dir.join("wal");

@@ -33,13 +33,14 @@ pub(crate) struct IssuedCommand {
     pub started_at: Tick,
     /// When the first outcome said that the command cannot take effect any more.
     pub decided_at: Tick,
-    /// `None` while the outcome is unknown or superseded.
-    pub is_done: Option<bool>,
+    /// Whether any copy of the command was reported as done, and as never to be applied.
+    pub is_done: bool,
+    pub has_failed: bool,
 }
 
 impl IssuedCommand {
     pub fn may_be_applied(&self) -> bool {
-        self.is_done != Some(false)
+        !self.has_failed
     }
 }
 
@@ -87,8 +88,8 @@ impl CommandLog {
     /// Does nothing unless `call` is a new command.
     pub fn record_command(&mut self, call: &Call, started_at: Tick) {
         if let Some((id, volume, Some(kind))) = parse_call(call) {
-            let (decided_at, is_done) = (Tick::MAX, None);
-            let command = IssuedCommand { id, volume, kind, started_at, decided_at, is_done };
+            let (decided_at, is_done, has_failed) = (Tick::MAX, false, false);
+            let command = IssuedCommand { id, volume, kind, started_at, decided_at, is_done, has_failed };
             self.commands.entry(id).or_insert(command);
         }
     }
@@ -98,18 +99,15 @@ impl CommandLog {
         self.calls.extend(parse_call(call).map(|(id, ..)| (token, id)));
     }
 
-    /// Panics if `outcome` contradicts an earlier one.
     pub fn record_outcome(&mut self, token: usize, outcome: &CommandOutcome, tick: Tick) {
         let Some(command) = self.calls.get(&token).and_then(|id| self.commands.get_mut(id)) else {
             return;
         };
         command.decided_at = command.decided_at.min(tick);
-        if *outcome != CommandOutcome::Superseded {
-            let is_done = *outcome == CommandOutcome::Done;
-            assert!(
-                *command.is_done.get_or_insert(is_done) == is_done,
-                "{command:?} is {outcome:?}"
-            );
+        match outcome {
+            CommandOutcome::Done => command.is_done = true,
+            CommandOutcome::Failed | CommandOutcome::Refused(_) => command.has_failed = true,
+            CommandOutcome::Superseded => {}
         }
     }
 

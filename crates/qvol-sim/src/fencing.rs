@@ -90,7 +90,7 @@ impl<'a> Fencing<'a> {
             let successor =
                 self.find_successor(write.ticks.end, |other| !self.may_share_role(*id, other));
             let handovers = self.handovers.iter().filter(|handover| {
-                handover.is_done == Some(true)
+                handover.is_done
                     && handover.started_at > write.ticks.end
                     && !self.may_name(handover, write.client)
             });

@@ -42,12 +42,14 @@ impl World {
 
     fn check_command(&self, command: &IssuedCommand) {
         let is_applied = match command.kind {
+            // The source's disk has lost the new volume, and truly reports that it does not exist.
+            CommandKind::Recover { new_volume, .. } if self.ledger.is_recovery_undone(new_volume) => return,
             CommandKind::Recover { new_volume, .. } => self.find_volume(new_volume).is_some(),
             CommandKind::Discard(_) => return,
             _ => self.ledger.is_committed(command.id),
         };
         assert!(
-            command.is_done.is_none_or(|is_done| is_done == is_applied),
+            if is_applied { !command.has_failed } else { !command.is_done },
             "{command:?} has is_applied={is_applied}"
         );
         if is_applied && let CommandKind::Delete(condition) = command.kind {

@@ -101,6 +101,8 @@ pub(crate) struct Ledger {
     /// The last record that each replica has saved.
     records: BTreeMap<ReplicaId, Arc<ReplicaRecord>>,
     deleted_replicas: BTreeSet<ReplicaId>,
+    /// The volumes whose first replica has returned to the volume that it was recovered from.
+    undone_recoveries: BTreeSet<VolumeId>,
     committed_commands: BTreeSet<CommandId>,
     replica_hosts: BTreeMap<ReplicaId, NodeIndex>,
     /// The first condition other than intact that each replica has had.
@@ -115,12 +117,13 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub fn record(&mut self, host: NodeIndex, replica: ReplicaId, observation: Observation) {
         if let Observation::RecordSaved(record) = &observation {
-            self.records.insert(replica, record.clone());
+            let origin = record.config.as_ref().and_then(|config| config.recovered_from);
+            let old_volume = self.records.insert(replica, record.clone()).map(|old| old.volume);
+            if old_volume != Some(record.volume) && old_volume != origin {
+                self.undone_recoveries.extend(old_volume);
+            }
             self.replica_hosts.insert(replica, host);
-            // A crash can separate the deletions of a replica and of its record.
-            if record.condition != ReplicaCondition::Intact
-                && !self.deleted_replicas.contains(&replica)
-            {
+            if record.condition != ReplicaCondition::Intact {
                 self.doubts.entry(replica).or_insert_with(|| record.condition.clone());
             }
         }
@@ -184,6 +187,14 @@ impl Ledger {
     /// Exempts `replica` from the check that no voter is deleted.
     pub fn allow_deletion(&mut self, replica: ReplicaId) {
         self.deleted_replicas.insert(replica);
+    }
+
+    pub fn is_deleted(&self, replica: ReplicaId) -> bool {
+        self.deleted_replicas.contains(&replica)
+    }
+
+    pub fn is_recovery_undone(&self, volume: VolumeId) -> bool {
+        self.undone_recoveries.contains(&volume)
     }
 
     pub fn is_committed(&self, command: CommandId) -> bool {

@@ -1,6 +1,6 @@
 //! Starts, moves, delays and ends the clients of a randomized run.
 
-use super::{Repair, Run};
+use super::{Fault, Repair, Run};
 use crate::{ClientIdentity, ClientIndex, NodeIndex, VolumeIndex, from_millis, random::Draw};
 
 /// More writers would mostly wait for the role.
@@ -36,10 +36,10 @@ impl Run {
         client
     }
 
-    /// Adds a client that reaches `volume`: a recovery makes a plain name ambiguous.
+    /// Adds a client that reaches `volume`: a needless recovery makes a plain name ambiguous.
     pub(super) fn add_idle_client(&mut self, node: NodeIndex, volume: VolumeIndex) -> ClientIndex {
         let mut identity = self.draw_identity(node, None);
-        identity.is_pinned |= self.plan.allows_overlapping_losses;
+        identity.is_pinned |= self.plan.allows_overlapping_losses && self.plan.faults.contains(&Fault::Recover);
         self.world.add_client_as(node, volume, identity)
     }
 

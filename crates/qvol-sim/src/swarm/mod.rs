@@ -254,7 +254,7 @@ impl Run {
         }
         let commands = self.world.history.commands.list_all();
         Summary {
-            command_count: commands.filter(|command| command.is_done == Some(true)).count() as u64,
+            command_count: commands.filter(|command| command.is_done).count() as u64,
             digest: self.world.get_digest(),
             virtual_time: self.world.get_time(),
             loss_count: self.damage.count_losses() as u64,

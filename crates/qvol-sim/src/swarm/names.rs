@@ -15,9 +15,6 @@ impl Run {
         for volume in 0..self.plan.volume_count {
             let mut namesakes = self.list_live_volumes();
             namesakes.retain(|other| self.has_same_name(*other, volume));
-            if self.damage.has_overlap() {
-                continue;
-            }
             if namesakes.len() > 1 {
                 self.check_conflict_is_refused(volume, &namesakes);
                 self.rng.shuffle(&mut namesakes);

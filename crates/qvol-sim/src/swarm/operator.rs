@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qvol_core::{
     Call, CommandAction, CommandOutcome, DeleteCondition, HostCall, REPLICA_COUNT, ReplicaAction,
-    ReplicaCommand, ReplicaStatus, Reply, VolumeCall, VolumeId,
+    ReplicaCommand, ReplicaStatus, Reply, Storage, VolumeCall, VolumeId,
 };
 
 use super::{Repair, Run};
@@ -97,6 +97,10 @@ impl Run {
         self.rng.shuffle(&mut hosts);
         hosts.truncate(REPLICA_COUNT);
         self.restore_nodes(&hosts);
+        // The engine notices free space at its next measurement.
+        self.world.run_until(from_millis(10_000), |world| {
+            hosts.iter().filter_map(|host| world.get_storage(*host)).all(|disk| !disk.get_space().is_full)
+        });
         self.world.recreate_volume(deleted_volume, &hosts);
         self.add_clients_to_new_volumes();
     }

@@ -128,7 +128,8 @@ impl Run {
     /// A crash, a power loss, one failed read or a clean move must cost no replica its vote.
     fn check_doubts(&self) {
         for (replica, condition) in self.world.ledger.get_doubts() {
-            assert!(self.damage.is_exposed(*replica), "{replica:?} is {condition:?} for no reason");
+            // A crash can separate the deletions of a replica and of its record.
+            assert!(self.damage.is_exposed(*replica) || self.world.ledger.is_deleted(*replica), "{replica:?} is {condition:?} for no reason");
         }
     }
 

@@ -89,7 +89,8 @@ impl CommandLog {
     pub fn record_command(&mut self, call: &Call, started_at: Tick) {
         if let Some((id, volume, Some(kind))) = parse_call(call) {
             let (decided_at, is_done, has_failed) = (Tick::MAX, false, false);
-            let command = IssuedCommand { id, volume, kind, started_at, decided_at, is_done, has_failed };
+            let command =
+                IssuedCommand { id, volume, kind, started_at, decided_at, is_done, has_failed };
             self.commands.entry(id).or_insert(command);
         }
     }

@@ -109,8 +109,9 @@ impl<'a> Fencing<'a> {
             }
             CommandKind::Handover { to: Some(to), .. } => {
                 let mut connections = self.history.list_connections(client);
-                connections
-                    .any(|other| other.node == *to && other.handshake.start < handover.decided_at)
+                connections.any(|other| {
+                    other.node_id == *to && other.handshake.start < handover.decided_at
+                })
             }
             _ => false,
         }

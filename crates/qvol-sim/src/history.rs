@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, NodeId, Segment, VolumeId};
 
 use crate::{
-    ClientIdentity, ClientIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
+    ClientIdentity, ClientIndex, NodeIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
     commands::CommandLog,
     pattern::{FILL_DATA, FILL_VALUE, decode_sectors, encode_sectors},
 };
@@ -113,7 +113,9 @@ pub(crate) struct ClientRecord {
 
 pub(crate) struct Connection {
     pub client: ClientIndex,
-    pub node: NodeId,
+    pub node: NodeIndex,
+    /// Two machines can have one.
+    pub node_id: NodeId,
     /// From the start of the handshake to its end.
     pub handshake: Range<Tick>,
     pub volume: VolumeId,
@@ -155,9 +157,21 @@ impl History {
         self.clients[client].exited_at != Tick::MAX
     }
 
-    pub fn add_connection(&mut self, client: ClientIndex, node: NodeId) -> ConnectionId {
+    pub fn add_connection(
+        &mut self,
+        client: ClientIndex,
+        node: NodeIndex,
+        node_id: NodeId,
+    ) -> ConnectionId {
         let (handshake, volume) = (self.advance_tick()..Tick::MAX, VolumeId::default());
-        self.connections.push(Connection { client, node, handshake, volume, was_held: false });
+        self.connections.push(Connection {
+            client,
+            node,
+            node_id,
+            handshake,
+            volume,
+            was_held: false,
+        });
         ConnectionId(self.connections.len() as u64 - 1)
     }
 

@@ -43,7 +43,11 @@ impl World {
     fn check_command(&self, command: &IssuedCommand) {
         let is_applied = match command.kind {
             // The source's disk has lost the new volume, and truly reports that it does not exist.
-            CommandKind::Recover { new_volume, .. } if self.ledger.is_recovery_undone(new_volume) => return,
+            CommandKind::Recover { new_volume, .. }
+                if self.ledger.is_recovery_undone(new_volume) =>
+            {
+                return;
+            }
             CommandKind::Recover { new_volume, .. } => self.find_volume(new_volume).is_some(),
             CommandKind::Discard(_) => return,
             _ => self.ledger.is_committed(command.id),

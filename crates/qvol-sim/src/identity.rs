@@ -2,7 +2,7 @@
 
 use std::net::Ipv6Addr;
 
-use qvol_core::{ClientId, ProcessId};
+use qvol_core::{ClientId, NamespacedPid, ProcessId};
 
 use crate::ClientIndex;
 
@@ -28,13 +28,27 @@ impl ClientIdentity {
         self.label.is_some()
     }
 
+    /// Returns everything that can be observed of the client.
     pub(crate) fn build_client_id(&self, client: ClientIndex) -> ClientId {
+        self.observe_client(client, 1)
+    }
+
+    /// A node that restarts in another pid namespace, or on another kernel, observes other attributes
+    /// of the same process.
+    pub(crate) fn observe_client(&self, client: ClientIndex, start_count: usize) -> ClientId {
         let label = self.label.map(|label| format!("guest{label}"));
         let machine = self.machine.map_or(0, |machine| machine + 1);
         if self.is_tcp {
             return ClientId::Remote { address: Ipv6Addr::from(machine as u128).into(), label };
         }
-        let (boot_id, pidfs_inode) = (format!("boot{machine}"), Some(client as u64));
-        ClientId::Local { process: ProcessId { boot_id, pidfs_inode, ..Default::default() }, label }
+        let view = if self.machine.is_some() { start_count } else { 1 };
+        let pid = NamespacedPid { namespace: view as u64, number: (client + view) as u32 };
+        let process = ProcessId {
+            boot_id: format!("boot{machine}"),
+            pidfs_inode: Some(client as u64).filter(|_| !view.is_multiple_of(2)),
+            pid: Some(pid).filter(|_| !view.is_multiple_of(3)),
+            start_time: Some(client as u64 + 1),
+        };
+        ClientId::Local { process, label }
     }
 }

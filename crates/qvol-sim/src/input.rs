@@ -37,9 +37,9 @@ impl Input {
             }
             Self::Close(connection, kind) => node.close_connection(connection, kind),
             Self::FinishProbe(connection) => node.finish_probe(connection),
-            Self::AnswerCheck(check, dead_clients) => {
-                node.answer_client_check(check, |client| dead_clients.contains(client))
-            }
+            Self::AnswerCheck(check, dead_clients) => node.answer_client_check(check, |client| {
+                dead_clients.iter().any(|dead| dead.may_be(client))
+            }),
             Self::SetSilent(connection, is_silent) => {
                 node.set_connection_silent(connection, is_silent)
             }

@@ -63,7 +63,7 @@ fn list_readable(steps: &[Step]) -> Vec<bool> {
                 Zero(connection) => (connection, Access::Zero, Outcome::Written),
                 Abandon(connection) => (connection, Access::Write, Outcome::Abandoned),
                 Connect(client, node) => {
-                    let connection = history.add_connection(client, NodeId(node));
+                    let connection = history.add_connection(client, node as usize, NodeId(node));
                     history.record_handshake(connection, VOLUME);
                     continue;
                 }

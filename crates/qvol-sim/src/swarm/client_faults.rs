@@ -39,7 +39,8 @@ impl Run {
     /// Adds a client that reaches `volume`: a needless recovery makes a plain name ambiguous.
     pub(super) fn add_idle_client(&mut self, node: NodeIndex, volume: VolumeIndex) -> ClientIndex {
         let mut identity = self.draw_identity(node, None);
-        identity.is_pinned |= self.plan.allows_overlapping_losses && self.plan.faults.contains(&Fault::Recover);
+        identity.is_pinned |=
+            self.plan.allows_overlapping_losses && self.plan.faults.contains(&Fault::Recover);
         self.world.add_client_as(node, volume, identity)
     }
 

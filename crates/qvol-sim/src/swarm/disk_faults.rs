@@ -29,8 +29,6 @@ impl Run {
         let host = self.rng.draw_item(&hosts);
         self.world.trace(format_args!("FAULT {fault:?} on n{host}"));
         match fault {
-            DiskFault::PartialRestore | DiskFault::Damage(Damage::Truncation)
-                if self.plan.world.storage == StorageKind::Engine => {}
             DiskFault::Backup => self.take_backups(),
             DiskFault::LateWitness => self.delay_witnesses(volume, host),
             DiskFault::ReadError => self.fail_read(host),
@@ -169,9 +167,11 @@ impl Run {
 
     /// One failed read must cost nothing, so the damage log does not learn of it.
     fn fail_read(&mut self, host: NodeIndex) {
-        self.world.crash(host);
-        self.schedule_restart(host);
-        self.world.fail_read(host, self.rng.u64(..2));
+        if self.rng.bool() {
+            self.world.crash(host);
+            self.schedule_restart(host);
+        }
+        self.world.fail_read(host, self.rng.u64(..20));
     }
 
     fn fail_sync(&mut self, host: NodeIndex) {
@@ -179,7 +179,10 @@ impl Run {
         let duration = self.rng.draw_scale(from_millis(10), from_millis(1000));
         self.run_for(duration);
         self.world.set_sync_failing(host, false);
-        self.record_damage(DiskFault::SyncError, host);
+        // The engine repeats the writes, so only the model loses anything.
+        if self.plan.world.storage == StorageKind::Model {
+            self.record_damage(DiskFault::SyncError, host);
+        }
     }
 
     /// A directory that is moved after a clean stop must cost nothing either.

@@ -4,7 +4,7 @@ use std::{mem::discriminant, ops::Range};
 
 use qvol_core::{BLOCK_SIZE, Channel, Message, ReplicaRequest, VolumeCall};
 
-use super::{Fault, Repair, Run};
+use super::{Fault, Repair, Run, damage::Extent};
 use crate::{
     ANY, Access, Action, DiskConditions, LinkConditions, NodeIndex, RuleId, SECTOR_SIZE,
     VolumeIndex, from_millis, history::get_sectors, random::Draw,
@@ -85,7 +85,8 @@ impl Run {
             Fault::Handover => self.hand_over(node, volume),
             Fault::Delete => self.delete_volume(node, volume),
             Fault::Recover if self.plan.allows_overlapping_losses => self.start_recovery(volume),
-            Fault::Recover => {}
+            Fault::Namesake if self.plan.allows_overlapping_losses => self.add_namesake(volume),
+            Fault::Recover | Fault::Namesake => {}
             Fault::MoveReplica | Fault::AbortMove | Fault::Resize => {
                 self.start_admin_call(fault, host, volume);
             }
@@ -127,6 +128,19 @@ impl Run {
     fn partition(&mut self, left: &[NodeIndex], right: &[NodeIndex]) {
         let rules = self.cut_links(left, right);
         self.schedule_repair(Repair::Rules(rules));
+    }
+
+    fn add_namesake(&mut self, volume: VolumeIndex) {
+        let writer = self.draw_writer(volume);
+        let host = Some(self.world.get_client_node(writer));
+        let host = host.filter(|node| self.world.list_hosts().contains(node)).unwrap_or(0);
+        let Some(namesake) = self.world.add_namesake(host) else { return };
+        // Its replicas count as lost now, and those of the new machine once that is retired.
+        self.damage.record_overlap();
+        self.damage.record_loss(host, Extent::Replicas);
+        self.damage.record_loss(namesake, Extent::Replicas);
+        self.apply_node_fault(host, |world| world.set_paused(host, true));
+        self.add_writer(namesake, volume, None);
     }
 
     fn flap_links(&mut self, node: NodeIndex) {

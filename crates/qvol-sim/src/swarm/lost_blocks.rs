@@ -15,13 +15,13 @@ impl Run {
         if !self.damage.may_be_corrupt(0..u64::MAX) {
             return;
         }
+        let size_bytes = self.grow_to_whole_blocks(volume);
         let is_recovered = self.world.get_volume(volume).origin.is_some();
         let alignment = if is_recovered { TABLE_PAGE_BLOCKS } else { 1 };
-        let size_bytes = self.grow_volume(volume, alignment * BLOCK_BYTES);
         let client = self.world.add_pinned_client(self.world.get_controller(volume), volume);
         for region in self.world.list_regions(volume) {
             let start = region.start - region.start % alignment;
-            let end = region.end.next_multiple_of(alignment);
+            let end = region.end.next_multiple_of(alignment).min(size_bytes.div_ceil(BLOCK_BYTES));
             for first_block in (start..end).step_by(MAX_ENTRY_BLOCKS as usize) {
                 let blocks = first_block..end.min(first_block + MAX_ENTRY_BLOCKS);
                 self.overwrite_if_corrupt(client, blocks, size_bytes / SECTOR_SIZE);
@@ -31,8 +31,8 @@ impl Run {
     }
 
     /// No client can overwrite what lies past the end of the volume. Returns the new size.
-    fn grow_volume(&mut self, volume: VolumeIndex, alignment_bytes: u64) -> u64 {
-        let size_bytes = self.world.get_config(volume).size_bytes.next_multiple_of(alignment_bytes);
+    fn grow_to_whole_blocks(&mut self, volume: VolumeIndex) -> u64 {
+        let size_bytes = self.world.get_config(volume).size_bytes.next_multiple_of(BLOCK_BYTES);
         let via = self.world.get_controller(volume);
         let result = self.world.call_volume(via, volume, VolumeCall::Resize { size_bytes });
         assert!(result.is_ok(), "growing volume{volume} returned {result:?}");

@@ -5,6 +5,7 @@ use crate::{Access, NodeIndex, Outcome, SECTORS_PER_BLOCK, VolumeIndex, World, r
 
 impl Run {
     pub(super) fn check_majority_is_writable(&mut self) {
+        self.world.retire_namesake();
         let volume = self.draw_volume();
         let mut nodes = self.draw_majority(volume);
         nodes.extend(

@@ -99,7 +99,10 @@ impl Run {
         self.restore_nodes(&hosts);
         // The engine notices free space at its next measurement.
         self.world.run_until(from_millis(10_000), |world| {
-            hosts.iter().filter_map(|host| world.get_storage(*host)).all(|disk| !disk.get_space().is_full)
+            hosts
+                .iter()
+                .filter_map(|host| world.get_storage(*host))
+                .all(|disk| !disk.get_space().is_full)
         });
         self.world.recreate_volume(deleted_volume, &hosts);
         self.add_clients_to_new_volumes();

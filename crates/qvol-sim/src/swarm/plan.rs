@@ -57,8 +57,10 @@ pub enum Fault {
     Resize,
     /// Forced or not, and often followed by a new volume of the same name.
     Delete,
-    /// Only in runs that allow overlapping losses.
+    /// Only in runs that allow overlapping losses, as is the next.
     Recover,
+    /// A new machine with a new writer joins under the name of a host that only seems dead.
+    Namesake,
     PublishCatalog,
 }
 

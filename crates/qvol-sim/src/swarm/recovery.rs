@@ -4,11 +4,16 @@ use std::time::Duration;
 
 use qvol_core::{HostCall, IoError};
 
-use super::{Fault, Repair, Run, WRITABLE_TIMEOUT};
-use crate::{Access, ClientIdentity, ClientIndex, Outcome, VolumeIndex, from_millis, random::Draw};
+use super::{DiskFault, Fault, Repair, Run, WRITABLE_TIMEOUT};
+use crate::{
+    Access, ClientIdentity, ClientIndex, Outcome, StorageKind, VolumeIndex, from_millis,
+    random::Draw,
+};
 
 /// Longer than the timeout of a call.
 const SETTLE_TIMEOUT: Duration = from_millis(11_000);
+/// The engine repeats a failing read of a table page for 10 s before it reports damage.
+const READ_RETRY_TIME: Duration = from_millis(11_000);
 /// The promise for a migration's target, whose source is connected and idle.
 const YIELD_TIMEOUT: Duration = from_millis(2500);
 
@@ -56,16 +61,11 @@ impl Run {
 
     /// Lets the volume become healthy, by the operator's hand only where the faults allow that.
     fn repair_volume(&mut self, volume: VolumeIndex) {
-        // Rot in a block or in its table shows only when the block is read.
-        for _ in 0..2 {
-            if !self.wait_for_majority(volume) {
-                return;
-            }
-            if self.damage.count_losses() > 0 {
-                self.scrub_volume(volume);
-            }
+        if self.wait_for_majority(volume) && self.damage.count_losses() > 0 {
+            // Rot in a block or in its table shows only when the block is read.
+            self.scrub_volume(volume);
         }
-        if self.wait_for_majority(volume) {
+        if self.list_live_volumes().contains(&volume) && self.wait_for_majority(volume) {
             self.overwrite_lost_blocks(volume);
             self.world.wait_until_healthy(volume);
         }
@@ -126,10 +126,17 @@ impl Run {
     }
 
     /// A crash, a power loss, one failed read or a clean move must cost no replica its vote.
+    /// Every other loss must be found before the replica votes again, unless the markers are gone too.
     fn check_doubts(&self) {
+        if !self.plan.disk_faults.contains(&DiskFault::Rollback) {
+            assert_eq!(self.world.late_discovery, None);
+        }
         for (replica, condition) in self.world.ledger.get_doubts() {
             // A crash can separate the deletions of a replica and of its record.
-            assert!(self.damage.is_exposed(*replica) || self.world.ledger.is_deleted(*replica), "{replica:?} is {condition:?} for no reason");
+            assert!(
+                self.damage.is_exposed(*replica) || self.world.ledger.is_deleted(*replica),
+                "{replica:?} is {condition:?} for no reason"
+            );
         }
     }
 
@@ -150,6 +157,14 @@ impl Run {
         }
     }
 
+    fn has_latent_damage(&self, volume: VolumeIndex) -> bool {
+        let mut voters = self.world.get_config(volume).voters.iter();
+        voters.any(|voter| {
+            self.world.get_adopted_config(*voter).is_some()
+                && !self.damage.is_trusted(&self.world, *voter)
+        })
+    }
+
     fn scrub_volume(&mut self, volume: VolumeIndex) {
         for member in self.world.get_config(volume).voters.clone() {
             let call = HostCall::StartScrub(self.world.get_volume(volume).id);
@@ -157,7 +172,9 @@ impl Run {
             // A replica in doubt refuses.
             self.world.call_host(host, call).ok();
         }
-        self.run_for(from_millis(500));
+        let is_retrying =
+            self.plan.world.storage == StorageKind::Engine && self.has_latent_damage(volume);
+        self.run_for(if is_retrying { READ_RETRY_TIME } else { from_millis(500) });
     }
 
     /// A transient condition blocks a request. Only these faults may fail one.

@@ -188,7 +188,7 @@ impl World {
         };
         if self.is_running(node) && !self.history.has_exited(client) {
             self.close_dead_plain_connections(node);
-            let connection = self.history.add_connection(client, self.get_node_id(node));
+            let connection = self.history.add_connection(client, node, self.get_node_id(node));
             self.trace(format_args!(
                 "client{client} opens {connection:?} to volume{volume} on n{node}"
             ));
@@ -196,7 +196,9 @@ impl World {
             let Volume { name, id, .. } = self.volumes[volume].clone();
             let selector =
                 VolumeSelector { name, id: self.get_identity(client).is_pinned.then_some(id) };
-            self.push_input(node, Input::Open(connection, selector, self.get_client_id(client)));
+            let observed =
+                self.get_identity(client).observe_client(client, self.machines[node].start_count);
+            self.push_input(node, Input::Open(connection, selector, observed));
         }
     }
 

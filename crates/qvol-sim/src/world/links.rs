@@ -104,7 +104,7 @@ impl World {
     pub(super) fn send_message(&mut self, from: NodeIndex, to: NodeIndex, message: Message) {
         assert_ne!(from, to, "a node sent itself {message:?}");
         assert!(
-            from < self.options.host_count || message.is_allowed_from_frontend(),
+            self.is_host(from) || message.is_allowed_from_frontend(),
             "a standalone frontend sent {message:?}"
         );
         let (now, conditions) = (self.get_time(), self.link_conditions);
@@ -150,7 +150,7 @@ impl World {
         };
         if !is_up || self.get_link(from, to, channel).is_some_and(|link| !link.is_up) {
             // A standalone frontend accepts no connection.
-            if to >= self.options.host_count {
+            if !self.is_host(to) {
                 return self.trace(format_args!("n{from} -x n{to} {message:?}"));
             }
             for (node, peer) in [(from, to), (to, from)] {
@@ -161,6 +161,7 @@ impl World {
                 }
             }
         }
+        self.record_sender(from, to);
         self.trace(format_args!("n{from} -> n{to} {message:?}"));
         self.push_input(to, Input::Message(self.get_node_id(from), message));
     }

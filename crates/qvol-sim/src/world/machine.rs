@@ -45,6 +45,7 @@ pub(super) struct Machine {
     pub image: Option<Box<dyn Image>>,
     /// Without power, a machine does not even refuse connections.
     pub has_power: bool,
+    pub start_count: usize,
     pub catalog: CatalogSnapshot,
     pub markers: Markers,
     pub disk_conditions: DiskConditions,
@@ -71,6 +72,7 @@ impl Machine {
             process: None,
             image: Some(image),
             has_power: true,
+            start_count: 0,
             catalog,
             markers: Markers::default(),
             disk_conditions: DiskConditions::default(),
@@ -101,6 +103,7 @@ impl World {
             evidence: machine.markers.build_evidence(),
         };
         machine.has_power = true;
+        machine.start_count += 1;
         machine.process = Some(Box::new(Process {
             node: Node::new(options, ObservedStorage::new(backend)).expect("the records decode"),
             inbox: Vec::new(),
@@ -168,6 +171,7 @@ impl World {
         node.poll();
         for incident in node.list_incidents() {
             assert!(incident.kind != IncidentKind::InvariantViolated, "n{index}: {incident:?}");
+            self.late_discovery.get_or_insert(incident);
         }
         let observations = std::mem::take(&mut node.get_storage_mut().observations);
         if let Some(position) = node.get_disk_position() {
@@ -224,7 +228,7 @@ impl World {
                 if let Message::FromReplica(address, ReplicaReply::Promise(_)) = &message {
                     self.ledger.check_promise(address);
                 }
-                self.send_message(node, self.get_node_index(to), message);
+                self.send_message(node, self.find_receiver(node, to), message);
             }
             Event::Opened { connection, result } => self.handle_opened(connection, result),
             Event::Completed { connection, cookie, result } => {

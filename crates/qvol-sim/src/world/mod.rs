@@ -7,6 +7,7 @@ mod faults;
 mod links;
 mod machine;
 mod markers;
+mod namesake;
 mod proxies;
 mod volumes;
 
@@ -15,11 +16,13 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 pub use admin::CallToken;
 pub use clients::ClientIndex;
 pub use directories::DiskSnapshot;
-use qvol_core::{CallResult, CatalogSnapshot, ConnectionId, HostInfo, NodeId, Role, Settings};
+use qvol_core::{
+    CallResult, CatalogSnapshot, ConnectionId, HostInfo, Incident, NodeId, Role, Settings,
+};
 use qvol_storage::EngineOptions;
 pub use volumes::{Volume, VolumeIndex};
 
-use self::{clients::Client, machine::Machine, proxies::HeldTraffic};
+use self::{clients::Client, machine::Machine, namesake::Namesake, proxies::HeldTraffic};
 use crate::{
     Envelope, LinkConditions, StorageKind, history::History, input::Input, ledger::Ledger,
     network::Rules, queue::EventQueue,
@@ -81,9 +84,12 @@ pub struct World {
     pub(crate) rng: fastrand::Rng,
     pub(crate) ledger: Ledger,
     pub(crate) history: History,
+    /// The first report of a replica that had counted in a quorum after it lost state.
+    pub(crate) late_discovery: Option<Incident>,
     queue: EventQueue<Task>,
     machines: Vec<Machine>,
     node_indexes: BTreeMap<NodeId, NodeIndex>,
+    namesake: Option<Namesake>,
     rules: Rules,
     clients: Vec<Client>,
     held_traffic: BTreeMap<ConnectionId, HeldTraffic>,
@@ -141,8 +147,10 @@ impl World {
             rng,
             ledger,
             history: History::default(),
+            late_discovery: None,
             queue: EventQueue::new(),
             machines,
+            namesake: None,
             rules: Rules::default(),
             clients: Vec::new(),
             held_traffic: BTreeMap::new(),
@@ -164,7 +172,11 @@ impl World {
     }
 
     pub fn list_nodes(&self) -> std::ops::Range<NodeIndex> {
-        0..self.machines.len()
+        0..self.options.host_count + self.options.frontend_count
+    }
+
+    fn is_host(&self, node: NodeIndex) -> bool {
+        matches!(self.machines[node].role, Role::Host(_))
     }
 
     pub fn get_node_id(&self, node: NodeIndex) -> NodeId {

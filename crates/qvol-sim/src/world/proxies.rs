@@ -94,10 +94,7 @@ impl World {
     pub(super) fn send_to_node(&mut self, connection: ConnectionId, input: Input) {
         match self.held_traffic.get_mut(&connection) {
             Some(held) => held.inputs.push(input),
-            None => self.push_input(
-                self.get_node_index(self.history.get_connection(connection).node),
-                input,
-            ),
+            None => self.push_input(self.history.get_connection(connection).node, input),
         }
     }
 

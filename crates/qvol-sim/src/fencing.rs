@@ -13,12 +13,9 @@ use crate::{
     history::{History, Tick},
 };
 
-/// What a fence applies to for good. A plain client is released when its connection closes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Holder {
-    Client(ClientIndex),
-    Connection(ConnectionId),
-}
+/// What a fence applies to: a client and, unless it has an ID, how many connections it has closed.
+/// A plain client that closes its connection gives up the role or the fence.
+type Holder = (ClientIndex, usize);
 
 /// A write that takes effect before `deadline` or, unless it is certain, never.
 #[derive(Clone, Copy)]
@@ -54,10 +51,9 @@ impl<'a> Fencing<'a> {
     }
 
     fn get_holder(&self, id: ConnectionId) -> Holder {
-        match self.history.get_identity(id).has_id() {
-            true => Holder::Client(self.history.get_connection(id).client),
-            false => Holder::Connection(id),
-        }
+        let connection = self.history.get_connection(id);
+        let is_plain = !self.history.get_identity(id).has_id();
+        (connection.client, if is_plain { connection.earlier_hang_up_count } else { 0 })
     }
 
     /// Only one client with an ID, or the plain clients of one frontend, hold the role at a time.

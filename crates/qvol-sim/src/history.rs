@@ -109,6 +109,7 @@ impl Request {
 pub(crate) struct ClientRecord {
     pub identity: ClientIdentity,
     pub exited_at: Tick,
+    hang_up_count: usize,
 }
 
 pub(crate) struct Connection {
@@ -121,6 +122,8 @@ pub(crate) struct Connection {
     pub volume: VolumeId,
     /// Its requests and its hang-up may have reached the node late.
     pub was_held: bool,
+    /// The connections that the client itself had closed before this one.
+    pub earlier_hang_up_count: usize,
 }
 
 #[derive(Default)]
@@ -141,7 +144,7 @@ impl History {
     }
 
     pub fn add_client(&mut self, identity: ClientIdentity) -> ClientIndex {
-        self.clients.push(ClientRecord { identity, exited_at: Tick::MAX });
+        self.clients.push(ClientRecord { identity, exited_at: Tick::MAX, hang_up_count: 0 });
         self.clients.len() - 1
     }
 
@@ -151,6 +154,10 @@ impl History {
 
     pub fn record_exit(&mut self, client: ClientIndex) {
         self.clients[client].exited_at = self.advance_tick().min(self.clients[client].exited_at);
+    }
+
+    pub fn record_hang_up(&mut self, client: ClientIndex) {
+        self.clients[client].hang_up_count += 1;
     }
 
     pub fn has_exited(&self, client: ClientIndex) -> bool {
@@ -171,6 +178,7 @@ impl History {
             handshake,
             volume,
             was_held: false,
+            earlier_hang_up_count: self.clients[client].hang_up_count,
         });
         ConnectionId(self.connections.len() as u64 - 1)
     }

@@ -11,6 +11,8 @@ use super::{Backend, Damage, DiskConditions, Image};
 use crate::random::Draw;
 
 const FILE_KIND_COUNT: u32 = 4;
+/// Tables and blocks. Restored together, they pass every checksum.
+const REPLICA_FILE_KINDS: u32 = 0b1100;
 
 fn get_file_kind(file: FileId) -> u32 {
     match file {
@@ -81,7 +83,8 @@ impl Image for SimulatedDisk {
     fn restore_some_files(&mut self, older: &dyn Image, rng: &mut fastrand::Rng) -> bool {
         let older = (older as &dyn Any).downcast_ref().expect("a world has one kind of storage");
         // Never none of the kinds, nor all.
-        let kind_mask = rng.u32(1..(1 << FILE_KIND_COUNT) - 1);
+        let any_mask = rng.u32(1..(1 << FILE_KIND_COUNT) - 1);
+        let kind_mask = rng.draw_item(&[any_mask, REPLICA_FILE_KINDS]);
         let is_restored = |file| kind_mask >> get_file_kind(file) & 1 == 1;
         self.restore_files(older, is_restored);
         is_restored(FileId::Wal)

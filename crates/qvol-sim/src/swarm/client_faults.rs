@@ -1,10 +1,17 @@
 //! Starts, moves, delays and ends the clients of a randomized run.
 
+use std::time::Duration;
+
 use super::{Fault, Repair, Run};
-use crate::{ClientIdentity, ClientIndex, NodeIndex, VolumeIndex, from_millis, random::Draw};
+use crate::{
+    Access, ClientIdentity, ClientIndex, NodeIndex, SECTORS_PER_BLOCK, VolumeIndex, from_millis,
+    random::Draw,
+};
 
 /// More writers would mostly wait for the role.
 const MAX_WRITER_COUNT: usize = 3;
+/// A fault of several steps goes on after this long, even if the volume is unavailable.
+const STEP_TIMEOUT: Duration = from_millis(300);
 
 impl Run {
     /// Each TCP client gets an address of its own: two that have one identity share the role.
@@ -67,6 +74,13 @@ impl Run {
     /// The writers exit or are killed. The next may have the same ID, as after a guest's restart.
     pub(super) fn replace_writers(&mut self, node: NodeIndex, volume: VolumeIndex) {
         let last = self.draw_writer(volume);
+        self.remove_writers(volume);
+        let node = self.rng.draw_item(&[node, self.world.get_client_node(last)]);
+        let label = self.world.get_identity(last).label.filter(|_| self.rng.bool());
+        self.add_writer(node, volume, label);
+    }
+
+    fn remove_writers(&mut self, volume: VolumeIndex) {
         for client in std::mem::take(&mut self.writers[volume]) {
             if self.rng.bool() {
                 self.stop_writer(client);
@@ -75,15 +89,12 @@ impl Run {
                 self.world.remove_client(client);
             }
         }
-        let node = self.rng.draw_item(&[node, self.world.get_client_node(last)]);
-        let label = self.world.get_identity(last).label.filter(|_| self.rng.bool());
-        self.add_writer(node, volume, label);
     }
 
     /// Ends the client's workload, and waits a moment for its requests.
     fn stop_writer(&mut self, client: ClientIndex) {
         self.world.set_workload(client, None);
-        self.run_until(from_millis(200), |world| world.get_pending_count(client) == 0);
+        self.run_until(STEP_TIMEOUT, |world| world.get_pending_count(client) == 0);
     }
 
     /// Often beside an earlier one, on its frontend.
@@ -117,6 +128,33 @@ impl Run {
         }
     }
 
+    /// A new client's first writes are held. It resends them, perhaps through another node, and exits.
+    /// They arrive when nobody has the writer role.
+    pub(super) fn hold_first_writes(&mut self, node: NodeIndex, volume: VolumeIndex) {
+        self.remove_writers(volume);
+        let first_node = self.draw_node();
+        let identity = ClientIdentity { is_tcp: true, ..self.draw_identity(first_node, None) };
+        let machine = Some(self.world.list_nodes().end + self.client_count);
+        let client =
+            self.world.add_client_as(first_node, volume, ClientIdentity { machine, ..identity });
+        self.run_until(STEP_TIMEOUT, |world| world.is_connected(client));
+        let connection = self.world.hold_connection(client, false);
+        let write = self.world.submit(client, Access::Write, 0..SECTORS_PER_BLOCK);
+        self.world.reconnect_client(client, node);
+        self.run_until(STEP_TIMEOUT, |world| {
+            world.get_request(world.find_last_attempt(write)).outcome.is_some()
+        });
+        self.world.disconnect_client(client);
+        if let Some(connection) = connection {
+            let delay = self.rng.draw_scale(from_millis(1), STEP_TIMEOUT);
+            self.run_for(delay);
+            self.world.release_connection(connection, STEP_TIMEOUT);
+            self.run_for(delay);
+        }
+        let successor = self.add_writer(node, volume, None);
+        self.world.submit(successor, Access::Read, 0..SECTORS_PER_BLOCK);
+    }
+
     /// Holds a TCP writer's traffic. Unless it is silent, the client soon gives the connection up, and
     /// its writes arrive after those that it resends.
     pub(super) fn hold_writer(&mut self, node: NodeIndex, volume: VolumeIndex, is_silent: bool) {
@@ -126,7 +164,7 @@ impl Run {
         {
             if !is_silent {
                 let depth = self.plan.workload.queue_depth;
-                self.run_until(from_millis(300), |world| world.get_pending_count(client) >= depth);
+                self.run_until(STEP_TIMEOUT, |world| world.get_pending_count(client) >= depth);
                 self.reconnect_writer(client, node);
             } else if self.rng.bool() {
                 self.add_second_writer(node, volume);

@@ -80,6 +80,7 @@ impl Run {
             Fault::ReplaceWriter => self.replace_writers(node, volume),
             Fault::SecondWriter => _ = self.add_second_writer(node, volume),
             Fault::Migration => self.migrate_writer(node, volume),
+            Fault::LateFirstWrites => self.hold_first_writes(node, volume),
             Fault::LateWrites => self.hold_writer(node, volume, false),
             Fault::SilentClient => self.hold_writer(node, volume, true),
             Fault::Handover => self.hand_over(node, volume),

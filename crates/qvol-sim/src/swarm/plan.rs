@@ -49,6 +49,8 @@ pub enum Fault {
     Migration,
     /// A proxy delivers the writes of a connection that its client has replaced.
     LateWrites,
+    /// The same for a connection that has never had the writer role.
+    LateFirstWrites,
     /// A TCP client loses its network.
     SilentClient,
     Handover,

@@ -205,6 +205,7 @@ impl World {
     /// The node reads no more requests from a connection that its client has closed.
     fn hang_up(&mut self, client: ClientIndex, kind: CloseKind) {
         let Client { node, connection: Some(closed), .. } = self.clients[client] else { return };
+        self.history.record_hang_up(client);
         self.take_unread_requests(node, closed);
         self.send_to_node(closed, Input::Close(closed, kind));
         self.abandon_connection(client);

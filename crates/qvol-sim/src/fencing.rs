@@ -13,7 +13,7 @@ use crate::{
     history::{History, Tick},
 };
 
-/// What a fence applies to: a client and, unless it has an ID, how many connections it has closed.
+/// What a fence applies to: a client and, unless it has an ID, how often it has chosen to reconnect.
 /// A plain client that closes its connection gives up the role or the fence.
 type Holder = (ClientIndex, usize);
 

@@ -122,7 +122,7 @@ pub(crate) struct Connection {
     pub volume: VolumeId,
     /// Its requests and its hang-up may have reached the node late.
     pub was_held: bool,
-    /// The connections that the client itself had closed before this one.
+    /// How often the client had chosen to reconnect before this connection.
     pub earlier_hang_up_count: usize,
 }
 

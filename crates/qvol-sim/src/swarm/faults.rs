@@ -85,7 +85,11 @@ impl Run {
             Fault::SilentClient => self.hold_writer(node, volume, true),
             Fault::Handover => self.hand_over(node, volume),
             Fault::Delete => self.delete_volume(node, volume),
-            Fault::Recover if self.plan.allows_overlapping_losses => self.start_recovery(volume),
+            Fault::Recover
+                if self.plan.allows_overlapping_losses && self.plan.disk_fault_percent == 0 =>
+            {
+                self.start_recovery(volume)
+            }
             Fault::Namesake if self.plan.allows_overlapping_losses => self.add_namesake(volume),
             Fault::Recover | Fault::Namesake => {}
             Fault::MoveReplica | Fault::AbortMove | Fault::Resize => {
@@ -140,7 +144,10 @@ impl Run {
         self.damage.record_overlap();
         self.damage.record_loss(host, Extent::Replicas);
         self.damage.record_loss(namesake, Extent::Replicas);
-        self.apply_node_fault(host, |world| world.set_paused(host, true));
+        let is_paused = self.rng.bool();
+        self.apply_node_fault(host, |world| {
+            if is_paused { world.set_paused(host, true) } else { world.crash(host) }
+        });
         self.add_writer(namesake, volume, None);
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qvol_core::{BLOCK_BYTES, IoError, MAX_ENTRY_BLOCKS, VolumeCall};
+use qvol_core::{BLOCK_BYTES, IoError, MAX_ENTRY_BLOCKS};
 
 use super::Run;
 use crate::{Access, ClientIndex, Outcome, SECTOR_SIZE, VolumeIndex, history::get_sectors};
@@ -15,7 +15,7 @@ impl Run {
         if !self.damage.may_be_corrupt(0..u64::MAX) {
             return;
         }
-        let size_bytes = self.grow_to_whole_blocks(volume);
+        let size_bytes = self.world.get_config(volume).size_bytes;
         let is_recovered = self.world.get_volume(volume).origin.is_some();
         let alignment = if is_recovered { TABLE_PAGE_BLOCKS } else { 1 };
         let client = self.world.add_pinned_client(self.world.get_controller(volume), volume);
@@ -28,15 +28,6 @@ impl Run {
             }
         }
         self.world.remove_client(client);
-    }
-
-    /// No client can overwrite what lies past the end of the volume. Returns the new size.
-    fn grow_to_whole_blocks(&mut self, volume: VolumeIndex) -> u64 {
-        let size_bytes = self.world.get_config(volume).size_bytes.next_multiple_of(BLOCK_BYTES);
-        let via = self.world.get_controller(volume);
-        let result = self.world.call_volume(via, volume, VolumeCall::Resize { size_bytes });
-        assert!(result.is_ok(), "growing volume{volume} returned {result:?}");
-        size_bytes
     }
 
     /// Leaves the readable blocks as they are, for the later checks.

@@ -1,7 +1,9 @@
 //! The second phase of a run: with only a smallest quorum running, a write must succeed in time.
 
 use super::{Run, WRITABLE_TIMEOUT, damage::Extent};
-use crate::{Access, NodeIndex, Outcome, SECTORS_PER_BLOCK, VolumeIndex, World, random::Draw};
+use crate::{
+    Access, NodeIndex, Outcome, SECTOR_SIZE, SECTORS_PER_BLOCK, VolumeIndex, World, random::Draw,
+};
 
 impl Run {
     pub(super) fn check_majority_is_writable(&mut self) {
@@ -83,6 +85,7 @@ impl Run {
     /// Whether an unanswered write changes part of a corrupt block. It blocks while the intact copy is
     /// unreachable, and so does the next writer.
     fn may_wait_for_intact_copy(&self, volume: VolumeIndex) -> bool {
+        let sector_count = self.world.get_config(volume).size_bytes / SECTOR_SIZE;
         self.world.list_requests().iter().any(|request| {
             let is_partial_write_to_corrupt_block = |sector: u64| {
                 let extents = [Extent::AnyBlock, Extent::Block(sector / SECTORS_PER_BLOCK)];
@@ -93,7 +96,8 @@ impl Run {
                 && request.access.is_write()
                 && matches!(request.outcome, None | Some(Outcome::Abandoned))
                 && (is_partial_write_to_corrupt_block(request.sectors.start)
-                    || is_partial_write_to_corrupt_block(request.sectors.end))
+                    || (request.sectors.end < sector_count
+                        && is_partial_write_to_corrupt_block(request.sectors.end)))
         })
     }
 }

@@ -127,6 +127,7 @@ impl World {
     /// Closes the client's connection without waiting for its requests, and resends them via `node`.
     pub fn reconnect_client(&mut self, client: ClientIndex, node: NodeIndex) {
         self.hang_up(client, CloseKind::ProvenClosed);
+        self.history.record_hang_up(client);
         let old_node = std::mem::replace(&mut self.clients[client].node, node);
         self.machines[old_node].clients.retain(|other| *other != client);
         self.machines[node].clients.push(client);
@@ -205,7 +206,6 @@ impl World {
     /// The node reads no more requests from a connection that its client has closed.
     fn hang_up(&mut self, client: ClientIndex, kind: CloseKind) {
         let Client { node, connection: Some(closed), .. } = self.clients[client] else { return };
-        self.history.record_hang_up(client);
         self.take_unread_requests(node, closed);
         self.send_to_node(closed, Input::Close(closed, kind));
         self.abandon_connection(client);

@@ -8,8 +8,8 @@ use super::{
 };
 use crate::{
     AttachmentId, AttachmentReport, AttachmentStatus, ClientId, CloseKind, ConnectionId,
-    ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Message, NodeId, SessionAddress,
-    SessionStatus, VolumeConfig, VolumeLocation,
+    ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Location, Message, NodeId,
+    SessionAddress, SessionStatus, VolumeConfig, VolumeLocation,
     context::Context,
     timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
@@ -159,6 +159,11 @@ impl Attachment {
                 self.connections.set_number(ConnectionId(token), number);
             }
             ControllerMessage::CheckClients(_) => {}
+            // The delete may have fenced the writer too, whose requests must not fail with EPERM.
+            ControllerMessage::Status(SessionStatus { config, .. }) if config.is_deleted => {
+                let location = Location { config, is_committed: true, has_controller: false };
+                context.send(context.id, Message::Location(location));
+            }
             ControllerMessage::Status(status) => {
                 if from == address.epoch.node && self.relay.take().is_some() {
                     self.restart_requests();

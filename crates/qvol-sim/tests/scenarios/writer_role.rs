@@ -340,6 +340,19 @@ fn a_handover_fences_a_writer_whose_node_is_down() {
 }
 
 #[test]
+fn a_delete_that_fences_the_writer_fails_its_requests_as_deleted() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let guest = start_writer(cluster, F, build_tcp_guest(1, 10));
+    cluster.intercept(Action::Hold, &[F], ANY, |message| {
+        matches!(message, Message::ToController(_, FrontendMessage::Write { .. }))
+    });
+    let write = cluster.start_write(guest, X);
+    let delete = CommandAction::Delete(DeleteCondition::NoWriteAfter(u64::MAX));
+    assert_eq!(decide_command(cluster, &delete), CommandOutcome::Done);
+    assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::Deleted));
+}
+
+#[test]
 fn a_handover_stops_a_busy_writer() {
     run_scenario(|cluster| {
         let guest = start_writer(cluster, F, build_tcp_guest(1, 10));

@@ -85,7 +85,10 @@ async fn plan_tombstone(
     volume: VolumeId,
     tombstone: &Tombstone,
 ) -> Result<Transaction, StoreError> {
-    context.survey.borrow_mut().volumes.mark_deleted(volume);
+    // The reconciler records the deletion of a volume with this mark, unless it finds a tombstone.
+    if matches!(tombstone, Tombstone::Deleted(_)) {
+        context.survey.borrow_mut().volumes.mark_deleted(volume);
+    }
     let (Tombstone::Deleted(name) | Tombstone::Abandoned { name }) = tombstone;
     let (key, tombstone_key) = (get_volume_key(name), get_tombstone_key(volume));
     let (_, [entry, old_tombstone]) = context.get_entries([&key, &tombstone_key]).await?;

@@ -71,6 +71,20 @@ fn abandoned_volume_frees_its_name_and_keeps_a_replica_that_returns() {
 }
 
 #[test]
+fn abandonment_that_the_store_loses_does_not_become_a_deletion() {
+    let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
+    cluster.kill_hosts(4..7);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.store_fault = StoreFault::RejectingWrites;
+    let abandon = Operation::AbandonVolume { name: "disk".into(), volume };
+    cluster.run_operation(cluster.get_leader(), abandon).unwrap_err();
+    cluster.store_fault = StoreFault::None;
+    cluster.start_host(6);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!(count_replicas(&mut cluster, volume), 1);
+}
+
+#[test]
 fn store_keeps_the_copy_that_a_recovery_did_not_choose() {
     let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
     cluster.kill_hosts(4..6);

@@ -44,3 +44,10 @@ and let one take the role from the other as if it migrated.
 
 `$(...)` splits at spaces and ignores quotes, while a pasted line needs them. A percent-encoded URI works in both, and only
 `-drive` takes one, so a socket path with a space gets that form.
+
+## Two machines under one name
+
+With the fences right, the test of a replaced host still failed: each of the two processes replaced the other's links, and both
+guests hung. A process that returns after it was replaced is alive, so peers then refuse one of the two, by a rank that all of them
+see alike. The first rank was the start time, with the earlier winning. That would choose the old machine if it had only been paused. The
+birth time of the WAL file chooses the replacement in both cases.

@@ -1,6 +1,10 @@
 //! Turns a survey into the status report: what is wrong, since when, why, and what to do.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use qvol_core::{
     HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT, REPLICA_COUNT, ReplicaCondition,
@@ -44,6 +48,7 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
     problems.extend(split_groups::list_split_volumes(survey).into_iter().map(diagnose_split));
+    problems.extend(diagnose_duplicates(survey));
     problems.extend(diagnose_suspension(survey));
     problems.extend(diagnose_store(&store));
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
@@ -56,7 +61,7 @@ impl Problem {
         use ProblemKind::*;
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
-            | StateLost | InvariantViolated | NameConflict => Severity::Critical,
+            | StateLost | InvariantViolated | NameConflict | DuplicateNode => Severity::Critical,
             HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | ReplacementSuspended
             | StoreUnavailable | WriterDisplaced | TooManyFences | DrainBlocked
             | LeftoverVolume | VolumeDegraded => Severity::Warning,
@@ -278,6 +283,18 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
     }
     problems.extend(status.incidents.iter().map(|incident| diagnose_incident(status, incident)));
     problems
+}
+
+fn diagnose_duplicates(survey: &Survey) -> impl Iterator<Item = Problem> {
+    let names = survey.answers.values().flat_map(|status| &status.duplicate_peers);
+    BTreeSet::from_iter(names).into_iter().map(|name| {
+        Problem::new(
+            ProblemKind::DuplicateNode,
+            format!("host {name}"),
+            "two running processes have this name, and the older one is refused".into(),
+            "stop the one that was replaced; the other hosts' logs have its address".into(),
+        )
+    })
 }
 
 fn diagnose_split((name, groups): (String, Vec<String>)) -> Problem {

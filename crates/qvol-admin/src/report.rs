@@ -250,6 +250,7 @@ pub enum ProblemKind {
     StateLost,
     InvariantViolated,
     NameConflict,
+    DuplicateNode,
     HostUnreachable,
     HostFull,
     DiskCopied,

@@ -27,6 +27,8 @@ pub struct HostStatus {
     /// So many peers are down, or were within `replace_delay`, that absence starts no replacement.
     pub is_replacement_suspended: bool,
     pub incidents: Vec<Incident>,
+    /// The names under which this node hears from two live processes.
+    pub duplicate_peers: Vec<String>,
     pub counters: Counters,
 }
 

@@ -87,6 +87,9 @@ impl<S: Storage> EventLoop<S> {
         if let Some(path) = &options.catalog_cache {
             links.open_address_file(path.with_file_name("addresses"));
         }
+        if let Some(time) = options.node.evidence.wal_identity.and_then(|wal| wal.birth_time) {
+            links.set_disk_birth_time(time);
+        }
         let node = Node::new(options.node, storage).map_err(io::Error::other)?;
         if node.get_id() != links.get_id() {
             return Err(io::Error::other(format!(
@@ -285,6 +288,7 @@ impl<S: Storage> EventLoop<S> {
         if now >= self.next_housekeeping_time {
             self.next_housekeeping_time = now + HOUSEKEEPING_INTERVAL;
             self.clients.run_housekeeping(&mut self.node);
+            self.node.set_duplicate_peers(self.links.list_duplicate_peers());
         }
         self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
         if let Some(writer) = &mut self.catalog_writer {

@@ -13,6 +13,8 @@ pub enum ConnectionError {
     Closed,
     #[error("the peer replaced the connection; it restarted, or two processes share its id")]
     Replaced,
+    #[error("a newer process with the same id is connected; stop one of them")]
+    Duplicate,
     #[error("the connection is silent, and one that the same side dialed is dead")]
     Silent,
     #[error("no handshake within {0:?}")]

@@ -21,6 +21,9 @@ pub struct Hello {
     pub channel: Channel,
     /// Tells a restarted peer, whose earlier connections are dead, from a second connection.
     pub incarnation: Incarnation,
+    /// When the host's disk was formatted, or else the process started, since 1970. It only ranks
+    /// two live processes that share an id.
+    pub birth_time: std::time::Duration,
     /// Present for a standalone frontend.
     pub instance: Option<String>,
 }

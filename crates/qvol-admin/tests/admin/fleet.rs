@@ -54,6 +54,7 @@ impl Fleet {
                 deleted_volumes: Vec::new(),
                 resync_limits: ResyncLimits::default(),
                 is_replacement_suspended: false,
+                duplicate_peers: Vec::new(),
                 incidents: Vec::new(),
                 counters: Counters::default(),
             };

@@ -214,6 +214,9 @@ impl<S: Storage> Node<S> {
             resync_limits: self.replicas.get_resync_limits(context),
             is_replacement_suspended: context.is_replacement_suspended(),
             incidents: self.list_incidents(),
+            duplicate_peers: (self.duplicate_peers.iter())
+                .map(|peer| context.directory.get_host_name(*peer))
+                .collect(),
             counters: context.counters.clone(),
         })
     }

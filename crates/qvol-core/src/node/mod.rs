@@ -94,6 +94,7 @@ pub struct Node<S> {
     overlay: Overlay,
     timers: Timers,
     marker_state: MarkerState,
+    duplicate_peers: Vec<NodeId>,
     start_time: Duration,
     /// The caller's time, which includes pauses.
     external_now: Duration,
@@ -133,6 +134,7 @@ impl<S: Storage> Node<S> {
             overlay: Overlay::default(),
             timers: Timers::default(),
             marker_state: MarkerState::default(),
+            duplicate_peers: Vec::new(),
             start_time,
             external_now: Duration::ZERO,
         })
@@ -362,6 +364,11 @@ impl<S: Storage> Node<S> {
     /// Only sets what the status reports.
     pub fn set_marker_state(&mut self, state: MarkerState) {
         self.marker_state = state;
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_duplicate_peers(&mut self, peers: Vec<NodeId>) {
+        self.duplicate_peers = peers;
     }
 
     pub fn list_incidents(&self) -> Vec<Incident> {

@@ -1,6 +1,6 @@
 //! Admits connections, ties them to the link of the peer that they prove to reach, and closes them.
 
-use super::*;
+use super::{duplicates::Arrival, *};
 use crate::frame::{Hello, WIRE_VERSION};
 
 const ACCEPTS_PER_ITERATION: usize = 32;
@@ -127,10 +127,10 @@ impl Links {
             return Err(ConnectionError::Protocol("the hello names the wrong node or channel"));
         }
         connection.stream.disable_keepalive()?;
+        self.close_replaced_connections(key, &hello, is_dialed)?;
         if !is_dialed {
             self.write_hello(index, key.channel)?;
         }
-        self.close_replaced_connections(key, hello.incarnation, is_dialed);
         if !is_dialed {
             self.handle_redial(key, index);
         }
@@ -166,7 +166,13 @@ impl Links {
 
     fn write_hello(&mut self, index: usize, channel: Channel) -> Result<(), ConnectionError> {
         let (incarnation, instance) = (self.incarnation, self.instance.clone());
-        let hello = Hello { version: WIRE_VERSION, channel, incarnation, instance };
+        let hello = Hello {
+            version: WIRE_VERSION,
+            channel,
+            incarnation,
+            birth_time: self.birth_time,
+            instance,
+        };
         self.connections[index].stream.write_hello(&hello)
     }
 
@@ -174,20 +180,29 @@ impl Links {
     fn close_replaced_connections(
         &mut self,
         key: LinkKey,
-        incarnation: Incarnation,
+        hello: &Hello,
         is_dialed: bool,
-    ) {
+    ) -> Result<(), ConnectionError> {
         let peer = self.peers.get_or_insert(key.peer);
-        let replaced: Vec<usize> = if peer.incarnation.replace(incarnation) != Some(incarnation) {
-            peer.links.iter().flat_map(|link| [link.dialed, link.accepted]).flatten().collect()
-        } else {
-            peer.links[key.channel as usize].accepted.filter(|_| !is_dialed).into_iter().collect()
-        };
-        for index in replaced {
-            if self.connections[index].is_established() {
-                self.close_connection(index, Some(ConnectionError::Replaced));
+        let is_established = |index: &usize| self.connections[*index].is_established();
+        let indexes = peer.links.iter().flat_map(|link| [link.dialed, link.accepted]).flatten();
+        let mut replaced: Vec<usize> = indexes.filter(is_established).collect();
+        match peer.processes.record_hello(hello.incarnation, hello.birth_time, !replaced.is_empty())
+        {
+            Arrival::Replacement => {}
+            Arrival::Known => {
+                let accepted = peer.links[key.channel as usize].accepted.filter(|_| !is_dialed);
+                replaced.retain(|index| Some(*index) == accepted);
+            }
+            Arrival::Duplicate => {
+                self.duplicates.record_refusal(key.peer, self.now);
+                return Err(ConnectionError::Duplicate);
             }
         }
+        for index in replaced {
+            self.close_connection(index, Some(ConnectionError::Replaced));
+        }
+        Ok(())
     }
 
     /// `error` is `None` if the connection is merely not needed.

@@ -7,6 +7,7 @@
 
 mod certificates;
 mod dial;
+mod duplicates;
 mod lifecycle;
 mod log;
 mod one_way;
@@ -100,6 +101,8 @@ pub struct LinkMetrics {
 pub struct Links {
     id: NodeId,
     incarnation: Incarnation,
+    birth_time: Duration,
+    duplicates: duplicates::DuplicatePeers,
     instance: Option<String>,
     credentials: Credentials,
     configs: PeerConfigs,
@@ -184,6 +187,8 @@ impl Links {
         Ok(Self {
             id,
             incarnation: Incarnation(random.u64(..)),
+            birth_time: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            duplicates: duplicates::DuplicatePeers::default(),
             instance,
             configs: PeerConfigs::new(&credentials),
             credentials,
@@ -209,6 +214,17 @@ impl Links {
             log: FailureLog::default(),
             metrics: LinkMetrics::default(),
         })
+    }
+
+    /// Makes a replacement machine outrank its predecessor, whichever of them starts first. Call
+    /// this before the first connection.
+    pub fn set_disk_birth_time(&mut self, birth_time: Duration) {
+        self.birth_time = birth_time;
+    }
+
+    /// Returns the ids that two live processes have lately been found to share.
+    pub fn list_duplicate_peers(&mut self) -> Vec<NodeId> {
+        self.duplicates.list_recent(self.now)
     }
 
     pub fn get_id(&self) -> NodeId {

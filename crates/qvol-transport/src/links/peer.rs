@@ -2,9 +2,9 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES, Message, NodeId};
+use qvol_core::{Channel, MAX_MESSAGE_BYTES, Message, NodeId};
 
-use super::dial::Backoff;
+use super::{dial::Backoff, duplicates::PeerProcesses};
 
 /// Holds the full send windows of several volumes, whose data the controller keeps anyway.
 pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
@@ -51,7 +51,7 @@ impl Link {
 pub struct Peer {
     /// Always `None` for a frontend.
     pub address: Option<String>,
-    pub incarnation: Option<Incarnation>,
+    pub processes: PeerProcesses,
     /// Indexed by channel.
     pub links: [Link; 3],
 }

@@ -1,6 +1,6 @@
 //! A guest never shares its volume, reaches another one, or writes after it was superseded.
 
-use std::{os::unix::net::UnixStream, process::Command};
+use std::{fs, net::TcpListener, os::unix::net::UnixStream, process::Command};
 
 use crate::{common::*, guests::*, injection::check_root};
 
@@ -72,6 +72,64 @@ fn guest_stays_fenced_after_a_handover_when_its_node_returns_and_its_successors_
     cluster.control_nodes("start", &["node1"]);
     new.assert_block(2);
     new.write_block(3);
+}
+
+#[test]
+fn guest_stays_fenced_when_a_new_machine_has_taken_its_dead_hosts_name() {
+    check_replaced_host("kill", "start");
+}
+
+#[test]
+fn guest_stays_fenced_when_a_new_machine_has_taken_its_paused_hosts_name() {
+    check_replaced_host("pause", "resume");
+}
+
+fn check_replaced_host(fault: &str, recovery: &str) {
+    let cluster = start_cluster(&[]);
+    let mut old = Guest::start(&cluster, "old", &["--node", "node4"]);
+    old.write_block(1);
+    cluster.control_nodes(fault, &["node4"]);
+    let replacement = start_replacement_node(&cluster, "node4");
+    let mut new =
+        Guest::start(&cluster, "new", &["--socket", replacement.socket.to_str().unwrap()]);
+    new.write_block(2);
+
+    cluster.control_nodes(recovery, &["node4"]);
+    old.start_write(0xee);
+    wait_until("status reports the two nodes", || {
+        cluster.run_json(&["status"])["problems"].to_string().contains("duplicate_node")
+    });
+    new.assert_block(2);
+    new.write_block(3);
+
+    // Only now can the old machine reach a controller, and learn of the fence.
+    drop(replacement);
+    assert_contains(&old.wait_for_output(), NOT_PERMITTED);
+    run_qemu_io(&cluster.get_uri("node1", "disk"), &["read -P 3 0 4k"]);
+}
+
+/// Starts a node called `name` with an empty disk, and with its own addresses and socket.
+fn start_replacement_node(cluster: &TestCluster, name: &str) -> Attach {
+    let node = cluster.get_node(name);
+    let directory = cluster.get_directory();
+    let mut config: toml::Table =
+        fs::read_to_string(cluster.get_config_path()).unwrap().parse().unwrap();
+    let (address, _) = node.peer_address.rsplit_once(':').unwrap();
+    let mut listeners = Vec::new();
+    for (key, value) in config["hosts"][name].as_table_mut().unwrap() {
+        *value = if key.ends_with("_listen") {
+            listeners.push(TcpListener::bind((address, 0)).unwrap());
+            listeners.last().unwrap().local_addr().unwrap().to_string().into()
+        } else {
+            format!("new/{key}").into()
+        };
+    }
+    drop(listeners);
+    let config_path = directory.join("new.toml");
+    fs::write(&config_path, config.to_string()).unwrap();
+    let mut command = cluster.build_command(&["node", "--format-if-empty", "--credentials"]);
+    command.arg(&node.credentials_dir).env("QVOL_CONFIG", config_path);
+    start_server(cluster, &mut command, "new/nbd_socket")
 }
 
 fn start_server(cluster: &TestCluster, command: &mut Command, socket_name: &str) -> Attach {

@@ -74,7 +74,7 @@ impl Guest {
         self.process.wait_for_exit();
     }
 
-    fn start_write(&mut self, value: u8) {
+    pub fn start_write(&mut self, value: u8) {
         self.start_command(&format!("write -P {value} 0 4k"));
     }
 
@@ -85,7 +85,7 @@ impl Guest {
 
     /// Returns the output of the last command.
     #[track_caller]
-    fn wait_for_output(&mut self) -> String {
+    pub fn wait_for_output(&mut self) -> String {
         wait_until("qemu-io finishes its command", || {
             assert!(self.process.is_running(), "{}", self.process.read_log());
             self.process.read_log().matches(PROMPT).count() > self.command_count

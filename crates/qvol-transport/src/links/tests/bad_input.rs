@@ -20,7 +20,13 @@ fn encode_frame(value: &impl serde::Serialize) -> Vec<u8> {
 
 fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
     let instance = instance.map(str::to_owned);
-    encode_frame(&Hello { version, channel: Channel::Data, incarnation: Incarnation(1), instance })
+    encode_frame(&Hello {
+        version,
+        channel: Channel::Data,
+        incarnation: Incarnation(1),
+        birth_time: Duration::ZERO,
+        instance,
+    })
 }
 
 fn connect_client(credentials: &Credentials, host: &TestNode) -> Client {

@@ -32,3 +32,11 @@ the choices that the models left open.
   again. `qvol volume unfence` is the operator's proof of death.
 - A process's exit does not end its connection if it gave the socket to the kernel's NBD client. So a frontend never reports a
   client that is connected.
+- Over TCP, a fenced guest that disconnected and returned at once met its old fence, in 2 of 8 runs with real processes. Its handshake
+  now waits for that NBD_CMD_DISC to be committed.
+- A delete that also fences the writer gave EPERM instead of EIO, in 4 of 6,000 seeds: the status with the fence arrived first.
+
+## Checking the scenarios
+
+The `writer_role` scenarios need an interface that 0.1.0 lacks. So 19 rules were switched off one at a time instead. Three went
+unnoticed at first: the writer generation on a write, and the floor after NBD_CMD_DISC and after a death. Each now fails a scenario.

@@ -16,7 +16,7 @@ replaced a volume that had healed. A recovery also deleted every other copy, and
 | A forced delete that waits in the store | Fence and delete when the majority returns: the guest may have written in between. The last index of the copies that answer: a takeover can give an uncommitted index to a later write | Their commit index, checked by the controller when it proposes the deletion. It errs towards keeping the volume |
 | Deleting copies that have no majority | A tombstone: it spreads, and would delete a majority that is only cut off | Each host deletes its own copy under the recovery's rules, and the store's tombstone only frees the name |
 | An atomic recovery | Marking the replica lost first, as 0.1.0 did: a crash then costs the old volume a voter | Save the new record first, with the index that the start completes it to |
-| When to count a refusal | Only when a majority answers: a replica whose last write was not durable can return to the expected version | On every failure |
+| How a refusal lasts | A durable count, as designed: in 1 of 700 simulator seeds, rot or a restore took it back, and a delayed copy of a failed recovery was applied. The source is often the very disk that forgets | The version includes the host's incarnation, so the count stays in memory |
 | Whether a leftover may be recovered | The serving node's catalog: it is the one that missed the deletion | Any host's tombstone or the store's refuses; any disagreeing catalog demands `--id` |
 
 ## What failed

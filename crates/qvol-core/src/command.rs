@@ -4,7 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, CommandId, Epoch, LogIndex, NodeId, ReplicaId, Stamp, VolumeConfig, VolumeId,
+    ClientId, CommandId, Epoch, Incarnation, LogIndex, NodeId, ReplicaId, Stamp, VolumeConfig,
+    VolumeId,
 };
 
 /// Takes effect only as the config that directly follows `expected_stamp`.
@@ -90,7 +91,9 @@ pub struct ReplicaVersion {
     pub stamp: Stamp,
     /// The highest index that is committed or in the tail.
     pub last_index: LogIndex,
-    /// Each refusal raises it durably, so that a copy of a refused command is refused too.
+    /// The host's process. No command outlives it, since the disk may forget any refusal.
+    pub incarnation: Incarnation,
+    /// Each refusal raises it, so that a copy of a refused command is refused too.
     pub refusal_count: u64,
 }
 

@@ -32,9 +32,6 @@ impl Message {
             Self::CallHost { call: HostCall::ActivateVolume(config), .. } => {
                 get_max_config_counter(config)
             }
-            Self::CallHost { call: HostCall::CommandReplica(command), .. } => {
-                command.expected.refusal_count
-            }
             _ => 0,
         };
         max_counter <= MAX_COUNTER

@@ -137,10 +137,6 @@ impl Ledger {
             Observation::RecordSaved(record) => {
                 let Some(config) = &record.config else { return };
                 self.config_count += usize::from(!ledger.configs.contains_key(&config.stamp));
-                // A crash can undo a recovery before anyone has seen it, and the next is not identical.
-                if config.recovered_from.is_some() && ledger.configs.len() == 1 {
-                    ledger.configs.remove(&config.stamp);
-                }
                 let known = ledger.configs.entry(config.stamp).or_insert_with(|| config.clone());
                 assert_eq!(known, config, "two configs share a stamp");
             }

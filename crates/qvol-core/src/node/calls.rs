@@ -149,13 +149,15 @@ impl<S: Storage> Node<S> {
             self.controllers.remove(&volume);
         }
         let result = match call {
-            HostCall::CommandReplica(command) => match self.replicas.check_command(&command) {
-                Ok(config) => {
-                    let probes = &mut self.majority_probes;
-                    return probes.start_probe(&self.context, (from, token), command, config);
+            HostCall::CommandReplica(command) => {
+                match self.replicas.check_command(&self.context, &command) {
+                    Ok(config) => {
+                        let probes = &mut self.majority_probes;
+                        return probes.start_probe(&self.context, (from, token), command, config);
+                    }
+                    Err(outcome) => Ok(Reply::Outcome(outcome)),
                 }
-                Err(outcome) => Ok(Reply::Outcome(outcome)),
-            },
+            }
             _ => self.replicas.handle_call(&mut self.context, call),
         };
         self.reply_after_sync((from, token), result);

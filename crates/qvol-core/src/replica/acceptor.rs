@@ -45,6 +45,8 @@ pub(super) struct Replica {
     /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
     pub is_contradicted: bool,
     pub durable_complete_index: LogIndex,
+    /// See [`crate::ReplicaVersion::refusal_count`].
+    pub refusal_count: u64,
     pub resync: Option<Resync>,
     pub repair: RepairState,
     reported_commit_index: LogIndex,
@@ -70,6 +72,7 @@ impl Replica {
             is_damaged: false,
             is_contradicted: false,
             durable_complete_index: 0,
+            refusal_count: 0,
             resync: None,
             repair: RepairState::default(),
             reported_commit_index: 0,

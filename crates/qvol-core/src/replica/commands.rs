@@ -20,6 +20,7 @@ impl<S: Storage> ReplicaSet<S> {
     /// which holds after the next sync.
     pub fn check_command(
         &mut self,
+        context: &Context,
         command: &ReplicaCommand,
     ) -> Result<Arc<VolumeConfig>, CommandOutcome> {
         let ReplicaCommand { expected, action, is_cancelled } = *command;
@@ -40,8 +41,10 @@ impl<S: Storage> ReplicaSet<S> {
                 _ => CommandOutcome::Failed,
             });
         }
-        let is_expected = replica.get_version(&self.disk) == expected;
-        config.filter(|_| is_expected && !is_cancelled).ok_or_else(|| {
+        if replica.get_version(context, &self.disk) != expected {
+            return Err(CommandOutcome::Failed);
+        }
+        config.filter(|_| !is_cancelled).ok_or_else(|| {
             self.count_refusal(&expected);
             CommandOutcome::Failed
         })
@@ -54,7 +57,7 @@ impl<S: Storage> ReplicaSet<S> {
         command: &ReplicaCommand,
         finding: Finding,
     ) -> CommandOutcome {
-        if let Err(outcome) = self.check_command(command) {
+        if let Err(outcome) = self.check_command(context, command) {
             return outcome;
         }
         let id = command.expected.replica;
@@ -83,14 +86,8 @@ impl<S: Storage> ReplicaSet<S> {
         CommandOutcome::Done
     }
 
-    /// Also for a replica that differs already: a crash can take back a write, which can return.
     fn count_refusal(&mut self, expected: &ReplicaVersion) {
-        if let Some(replica) = self.replicas.get_mut(&expected.replica)
-            && replica.record.refusal_count <= expected.refusal_count
-        {
-            replica.record.refusal_count = expected.refusal_count + 1;
-            replica.save(&mut self.disk);
-        }
+        self.replicas.entry(expected.replica).and_modify(|replica| replica.refusal_count += 1);
     }
 
     /// `old` is the newest config of the old volume, whose fences the source may have missed.
@@ -134,7 +131,7 @@ impl<S: Storage> ReplicaSet<S> {
 }
 
 impl Replica {
-    pub fn get_version(&self, disk: &Disk<impl Storage>) -> ReplicaVersion {
+    pub fn get_version(&self, context: &Context, disk: &Disk<impl Storage>) -> ReplicaVersion {
         let tail_index = disk.storage.get_tail(self.id).last().map_or(0, |entry| entry.index);
         ReplicaVersion {
             volume: self.record.volume,
@@ -142,7 +139,8 @@ impl Replica {
             promised: self.record.promised,
             stamp: self.record.config.as_ref().map(|config| config.stamp).unwrap_or_default(),
             last_index: disk.get_indexes(self.id).0.max(tail_index),
-            refusal_count: self.record.refusal_count,
+            incarnation: context.incarnation,
+            refusal_count: self.refusal_count,
         }
     }
 

@@ -493,7 +493,7 @@ impl<S: Storage> ReplicaSet<S> {
                 },
                 commit_index,
                 complete_index,
-                version: replica.get_version(&self.disk),
+                version: replica.get_version(context, &self.disk),
                 allocated_bytes: self.disk.storage.get_allocated_bytes(replica.id),
                 controller_absence: (!replica.has_controller(context.now))
                     .then(|| context.get_elapsed(replica.lease_expiry)),

@@ -38,9 +38,6 @@ pub(super) struct ReplicaRecord {
     pub resync_cursor: Option<ResyncCursor>,
     /// Includes every block that was copied as corrupt or is in an unreadable entry, until a scrub finds it intact.
     pub corrupt_blocks: RangeSet<u64>,
-    /// See [`crate::ReplicaVersion::refusal_count`].
-    #[serde(default)]
-    pub refusal_count: u64,
     /// A replica that a volume was recovered from counts as complete through this index. Otherwise 0.
     #[serde(default)]
     pub recovery_index: LogIndex,
@@ -58,7 +55,6 @@ impl ReplicaRecord {
             condition: ReplicaCondition::Intact,
             resync_cursor: None,
             corrupt_blocks: RangeSet::new(),
-            refusal_count: 0,
             recovery_index: 0,
         }
     }

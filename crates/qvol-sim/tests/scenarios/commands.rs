@@ -161,6 +161,22 @@ fn a_source_that_reaches_a_majority_refuses_for_good() {
 }
 
 #[test]
+fn a_failed_recovery_stays_failed_after_the_source_forgets_its_refusal() {
+    run_unchecked_scenario(|cluster| {
+        lose_majority(cluster);
+        let snapshot = cluster.take_snapshot(C).unwrap();
+        let command = plan_replica_command(cluster, C, RECOVER);
+        let HostCall::CommandReplica(fields) = command else { unreachable!() };
+        let cancel = HostCall::CommandReplica(ReplicaCommand { is_cancelled: true, ..fields });
+        assert_eq!(get_outcome(cluster.call_host(C, cancel)), CommandOutcome::Failed);
+        cluster.cut_power(C);
+        cluster.restore_snapshot(snapshot);
+        cluster.start_node(C);
+        assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Failed);
+    });
+}
+
+#[test]
 fn a_source_that_pauses_during_its_probe_asks_again() {
     run_scenario(|cluster| {
         lose_majority(cluster);
@@ -216,6 +232,7 @@ fn a_power_cut_leaves_the_source_unchanged_or_wholly_recovered() {
             lose_majority(&mut cluster);
             let member = cluster.get_member(C);
             let blocks = cluster.inspect_blocks(member, 16);
+            let last_index = cluster.get_host_status(C).replicas[0].version.last_index;
             let command = plan_replica_command(&mut cluster, C, RECOVER);
             let call = Call::Host(member.node, command.clone());
             cluster.start_call(C, call);
@@ -223,7 +240,12 @@ fn a_power_cut_leaves_the_source_unchanged_or_wholly_recovered() {
             cluster.run_for(std::time::Duration::from_micros(100 * seed));
             cluster.cut_power(C);
             cluster.start_node(C);
-            assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+            if get_outcome(cluster.call_host(C, command)) == CommandOutcome::Failed {
+                assert_eq!(cluster.get_host_status(C).replicas[0].version.last_index, last_index);
+                let action = ReplicaAction::Recover { new_volume: VolumeId(8) };
+                let command = plan_replica_command(&mut cluster, C, action);
+                assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+            }
             assert_eq!(cluster.inspect_blocks(member, 16), blocks);
             assert!(cluster.get_progress(member).unwrap().get_complete_index() > 1 << 40);
         }

@@ -24,9 +24,13 @@ pub struct NbdUri {
 }
 
 impl NbdUri {
-    /// The export name without its `@CLIENT_ID`.
+    pub(crate) fn has_client_id(&self) -> bool {
+        self.export_name.contains('@')
+    }
+
+    /// The export name without its `:VOLUME_ID` and `@CLIENT_ID`.
     pub fn get_volume_name(&self) -> &str {
-        self.export_name.split_once('@').map_or(&self.export_name, |(name, _)| name)
+        self.export_name.split_once([':', '@']).map_or(&self.export_name, |(name, _)| name)
     }
 }
 

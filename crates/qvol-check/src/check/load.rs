@@ -53,7 +53,7 @@ impl Endpoint {
 
 #[derive(Clone, Copy, Debug)]
 pub struct LoadOptions {
-    /// For each endpoint.
+    /// For each endpoint. A writer with a client ID has only one, with the depth and rate of all.
     pub connection_count: usize,
     /// The most requests in flight on each connection.
     pub depth: usize,
@@ -170,6 +170,7 @@ type Tag = (Request, Instant);
 
 struct Session {
     endpoint: Endpoint,
+    depth: usize,
     /// The mean time between requests.
     interval: Duration,
     next_start: Instant,
@@ -236,16 +237,23 @@ impl Generator {
         );
         let get_weight =
             |endpoint: &Endpoint| (endpoint.volume as f64 + 1.0).powf(-options.volume_skew);
-        let total_weight = endpoints.iter().map(get_weight).sum::<f64>() * connection_count as f64;
+        let total_weight = endpoints.iter().map(get_weight).sum::<f64>();
         let mut sessions = Vec::new();
-        for endpoint in endpoints.iter().flat_map(|endpoint| vec![endpoint; connection_count]) {
-            let seconds = rate.map_or(0.0, |rate| total_weight / get_weight(endpoint) / rate);
-            sessions.push(Session {
-                endpoint: endpoint.clone(),
-                interval: Duration::try_from_secs_f64(seconds.min(3600.0))?,
-                next_start: Instant::now(),
-                is_closed: false,
-            });
+        for endpoint in endpoints {
+            // Two writing connections with one ID would close each other in turn.
+            let is_single = endpoint.uri.has_client_id() && !endpoint.is_read_only;
+            let session_count = if is_single { 1 } else { connection_count };
+            let share = get_weight(endpoint) / total_weight / session_count as f64;
+            let seconds = rate.map_or(0.0, |rate| 1.0 / (share * rate));
+            for _ in 0..session_count {
+                sessions.push(Session {
+                    endpoint: endpoint.clone(),
+                    depth: depth * connection_count / session_count,
+                    interval: Duration::try_from_secs_f64(seconds.min(3600.0))?,
+                    next_start: Instant::now(),
+                    is_closed: false,
+                });
+            }
         }
         let uris = sessions.iter().map(|session| session.endpoint.uri.clone());
         Ok(Self {
@@ -296,7 +304,7 @@ impl Generator {
         let now = Instant::now();
         let mut deadline = now + COMMAND_INTERVAL;
         for index in 0..self.sessions.len() {
-            for _ in self.client.list_pending(index).count()..self.options.depth {
+            for _ in self.client.list_pending(index).count()..self.sessions[index].depth {
                 let session = &mut self.sessions[index];
                 if session.is_closed {
                     break;

@@ -282,7 +282,7 @@ pub struct ReplicaReport {
     pub is_full: bool,
     /// The disk is not keeping up, or has just refused an entry.
     pub is_stalled: bool,
-    /// A resync has copied a corrupt block, and no repair or overwrite of it is known to be durable.
+    /// The replica knows of a corrupt block, and no repair or overwrite of it is known to be durable.
     pub has_corrupt_blocks: bool,
 }
 

@@ -36,7 +36,7 @@ pub(super) struct ReplicaRecord {
     pub config: Option<Arc<VolumeConfig>>,
     pub condition: ReplicaCondition,
     pub resync_cursor: Option<ResyncCursor>,
-    /// Includes every block that was copied as corrupt or is in an unreadable entry, until a scrub finds it intact.
+    /// Includes every block that was copied or found as corrupt, or is in an unreadable entry, until a scrub finds it intact.
     pub corrupt_blocks: RangeSet<u64>,
     /// A replica that a volume was recovered from counts as complete through this index. Otherwise 0.
     #[serde(default)]

@@ -97,14 +97,20 @@ impl Replica {
         }
     }
 
-    /// Takes the result of a scrub of `scanned`.
+    /// Takes the result of a scrub of `scanned`. Its corrupt blocks are rechecked until they are repaired.
     pub fn record_repairs(
         &mut self,
         disk: &mut Disk<impl Storage>,
         scanned: Range<u64>,
         runs: &[BlockRun],
     ) {
-        if !scanned.is_empty() && self.record.corrupt_blocks.overlaps(&scanned) {
+        let has_corrupt_block = list_corrupt_blocks(runs).next().is_some();
+        if has_corrupt_block && self.record.corrupt_blocks.is_empty() {
+            self.repair.backoff.reset();
+        }
+        if has_corrupt_block
+            || (!scanned.is_empty() && self.record.corrupt_blocks.overlaps(&scanned))
+        {
             self.replace_corrupt_blocks(disk, scanned, runs);
             self.repair.repaired_position = disk.storage.request_sync();
         }
@@ -150,7 +156,7 @@ fn list_corrupt_blocks(runs: &[BlockRun]) -> impl Iterator<Item = Range<u64>> {
 }
 
 impl<S: Storage> ReplicaSet<S> {
-    /// Scrubs the blocks that were copied as corrupt, which asks the controller to repair them.
+    /// Scrubs the blocks that are known to be corrupt, which asks the controller to repair them.
     pub(super) fn recheck_corrupt_blocks(&mut self, context: &Context) {
         for replica in self.replicas.values_mut() {
             if !replica.record.corrupt_blocks.is_empty()

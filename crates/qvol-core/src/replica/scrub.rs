@@ -28,6 +28,7 @@ const PASS_DELAY: Duration = Duration::from_secs(300);
 const REPAIR_DELAY: Duration = Duration::from_millis(100);
 /// A job stops comparing once its peer has let this many requests in a row time out.
 const MAX_TIMEOUT_COUNT: u8 = 3;
+const MAX_RETRY_COUNT: u64 = 100;
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 const ALL_BLOCKS: Range<u64> = 0..crate::MAX_VOLUME_BLOCKS;
 
@@ -41,6 +42,8 @@ struct ScrubJob {
     /// voter, each pair of three is compared once.
     peer_offset: Option<usize>,
     timeout_count: u8,
+    /// Comparisons in a row that found outdated blocks.
+    retry_count: u64,
     /// The corrupt or outdated blocks that the last scan from `blocks.start` found, if it found any.
     defect_count: Option<u64>,
 }
@@ -48,7 +51,15 @@ struct ScrubJob {
 impl ScrubJob {
     fn new(replica: ReplicaId, is_requested: bool) -> Self {
         let (blocks, peer_offset) = (ALL_BLOCKS, Some(1));
-        Self { replica, blocks, is_requested, peer_offset, timeout_count: 0, defect_count: None }
+        Self {
+            replica,
+            blocks,
+            is_requested,
+            peer_offset,
+            timeout_count: 0,
+            retry_count: 0,
+            defect_count: None,
+        }
     }
 }
 
@@ -111,7 +122,7 @@ impl Scrubber {
             job.defect_count = Some(defect_count);
             self.budget.postpone(now + REPAIR_DELAY);
         } else {
-            (job.blocks.start, job.defect_count) = (next_block, None);
+            (job.blocks.start, job.defect_count, job.retry_count) = (next_block, None, 0);
         }
         self.resume_job(job);
     }
@@ -296,6 +307,11 @@ impl<S: Storage> ReplicaSet<S> {
         let next_block =
             peer_versions.get_blocks().end.min(versions.get_blocks().end).max(job.blocks.start + 1);
         job.timeout_count = 0;
+        // No record lists outdated blocks, so their chunk gets more attempts than one without progress.
+        job.retry_count = if outdated_count > 0 { job.retry_count + 1 } else { 0 };
+        if (1..=MAX_RETRY_COUNT).contains(&job.retry_count) {
+            job.defect_count = None;
+        }
         self.needs_admission |= job.is_requested;
         self.scrubber.finish_chunk(context.now, job, next_block, corrupt_count + outdated_count);
     }

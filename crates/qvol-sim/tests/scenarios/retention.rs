@@ -230,3 +230,25 @@ fn a_replica_in_doubt_with_the_only_intact_copy_outlasts_its_replacement() {
         assert_eq!(cluster.read(client, X), value);
     });
 }
+
+#[test]
+fn a_scrub_repeats_a_repair_that_was_not_stored() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
+            cluster.write(client, Y);
+        }
+        cluster.run_for(from_millis(500));
+        let member = cluster.get_member(B);
+        cluster.corrupt_block(member, X);
+        let repairs = cluster.intercept(Action::Drop, ANY, &[B], match_request!(Repair(_)));
+        let call = qvol_core::HostCall::StartScrub(cluster.get_config(VOLUME).volume);
+        cluster.call_host(B, call).unwrap();
+        cluster.run_for(from_millis(1000));
+        assert!(cluster.get_matches(repairs).len() >= 2);
+        cluster.remove_rules(&[repairs]);
+        cluster.run_for(from_millis(5000));
+        assert!(!cluster.inspect_blocks(member, X + 1)[X as usize].is_corrupt());
+    });
+}

@@ -29,6 +29,21 @@ and on every quorum of the newest committed config, and no diverged replica.
 | A move, a crash at any point, and a successor | 9,127,557 | with `--ignored` |
 | A move with a concurrent successor | stopped after 320 million, **not exhaustive** | no |
 
+## With a replica in doubt
+
+One host may lose everything since the initial state, at any time. No invariant failed. If that replica goes on voting,
+the search finds a lost write, and a test in the suite requires that.
+
+| Bounds | States | In the test suite |
+|---|---|---|
+| Two epochs, one write each | 207,096 | yes |
+| A move, with the outgoing voter in doubt | 1,354,700 | yes |
+| Three competing epochs, one write | 2,880,278 | `scripts/check-models` |
+| A move, a crash and a successor, with the outgoing voter in doubt | 16,919,658 | the same |
+| The same, with a remaining voter in doubt | 20,444,956 | the same |
+
+The learner and the first voter were not searched as the host in doubt: one search over all four hosts would take about an hour.
+
 ## Can it fail?
 
 Each rule was broken once in a scratch copy, against the three searches of the test suite.

@@ -63,6 +63,12 @@ impl<S: Storage> ReplicaSet<S> {
         let id = command.expected.replica;
         let is_diverged = self.replicas[&id].record.condition == ReplicaCondition::Diverged;
         match (finding, command.action) {
+            (_, ReplicaAction::Recover { .. }) if self.disk.storage.get_progress(id).is_none() => {
+                self.count_refusal(&command.expected);
+                return CommandOutcome::Refused(
+                    "only the record of its replica is left".to_owned(),
+                );
+            }
             (Finding::NoMajority(_), ReplicaAction::Discard) => {
                 tracing::warn!(replica = %id, "deleting a replica that has no majority");
                 self.delete_replicas(|replica| replica.id == id);

@@ -292,41 +292,6 @@ impl Arena {
     }
 }
 
-/// Gives each of a few short-lived buffers the first chunk that is free. Unlike the next part of an
-/// [`Arena`], that is still in the CPU's cache, which makes a copy to it three times as fast.
-pub struct BufferPool {
-    chunk_bytes: usize,
-    chunks: Vec<Arc<Allocation>>,
-}
-
-impl BufferPool {
-    pub fn new(chunk_bytes: usize) -> Self {
-        Self { chunk_bytes, chunks: Vec::new() }
-    }
-
-    /// Returns `length` bytes with arbitrary content.
-    pub fn allocate(&mut self, length: usize) -> Buffer {
-        if length > self.chunk_bytes {
-            return Buffer::new(length);
-        }
-        let free_index = self.chunks.iter_mut().position(|chunk| Arc::get_mut(chunk).is_some());
-        let index = free_index.unwrap_or_else(|| {
-            self.chunks.push(Arc::new(Allocation::new(self.chunk_bytes)));
-            self.chunks.len() - 1
-        });
-        Buffer::from_allocation(self.chunks[index].clone(), length)
-    }
-
-    pub fn get_size_bytes(&self) -> usize {
-        self.chunks.len() * self.chunk_bytes
-    }
-
-    /// Returns all but `count` chunks to the system as soon as their buffers are dropped.
-    pub fn retain_chunks(&mut self, count: usize) {
-        self.chunks.truncate(count);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

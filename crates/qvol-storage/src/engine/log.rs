@@ -85,7 +85,7 @@ impl<D: Disk> Engine<D> {
             let start = self.now.saturating_sub(PACING_TIME / 8).max(self.next_batch_time);
             self.next_batch_time = start + self.get_batch_delay(weight);
         }
-        self.wal.write_frames(self.now, &mut self.frame_pool, |write, request| {
+        self.wal.write_frames(self.now, &mut self.io_arena, |write, request| {
             self.io.start(Purpose::Wal(write), request);
         });
     }

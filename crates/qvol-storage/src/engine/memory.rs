@@ -49,7 +49,6 @@ impl<D: Disk> Engine<D> {
     pub(super) fn limit_caches(&mut self) {
         let buffer_bytes = self.write_arena.get_size_bytes()
             + self.io_arena.get_size_bytes()
-            + self.frame_pool.get_size_bytes()
             + self.external_peak_bytes[0].max(self.external_peak_bytes[1]);
         let mut excess_bytes = buffer_bytes.saturating_sub(self.options.wal_bytes as usize);
         if excess_bytes == 0 && !self.are_caches_limited {
@@ -79,7 +78,6 @@ impl<D: Disk> Engine<D> {
             self.block_cache.clear();
             self.write_arena.release();
             self.io_arena.release();
-            self.frame_pool.retain_chunks(0);
         }
         // Guests that are nearly idle still write every few seconds.
         if self.now >= self.last_trim_time + IDLE_TIMEOUT {
@@ -89,7 +87,6 @@ impl<D: Disk> Engine<D> {
             self.block_cache.trim();
             self.write_arena.trim();
             self.io_arena.trim();
-            self.frame_pool.retain_chunks(1);
         }
     }
 }

@@ -42,7 +42,7 @@ use self::{
 };
 use crate::{
     Disk, DiskResult, FileId, Request,
-    buffer::{Arena, BufferPool, get_chunk_bytes},
+    buffer::{Arena, get_chunk_bytes},
     cache::PageCache,
     mutation::{Mutation, ReplicaMutation},
     state::State,
@@ -142,8 +142,6 @@ pub struct Engine<D> {
     write_arena: Arena,
     /// Holds short-lived I/O buffers.
     io_arena: Arena,
-    /// Holds the stamped batches that are being written.
-    frame_pool: BufferPool,
     /// Committed blocks that bypassed the WAL and whose data is still in memory, by WAL position.
     bypassed_ranges: VecDeque<(WalPosition, ReplicaId, Range<u64>)>,
     /// The highest values of [`Storage::report_buffer_bytes`] before and since `last_trim_time`.
@@ -185,7 +183,6 @@ impl<D: Disk> Engine<D> {
             ),
             write_arena: Arena::new(chunk_bytes),
             io_arena: Arena::new(chunk_bytes),
-            frame_pool: BufferPool::new(chunk_bytes),
             bypassed_ranges: VecDeque::new(),
             external_peak_bytes: [0; 2],
             are_caches_limited: false,
@@ -229,7 +226,6 @@ impl<D: Disk> Engine<D> {
             + self.block_cache.get_size_bytes()
             + self.write_arena.get_size_bytes()
             + self.io_arena.get_size_bytes()
-            + self.frame_pool.get_size_bytes()
     }
 
     /// Logs `mutation` if the replica exists.

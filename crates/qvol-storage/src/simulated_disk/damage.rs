@@ -6,7 +6,7 @@ use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
 
 use super::{SimulatedDisk, expand_page, get_sectors, trim_page};
 use crate::{
-    FileId, SECTOR_SIZE,
+    Buffer, FileId, SECTOR_SIZE,
     frame::peek_salt,
     wal::stamp::{PageStamps, append_bodies, write_sectors},
 };
@@ -144,8 +144,8 @@ impl SimulatedDisk {
 
     /// Lets `edit` change the frame of the batch at `range`, without its stamps, and stamps it again.
     pub fn edit_wal_batch(&mut self, range: Range<u64>, edit: impl FnOnce(&mut Vec<u8>)) {
-        let mut sectors =
-            self.read_file(FileId::Wal)[range.start as usize..range.end as usize].to_vec();
+        let mut sectors = Buffer::new((range.end - range.start) as usize);
+        self.files[&FileId::Wal].read(range.start, &mut sectors);
         let mut frame = Vec::new();
         append_bodies(&mut frame, &sectors);
         let Some(salt) = peek_salt(&sectors) else { return };

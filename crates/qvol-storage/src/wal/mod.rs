@@ -3,6 +3,7 @@
 pub mod replay;
 pub mod scan;
 pub mod stamp;
+mod streaming;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::stamp::{BODY_SIZE, Stamp, get_stamped_length, write_sectors};
 use crate::{
     FileId, Request, SECTOR_SIZE,
-    buffer::BufferPool,
+    buffer::Arena,
     frame::{DecodeError, FrameBuilder},
     mutation::Mutation,
 };
@@ -328,13 +329,13 @@ impl Wal {
     pub fn write_frames(
         &mut self,
         now: Duration,
-        pool: &mut BufferPool,
+        arena: &mut Arena,
         mut start_write: impl FnMut(WalWrite, Request),
     ) {
         for index in 0..self.queue.len() {
             let stage = self.queue[index].stage;
             match stage {
-                Stage::Bypassing(0) if self.locate_frame(index, pool) => {}
+                Stage::Bypassing(0) if self.locate_frame(index, arena) => {}
                 Stage::RetryingAt(time) if time <= now => {}
                 Stage::Waiting | Stage::Bypassing(_) => return,
                 Stage::Writing | Stage::RetryingAt(_) | Stage::Durable => continue,
@@ -377,7 +378,7 @@ impl Wal {
     }
 
     /// Encodes the batch at `index` for the next location in the ring. Returns whether it fits.
-    fn locate_frame(&mut self, index: usize, pool: &mut BufferPool) -> bool {
+    fn locate_frame(&mut self, index: usize, arena: &mut Arena) -> bool {
         let (batch, Ring { capacity, salt }) = (&mut self.queue[index], self.ring);
         let first_end = (self.checkpointed.offset, self.checkpointed.start_id);
         let (offset, previous_start_id) = self.ends.back().copied().unwrap_or(first_end);
@@ -404,7 +405,7 @@ impl Wal {
             self.previous_replicas = header.previous_replicas;
             return false;
         }
-        let mut sectors = pool.allocate(length as usize);
+        let mut sectors = arena.allocate(length as usize);
         let payloads = batch.builder.list_embedded_payloads().map(|bytes| &bytes[..]);
         let parts = [&self.metadata[..]].into_iter().chain(payloads);
         let stamp = Stamp::new(&header, length);

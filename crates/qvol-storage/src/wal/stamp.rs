@@ -11,11 +11,11 @@ use zerocopy::{
     little_endian::{U16, U32},
 };
 
-use super::BatchHeader;
+use super::{BatchHeader, streaming::StreamingWriter};
 use crate::{Buffer, SECTOR_SIZE, buffer::Arena};
 
 /// The bytes of a frame that one sector holds.
-pub const BODY_SIZE: usize = SECTOR_SIZE - size_of::<Stamp>() - size_of::<U32>();
+pub const BODY_SIZE: usize = SECTOR_SIZE - size_of::<Trailer>();
 const PAGE_BODY_SIZE: usize = BLOCK_SIZE / SECTOR_SIZE * BODY_SIZE;
 
 /// Holds the low bits of each counter. That suffices to tell apart the batches of one ring.
@@ -80,10 +80,16 @@ impl Stamp {
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
-struct Sector {
-    body: [u8; BODY_SIZE],
+struct Trailer {
     stamp: Stamp,
     checksum: U32,
+}
+
+#[derive(FromBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Sector {
+    _body: [u8; BODY_SIZE],
+    trailer: Trailer,
 }
 
 fn get_sector_index(file_offset: u64) -> u32 {
@@ -97,27 +103,32 @@ pub fn get_stamped_length(frame_length: usize) -> u64 {
 
 /// Fills `output`, which belongs at `file_offset`, with `parts` and then zeroes, in stamped sectors.
 pub fn write_sectors<'a>(
-    output: &mut [u8],
+    output: &mut Buffer,
     file_offset: u64,
     stamp: Stamp,
     salt: u64,
     mut parts: impl Iterator<Item = &'a [u8]>,
 ) {
-    let sectors = <[Sector]>::mut_from_bytes(output).expect("the output is whole sectors");
     let (checksum, first_index) = (stamp.compute_checksum(salt), get_sector_index(file_offset));
-    let mut part: &[u8] = &[];
-    for (index, sector) in sectors.iter_mut().enumerate() {
-        let mut body = &mut sector.body[..];
-        while part.len() < body.len() {
-            let (filled, remainder) = body.split_at_mut(part.len());
-            filled.copy_from_slice(part);
-            body = remainder;
-            part = parts.next().unwrap_or(&[0; BLOCK_SIZE]);
+    let (mut part, mut joined_body): (&[u8], _) = (&[], [0; BODY_SIZE]);
+    let mut writer = StreamingWriter::new(output);
+    for index in 0..writer.get_remaining_length() / SECTOR_SIZE {
+        if let Some((body, remainder)) = part.split_first_chunk::<BODY_SIZE>() {
+            writer.write(body);
+            part = remainder;
+        } else {
+            let mut free = &mut joined_body[..];
+            while part.len() < free.len() {
+                let (filled, remainder) = free.split_at_mut(part.len());
+                filled.copy_from_slice(part);
+                (free, part) = (remainder, parts.next().unwrap_or(&[0; BLOCK_SIZE]));
+            }
+            free.copy_from_slice(&part[..free.len()]);
+            part = &part[free.len()..];
+            writer.write(&joined_body);
         }
-        body.copy_from_slice(&part[..body.len()]);
-        part = &part[body.len()..];
-        sector.stamp = stamp;
-        sector.checksum = (checksum ^ first_index.wrapping_add(index as u32)).into();
+        let checksum = (checksum ^ first_index.wrapping_add(index as u32)).into();
+        writer.write(Trailer { stamp, checksum }.as_bytes());
     }
 }
 
@@ -147,7 +158,9 @@ impl PageStamps {
     pub fn read(page: &[u8], file_offset: u64, salt: u64) -> Self {
         let sectors = <[Sector]>::ref_from_bytes(page).expect("a page is whole sectors");
         let (mut stamps, mut first_checksum) = (Self::default(), 0);
-        for (index, Sector { stamp, checksum, .. }) in sectors.iter().enumerate() {
+        for (index, Sector { trailer: Trailer { stamp, checksum }, .. }) in
+            sectors.iter().enumerate()
+        {
             let is_repeated = stamps.first == Some(*stamp);
             let expected = if is_repeated { first_checksum } else { stamp.compute_checksum(salt) };
             let address = get_sector_index(file_offset).wrapping_add(index as u32);

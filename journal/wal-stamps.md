@@ -1,0 +1,47 @@
+# Telling a damaged WAL batch from a torn one
+
+One flipped bit in the last batch looked like a torn write, so replay dropped an acknowledged write and said nothing.
+Every sector now ends with a stamp (`docs/storage.md`), and only a valid stamp of another batch proves a tear.
+
+## Layout
+
+| Option | Result |
+|---|---|
+| 16 bytes in each sector, with the frame copied around them | Chosen. 3.2% more WAL bytes and one more copy. A batch of up to about 20 blocks takes no extra page |
+| No stamps in data sectors | A power cut would leave entries unreadable that were merely torn, and could block a volume |
+| Stamps written into the overlay's copy, and undone later | No second copy, but reads share that memory while it is written. Not built. It is the next step if the copy matters |
+| 8-byte stamps | Too few bits for a checksum and four fields |
+
+## The copy
+
+Nanoseconds for each 4 KiB, timed inside `engine_bench` with 64 KiB writes, the variants in turn, on a machine with a load
+of three times its cores:
+
+| Variant | Disk | tmpfs |
+|---|---|---|
+| Plain stores to a reused buffer | 370 to 600 | 620 to 730 |
+| The same, with prefetches | 340 to 580 | 460 to 610 |
+| Non-temporal stores (chosen) | 240 to 320 | 310 to 380 |
+
+A microbenchmark had favoured the reused buffer, at 200 ns against 340 to 420 ns for non-temporal stores and 630 to 720 ns for
+an arena. That gain did not appear in the engine, and the pool that it led to was removed again.
+
+One engine alone, against 0.1.0 run at the same time on the same disk, three pairs of 6 s each:
+
+| Writes | Rate | CPU for each |
+|---|---|---|
+| 4 KiB, depth 256 | -7% to +4% | +0.1 to +1.9 us (1% to 13%) |
+| 64 KiB, depth 32 | -7% to -1% | +4 to +8 us (8% to 15%) |
+
+That misses the target of 3% for the engine alone. A whole node spends several times as much CPU on each write.
+
+## What the random tests found
+
+- A start used to leave discarded batches in the ring. With writes of equal size they line up with the next batch. When
+  such a batch then rotted, its stale successor was replayed. A successor now needs proof that it belongs to the log, and
+  a start overwrites discarded batches with filler.
+- By reading: after a lost batch, a later commit applied the tail entry that the lost batch had replaced. That put wrong data at a
+  committed version, so replay now withholds those entries.
+
+A loss, a migration and a change of size all take one path: sweep, checkpoint with no WAL, stamp the ring, checkpoint again.
+It blocks the start. Holding back batches while an ordinary checkpoint runs would have needed a second state machine.

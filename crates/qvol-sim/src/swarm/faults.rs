@@ -85,11 +85,7 @@ impl Run {
             Fault::SilentClient => self.hold_writer(node, volume, true),
             Fault::Handover => self.hand_over(node, volume),
             Fault::Delete => self.delete_volume(node, volume),
-            Fault::Recover
-                if self.plan.allows_overlapping_losses && self.plan.disk_fault_percent == 0 =>
-            {
-                self.start_recovery(volume)
-            }
+            Fault::Recover if self.plan.allows_overlapping_losses => self.start_recovery(volume),
             Fault::Namesake if self.plan.allows_overlapping_losses => self.add_namesake(volume),
             Fault::Recover | Fault::Namesake => {}
             Fault::MoveReplica | Fault::AbortMove | Fault::Resize => {

@@ -169,7 +169,7 @@ impl History {
         self.list_sent_writes(volume).map(bound_write).collect()
     }
 
-    fn list_handovers(&self, volume: VolumeId) -> impl Iterator<Item = &IssuedCommand> {
+    pub(crate) fn list_handovers(&self, volume: VolumeId) -> impl Iterator<Item = &IssuedCommand> {
         let commands = self.commands.list_effective(volume);
         commands.filter(|command| matches!(command.kind, CommandKind::Handover { .. }))
     }

@@ -160,6 +160,10 @@ impl History {
         self.clients[client].hang_up_count += 1;
     }
 
+    pub fn list_exited_clients(&self) -> impl Iterator<Item = ClientIndex> {
+        (0..self.clients.len()).filter(|client| self.has_exited(*client))
+    }
+
     pub fn has_exited(&self, client: ClientIndex) -> bool {
         self.clients[client].exited_at != Tick::MAX
     }

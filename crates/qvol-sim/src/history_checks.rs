@@ -1,6 +1,6 @@
 //! Checks what the clients and the operator were told against each other, and against the replicas.
 
-use qvol_core::DeleteCondition;
+use qvol_core::{DeleteCondition, VolumeId};
 
 use crate::{
     Outcome, VolumeIndex, World,
@@ -16,6 +16,7 @@ impl World {
             if let Err(reason) = self.history.check_linearizability(id, &writes) {
                 panic!("volume{volume} is not linearizable: {reason}");
             }
+            self.check_inherited_fences(id);
         }
         self.history.commands.list_all().for_each(|command| self.check_command(command));
     }
@@ -38,6 +39,28 @@ impl World {
             }));
         }
         writes
+    }
+
+    /// A recovered volume may lack what its source's writer and fenced guests have cached.
+    fn check_inherited_fences(&self, volume: VolumeId) {
+        let Some(source) = self.ledger.get_source_config(volume) else { return };
+        let has_handover = |volume| self.history.list_handovers(volume).next().is_some();
+        if has_handover(volume) || has_handover(source.volume) {
+            return;
+        }
+        for (write, _) in self.history.list_sent_writes(volume) {
+            let client = self.get_client_id(write.client);
+            let is_writer = source
+                .writer
+                .as_ref()
+                .is_some_and(|writer| writer.clients.iter().any(|other| other.may_be(&client)));
+            assert!(
+                write.outcome != Some(Outcome::Written)
+                    || !client.has_id()
+                    || !(is_writer || source.is_fenced(&client)),
+                "{write:?} succeeded although the recovery had to fence its client"
+            );
+        }
     }
 
     fn check_command(&self, command: &IssuedCommand) {

@@ -103,6 +103,8 @@ pub(crate) struct Ledger {
     deleted_replicas: BTreeSet<ReplicaId>,
     /// The volumes whose first replica has returned to the volume that it was recovered from.
     undone_recoveries: BTreeSet<VolumeId>,
+    /// For each recovered volume, the last config that its source had of the old one.
+    source_configs: BTreeMap<VolumeId, Arc<VolumeConfig>>,
     committed_commands: BTreeSet<CommandId>,
     replica_hosts: BTreeMap<ReplicaId, NodeIndex>,
     /// The first condition other than intact that each replica has had.
@@ -118,9 +120,12 @@ impl Ledger {
     pub fn record(&mut self, host: NodeIndex, replica: ReplicaId, observation: Observation) {
         if let Observation::RecordSaved(record) = &observation {
             let origin = record.config.as_ref().and_then(|config| config.recovered_from);
-            let old_volume = self.records.insert(replica, record.clone()).map(|old| old.volume);
-            if old_volume != Some(record.volume) && old_volume != origin {
-                self.undone_recoveries.extend(old_volume);
+            let old = self.records.insert(replica, record.clone());
+            match old.filter(|old| old.volume != record.volume) {
+                Some(old) if Some(old.volume) == origin => self
+                    .source_configs
+                    .extend(old.config.clone().map(|config| (record.volume, config))),
+                old => self.undone_recoveries.extend(old.map(|old| old.volume)),
             }
             self.replica_hosts.insert(replica, host);
             if record.condition != ReplicaCondition::Intact {
@@ -187,6 +192,10 @@ impl Ledger {
 
     pub fn is_deleted(&self, replica: ReplicaId) -> bool {
         self.deleted_replicas.contains(&replica)
+    }
+
+    pub fn get_source_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
+        self.source_configs.get(&volume)
     }
 
     pub fn is_recovery_undone(&self, volume: VolumeId) -> bool {

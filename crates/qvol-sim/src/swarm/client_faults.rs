@@ -21,7 +21,10 @@ impl Run {
         let machine = if is_tcp { self.world.list_nodes().end + self.client_count } else { node };
         let is_guest = self.rng.draw_percent(self.plan.guest_percent);
         match label.or(is_guest.then_some(self.client_count as u32)) {
-            Some(label) => ClientIdentity::for_guest(label, machine, is_tcp),
+            Some(label) => ClientIdentity {
+                is_pinned: self.rng.draw_percent(75),
+                ..ClientIdentity::for_guest(label, machine, is_tcp)
+            },
             None => ClientIdentity { is_tcp, machine: Some(machine), ..Default::default() },
         }
     }

@@ -84,6 +84,7 @@ impl Run {
             Fault::LateWrites => self.hold_writer(node, volume, false),
             Fault::SilentClient => self.hold_writer(node, volume, true),
             Fault::Handover => self.hand_over(node, volume),
+            Fault::Unfence => self.unfence_dead_clients(volume),
             Fault::Delete => self.delete_volume(node, volume),
             Fault::Recover if self.plan.allows_overlapping_losses => self.start_recovery(volume),
             Fault::Namesake if self.plan.allows_overlapping_losses => self.add_namesake(volume),

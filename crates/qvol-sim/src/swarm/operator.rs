@@ -72,6 +72,15 @@ impl Run {
         }
     }
 
+    pub(super) fn unfence_dead_clients(&mut self, volume: VolumeIndex) {
+        let exited = self.world.history.list_exited_clients();
+        let mut clients = Vec::from_iter(exited.map(|client| self.world.get_client_id(client)));
+        clients.retain(|client| self.world.get_config(volume).is_fenced(client));
+        if !clients.is_empty() {
+            self.run_volume_command(volume, CommandAction::Unfence(clients));
+        }
+    }
+
     pub(super) fn delete_volume(&mut self, node: NodeIndex, volume: VolumeIndex) {
         let voters = self.world.get_config(volume).voters.iter();
         let commit_indexes =

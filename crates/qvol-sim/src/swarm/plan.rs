@@ -54,6 +54,8 @@ pub enum Fault {
     /// A TCP client loses its network.
     SilentClient,
     Handover,
+    /// Of the clients that have exited, whose writes may still be on their way.
+    Unfence,
     MoveReplica,
     AbortMove,
     Resize,
@@ -128,7 +130,7 @@ pub struct Plan {
     pub workload: Workload,
     /// For each volume.
     pub reader_count: usize,
-    /// The share of the clients that have an ID and a pinned volume, and of those that use TCP.
+    /// The share of the clients that have an ID, mostly with a pinned volume, and of those that use TCP.
     pub guest_percent: u32,
     pub tcp_percent: u32,
     /// Drawn from uniformly, so a repeat is a weight.

@@ -253,11 +253,11 @@ impl World {
 
     /// A node can prove the exit of a process on its own machine.
     pub(super) fn handle_client_check(&mut self, node: NodeIndex, check: ClientCheck) {
-        let is_dead = |client: &ClientIndex| {
+        let is_local = |client: &ClientIndex| {
             let ClientIdentity { is_tcp, machine, .. } = self.get_identity(*client);
-            self.history.has_exited(*client) && !is_tcp && machine.is_none_or(|own| own == node)
+            !is_tcp && machine.is_none_or(|own| own == node)
         };
-        let dead_clients = (0..self.clients.len()).filter(is_dead);
+        let dead_clients = self.history.list_exited_clients().filter(is_local);
         let dead_clients = dead_clients.map(|client| self.get_client_id(client)).collect();
         self.push_input(node, Input::AnswerCheck(check, dead_clients));
     }

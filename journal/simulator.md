@@ -158,6 +158,70 @@ One edit is caught by nothing: leaving joint without a majority of the next vote
 while still requiring the incoming voter to be. With one voter changed at a time, that voter and the old
 majority's remaining member already are such a majority, so the condition is redundant.
 
+## Faults that the seeds left out
+
+300,000 seeds passed on 0.1.0, while directed tests lost data. The seeds were built to pass: a rollback waited 3 s for its
+witnesses, only one replica lost state at a time, all clients were alike, and one handover switched the fencing check off.
+
+- **The damage log, not the plan, grants allowances.** The old checks asked "is this fault in the plan?", which excuses
+  everything once every seed has the fault. Now an error needs a recorded event that explains it. A replica that a node
+  calls intact after its start is held to every promise.
+- **Disk faults are a second stream,** 5 to 40% of the faults. In one list with the others they would have crowded out
+  the seeds that have only two or three kinds.
+- **They are aimed.** Most follow an acknowledgement, restart the node within 300 ms and delay a witness. Even so, only
+  about 1 engine seed in 700 lost a write on 0.1.0's WAL.
+- **Overlapping losses are confined to a quarter of the seeds.** A volume with two voters in doubt tests nothing until the
+  operator acts, and the other seeds can assert that no majority is ever lost.
+- **A fence is checked for each client.** Each acknowledged write of another client, and each handover that is done, bounds
+  the client's writes, unless a handover that can still take effect names it.
+- **A recovered volume inherits its parent's writes:** those that an intact source stored as certain, the rest as possible.
+
+On the old code (`d2f696c` without markers, for the disk; `4230f78`, with one client fault at a time):
+
+| Fault | Seeds | Failed | First seeds |
+|---|---|---|---|
+| Disk faults, on the engine: a lost write or diverged replicas | 4,000 | 14 | 10411, 10664, 10771 |
+| The same run: one failed read puts replicas in doubt | 4,000 | 219 | 10027, 10301 |
+| The same run: no majority, mostly from those | 4,000 | 327 | 10000, 10063 |
+| No client fault | 1,000 | 0 | |
+| A second guest, often on the same frontend | 1,000 | 139 | 4, 30 |
+| Writes that a proxy delays | 1,000 | 23 | 19, 70 |
+| Handover | 1,000 | 178 | 8, 11 |
+| A silent client | 1,000 | 44 | 9, 30 |
+| Migration with one ID | 1,000 | 87 | 9, 16 |
+| Delete | 1,000 | 0 | |
+
+The checks of commands need their outcomes, which 0.1.0 lacks, so those were tried by removing one rule from the new code:
+
+| Rule removed | Failed, of seeds 2,000 to 2,999 |
+|---|---|
+| Markers | 7 |
+| A damaged last batch is no torn one (engine) | 6 |
+| Old table and block files are noticed (engine) | 12; 1 before half of the partial restores took just those |
+| The connection floor | 19 |
+| Plain clients are probed | 22; 0 before a fault held a connection's *first* writes |
+| A handover fences | 21 |
+| A fence matches another view of the same process | 13 |
+| A pinned id is obeyed | 47 |
+| Commands compare the config version | 116 |
+| A delete needs the writer gone, even if it is not connected | 1 |
+| A refused recover counts its refusal | 5 |
+| A machine under a dead host's name is another frontend | NAMESAKE |
+
+Bugs that the seeds found in the new code:
+
+| Seeds | Effect | Cause |
+|---|---|---|
+| 108193, 106243 | A recover that had *failed* was applied later | The source's disk forgot its count of refusals |
+| 102335, 103478 | A recovered volume kept two voters for good | A leftover replica made hosts its node's peers. They sent it no heartbeats, and counted as down |
+| 20 | A corrupt last block of less than 4 KiB could never be overwritten | Each write to it was a patch |
+| 1084 | Each learner waited 60 s after a recover | A salvaged table page was corrupt past the volume's end too |
+
+Wrong guesses: seed 325 looked like a fenced client that wrote, and was a plain client that had moved to the others' frontend.
+Seed 1460 looked like a stuck learner, and was a table page whose reads the engine repeats for 10 s.
+
+A seed costs 10% more: 600 seeds took 35.6 and 34.7 s of CPU, against 31.9 and 31.6 s, alternately on a busy machine.
+
 ## Staleness
 
 `a_majority_with_a_member_100_gib_stale_serves_every_write` (ignored; 2 minutes in a release build)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qvol_core::{
     Call, ClientId, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall, NodeId,
-    ReplicaAction, ReplicaId, VolumeCall, VolumeId,
+    ReplicaAction, ReplicaId, ReplicaVersion, VolumeCall, VolumeId,
 };
 
 use crate::history::Tick;
@@ -68,7 +68,8 @@ fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)>
                     (new_volume.0, CommandKind::Recover { source, new_volume })
                 }
                 ReplicaAction::Discard => {
-                    (source.0 ^ command.expected.refusal_count, CommandKind::Discard(source))
+                    let ReplicaVersion { incarnation, refusal_count, .. } = command.expected;
+                    (source.0 ^ incarnation.0 ^ refusal_count, CommandKind::Discard(source))
                 }
             };
             Some((CommandId(id), command.expected.volume, Some(kind)))

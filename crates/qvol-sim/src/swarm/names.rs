@@ -20,7 +20,7 @@ impl Run {
                 self.rng.shuffle(&mut namesakes);
                 namesakes.split_off(1).into_iter().for_each(|other| self.force_deletion(other));
             }
-            if let Some(&expected) = namesakes.first() {
+            if let Some(&expected) = namesakes.first().filter(|kept| !self.is_superseded(**kept)) {
                 let opened = self.open_name(volume);
                 assert_eq!(opened, Some(expected), "the name of volume{volume} leads elsewhere");
             }
@@ -30,6 +30,14 @@ impl Run {
                 self.check_deletion(volume);
             }
         }
+    }
+
+    /// Whether a volume that was recovered from `volume` has lost its majority, and was never deleted.
+    /// The name then stays in conflict until the operator deletes its copies.
+    fn is_superseded(&self, volume: VolumeIndex) -> bool {
+        let mut origins =
+            self.abandoned_volumes.iter().filter_map(|other| self.world.get_volume(*other).origin);
+        origins.any(|origin| origin.volume == volume)
     }
 
     pub(super) fn has_same_name(&self, first: VolumeIndex, second: VolumeIndex) -> bool {

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use qvol_core::{
-    Call, CommandAction, CommandOutcome, DeleteCondition, HostCall, REPLICA_COUNT, ReplicaAction,
-    ReplicaCommand, ReplicaStatus, Reply, Storage, VolumeCall, VolumeId,
+    Call, CommandAction, CommandOutcome, DeleteCondition, HostCall, Member, REPLICA_COUNT,
+    ReplicaAction, ReplicaCommand, ReplicaStatus, Reply, Storage, VolumeCall, VolumeId,
 };
 
 use super::{Repair, Run};
@@ -178,7 +178,7 @@ impl Run {
         Call::Host(self.world.get_node_id(host), HostCall::CommandReplica(command))
     }
 
-    /// Returns the volume's replicas on `host` that have a config, if the host answers soon.
+    /// Returns the volume's replicas on `host` that have a config and data, if the host answers soon.
     fn list_copies(&mut self, volume: VolumeIndex, host: NodeIndex) -> Vec<ReplicaStatus> {
         let call = HostCall::ListCopies(self.world.get_volume(volume).id);
         let token = self.world.start_call(host, Call::Host(self.world.get_node_id(host), call));
@@ -186,6 +186,15 @@ impl Run {
         let Some(Ok(Reply::Copies(copies))) = self.world.get_call_result(token) else {
             return Vec::new();
         };
-        copies.replicas.iter().filter(|replica| replica.config.is_some()).cloned().collect()
+        let node = self.world.get_node_id(host);
+        let has_data = |copy: &ReplicaStatus| {
+            self.world.get_progress(Member { replica: copy.replica, node }).is_some()
+        };
+        copies
+            .replicas
+            .iter()
+            .filter(|copy| copy.config.is_some() && has_data(copy))
+            .cloned()
+            .collect()
     }
 }

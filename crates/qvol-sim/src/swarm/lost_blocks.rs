@@ -2,29 +2,29 @@
 
 use std::ops::Range;
 
-use qvol_core::{BLOCK_BYTES, IoError, MAX_ENTRY_BLOCKS};
+use qvol_core::{IoError, MAX_ENTRY_BLOCKS};
 
 use super::Run;
 use crate::{Access, ClientIndex, Outcome, SECTOR_SIZE, VolumeIndex, history::get_sectors};
-
-/// A recovery from a replica with a bad table page makes all blocks of that page corrupt.
-const TABLE_PAGE_BLOCKS: u64 = 256;
 
 impl Run {
     pub(super) fn overwrite_lost_blocks(&mut self, volume: VolumeIndex) {
         if !self.damage.may_be_corrupt(0..u64::MAX) {
             return;
         }
-        let size_bytes = self.world.get_config(volume).size_bytes;
-        let is_recovered = self.world.get_volume(volume).origin.is_some();
-        let alignment = if is_recovered { TABLE_PAGE_BLOCKS } else { 1 };
+        let sector_count = self.world.get_config(volume).size_bytes / SECTOR_SIZE;
         let client = self.world.add_pinned_client(self.world.get_controller(volume), volume);
+        let mut previous_end = 0;
         for region in self.world.list_regions(volume) {
-            let start = region.start - region.start % alignment;
-            let end = region.end.next_multiple_of(alignment).min(size_bytes.div_ceil(BLOCK_BYTES));
-            for first_block in (start..end).step_by(MAX_ENTRY_BLOCKS as usize) {
-                let blocks = first_block..end.min(first_block + MAX_ENTRY_BLOCKS);
-                self.overwrite_if_corrupt(client, blocks, size_bytes / SECTOR_SIZE);
+            // A recovery from a replica with a bad table page makes all blocks of that page corrupt.
+            if self.world.get_volume(volume).origin.is_some() && previous_end < region.start {
+                let gap = get_sectors(&(previous_end..region.start), sector_count);
+                self.world.check_success(client, Access::Zero, gap);
+            }
+            previous_end = region.end;
+            for first_block in region.clone().step_by(MAX_ENTRY_BLOCKS as usize) {
+                let blocks = first_block..region.end.min(first_block + MAX_ENTRY_BLOCKS);
+                self.overwrite_if_corrupt(client, blocks, sector_count);
             }
         }
         self.world.remove_client(client);

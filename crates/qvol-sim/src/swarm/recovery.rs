@@ -6,14 +6,15 @@ use qvol_core::{HostCall, IoError};
 
 use super::{DiskFault, Fault, Repair, Run, WRITABLE_TIMEOUT};
 use crate::{
-    Access, ClientIdentity, ClientIndex, Outcome, StorageKind, VolumeIndex, from_millis,
-    random::Draw,
+    Access, ClientIdentity, ClientIndex, Outcome, SECTOR_SIZE, StorageKind, VolumeIndex,
+    from_millis, random::Draw,
 };
 
 /// Longer than the timeout of a call.
 const SETTLE_TIMEOUT: Duration = from_millis(11_000);
-/// The engine repeats a failing read of a table page for 10 s before it reports damage.
-const READ_RETRY_TIME: Duration = from_millis(11_000);
+/// The engine repeats a failing read of a table page for 10 s before it reports damage, and the
+/// scrub may take some seconds to reach that page.
+const READ_RETRY_TIME: Duration = from_millis(20_000);
 /// The promise for a migration's target, whose source is connected and idle.
 const YIELD_TIMEOUT: Duration = from_millis(2500);
 
@@ -116,6 +117,7 @@ impl Run {
             let node = self.draw_node();
             let target =
                 self.world.add_client_as(node, volume, ClientIdentity { machine, ..identity });
+            self.world.run_until(WRITABLE_TIMEOUT, |world| world.is_connected(target));
             let start_time = self.world.get_time();
             self.world.check_success(target, Access::Write, 0..1);
             let delay = self.world.get_time() - start_time;
@@ -189,7 +191,12 @@ impl Run {
                 IoError::Deleted => (self.world.find_volume(request.volume))
                     .is_some_and(|volume| self.world.get_config(volume).is_deleted),
                 IoError::Corrupt => self.damage.may_be_corrupt(request.get_blocks()),
-                IoError::OutOfRange => false,
+                // A plain client can find a smaller volume under its name.
+                IoError::OutOfRange => {
+                    request.sectors.end * SECTOR_SIZE > self.plan.volume_bytes
+                        && !self.world.get_identity(request.client).is_pinned
+                        && self.world.list_volumes().len() > self.plan.volume_count
+                }
             };
             assert!(is_expected, "request {index} failed with {error:?}");
         }

@@ -73,7 +73,7 @@ def parse_frame(block: memoryview, field_count: int) -> tuple[int, list[int]] | 
 
 
 def is_unused(blocks: memoryview) -> bool:
-    """Return whether no batch was written there: format 1 has zeroes, later ones filler."""
+    """Return whether the WAL has filler there, or the zeroes of format 1."""
     return blocks[:SECTOR_BYTES][-16:-4] == FILLER_STAMP or not any(blocks)
 
 

@@ -17,6 +17,7 @@ use crate::{
     Handle, Options,
     catalog_cache::{CatalogWriter, load_catalog},
     clients::{self, Clients},
+    fallback::FallbackFrontend,
     handle::{Callback, MAX_CALL_COUNT, build_overload_error},
     idle_cores::IdleCores,
     marker_files::{MarkerWriter, load_evidence},
@@ -44,6 +45,8 @@ pub struct EventLoop<S> {
     callbacks: Slab<Callback>,
     catalog_writer: Option<CatalogWriter>,
     marker_writer: Option<MarkerWriter>,
+    /// `None` once it has started.
+    fallback: Option<FallbackFrontend>,
     /// The catalog whose addresses the links have.
     linked_catalog: CatalogSnapshot,
     /// The origin of the node's time, and of the times below.
@@ -81,6 +84,7 @@ impl<S: Storage> EventLoop<S> {
         if let Some(marker) = &options.marker {
             options.node.evidence = load_evidence(marker)?;
         }
+        let fallback = Some(FallbackFrontend::prepare(&options)?);
         let (credentials, settings) = (options.links.credentials.clone(), &options.node.settings);
         let clients = Clients::new(options.nbd, credentials, settings.writer_timeout, registry)?;
         let mut links = Links::new(options.links, registry, LINK_TOKENS)?;
@@ -109,6 +113,7 @@ impl<S: Storage> EventLoop<S> {
             callbacks: Slab::new(),
             catalog_writer: options.catalog_cache.map(CatalogWriter::start).transpose()?,
             marker_writer: options.marker.map(MarkerWriter::start).transpose()?,
+            fallback,
             linked_catalog: CatalogSnapshot::default(),
             start_time: Instant::now(),
             next_metrics_time: Duration::ZERO,
@@ -136,6 +141,15 @@ impl<S: Storage> EventLoop<S> {
                     continue;
                 }
                 result => result?,
+            }
+            if let Some(fallback) = self.fallback.take_if(|_| self.links.was_refused_as_duplicate())
+            {
+                tracing::error!(
+                    "a newer process has this name, so the NBD clients reconnect to a frontend with \
+                     another id; stop one of the two processes"
+                );
+                self.clients.stop_serving(&mut self.node);
+                fallback.start(self.node.get_catalog().clone())?;
             }
             timeout = self.run_iteration();
             if let Some(deadline) = self.shutdown_deadline

@@ -8,6 +8,7 @@
 mod catalog_cache;
 mod clients;
 mod event_loop;
+mod fallback;
 mod handle;
 mod idle_cores;
 mod marker_files;

@@ -1,7 +1,8 @@
 //! What the wiring passes to an event loop.
 
 use std::{
-    collections::BTreeSet, net::TcpListener, os::unix::net::UnixListener, path::PathBuf, sync::Arc,
+    collections::BTreeSet, io, net::TcpListener, os::unix::net::UnixListener, path::PathBuf,
+    sync::Arc,
 };
 
 use ipnet::IpNet;
@@ -40,6 +41,19 @@ pub struct NbdOptions {
     pub is_read_only: bool,
     /// For each listener separately, so that remote clients cannot lock out local ones.
     pub max_connections: u16,
+}
+
+impl NbdOptions {
+    pub(crate) fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self {
+            unix_listener: self.unix_listener.as_ref().map(UnixListener::try_clone).transpose()?,
+            tcp_listener: self.tcp_listener.as_ref().map(TcpListener::try_clone).transpose()?,
+            allowed_networks: self.allowed_networks.clone(),
+            tls_config: self.tls_config.clone(),
+            allowed_volumes: self.allowed_volumes.clone(),
+            ..*self
+        })
+    }
 }
 
 impl Default for NbdOptions {

@@ -26,6 +26,8 @@ pub struct Hello {
     pub birth_time: std::time::Duration,
     /// Present for a standalone frontend.
     pub instance: Option<String>,
+    /// The acceptor closes the connection, because a newer process has the dialer's id.
+    pub is_refusal: bool,
 }
 
 impl Hello {

@@ -34,6 +34,8 @@ pub enum CloseReason {
     Replaced,
     #[error("a newer connection has written, so the client must reconnect")]
     Superseded,
+    #[error("the hosts refuse this process as a duplicate, so the client must reconnect")]
+    DuplicateProcess,
     #[error(transparent)]
     Protocol(#[from] ProtocolError),
     #[error(transparent)]

@@ -128,6 +128,14 @@ impl Clients {
         self.is_accepting = false;
     }
 
+    /// Closes every connection, and leaves new ones to whoever shares the listeners.
+    pub fn stop_serving(&mut self, node: &mut Node<impl Storage>) {
+        self.stop_accepting();
+        for index in Vec::from_iter(self.connections.iter().map(|(index, _)| index)) {
+            self.close_connection(index, &CloseReason::DuplicateProcess, node);
+        }
+    }
+
     pub fn handle_event(&mut self, event: &Event) {
         let Token(token) = event.token();
         if let Some(index) = token.checked_sub(FIRST_LISTENER_TOKEN) {

@@ -109,7 +109,7 @@ impl Links {
             self.peers.get_or_insert_link(key).dialed = Some(index);
             self.connections[index].link = Some(key);
         }
-        self.write_hello(index, key.channel)
+        self.write_hello(index, key.channel, false)
     }
 
     pub(super) fn handle_hello(
@@ -127,10 +127,16 @@ impl Links {
             return Err(ConnectionError::Protocol("the hello names the wrong node or channel"));
         }
         connection.stream.disable_keepalive()?;
-        self.close_replaced_connections(key, &hello, is_dialed)?;
-        if !is_dialed {
-            self.write_hello(index, key.channel)?;
+        // Only an answer counts, since only a host is dialed.
+        if is_dialed && hello.is_refusal {
+            self.was_refused_as_duplicate = true;
+            return Err(ConnectionError::Duplicate);
         }
+        let admission = self.close_replaced_connections(key, &hello, is_dialed);
+        if !is_dialed {
+            self.write_hello(index, key.channel, admission.is_err())?;
+        }
+        admission?;
         if !is_dialed {
             self.handle_redial(key, index);
         }
@@ -164,7 +170,12 @@ impl Links {
         }
     }
 
-    fn write_hello(&mut self, index: usize, channel: Channel) -> Result<(), ConnectionError> {
+    fn write_hello(
+        &mut self,
+        index: usize,
+        channel: Channel,
+        is_refusal: bool,
+    ) -> Result<(), ConnectionError> {
         let (incarnation, instance) = (self.incarnation, self.instance.clone());
         let hello = Hello {
             version: WIRE_VERSION,
@@ -172,6 +183,7 @@ impl Links {
             incarnation,
             birth_time: self.birth_time,
             instance,
+            is_refusal,
         };
         self.connections[index].stream.write_hello(&hello)
     }

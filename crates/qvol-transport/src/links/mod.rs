@@ -103,6 +103,7 @@ pub struct Links {
     incarnation: Incarnation,
     birth_time: Duration,
     duplicates: duplicates::DuplicatePeers,
+    was_refused_as_duplicate: bool,
     instance: Option<String>,
     credentials: Credentials,
     configs: PeerConfigs,
@@ -189,6 +190,7 @@ impl Links {
             incarnation: Incarnation(random.u64(..)),
             birth_time: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
             duplicates: duplicates::DuplicatePeers::default(),
+            was_refused_as_duplicate: false,
             instance,
             configs: PeerConfigs::new(&credentials),
             credentials,
@@ -225,6 +227,11 @@ impl Links {
     /// Returns the ids that two live processes have lately been found to share.
     pub fn list_duplicate_peers(&mut self) -> Vec<NodeId> {
         self.duplicates.list_recent(self.now)
+    }
+
+    /// Whether a host has ever refused this process, in favor of a newer one with its id.
+    pub fn was_refused_as_duplicate(&self) -> bool {
+        self.was_refused_as_duplicate
     }
 
     pub fn get_id(&self) -> NodeId {

@@ -101,10 +101,10 @@ fn check_replaced_host(fault: &str, recovery: &str) {
     });
     new.assert_block(2);
     new.write_block(3);
-
-    // Only now can the old machine reach a controller, and learn of the fence.
-    drop(replacement);
     assert_contains(&old.wait_for_output(), NOT_PERMITTED);
+    run_qemu_io(&cluster.get_uri("node4", "disk"), &["read -P 3 0 4k"]);
+
+    drop(replacement);
     run_qemu_io(&cluster.get_uri("node1", "disk"), &["read -P 3 0 4k"]);
 }
 

@@ -26,6 +26,7 @@ fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
         incarnation: Incarnation(1),
         birth_time: Duration::ZERO,
         instance,
+        is_refusal: false,
     })
 }
 

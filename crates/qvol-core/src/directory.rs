@@ -1,6 +1,6 @@
 //! Maintains the node's copy of the catalog, from the store and from peers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use crate::{CatalogSnapshot, HostInfo, NodeId};
 
@@ -11,6 +11,7 @@ pub(crate) struct Directory {
     own_host: Option<HostInfo>,
     host_digest: u64,
     has_changed: bool,
+    last_chosen_host: Option<NodeId>,
 }
 
 pub(crate) fn hash_pair(left: u64, right: u64) -> u64 {
@@ -23,7 +24,7 @@ impl Directory {
             .hosts
             .iter()
             .fold(0, |digest, (id, host)| digest ^ hash_pair(id.0, host.version));
-        Self { catalog, own_host: None, host_digest, has_changed: false }
+        Self { catalog, own_host: None, host_digest, has_changed: false, last_chosen_host: None }
     }
 
     pub fn get_catalog(&self) -> &CatalogSnapshot {
@@ -93,12 +94,14 @@ impl Directory {
         (self.catalog.volumes, self.catalog.rivals) = (volumes, rivals);
     }
 
-    /// Returns up to `count` distinct hosts at random.
-    pub fn sample_hosts(&self, count: usize, rng: &mut fastrand::Rng) -> Vec<NodeId> {
+    /// Returns each host in turn, from a random start. Independent draws could miss the few that run.
+    pub fn choose_next_host(&mut self, rng: &mut fastrand::Rng) -> Option<NodeId> {
         let hosts = &self.catalog.hosts;
-        // Ids are hashes, so the neighbors of a random point are a random sample.
-        let start = NodeId(rng.u64(..));
-        hosts.range(start..).chain(hosts.range(..start)).map(|(id, _)| *id).take(count).collect()
+        let previous = self.last_chosen_host.or_else(|| rng.choice(hosts.keys()).copied())?;
+        let mut candidates =
+            hosts.range((Bound::Excluded(previous), Bound::Unbounded)).chain(hosts.iter());
+        self.last_chosen_host = candidates.next().map(|(id, _)| *id);
+        self.last_chosen_host
     }
 
     fn insert_host(&mut self, id: NodeId, host: HostInfo) {

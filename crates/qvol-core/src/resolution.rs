@@ -355,7 +355,7 @@ impl Resolution {
             Some(context.id)
         } else {
             let answered = context.rng.choice(&self.inquiry.answered).copied();
-            answered.or_else(|| context.directory.sample_hosts(1, &mut context.rng).pop())
+            answered.or_else(|| context.directory.choose_next_host(&mut context.rng))
         };
         let Some(reader) = reader else { return };
         self.inquiry.store_asked_at = Some((asked_at.map_or(now, |(first_at, _)| first_at), now));

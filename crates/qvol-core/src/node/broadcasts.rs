@@ -8,7 +8,7 @@ use crate::{
     VolumeLocation,
 };
 
-/// A standalone frontend asks this many connected hosts to search, and one at random.
+/// A standalone frontend asks this many connected hosts to search, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
 
 impl<S: Storage> Node<S> {
@@ -25,7 +25,7 @@ impl<S: Storage> Node<S> {
             Some((_, targets)) => {
                 let connected = self.overlay.list_connected_hosts();
                 let mut nodes = context.rng.choose_multiple(connected, CONNECTED_HOST_COUNT);
-                nodes.extend(context.directory.sample_hosts(1, &mut context.rng));
+                nodes.extend(context.directory.choose_next_host(&mut context.rng));
                 for node in nodes {
                     context.send(node, Message::StartSearch(targets.clone()));
                 }

@@ -58,7 +58,7 @@ impl<S: Storage> Node<S> {
             && context.get_elapsed(self.gossip.random_host_asked_at) >= random_host_interval
         {
             self.gossip.random_host_asked_at = context.now;
-            for node in context.directory.sample_hosts(1, &mut context.rng) {
+            if let Some(node) = context.directory.choose_next_host(&mut context.rng) {
                 self.introduce_host(node);
             }
         }

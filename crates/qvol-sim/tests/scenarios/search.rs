@@ -90,3 +90,24 @@ fn hosts_that_all_search_at_once_dial_only_their_neighbors() {
     let receivers = std::collections::BTreeSet::from_iter(messages.iter().map(|it| it.to));
     assert!(receivers.len() < 40, "the host has dialed {} others", receivers.len());
 }
+
+/// The ids of B and D closely follow others, so the successor of a random id is rarely either.
+#[test]
+fn a_frontend_whose_known_hosts_are_silent_tries_each_other_host() {
+    for seed in 0..8 {
+        let mut world = World::new(WorldOptions { seed, ..build_options() });
+        world.create_volumes(1 << 20, &[vec![A, C, E]]);
+        world.run_for(from_millis(3000));
+        let isolation = world.partition(&[F], ANY);
+        for (from, to) in [(A, B), (C, D)] {
+            let (from, to) = (world.get_node_id(from), Some(world.get_node_id(to)));
+            world.call_volume(E, VOLUME, VolumeCall::Move { from, to }).unwrap();
+            world.run_for(from_millis(1000));
+        }
+        [A, C, E].into_iter().for_each(|host| world.cut_power(host));
+        world.reset_links(F);
+        world.remove_rules(&isolation);
+        let client = world.add_pinned_client(F, VOLUME);
+        world.run_until(from_millis(5000), |world| world.is_connected(client));
+    }
+}

@@ -206,6 +206,7 @@ impl Run {
         self.restore_nodes(&self.world.list_nodes().collect::<Vec<_>>());
         self.run_for(WITNESS_TIME);
         self.record_damage(DiskFault::Rollback, host);
+        self.has_rolled_back_markers = true;
         self.world.restore_snapshot(backup);
         self.schedule_repair(Repair::Node(host));
     }

@@ -70,6 +70,7 @@ struct Run {
     /// By host.
     backups: BTreeMap<NodeIndex, DiskSnapshot>,
     damage: DamageLog,
+    has_rolled_back_markers: bool,
     /// These have lost their majority for good.
     abandoned_volumes: Vec<VolumeIndex>,
     summary: Summary,
@@ -107,6 +108,7 @@ impl Run {
             repairs: Vec::new(),
             backups: BTreeMap::new(),
             damage: DamageLog::default(),
+            has_rolled_back_markers: false,
             abandoned_volumes: Vec::new(),
             summary: Summary::default(),
         };

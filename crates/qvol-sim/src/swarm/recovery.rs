@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qvol_core::{HostCall, IoError};
 
-use super::{DiskFault, Fault, Repair, Run, WRITABLE_TIMEOUT};
+use super::{Fault, Repair, Run, WRITABLE_TIMEOUT};
 use crate::{
     Access, ClientIdentity, ClientIndex, Outcome, SECTOR_SIZE, StorageKind, VolumeIndex,
     from_millis, random::Draw,
@@ -130,7 +130,7 @@ impl Run {
     /// A crash, a power loss, one failed read or a clean move must cost no replica its vote.
     /// Every other loss must be found before the replica votes again, unless the markers are gone too.
     fn check_doubts(&self) {
-        if !self.plan.disk_faults.contains(&DiskFault::Rollback) {
+        if !self.has_rolled_back_markers {
             assert_eq!(self.world.late_discovery, None);
         }
         for (replica, condition) in self.world.ledger.get_doubts() {

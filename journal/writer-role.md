@@ -35,6 +35,16 @@ the choices that the models left open.
 - Over TCP, a fenced guest that disconnected and returned at once met its old fence, in 2 of 8 runs with real processes. Its handshake
   now waits for that NBD_CMD_DISC to be committed.
 - A delete that also fences the writer gave EPERM instead of EIO, in 4 of 6,000 seeds: the status with the fence arrived first.
+- `qemu-img info` with a TCP guest's options has the guest's identity, and its NBD_CMD_DISC released the role: a second guest then wrote,
+  and nobody was fenced. Such a request is now dropped if the writing connection stays open. Holding it until that connection
+  closes was rejected, because it would end the role or a fence hours later. The model already lets any NBD_CMD_DISC be lost.
+- A second frontend on the writer's machine proved the exit of a process whose socket lived on, while the writer's own node was
+  paused, and the sole writer got EPERM for good. Accepting only the own frontend's proof would delay a successor by `writer_timeout`,
+  so another's counts when it has a claim.
+- A claim committed after an outage, when its closed connection was long forgotten. The next writer then fenced that address.
+- `fio --numjobs=80` got EPERM, because only 64 clients could share the role. 0.1.0 had let the others write unrecorded.
+- A later boot with the same disk still does not end a fence. A clone of a running machine looks the same, and the gain is one
+  fence of 1,024 for each crash.
 
 ## Checking the scenarios
 

@@ -63,10 +63,16 @@ impl ClientId {
 
     /// Whether nothing tells the two clients apart. A fence on either applies to both.
     pub fn may_be(&self, other: &Self) -> bool {
-        self == other
-            || (self.get_label() == other.get_label()
-                && (self.get_process().zip(other.get_process()))
-                    .is_some_and(|(own, other)| own.may_be(&other)))
+        self.get_label() == other.get_label()
+            && match (self, other) {
+                // Each status compares every connection with every recorded client, so no clone.
+                (Self::Local { process: own, .. }, Self::Local { process: other, .. }) => {
+                    own.may_be(other)
+                }
+                (Self::Remote { .. }, _) | (_, Self::Remote { .. }) => self == other,
+                _ => (self.get_process().zip(other.get_process()))
+                    .map_or(self == other, |(own, other)| own.may_be(&other)),
+            }
     }
 
     /// Whether `other` is a different client with the same `ID`, such as a migration's target or a

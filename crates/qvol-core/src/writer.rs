@@ -9,7 +9,7 @@ use crate::{AttachmentId, ClientId, DiskId, Epoch, VolumeConfig};
 /// A fence is never dropped for room. A displacement that would exceed this count is refused.
 pub const MAX_FENCE_COUNT: usize = 1024;
 /// Bounds the clients that share the role, and each list in an attachment's report.
-pub(crate) const MAX_CLIENT_COUNT: usize = 64;
+pub(crate) const MAX_CLIENT_COUNT: usize = 256;
 
 /// Orders the connections of clients with an ID: a handshake that starts after another has ended
 /// gets a higher number. The default is below every issued number.
@@ -101,7 +101,7 @@ pub struct Departure {
     pub client: ClientId,
     /// The default for a client without an ID.
     pub connection: ConnectionNumber,
-    /// A client without an ID sent NBD_CMD_DISC on a connection that held the role.
+    /// The client sent NBD_CMD_DISC on a connection that held the role.
     pub is_writer_disconnect: bool,
 }
 

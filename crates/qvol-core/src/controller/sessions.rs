@@ -47,7 +47,10 @@ impl Controller {
     ) {
         let attachment = address.attachment;
         if let FrontendMessage::DeadClients(clients) = &message {
-            let change = self.role.plan_deaths(context, &self.config, attachment.frontend, clients);
+            let session = self.sessions.get(&attachment);
+            let has_claim = session.is_some_and(|session| !session.report.claims.is_empty());
+            let frontend = attachment.frontend;
+            let change = self.role.plan_deaths(context, &self.config, frontend, has_claim, clients);
             return self.propose_role_change(context, change.filter(|_| self.may_change_role()));
         }
         if self.sessions.len() >= MAX_SESSION_COUNT && !self.has_session(attachment) {
@@ -65,8 +68,8 @@ impl Controller {
         session.next_hop = from;
         match message {
             FrontendMessage::Report(report) => {
-                if std::mem::replace(&mut session.report, report.clone()).clients != report.clients
-                {
+                let old = std::mem::replace(&mut session.report, report.clone());
+                if old.clients != report.clients || old.claims != report.claims {
                     self.role.expedite_checks();
                 }
                 self.handle_attachment_report(context, address, &report);

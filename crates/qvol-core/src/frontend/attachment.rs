@@ -75,7 +75,7 @@ impl Attachment {
     }
 
     pub fn remove_connection(&mut self, context: &Context, id: ConnectionId, kind: CloseKind) {
-        self.connections.remove(context.now, id, kind);
+        self.connections.remove(context.now, id, kind, self.queue.has_writes(id));
         self.queue.remove_connection(id);
         self.fenced_requests.retain(|(other, ..)| *other != id);
         self.closed_at = context.now;
@@ -326,7 +326,7 @@ impl Attachment {
         }
         self.needs_retransmit |= has_status;
         let view = RoleView { attachment: self.id, config: &self.config };
-        self.connections.expire_departures(context.now, &view);
+        self.connections.expire_departures(context.now, &view, has_status);
         self.flush(context, preferred);
         let Some(report) = self.last_report.clone() else { return };
         let is_urgent = report.has_requests() || self.status_at.is_none();

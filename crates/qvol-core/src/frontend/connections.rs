@@ -107,9 +107,33 @@ impl RoleView<'_> {
 #[derive(Clone, Debug, Hash)]
 struct PendingDeparture {
     departure: Departure,
+    /// [`LINGER_TIME`] counts from here.
     closed_at: Duration,
+    /// The connection closed with a write waiting, so a proposed config may give it the role.
+    has_claim: bool,
     /// It can take effect at any time now, so the client's new connections wait for that.
     is_reported: bool,
+}
+
+impl PendingDeparture {
+    /// Whether `connection` shows that the client has not left.
+    ///
+    /// With an ID, that is the open writing connection, if a later one disconnects without a write: a
+    /// tool with the guest's options does that. So does a client that has reconnected, but the end of
+    /// its old connection is then seen within [`LINGER_TIME`], or else the NBD_CMD_DISC is lost.
+    fn is_contradicted_by(&self, connection: &Connection) -> bool {
+        let departure = &self.departure;
+        let is_earlier_writer = || {
+            !departure.is_writer_disconnect
+                && connection.has_held_role
+                && matches!(connection.access, Access::Write | Access::Refused(_))
+                && !connection.is_silent
+                && connection.number < Some(departure.connection)
+        };
+        !self.is_reported
+            && (!departure.client.has_id() || is_earlier_writer())
+            && connection.client.may_be(&departure.client)
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -145,7 +169,7 @@ impl Connections {
         self.connections.get(&id).is_some_and(|connection| connection.opening_since.is_some())
     }
 
-    pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind) {
+    pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind, has_writes: bool) {
         self.is_changed = true;
         let Some(Connection {
             client,
@@ -158,7 +182,8 @@ impl Connections {
             return;
         };
         let is_disconnect = kind == CloseKind::Disconnected;
-        if !client.has_id() && has_held_role {
+        let has_claim = has_writes && !has_held_role;
+        if !client.has_id() && (has_held_role || has_claim) {
             // The last writing connection decides how the client leaves.
             self.departures
                 .retain(|pending| pending.is_reported || pending.departure.client != client);
@@ -176,6 +201,7 @@ impl Connections {
             self.departures.push(PendingDeparture {
                 departure,
                 closed_at: now,
+                has_claim,
                 is_reported: false,
             });
         }
@@ -393,11 +419,19 @@ impl Connections {
         }
     }
 
-    /// Forgets the departures that have had no effect for [`LINGER_TIME`].
-    pub fn expire_departures(&mut self, now: Duration, view: &RoleView<'_>) {
-        self.departures.retain(|pending| {
+    /// Forgets the departures that have had no effect for [`LINGER_TIME`]. Time without `has_status`
+    /// does not count after a claim, which may commit when the outage ends.
+    pub fn expire_departures(&mut self, now: Duration, view: &RoleView<'_>, has_status: bool) {
+        self.departures.retain_mut(|pending| {
+            if pending.has_claim && !has_status {
+                pending.closed_at = now;
+            }
+            let is_lost = || {
+                pending.departure.client.has_id()
+                    && self.connections.values().any(|other| pending.is_contradicted_by(other))
+            };
             now <= pending.closed_at + LINGER_TIME
-                || pending.departure.has_effect(view.attachment, view.config)
+                || (pending.departure.has_effect(view.attachment, view.config) && !is_lost())
         });
     }
 
@@ -427,17 +461,17 @@ impl Connections {
     /// Returns the attachment's report, without the fields that describe its frontend.
     pub fn build_report(&mut self, queue: &RequestQueue, view: &RoleView<'_>) -> AttachmentReport {
         let mut report = AttachmentReport::default();
-        for PendingDeparture { departure, is_reported, .. } in &mut self.departures {
-            let is_same = |other: &Connection| other.client.may_be(&departure.client);
-            let is_connected = !departure.client.has_id() && self.connections.values().any(is_same);
-            if !*is_reported && !is_connected && departure.has_effect(view.attachment, view.config)
+        for pending in &mut self.departures {
+            if !pending.is_reported
+                && pending.departure.has_effect(view.attachment, view.config)
+                && !self.connections.values().any(|other| pending.is_contradicted_by(other))
             {
                 // The client's writes in flight finish first.
-                *is_reported = !queue.has_orphaned_writes();
-                self.is_changed |= !*is_reported;
+                pending.is_reported = !queue.has_orphaned_writes();
+                self.is_changed |= !pending.is_reported;
             }
-            if *is_reported {
-                report.departures.push(departure.clone());
+            if pending.is_reported {
+                report.departures.push(pending.departure.clone());
             }
         }
         let mut silences: BTreeMap<&ClientId, bool> = BTreeMap::new();

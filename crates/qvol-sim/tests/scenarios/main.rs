@@ -7,6 +7,7 @@
 mod cluster;
 mod backpressure;
 mod commands;
+mod departures;
 mod divergence;
 mod doubt;
 mod durability;

@@ -13,20 +13,20 @@ use crate::{cluster::*, commands::run_command};
 const REFUSED: Outcome = Outcome::Failed(IoError::NotWriter);
 const WRITER_TIMEOUT: Duration = from_millis(3000);
 /// A change of the writer that waits for no timer, with a reconnection.
-const PROMPT: Duration = from_millis(400);
-const PLAIN_TCP: ClientIdentity =
+pub const PROMPT: Duration = from_millis(400);
+pub const PLAIN_TCP: ClientIdentity =
     ClientIdentity { label: None, is_pinned: false, is_tcp: true, machine: Some(10) };
 
 fn build_local_guest(label: u32, node: NodeIndex) -> ClientIdentity {
     ClientIdentity::for_guest(label, node, false)
 }
 
-fn build_tcp_guest(label: u32, machine: usize) -> ClientIdentity {
+pub fn build_tcp_guest(label: u32, machine: usize) -> ClientIdentity {
     ClientIdentity::for_guest(label, machine, true)
 }
 
 #[track_caller]
-fn connect_as(cluster: &mut Cluster, node: NodeIndex, identity: ClientIdentity) -> ClientIndex {
+pub fn connect_as(cluster: &mut Cluster, node: NodeIndex, identity: ClientIdentity) -> ClientIndex {
     let client = cluster.add_client_as(node, VOLUME, identity);
     cluster.run_until(TIMEOUT, |world| world.is_connected(client));
     client
@@ -34,7 +34,11 @@ fn connect_as(cluster: &mut Cluster, node: NodeIndex, identity: ClientIdentity) 
 
 /// Returns once the client is the writer, and the controller has settled.
 #[track_caller]
-fn start_writer(cluster: &mut Cluster, node: NodeIndex, identity: ClientIdentity) -> ClientIndex {
+pub fn start_writer(
+    cluster: &mut Cluster,
+    node: NodeIndex,
+    identity: ClientIdentity,
+) -> ClientIndex {
     let client = connect_as(cluster, node, identity);
     write_with_resends(cluster, client, Z);
     cluster.run_for(from_millis(1000));
@@ -50,7 +54,11 @@ fn wait_for_last_request(cluster: &mut Cluster, client: ClientIndex) -> RequestI
 
 /// Returns the value that was written, and how long that took.
 #[track_caller]
-fn write_with_resends(cluster: &mut Cluster, client: ClientIndex, block: u64) -> (Value, Duration) {
+pub fn write_with_resends(
+    cluster: &mut Cluster,
+    client: ClientIndex,
+    block: u64,
+) -> (Value, Duration) {
     let start_time = cluster.get_time();
     cluster.start_write(client, block);
     let write = wait_for_last_request(cluster, client);
@@ -58,7 +66,7 @@ fn write_with_resends(cluster: &mut Cluster, client: ClientIndex, block: u64) ->
 }
 
 #[track_caller]
-fn check_fenced(cluster: &mut Cluster, client: ClientIndex) {
+pub fn check_fenced(cluster: &mut Cluster, client: ClientIndex) {
     assert!(cluster.get_config(VOLUME).is_fenced(&cluster.get_client_id(client)));
     for access in [Access::Write, Access::Read] {
         cluster.submit(client, access, get_sectors(X));

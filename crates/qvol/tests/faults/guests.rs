@@ -34,10 +34,14 @@ pub fn print_guest_export(cluster: &TestCluster) -> String {
 
 /// Opens `export` over TCP from 127.0.0.`machine`.
 pub fn open_from_machine(node: &NodeInfo, machine: u8, export: &str) -> RawClient {
+    open_from_address(node, Ipv4Addr::new(127, 0, 0, machine), export)
+}
+
+pub fn open_from_address(node: &NodeInfo, address: Ipv4Addr, export: &str) -> RawClient {
     let socket =
         net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None);
     let socket = socket.unwrap();
-    net::bind(&socket, &SocketAddr::from((Ipv4Addr::new(127, 0, 0, machine), 0))).unwrap();
+    net::bind(&socket, &SocketAddr::from((address, 0))).unwrap();
     net::connect(&socket, &node.nbd_address.parse::<SocketAddr>().unwrap()).unwrap();
     let mut client = RawClient::from_socket(socket);
     client.start_handshake(export);

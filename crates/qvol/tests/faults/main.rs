@@ -22,6 +22,7 @@ mod raw_client;
 mod reconnection;
 mod rollbacks;
 mod scenario;
+mod shared_identities;
 mod silent_peers;
 mod store;
 mod writers;

@@ -259,18 +259,26 @@ impl WriterRole {
         members.chain(fenced).filter(|(client, _)| client.get_process().is_some()).collect()
     }
 
-    /// Ends the role and the fences of the clients that `frontend` has proven dead.
+    /// Ends the role and the fences of the clients that `frontend` has proven dead. `has_claim` holds
+    /// if one of its own clients waits for the role.
     pub fn plan_deaths(
         &self,
         context: &Context,
         config: &VolumeConfig,
         frontend: NodeId,
+        has_claim: bool,
         dead_clients: &[ClientId],
     ) -> Option<RoleChange> {
         let mut change = RoleChange::new(config);
         let draft = &mut change.draft;
-        // The kernel's NBD client keeps the socket of a process that has exited.
-        if self.presence.find_frontend(context).is_none_or(|connected| connected == frontend) {
+        // The kernel's NBD client keeps the socket of a process that has exited, and only the
+        // writer's own frontend sees that socket. Another's proof must not end a sole writer's role.
+        let own_frontend = config.writer.as_ref().map(|writer| writer.attachment.frontend);
+        let is_decisive = match self.presence.find_frontend(context) {
+            Some(connected) => connected == frontend,
+            None => has_claim || own_frontend == Some(frontend),
+        };
+        if is_decisive {
             draft.release_clients(|client| dead_clients.contains(client));
         }
         self.remove_fences(draft, dead_clients);

@@ -1,0 +1,87 @@
+//! Clients whose processes and connections do not correspond one to one.
+
+use std::{net::Ipv4Addr, os::unix::process::CommandExt, process::Command, thread, time::Duration};
+
+use qvol_nbd::Errno;
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+
+use crate::{
+    common::*,
+    guests::*,
+    raw_client::{RawClient, Transport, encode_write},
+};
+
+const EPERM: u32 = Errno::Permission as u32;
+
+#[test]
+fn tool_with_the_guests_options_does_not_let_a_second_guest_write() {
+    let cluster = start_cluster(&["writer_wait=4s"]);
+    let [node1, node2] = ["node1", "node2"].map(|name| cluster.get_node(name));
+    let export = print_guest_export(&cluster);
+    let mut guest = RawClient::open(&node1, Transport::Tcp, &export);
+    guest.write_block(0, 1);
+    let uri = cluster.get_tcp_uri("node1", &export);
+    run_command(Command::new("qemu-img").args(["info", "-f", "raw", &uri]));
+
+    let mut second = RawClient::open(&node2, Transport::Unix, &print_guest_export(&cluster));
+    assert_eq!(second.run_request(&encode_write(0, 2, 4096)), EPERM);
+    guest.write_block(0, 3);
+}
+
+/// Opens `disk` on a socket whose connecting process has exited, as that of the kernel's client has.
+#[expect(unsafe_code)]
+fn open_inherited_socket(node: &NodeInfo) -> RawClient {
+    let socket =
+        net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None);
+    let socket = socket.unwrap();
+    let child_socket = socket.try_clone().unwrap();
+    let address = SocketAddrUnix::new(&node.nbd_socket).unwrap();
+    let mut command = Command::new("true");
+    // SAFETY: the closure makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(net::connect(&child_socket, &address)?)) };
+    run_command(&mut command);
+    let mut client = RawClient::from_socket(socket);
+    client.start_handshake("disk");
+    client.finish_handshake();
+    client
+}
+
+#[test]
+fn socket_that_outlives_its_process_keeps_the_role_through_a_pause_of_its_node() {
+    let cluster = start_cluster(&[]);
+    let mut writer = open_inherited_socket(&cluster.get_node("node4"));
+    writer.write_block(0, 1);
+    // This node sees the same processes, and not the writer's connection.
+    let mut reader = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
+    cluster.control_nodes("pause", &["node4"]);
+    assert_eq!(reader.read_block(0), 1);
+    thread::sleep(Duration::from_secs(3));
+    cluster.control_nodes("resume", &["node4"]);
+    writer.write_block(0, 2);
+    assert_eq!(reader.read_block(0), 2);
+}
+
+#[test]
+fn many_plain_clients_share_the_role_and_status_warns_when_512_are_fenced() {
+    let cluster = start_cluster(&["writer_wait=10s"]);
+    let node = cluster.get_node("node1");
+    let has_warning = || {
+        let output = cluster.build_command(&["status", "--json"]).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("too_many_fences")
+    };
+    let mut addresses =
+        (2..).map(|index| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + index));
+    for _ in 0..4 {
+        assert!(!has_warning());
+        let open_client = |address| open_from_address(&node, address, "disk");
+        let mut clients = Vec::from_iter(addresses.by_ref().take(128).map(open_client));
+        clients.iter_mut().for_each(|client| client.send_bytes(&encode_write(0, 1, 4096)));
+        for client in &mut clients {
+            assert_eq!(client.receive_bytes(16)[4..8], [0; 4], "a write failed");
+        }
+        cluster.run(&["volume", "handover", "disk"]);
+    }
+    assert!(has_warning());
+    cluster.run(&["volume", "unfence", "disk", "127.0.0.3"]);
+    assert!(!has_warning());
+}

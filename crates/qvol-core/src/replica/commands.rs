@@ -121,7 +121,8 @@ impl<S: Storage> ReplicaSet<S> {
         self.disk.storage.clear_damage(id);
         if self.replicas[&id].is_damaged {
             // No client could overwrite these, and they would hold up each learner.
-            let (first_block, block_count) = (old.get_block_count(), SALVAGED_BLOCK_COUNT);
+            let first_block = old.get_block_count();
+            let block_count = first_block.next_multiple_of(SALVAGED_BLOCK_COUNT) - first_block;
             let run =
                 BlockRun { first_block, block_count, version: 1, content: BlockContent::Zero };
             if run.is_well_formed() {

@@ -165,4 +165,6 @@ fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
     let blocks = cluster.inspect_blocks(source, 512);
     assert!(blocks[X as usize].is_corrupt());
     assert_eq!(blocks[16..].iter().find(|block| block.is_corrupt()), None);
+    // A table page past the end could be damaged in turn.
+    assert_eq!(blocks[256..].iter().find(|block| block.version != 0), None);
 }

@@ -206,16 +206,18 @@ The checks of commands need their outcomes, which 0.1.0 lacks, so those were tri
 | Commands compare the config version | 116 |
 | A delete needs the writer gone, even if it is not connected | 1 |
 | A refused recover counts its refusal | 5 |
-| A machine under a dead host's name is another frontend | NAMESAKE |
+| A machine under a dead host's name is another frontend | 2; 11 of 4,000 |
 
 Bugs that the seeds found in the new code:
 
 | Seeds | Effect | Cause |
 |---|---|---|
-| 108193, 106243 | A recover that had *failed* was applied later | The source's disk forgot its count of refusals |
+| 108193, 106243 | A recover that had *failed* was applied later | The source's disk forgot its count of refusals. The command now names the source's process |
 | 102335, 103478 | A recovered volume kept two voters for good | A leftover replica made hosts its node's peers. They sent it no heartbeats, and counted as down |
 | 20 | A corrupt last block of less than 4 KiB could never be overwritten | Each write to it was a patch |
-| 1084 | Each learner waited 60 s after a recover | A salvaged table page was corrupt past the volume's end too |
+| 1084, 419812 | Each learner waited 60 s after a recover | A salvaged table page was corrupt past the volume's end too. The first fix created one more page there |
+| 210416 | A recovered volume was healthy with a voter that stored nothing | The source had a record and no data |
+| 306533, 403370 | A standalone frontend did not find a volume in 10 s | It asked the host after a random id, which is almost never one whose id closely follows another's |
 
 Wrong guesses: seed 325 looked like a fenced client that wrote, and was a plain client that had moved to the others' frontend.
 Seed 1460 looked like a stuck learner, and was a table page whose reads the engine repeats for 10 s.

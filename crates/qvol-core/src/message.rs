@@ -201,7 +201,7 @@ pub struct Lease {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResyncOrder {
     pub sources: Vec<Member>,
-    /// The sources form a quorum with the target. Otherwise the one source must be complete.
+    /// The sources form a quorum with the target. Otherwise each is complete, and one suffices.
     pub is_quorum: bool,
     /// Volumes with fewer complete copies go first.
     pub complete_copies: u8,

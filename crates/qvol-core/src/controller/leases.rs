@@ -48,19 +48,18 @@ impl Controller {
                 .iter()
                 .filter(|other| other.member != target.member && other.is_reachable(context))
         };
-        let complete =
-            || others().filter(|other| other.get_state(context) == MemberState::Complete);
-        let complete_copies = complete().count() as u8;
+        let mut complete = Vec::from_iter(
+            others().filter(|other| other.get_state(context) == MemberState::Complete),
+        );
+        let complete_copies = complete.len() as u8;
         // The controller's own replica serves the reads. The rest spreads a rebuild over the sources.
         let get_rank = |source: &&Follower| {
             (source.member.node == context.id, source.member.replica.0 ^ target.member.replica.0)
         };
-        if let Some(source) = complete().min_by_key(get_rank) {
-            return Some(ResyncOrder {
-                sources: vec![source.member],
-                is_quorum: false,
-                complete_copies,
-            });
+        if !complete.is_empty() {
+            complete.sort_by_key(get_rank);
+            let sources = complete.iter().map(|source| source.member).collect();
+            return Some(ResyncOrder { sources, is_quorum: false, complete_copies });
         }
         let mut sources = Vec::new();
         for voter in others().filter(|other| self.config.has_voter(other.member.replica)) {

@@ -9,7 +9,7 @@ use super::{
     throttle::{Direction, Throttle},
 };
 use crate::{
-    BLOCK_BYTES, BlockRun, Lease, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
+    BLOCK_BYTES, BlockRun, Lease, Member, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
     ResyncOrder, ResyncStatus, Storage, context::Context, timing::from_millis,
 };
 
@@ -36,6 +36,8 @@ pub(super) struct Resync {
     order: ResyncOrder,
     cursor: ResyncCursor,
     chunk: Option<Chunk>,
+    /// Chunks that have timed out. Each moves the resync on to the next complete source.
+    timeout_count: usize,
     retry_at: Duration,
     advanced_at: Option<Duration>,
     /// Since when the chunk at the cursor has had corrupt blocks.
@@ -44,6 +46,15 @@ pub(super) struct Resync {
 }
 
 impl Resync {
+    /// Returns the members that the next chunk is requested from.
+    fn get_sources(&self) -> &[Member] {
+        let ResyncOrder { sources, is_quorum, .. } = &self.order;
+        if *is_quorum || sources.is_empty() {
+            return sources;
+        }
+        std::slice::from_ref(&sources[self.timeout_count % sources.len()])
+    }
+
     pub fn is_running(&self, now: Duration) -> bool {
         self.chunk.as_ref().is_some_and(|chunk| now < chunk.started_at + CHUNK_TIMEOUT)
     }
@@ -97,10 +108,11 @@ impl Replica {
             // A quorum is only known to hold what was committed when the controller named it.
             Some(resync) if resync.cursor.commit_index > lease.commit_index && order.is_quorum => {}
             Some(resync) => {
-                if resync.order.sources != order.sources {
+                let old_sources = resync.get_sources().to_vec();
+                resync.order = order;
+                if resync.get_sources() != old_sources {
                     resync.chunk = None;
                 }
-                resync.order = order;
             }
             None => {
                 let is_useful = |cursor: &ResyncCursor| cursor.commit_index > complete_index;
@@ -111,6 +123,7 @@ impl Replica {
                         order,
                         cursor,
                         chunk: None,
+                        timeout_count: 0,
                         retry_at: context.now,
                         advanced_at: None,
                         corrupt_since: None,
@@ -134,14 +147,16 @@ impl Replica {
         // The scan ignores the size in this replica's config, which may predate a resize.
         let blocks = resync.cursor.next_block..crate::MAX_VOLUME_BLOCKS;
         let token = context.allocate_token();
-        let source_count = resync.order.sources.len() as u64;
+        // The controller may hear a source that this host cannot reach, or whose reads hang.
+        resync.timeout_count += usize::from(resync.chunk.is_some());
+        let source_count = resync.get_sources().len() as u64;
         let max_bytes =
             throttle.reserve_chunk(Direction::Inbound, context.now, u32::MAX, source_count);
         resync.chunk = Some(Chunk {
             token,
             started_at: context.now,
             max_bytes,
-            unanswered: resync.order.sources.iter().map(|source| source.replica).collect(),
+            unanswered: resync.get_sources().iter().map(|source| source.replica).collect(),
             is_quorum: resync.order.is_quorum,
             next_block: blocks.end,
         });
@@ -154,7 +169,7 @@ impl Replica {
             query: Query::Changes { blocks, excluded_versions, max_bytes },
             complete_copies: resync.order.complete_copies,
         };
-        for source in &resync.order.sources {
+        for source in resync.get_sources() {
             context.send_to_replica(
                 self.record.volume,
                 self.record.promised,

@@ -168,3 +168,17 @@ fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
     // A table page past the end could be damaged in turn.
     assert_eq!(blocks[256..].iter().find(|block| block.version != 0), None);
 }
+
+#[test]
+fn a_replacement_finishes_while_one_complete_source_answers_only_the_controller() {
+    for silent in [A, B] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(A);
+            let outgoing = cluster.get_member(C);
+            cluster.intercept(Action::Drop, ANY, &[silent], match_request!(Scan { .. }));
+            put_in_doubt(cluster, client, &[C]);
+            cluster
+                .run_until(TIMEOUT, |world| !world.get_config(VOLUME).has_member(outgoing.replica));
+        });
+    }
+}

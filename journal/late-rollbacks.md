@@ -40,6 +40,11 @@ Pruning in steps of 9 epochs makes that extra config change rare.
 - Retaining a lost voter was not enough. A delayed `Lost` from its time as a member released it, and deleted the only copy.
   Only `NoCopy`, the answer to a read, releases it now.
 - A replica acknowledged a recovered entry whose own copy was unreadable, and kept the corrupt block until the next scrub.
+- The commit index alone does not show divergence. It can fall between an archive and the history, and the replica then served
+  its own data. A damaged replica skipped the check, and one with a higher stamp never reached it, so both repaired the
+  volume with diverged blocks. Now the archive's ends are compared too, and so is the version of each block in a repair.
+- Only a gap in the WAL can separate a replica's config from its commit index. Exempting all damage deleted a diverged copy.
+- A tombstone without the config's events was a second config with the same stamp. It stopped the volume on a retained replica's host.
 
 ## Not built: a learner that takes over the blocks of a replica in doubt
 

@@ -60,8 +60,18 @@ impl VolumeConfig {
     /// Whether a replica with this config and `commit_index` has committed an entry that the history
     /// of `other` lacks. That takes a rollback which nothing showed.
     pub(crate) fn is_diverged_from(&self, other: &Self, commit_index: LogIndex) -> bool {
-        let epochs = self.find_epoch(commit_index).zip(other.find_epoch(commit_index));
-        epochs.is_some_and(|(own_epoch, other_epoch)| own_epoch != other_epoch)
+        let is_different = |index: LogIndex| {
+            let epochs = self.find_epoch(index).zip(other.find_epoch(index));
+            epochs.is_some_and(|(own_epoch, other_epoch)| own_epoch != other_epoch)
+        };
+        // `commit_index` may lie between an archive and the history, where `other` knows no epoch.
+        let mut archived = other.epoch_archives.iter().flat_map(|archive| &archive.epochs);
+        is_different(commit_index)
+            || archived.any(|(epoch, indexes)| {
+                indexes.end <= commit_index
+                    && (is_different(indexes.end.saturating_sub(1))
+                        || self.find_epoch(indexes.end) == Some(*epoch))
+            })
     }
 
     /// Removes the old epochs that end at or below `complete_index`, through which a quorum must be

@@ -141,6 +141,12 @@ pub trait Storage {
     /// Accepts what is left of a damaged replica as its content, for `qvol volume recover`.
     fn clear_damage(&mut self, replica: ReplicaId);
 
+    /// Whether this start lost mutations and recovered later ones. The state of a damaged replica is
+    /// then not even that of a prefix.
+    fn has_mutation_gap(&self) -> bool {
+        false
+    }
+
     /// Whether the disk should get another entry now. One that cannot keep up has credit only at the
     /// rate that it sustains, and [`Self::repair_blocks`] is then busy unless entries leave enough.
     fn has_credit(&self) -> bool {

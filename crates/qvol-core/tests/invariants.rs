@@ -11,11 +11,11 @@ const EPOCH: Epoch = Epoch { number: 1, node: CONTROLLER, incarnation: Incarnati
 struct Host(Node<MemoryStorage>);
 
 impl Host {
-    fn new() -> Self {
+    fn new(seed: u64) -> Self {
         let options = NodeOptions {
             role: Role::Host(HostInfo::new("host".into(), String::new())),
             settings: Settings::default(),
-            seed: 1,
+            seed,
             evidence: DiskEvidence::default(),
             start_time: Duration::ZERO,
             catalog: CatalogSnapshot::default(),
@@ -77,7 +77,7 @@ fn build_append(epoch: Epoch, index: LogIndex) -> ReplicaRequest {
 }
 
 fn check_only_one_volume_stops(expected: &str, violate: impl Fn(&mut Host, &VolumeConfig)) {
-    let mut host = Host::new();
+    let mut host = Host::new(1);
     let [stopped, other] = [1, 2].map(|id| host.create_volume(VolumeId(id)));
     assert!(host.is_answered(&stopped, build_append(EPOCH, 1)));
     violate(&mut host, &stopped);
@@ -128,5 +128,104 @@ fn a_commit_index_that_falls_stops_only_its_volume() {
         assert!(host.is_answered(config, build_lease(1)));
         *host.0.get_storage_mut() = old_storage;
         assert!(!host.is_answered(config, build_lease(0)));
+    });
+}
+
+#[test]
+fn a_config_that_arrives_as_a_tombstone_and_then_from_its_controller_stops_nothing() {
+    let volume = VolumeId(1);
+    let [mut removed_host, mut retained_host] = [1, 2].map(Host::new);
+    removed_host.create_volume(volume);
+    let old = retained_host.create_volume(volume);
+    let event = ConfigEvent { unix_time: 0, epoch: 1, generation: 2, description: "moved".into() };
+    let config = Arc::new(VolumeConfig {
+        stamp: Stamp { epoch: EPOCH, generation: 2 },
+        voters: Vec::new(),
+        retained: vec![RetainedReplica { member: old.voters[0], commit_index: 0 }],
+        events: vec![event],
+        ..old.clone()
+    });
+    let location = Location { config: config.clone(), is_committed: true, has_controller: false };
+    removed_host.send_message(Message::Location(location));
+    let mut replies = removed_host.send_message(Message::Locate(volume)).into_iter();
+    let tombstone = replies.find(|reply| matches!(reply, Message::Location(_))).unwrap();
+
+    retained_host.send_message(tombstone);
+    assert!(retained_host.is_answered(&old, ReplicaRequest::Configure(config)));
+    assert_eq!(retained_host.0.list_incidents(), []);
+}
+
+/// Makes the host a candidate for `volume`, whose only voter the test plays. `build_promise` gets the
+/// candidate's epoch and a plain promise. Returns whether the host then serves the volume.
+fn run_takeover(
+    host: &mut Host,
+    volume: VolumeId,
+    build_promise: impl Fn(Epoch, Promise) -> Promise,
+) -> bool {
+    let voters = vec![Member { replica: ReplicaId(1), node: CONTROLLER }];
+    let config = Arc::new(VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, voters));
+    let mut messages = host.send_message(Message::TakeOver(config.clone()));
+    while let Some(message) = messages.pop() {
+        let Message::ToReplica(address, request) = message else { continue };
+        let config = config.clone();
+        let reply = match request {
+            _ if address.volume != volume => continue,
+            ReplicaRequest::PreVote { .. } => {
+                let promised = Epoch { number: 100, ..EPOCH };
+                ReplicaReply::PreVote { is_granted: true, promised, config }
+            }
+            ReplicaRequest::Prepare => {
+                let (tail, disk_history, witnessed) = Default::default();
+                let (commit_index, complete_index) = (0, 0);
+                let promise =
+                    Promise { config, commit_index, complete_index, tail, disk_history, witnessed };
+                ReplicaReply::Promise(Box::new(build_promise(address.epoch, promise)))
+            }
+            ReplicaRequest::Configure(config) => ReplicaReply::Ack {
+                stamp: config.stamp,
+                indexes: Vec::from_iter(Some(1..100)),
+                disk_position: DiskPosition {
+                    disk: DiskId(1),
+                    boot_number: 1,
+                    incarnation: Incarnation(1),
+                    position: 1,
+                },
+            },
+            ReplicaRequest::Lease(lease) if lease.has_progress => return true,
+            _ => continue,
+        };
+        messages.extend(host.send_message(Message::FromReplica(address, reply)));
+    }
+    false
+}
+
+fn check_only_one_takeover_stops(expected: &str, violate: impl Fn(Epoch, Promise) -> Promise) {
+    let mut host = Host::new(1);
+    assert!(!run_takeover(&mut host, VolumeId(1), violate));
+    assert!(run_takeover(&mut host, VolumeId(2), |_, promise| promise));
+    let [incident] = &host.0.list_incidents()[..] else { panic!("expected one incident") };
+    assert_eq!((incident.volume, incident.kind), (VolumeId(1), IncidentKind::InvariantViolated));
+    assert!(incident.description.contains(expected), "{incident:?}");
+}
+
+#[test]
+fn a_promise_with_a_config_of_the_candidates_own_epoch_stops_only_its_volume() {
+    check_only_one_takeover_stops("which is not older", |epoch, mut promise| {
+        Arc::make_mut(&mut promise.config).stamp.epoch = epoch;
+        promise
+    });
+}
+
+#[test]
+fn a_commit_outside_the_history_stops_only_its_volume() {
+    check_only_one_takeover_stops("outside the history", |_, mut promise| {
+        for index in 1..=20 {
+            let epoch = Epoch { number: index, ..EPOCH };
+            Arc::make_mut(&mut promise.config).epoch_history.start_epoch(epoch, index - 1);
+            let operation = Operation::Zero { first_block: 0, block_count: 1 };
+            promise.tail.push(Entry { epoch, index, operation });
+        }
+        // Above the commit index, so the candidate prunes the epochs of uncommitted entries.
+        Promise { complete_index: 20, ..promise }
     });
 }

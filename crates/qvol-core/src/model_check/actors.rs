@@ -114,8 +114,14 @@ impl Host {
         }
     }
 
-    pub fn is_diverged(&self) -> bool {
-        self.replicas.list_statuses(&self.context)[0].condition == ReplicaCondition::Diverged
+    /// Whether the replica is intact, or is in doubt because of its rollback.
+    pub fn has_expected_condition(&self) -> bool {
+        !self.replicas.has_contradicted_replica()
+            && match self.replicas.list_statuses(&self.context)[0].condition {
+                ReplicaCondition::Intact => true,
+                ReplicaCondition::Lost(_) => self.has_lost_state,
+                _ => false,
+            }
     }
 
     /// Returns the applied blocks below `block_count` with their versions.

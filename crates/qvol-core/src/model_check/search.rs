@@ -236,7 +236,10 @@ impl Search {
     fn get_holdings(&mut self, id: u32) -> Rc<Holdings> {
         let host = self.hosts.get(id);
         let inspect = || {
-            assert!(!host.is_diverged(), "a replica found its commits missing from the history");
+            assert!(
+                host.has_expected_condition(),
+                "a replica has diverged, or is in doubt without a rollback"
+            );
             Rc::new((host.list_applied(MAX_PROPOSER_COUNT as u64 * 2), host.get_tail()))
         };
         self.holdings.entry(id).or_insert_with(inspect).clone()

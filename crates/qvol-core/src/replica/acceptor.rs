@@ -40,7 +40,7 @@ pub(super) struct Replica {
     pub is_new: bool,
     /// The promise that this process recovered, until the replica is complete under a later epoch.
     pub recovered_promise: Option<Epoch>,
-    /// The storage has lost some of the replica's mutations, so its indexes and config may not match.
+    /// The storage has lost some of the replica's mutations.
     pub is_damaged: bool,
     /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
     pub is_contradicted: bool,
@@ -302,7 +302,7 @@ impl Replica {
     /// Whether the replica has committed an entry that the history of the newer `config` lacks.
     pub fn is_diverged_from(&self, disk: &Disk<impl Storage>, config: &VolumeConfig) -> bool {
         let (commit_index, _) = disk.get_indexes(self.id);
-        !self.is_damaged
+        !self.record.may_lack_config
             && self.record.config.as_ref().is_some_and(|own| {
                 own.volume == config.volume
                     && own.stamp < config.stamp

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -12,7 +13,8 @@ use super::{
 };
 use crate::{
     BlockRun, DiskPosition, LogIndex, Message, NodeId, Query, RecordKey, ReplicaAddress, ReplicaId,
-    Stamp, Storage, WalPosition, context::Context, timing::from_millis, witness::Witnesses,
+    Stamp, Storage, VolumeConfig, WalPosition, context::Context, timing::from_millis,
+    witness::Witnesses,
 };
 
 /// Beyond these, a request goes unanswered, and its sender retries or asks another replica.
@@ -75,6 +77,7 @@ pub(super) enum QueryOwner {
         node: NodeId,
         address: ReplicaAddress,
         token: u64,
+        config: Arc<VolumeConfig>,
         tail_runs: Vec<BlockRun>,
     },
     /// Another replica's scrubber compares its versions, from `first_block` on.

@@ -203,16 +203,11 @@ impl<S: Storage> ReplicaSet<S> {
         if known
             .is_none_or(|known| (known.is_deleted, known.stamp) < (config.is_deleted, config.stamp))
         {
-            let tombstone = VolumeConfig {
-                // A replica that the config removes checks its own commits against the history.
-                epoch_history: if config.is_deleted {
-                    EpochHistory::default()
-                } else {
-                    config.epoch_history.clone()
-                },
-                events: Vec::new(),
-                ..config.clone()
-            };
+            // Otherwise it stays whole: a replica checks its commits against it, or adopts it.
+            let mut tombstone = config.clone();
+            if config.is_deleted {
+                (tombstone.epoch_history, tombstone.events) = (EpochHistory::default(), Vec::new());
+            }
             save_record(&mut self.disk.storage, RecordKey::Tombstone(config.volume), &tombstone);
             self.tombstones.insert(config.volume, Arc::new(tombstone));
         }

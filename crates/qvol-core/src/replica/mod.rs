@@ -128,9 +128,15 @@ impl<S: Storage> ReplicaSet<S> {
         };
         set.gate = Gate::new(set.list_peers().filter(|node| *node != context.id).collect());
         set.process_completions(context);
-        // A damaged replica may have lost the config under which its tail is valid.
-        for replica in set.replicas.values_mut().filter(|replica| !replica.is_damaged) {
-            replica.restore_invariants(context, &mut set.disk);
+        for replica in set.replicas.values_mut() {
+            // A damaged replica may have lost the config under which its tail is valid.
+            if !replica.is_damaged {
+                replica.restore_invariants(context, &mut set.disk);
+            } else if set.disk.storage.has_mutation_gap() {
+                replica.record.may_lack_config = true;
+                replica.save(&mut set.disk);
+                set.disk.storage.request_sync();
+            }
         }
         Ok(set)
     }
@@ -444,8 +450,12 @@ impl<S: Storage> ReplicaSet<S> {
                 let reply = ReplicaReply::QueryResult { token, is_complete, result };
                 context.send(node, Message::FromReplica(address, reply));
             }
-            Some(QueryOwner::Repair { node, address, token, tail_runs }) => {
-                let Ok(QueryResult::Blocks(runs)) = result else { return };
+            Some(QueryOwner::Repair { node, address, token, config, tail_runs }) => {
+                let replica = self.replicas.get(&address.replica);
+                let (Some(replica), Ok(QueryResult::Blocks(mut runs))) = (replica, result) else {
+                    return;
+                };
+                replica.mask_diverged_runs(&config, &mut runs);
                 let result = QueryResult::Blocks(overlay_runs(&runs, &tail_runs));
                 let reply = ReplicaReply::QueryResult { token, is_complete: false, result };
                 context.send(node, Message::FromReplica(address, reply));
@@ -514,6 +524,10 @@ impl<S: Storage> ReplicaSet<S> {
 
 #[cfg(test)]
 impl ReplicaSet<crate::MemoryStorage> {
+    pub fn has_contradicted_replica(&self) -> bool {
+        self.replicas.values().any(|replica| replica.is_contradicted)
+    }
+
     /// Hashes what can influence a reply, and not the WAL positions, tokens or jitter.
     pub fn hash_replica_state(&self, hasher: &mut impl std::hash::Hasher) {
         use std::hash::Hash;

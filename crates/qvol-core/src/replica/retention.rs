@@ -9,9 +9,9 @@ use super::{
     disk::{Disk, QueryOwner},
 };
 use crate::{
-    BlockRun, MAX_ENTRY_BLOCKS, NodeId, Query, ReplicaAddress, ReplicaCondition, ReplicaReply,
-    ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition, context::Context,
-    is_overlapping, is_valid_range, timing::Backoff,
+    BlockContent, BlockRun, MAX_ENTRY_BLOCKS, NodeId, Query, ReplicaAddress, ReplicaCondition,
+    ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition,
+    context::Context, is_overlapping, is_valid_range, timing::Backoff,
 };
 
 /// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
@@ -77,10 +77,19 @@ impl Replica {
                     && is_overlapping(&entry.operation.get_blocks(), &blocks)
             });
             let tail_runs = tail.map(BlockRun::from).collect();
-            let owner = QueryOwner::Repair { node, address, token, tail_runs };
+            let owner = QueryOwner::Repair { node, address, token, config, tail_runs };
             disk.start_query(context, self.id, Query::Blocks(blocks), owner);
         }
         None
+    }
+
+    /// Replaces each run that is not in the history of `config` with unwritten blocks, which lose any
+    /// merge. The commit index does not show them all: after damage, it can be below the blocks' versions.
+    pub fn mask_diverged_runs(&self, config: &VolumeConfig, runs: &mut [BlockRun]) {
+        let Some(own) = &self.record.config else { return };
+        for run in runs.iter_mut().filter(|run| own.is_diverged_from(config, run.version)) {
+            (run.version, run.content) = (0, BlockContent::Zero);
+        }
     }
 
     pub fn has_corrupt_blocks(&self, disk: &Disk<impl Storage>) -> bool {

@@ -160,6 +160,10 @@ impl Storage for ObservedStorage {
         self.backend.clear_damage(replica);
     }
 
+    fn has_mutation_gap(&self) -> bool {
+        self.backend.has_mutation_gap()
+    }
+
     fn has_credit(&self) -> bool {
         self.backend.has_credit()
     }

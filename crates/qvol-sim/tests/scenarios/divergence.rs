@@ -3,7 +3,8 @@
 //! Such a history is not linearizable. What must hold is that the volume serves, that every copy is
 //! kept, and that the status says so.
 
-use qvol_core::{HostCall, IncidentKind, ReplicaCondition, VolumeState};
+use qvol_core::{BlockRun, HostCall, IncidentKind, ReplicaCondition, VolumeState};
+use qvol_sim::Damage;
 
 use crate::cluster::*;
 
@@ -40,7 +41,7 @@ fn has_lost_state(cluster: &mut Cluster, node: NodeIndex) -> bool {
 
 /// Asserts that `member` is kept as diverged, with `blocks` as its content.
 #[track_caller]
-fn check_kept(cluster: &mut Cluster, member: Member, blocks: &[qvol_core::BlockRun]) {
+fn check_kept(cluster: &mut Cluster, member: Member, blocks: &[BlockRun]) {
     assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Diverged));
     assert_eq!(cluster.inspect_blocks(member, blocks.len() as u64), blocks);
 }
@@ -127,17 +128,7 @@ fn two_groups_of_one_volume_keep_the_writes_of_both() {
 #[test]
 fn a_volume_that_waits_because_its_replicas_disagree_names_the_diverged_one() {
     run_divergent_scenario(3, |cluster| {
-        write_via(cluster, A, X);
-        let holder = cluster.get_member(A);
-        cluster.cut_power(C);
-        let snapshot = cluster.take_snapshot(B).unwrap();
-        write_via(cluster, A, X);
-        let blocks = cluster.inspect_blocks(holder, 3);
-        // A commit index is durable only with the next sync.
-        write_via(cluster, A, Z + 1);
-        cluster.cut_power(A);
-        cluster.restore_snapshot(snapshot);
-        [B, C].into_iter().for_each(|node| cluster.start_node(node));
+        let (holder, blocks) = leave_commits_only_on_a(cluster, 1);
         write_via(cluster, B, Y);
         cluster.cut_power(C);
         cluster.wipe_disk(B);
@@ -232,4 +223,109 @@ fn a_scrub_under_load_finds_no_difference() {
         assert!(cluster.get_matches(replies).len() >= 12);
         assert!([A, B, C].into_iter().all(|node| !has_lost_state(cluster, node)));
     });
+}
+
+/// Stops A with `write_count` committed writes to X that B and C lack, and starts those two.
+/// Returns the replica of A, and its blocks.
+fn leave_commits_only_on_a(cluster: &mut Cluster, write_count: usize) -> (Member, Vec<BlockRun>) {
+    write_via(cluster, A, X);
+    let holder = cluster.get_member(A);
+    cluster.cut_power(C);
+    let snapshot = cluster.take_snapshot(B).unwrap();
+    (0..write_count).for_each(|_| _ = write_via(cluster, A, X));
+    let blocks = cluster.inspect_blocks(holder, 3);
+    // A commit index is durable only with the next sync.
+    write_via(cluster, A, Z + 1);
+    cluster.cut_power(A);
+    cluster.restore_snapshot(snapshot);
+    [B, C].into_iter().for_each(|node| cluster.start_node(node));
+    (holder, blocks)
+}
+
+#[test]
+fn a_member_that_diverged_between_its_archive_and_the_history_serves_nothing() {
+    run_divergent_scenario(3, |cluster| {
+        let (holder, blocks) = leave_commits_only_on_a(cluster, 22);
+        let value = write_via(cluster, B, X);
+        let client = cluster.attach_writer(B);
+        for _ in 0..45 {
+            cluster.restart(B);
+            cluster.write(client, Y);
+        }
+        cluster.remove_client(client);
+        let version = blocks[X as usize].version;
+        assert_eq!(cluster.get_config(VOLUME).epoch_history.get_epoch(version), None);
+
+        cluster.start_node(A);
+        cluster.run_for(TIMEOUT);
+        cluster.attach_writer(A);
+        assert_eq!(cluster.read_via(A, X), value);
+        check_kept(cluster, holder, &blocks);
+    });
+}
+
+#[test]
+fn a_damaged_replica_that_has_diverged_is_kept_and_repairs_nothing() {
+    // Only the model is certain to report the damage at the start.
+    let storage = StorageKind::Model;
+    let options =
+        WorldOptions { storage, host_count: 3, skips_entry_checks: true, ..build_options() };
+    let cluster = &mut Cluster::new(options, 16 * 4096);
+    let (holder, blocks) = leave_commits_only_on_a(cluster, 3);
+    let client = cluster.attach_writer(B);
+    cluster.write(client, X);
+    cluster.run_for(from_millis(1200));
+    for node in [B, C] {
+        let member = cluster.get_member(node);
+        cluster.corrupt_block(member, X);
+    }
+    cluster.damage_directory(A, Damage::TableRot);
+    cluster.start_node(A);
+    let read = cluster.start_read(client, X);
+    assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+
+    cluster.write(client, X);
+    cluster.wait_until_healthy(VOLUME);
+    cluster.run_for(TIMEOUT);
+    check_kept(cluster, holder, &blocks);
+}
+
+#[test]
+fn a_replica_in_doubt_that_diverged_under_a_higher_epoch_repairs_nothing() {
+    let storage = StorageKind::Model;
+    let options =
+        WorldOptions { storage, host_count: 3, skips_entry_checks: true, ..build_options() };
+    let cluster = &mut Cluster::new(options, 16 * 4096);
+    write_via(cluster, A, X);
+    cluster.cut_power(C);
+    let snapshot = cluster.take_snapshot(B).unwrap();
+    for _ in 0..6 {
+        cluster.restart(A);
+        write_via(cluster, A, X);
+    }
+    cluster.damage_directory(A, Damage::TableRot);
+    cluster.restore_snapshot(snapshot);
+    [B, C].into_iter().for_each(|node| cluster.start_node(node));
+    let client = cluster.attach_writer(B);
+    cluster.write(client, X);
+    cluster.run_for(from_millis(1200));
+    for node in [B, C] {
+        let member = cluster.get_member(node);
+        cluster.corrupt_block(member, X);
+    }
+    cluster.start_node(A);
+    let read = cluster.start_read(client, X);
+    assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+
+    // The config of A must not keep the majority from serving.
+    cluster.run_for(TIMEOUT);
+    for _ in 0..10 {
+        assert!(cluster.time_write(client, Y) < from_millis(100));
+        cluster.run_for(from_millis(700));
+    }
+    cluster.write(client, X);
+    cluster.wait_until_healthy(VOLUME);
+    let value = cluster.write(client, X);
+    cluster.remove_client(client);
+    assert_eq!(cluster.read_via(A, X), value);
 }

@@ -119,6 +119,7 @@ pub struct Engine<D> {
     now: Duration,
     state: State,
     wal: Wal,
+    has_mutation_gap: bool,
     /// No batch starts before this time. See [`Self::get_batch_delay`].
     next_batch_time: Duration,
     /// When the last timer that was started expires.
@@ -161,6 +162,7 @@ impl<D: Disk> Engine<D> {
             now: Duration::ZERO,
             state,
             wal,
+            has_mutation_gap: false,
             next_batch_time: Duration::ZERO,
             timer_deadline: Duration::ZERO,
             log_failures: FailureStreak::default(),
@@ -332,6 +334,10 @@ impl<D: Disk> Storage for Engine<D> {
         if self.state.get_healthy_replica(replica).is_none() {
             self.mutate_replica(replica, ReplicaMutation::ClearDamage);
         }
+    }
+
+    fn has_mutation_gap(&self) -> bool {
+        self.has_mutation_gap
     }
 
     fn has_credit(&self) -> bool {

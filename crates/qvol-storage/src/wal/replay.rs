@@ -18,6 +18,7 @@ pub struct Replay {
     /// Those that the batch before `head` changed.
     last_replicas: Vec<ReplicaId>,
     has_loss: bool,
+    has_gap: bool,
     /// Set once a lost batch may have changed any replica, or created one.
     unknown_loss: Option<String>,
     /// Tail entries that a lost batch may have replaced. A later commit must not apply them: the
@@ -32,6 +33,8 @@ pub struct ReplayedWal {
     pub last_replicas: Vec<ReplicaId>,
     /// Only the ring shows the loss, so no batch may be written until a checkpoint records it.
     pub has_loss: bool,
+    /// A batch was applied after a lost one.
+    pub has_gap: bool,
 }
 
 impl Replay {
@@ -43,6 +46,7 @@ impl Replay {
             head: checkpointed,
             last_replicas: Vec::new(),
             has_loss: false,
+            has_gap: false,
             unknown_loss: None,
             withheld_entries: BTreeMap::new(),
         }
@@ -89,6 +93,7 @@ impl Replay {
     /// Records the loss of the batches from the head up to `next`.
     pub fn skip_to(&mut self, next: &Frame<BatchHeader>) {
         let header = &next.header;
+        self.has_gap = true;
         let reason = format!("WAL batch {} is unreadable", self.head.sequence);
         if header.sequence == self.head.sequence + 1 {
             self.record_loss(&header.previous_replicas, &reason);
@@ -132,7 +137,7 @@ impl Replay {
                 replica.tail.entry(index).or_insert(entry);
             }
         }
-        let Self { state, head, last_replicas, has_loss, .. } = self;
-        ReplayedWal { state, head, last_replicas, has_loss }
+        let Self { state, head, last_replicas, has_loss, has_gap, .. } = self;
+        ReplayedWal { state, head, last_replicas, has_loss, has_gap }
     }
 }

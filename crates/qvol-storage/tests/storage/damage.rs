@@ -70,6 +70,7 @@ fn lost_metadata_of_the_last_batch_damages_all_replicas() {
     let position = harness.get_durable_position();
     let harness = harness.restart(|disk| corrupt_frame(disk, 0, 30));
     assert!(harness.get_durable_position() >= position);
+    assert!(!harness.has_mutation_gap());
     assert_damage(harness, &[FIRST, SECOND]);
 }
 
@@ -82,6 +83,7 @@ fn lost_metadata_of_an_earlier_batch_damages_only_its_replicas() {
     let mut harness = harness.restart(|disk| corrupt_frame(disk, 1, 30));
     assert_eq!(harness.get_durable_position(), position);
     harness.assert_data(SECOND, 8..9, 2);
+    assert!(harness.has_mutation_gap());
     assert_damage(harness, &[FIRST]);
 }
 

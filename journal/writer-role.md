@@ -41,6 +41,7 @@ the choices that the models left open.
 - A second frontend on the writer's machine proved the exit of a process whose socket lived on, while the writer's own node was
   paused, and the sole writer got EPERM for good. Accepting only the own frontend's proof would delay a successor by `writer_timeout`,
   so another's counts when it has a claim.
+- After a reconnection through another node, the old connection's silence let a waiting client displace the live guest.
 - A claim committed after an outage, when its closed connection was long forgotten. The next writer then fenced that address.
 - `fio --numjobs=80` got EPERM, because only 64 clients could share the role. 0.1.0 had let the others write unrecorded.
 - A later boot with the same disk still does not end a fence. A clone of a running machine looks the same, and the gain is one

@@ -564,3 +564,22 @@ fn a_full_fence_list_refuses_the_displacement_and_drops_no_fence() {
         [guests[0], writer].iter().all(|guest| config.is_fenced(&cluster.get_client_id(*guest)))
     );
 }
+
+#[test]
+fn a_guest_is_not_silent_because_its_old_connection_on_another_node_is() {
+    run_scenario(|cluster| {
+        let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
+        // The frontends' reports arrive in another order in each round.
+        for node in [B, D, F, A, F, D, B, A] {
+            let old_connection = cluster.hold_connection(guest, true).unwrap();
+            cluster.reconnect_client(guest, node);
+            write_with_resends(cluster, guest, Y);
+            let rival = connect_as(cluster, C, build_tcp_guest(2, 11));
+            let rival_write = cluster.start_write(rival, X);
+            cluster.check_blocked(rival_write, WRITER_TIMEOUT * 2);
+            cluster.remove_client(rival);
+            cluster.release_connection(old_connection, Duration::ZERO);
+            cluster.run_for(from_millis(1037));
+        }
+    });
+}

@@ -27,6 +27,9 @@ pub(in crate::controller) struct Presence {
     state: State,
     /// The writer's silence counts from here.
     alive_at: Duration,
+    /// Where and when the writer was last seen on another frontend than that of `state`. After a
+    /// reconnection two frontends report it, and the old connection's silence proves nothing.
+    other_sighting: Option<(AttachmentId, Duration)>,
     written_at: Duration,
     /// The last report from a frontend that would have passed the writer's requests on.
     reported_at: Duration,
@@ -36,7 +39,7 @@ impl Presence {
     /// For a new writer, or a new controller. `attachment` is where the writer is known to be connected.
     pub(super) fn new(now: Duration, attachment: Option<AttachmentId>) -> Self {
         let state = attachment.map_or(State::Absent, State::Connected);
-        Self { state, alive_at: now, written_at: now, reported_at: now }
+        Self { state, alive_at: now, other_sighting: None, written_at: now, reported_at: now }
     }
 
     /// Call this while the volume is unavailable: the writer could not have been heard.
@@ -68,9 +71,18 @@ impl Presence {
             _ => writer.attachment,
         };
         match is_silent {
-            Some(false) => (self.state, self.alive_at) = (State::Connected(attachment), now),
+            Some(false) => {
+                if self.state == State::Connected(source) && source.frontend != attachment.frontend
+                {
+                    self.other_sighting = Some((source, self.alive_at));
+                }
+                (self.state, self.alive_at) = (State::Connected(attachment), now);
+            }
             _ if source.frontend != attachment.frontend => {}
-            Some(true) => self.state = State::Silent,
+            Some(true) => match self.other_sighting.take() {
+                Some((other, at)) => (self.state, self.alive_at) = (State::Connected(other), at),
+                None => self.state = State::Silent,
+            },
             None if self.state == State::Silent => {}
             None => self.state = State::Absent,
         }

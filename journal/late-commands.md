@@ -27,4 +27,15 @@ replaced a volume that had healed. A recovery also deleted every other copy, and
   that write only in its tail, with a commit index of 0. The rule uses last indexes.
 - The source's probe counts time without pauses, so a pause near its end left no time to hear a majority that had returned. A pause restarts it.
 
+The review then found these, each with a test that failed first:
+
+- A command by plain name ignored a listed volume whose hosts were down, taking it for an outdated catalog entry. After a recovery,
+  `delete vm` so deleted the old volume, which had returned. Such a command now needs `--id`.
+- Only the copies in an abandonment's plan were compared, so a late plan without copies freed the name of a volume that served again.
+- Whether the source had diverged was read when the recovery fired. One that was planned without a majority so fired while a majority
+  served. That flag is now part of the version.
+- The reconciler remembered an abandonment as a deletion, and wrote it back as one if the store lost the tombstone unnoticed.
+- The survivor's last index vouched for writes that a gap or a later epoch had taken from it, so no choice was asked for.
+- The test of a repeated recovery lost no write on 0.1.0, because its source was up to date. Its source is now stale.
+
 Not covered: a deletion that only dead hosts and an unavailable store know of, in a cluster whose catalogs are otherwise empty or equally old.

@@ -40,7 +40,10 @@ pub fn check_stop(survey: &Survey, selection: &HostSelection) -> ApiResult<StopV
     if nodes.is_empty() {
         return Err(ApiError::invalid("name at least one host, or a rack"));
     }
-    let blockers: Vec<StopBlocker> = (survey.list_volumes().iter())
+    let volumes = survey.list_volumes();
+    // A leftover has no majority to lose, and would block its hosts until it is deleted.
+    let blockers: Vec<StopBlocker> = (survey.group_by_name(&volumes))
+        .flat_map(|group| group.volumes.iter().filter(move |volume| !group.is_leftover(volume)))
         .filter(|volume| volume.location.nodes.iter().any(|node| nodes.contains(node)))
         .filter_map(|volume| find_blocker(volume, &nodes))
         .collect();

@@ -228,6 +228,7 @@ impl Service {
         }
         // Nothing is deleted unless the store can then free the name.
         self.execute_operation(Operation::CheckDeletion(plan.volume_id)).await?;
+        self.check_abandonment(name, plan).await.map_err(|e| e.with_outcome(Outcome::Failed))?;
         tracing::warn!(volume = name, ?plan, "deleting a volume without its majority");
         let discards =
             plan.copies.iter().map(|copy| self.command_copy(copy, ReplicaAction::Discard, false));
@@ -239,7 +240,26 @@ impl Service {
             return Err(ApiError { message: format!("{error}{notice}"), outcome, ..error });
         }
         let operation = Operation::AbandonVolume { name: name.into(), volume: plan.volume_id };
-        self.execute_intent(operation).await
+        self.execute_intent(operation).await.map_err(|error| {
+            let message =
+                format!("its copies are deleted, but its name may still be taken: {error}");
+            ApiError { message, ..error }.with_outcome(Outcome::Unknown)
+        })
+    }
+
+    /// The hosts compare only the copies in `plan`, so nothing else notices one that has returned.
+    async fn check_abandonment(&self, name: &str, plan: &AbandonmentPlan) -> ApiResult<()> {
+        let survey = self.cluster.survey_all().await?;
+        let is_planned = |id| plan.copies.iter().any(|copy| copy.version.replica == id);
+        let copies = survey.list_copies(plan.volume_id);
+        match copies.iter().find(|(_, copy)| !is_planned(copy.replica)) {
+            Some((node, _)) => Err(ApiError::refused(format!(
+                "cannot delete {name} without a majority: the copy on {} has returned; see `qvol \
+                 volume list`",
+                survey.get_name(*node)
+            ))),
+            None => Ok(()),
+        }
     }
 
     async fn command_copy(
@@ -282,10 +302,18 @@ fn is_intact(copy: &ReplicaStatus) -> bool {
     copy.condition == ReplicaCondition::Intact
 }
 
-/// Indexes compare only within one history, and vouch for the data only of an intact copy.
+/// Indexes compare only within one history, and vouch for the data only of an intact copy. Its tail
+/// does so only if no write is missing before it, and no later epoch has reused its indexes.
 fn may_have_other_writes(other: &ReplicaStatus, survivor: &ReplicaStatus) -> bool {
     let is_comparable = is_intact(survivor) && other.condition != ReplicaCondition::Diverged;
-    other.version.last_index > if is_comparable { survivor.version.last_index } else { 0 }
+    let has_valid_tail = survivor.complete_index >= survivor.commit_index
+        && other.version.stamp.epoch <= survivor.version.stamp.epoch;
+    let covered_index = match (is_comparable, has_valid_tail) {
+        (false, _) => 0,
+        (true, false) => survivor.complete_index,
+        (true, true) => survivor.version.last_index,
+    };
+    other.version.last_index > covered_index
 }
 
 fn check_no_majority(survey: &Survey, volume: &SurveyedVolume) -> Result<(), String> {

@@ -18,7 +18,7 @@ impl Cluster {
             Ok((survey, volume)) => {
                 let is_sole = volume.report.controller.is_some()
                     && volume.get_origin().is_none()
-                    && survey.find_volumes(&selector.name).len() == 1;
+                    && survey.list_candidates(&selector.name).len() == 1;
                 if selector.id.map_or(is_sole, |id| id == volume.location.volume) {
                     return Ok((survey, volume));
                 }
@@ -38,16 +38,11 @@ impl Survey {
     /// The survey must cover all hosts.
     pub fn select_volume(&self, selector: &VolumeSelector) -> ApiResult<SurveyedVolume> {
         let name = &selector.name;
-        let mut volumes = self.find_volumes(name);
+        let mut volumes = self.list_candidates(name);
         volumes.retain(|volume| selector.allows_id(volume.location.volume));
-        // What a recovery left behind, or an outdated catalog lists, yields to the volume in use.
+        // What a recovery left behind yields to the recovered volume, unless it serves again.
         let origins = Vec::from_iter(volumes.iter().filter_map(SurveyedVolume::get_origin));
-        let is_any_served = volumes.iter().any(|volume| volume.report.controller.is_some());
-        volumes.retain(|volume| {
-            let is_outdated = origins.contains(&volume.location.volume)
-                || (is_any_served && volume.config.is_none());
-            volume.report.controller.is_some() || !is_outdated
-        });
+        volumes.retain(|volume| volume.is_serving() || !origins.contains(&volume.location.volume));
         if volumes.len() > 1 {
             let ids = Vec::from_iter(volumes.iter().map(|volume| volume.report.id.as_str()));
             return Err(ApiError::refused(format!(
@@ -60,6 +55,18 @@ impl Survey {
             Some(id) if self.is_deleted(id) => ApiError::volume_not_found(&selector.to_string()),
             _ => self.build_lookup_error(&selector.to_string()),
         })
+    }
+
+    /// Includes the volume that the catalog lists, even if another serves: its hosts may only be down.
+    fn list_candidates(&self, name: &str) -> Vec<SurveyedVolume> {
+        let mut volumes = self.find_volumes(name);
+        if let Some(listed) = self.catalog.volumes.get(name)
+            && !self.is_deleted(listed.volume)
+            && volumes.iter().all(|volume| volume.location.volume != listed.volume)
+        {
+            volumes.push(self.describe_unknown(name, listed));
+        }
+        volumes
     }
 
     /// Whether a host that answered has the volume's tombstone.

@@ -239,7 +239,7 @@ impl Survey {
     }
 
     /// Describes a volume that only the catalog mentions.
-    fn describe_unknown(&self, name: &str, location: &VolumeLocation) -> SurveyedVolume {
+    pub(crate) fn describe_unknown(&self, name: &str, location: &VolumeLocation) -> SurveyedVolume {
         let replicas = location.nodes.iter().map(|node| ReplicaReport {
             node: self.get_name(*node),
             role: ReplicaRole::Voter,

@@ -67,11 +67,6 @@ pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
     format!("{DELETED_PREFIX}{volume}")
 }
 
-/// Returns the write that marks `volume` as deleted.
-pub(crate) fn build_tombstone(volume: VolumeId, name: &str) -> (String, Option<String>) {
-    (get_tombstone_key(volume), Some(encode(&Tombstone::Deleted(name.into()))))
-}
-
 /// Whether the tombstone in `entry` allows a host to delete its replica.
 pub(crate) fn is_deletion(entry: &Entry) -> bool {
     matches!(decode(entry), Some(Tombstone::Deleted(_)))

@@ -91,6 +91,8 @@ pub struct ReplicaVersion {
     pub stamp: Stamp,
     /// The highest index that is committed or in the tail.
     pub last_index: LogIndex,
+    /// Only a caller that saw this set may recover the replica while a majority serves.
+    pub is_diverged: bool,
     /// The host's process. No command outlives it, since the disk may forget any refusal.
     pub incarnation: Incarnation,
     /// Each refusal raises it, so that a copy of a refused command is refused too.

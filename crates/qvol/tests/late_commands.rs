@@ -83,8 +83,12 @@ fn build_command_via(cluster: &TestCluster, address: &str, arguments: &[&str]) -
     command
 }
 
-/// Returns a curl that prints the body, whatever the status.
 fn build_request(cluster: &TestCluster, node: &str, path: &str) -> Command {
+    build_api_request(cluster, node, &format!("/v1/volumes/vm{path}"))
+}
+
+/// Returns a curl that prints the body, whatever the status.
+fn build_api_request(cluster: &TestCluster, node: &str, path: &str) -> Command {
     let credentials = cluster.get_directory().join("credentials/admin");
     let mut command = Command::new("curl");
     command.args(["--silent", "--show-error", "--noproxy", "*"]);
@@ -93,7 +97,7 @@ fn build_request(cluster: &TestCluster, node: &str, path: &str) -> Command {
     {
         command.arg(option).arg(credentials.join(file));
     }
-    command.arg(format!("https://{}/v1/volumes/vm{path}", cluster.get_node(node).admin_address));
+    command.arg(format!("https://{}{path}", cluster.get_node(node).admin_address));
     command
 }
 
@@ -203,11 +207,13 @@ fn delete_that_fails_without_a_majority_never_fires_later() {
     let mut delete = build_command_via(&cluster, &address, &["volume", "delete", "vm"]);
     cluster.control_nodes("kill", &MEMBERS[1..]);
     let error = run_failing_command(&mut delete);
+    let intents = run_command(&mut build_api_request(&cluster, "node1", "/v1/intents"));
     // Only with node1, which holds whatever the delete has proposed, is there a majority.
     cluster.control_nodes("start", &["node2"]);
     thread::sleep(SETTLE_TIME);
     run_qemu_io(&cluster.get_uri("node1", "vm"), &READ_OLD);
-    assert_contains(&error, "no reachable majority");
+    ["no reachable majority", "--force"].into_iter().for_each(|text| assert_contains(&error, text));
+    assert_eq!(intents, "[]");
 }
 
 #[test]
@@ -291,10 +297,19 @@ fn recovery_whose_node_paused_does_not_undo_the_repeated_one() {
     cluster.control_nodes("pause", &["node6"]);
     // This fails if the first request had left its node, and wins.
     cluster.build_command(&["volume", "recover", "vm", "--yes"]).output().unwrap();
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &WRITE_NEW);
+    wait_until_replicated(&cluster);
     let new_id = get_id(&cluster.show_volume("vm"));
+    // The source misses the write and is slow to catch up, so a second recovery would lose it.
+    cluster.run(&["host", "resync-limits", "node3", "--max-rate", "64KiB"]);
+    cluster.control_nodes("kill", &["node3"]);
+    run_qemu_io(&cluster.get_uri("node4", "vm"), &["write -P 2 0 8M"]);
+    thread::sleep(SETTLE_TIME);
+    cluster.control_nodes("start", &["node3"]);
     cluster.control_nodes("resume", &["node6"]);
     late_recovery.wait_for_success();
+    thread::sleep(SETTLE_TIME);
+    run_qemu_io(&cluster.get_uri("node5", "vm"), &["read -P 2 0 8M"]);
+    cluster.run(&["host", "resync-limits", "node3", "--reset"]);
     let late_reply = start_recovery(&cluster, "node5", &plans[1]).wait_for_success();
 
     cluster.wait_until_healthy("vm");
@@ -422,4 +437,77 @@ fn voter_and_learner_of_a_move_may_not_stop_together() {
     cluster.run_failing(&["host", "ok-to-stop", "node2", "node4"]);
     cluster.run(&["host", "ok-to-stop", "node4"]);
     assert_eq!(cluster.show_volume("vm")["is_moving"], true);
+}
+
+#[test]
+fn plain_name_does_not_select_the_old_volume_while_the_recovered_one_is_down() {
+    let cluster = start_cluster(&[]);
+    let old_id = get_id(&cluster.show_volume("vm"));
+    lose_majority(&cluster);
+    cluster.run(&["volume", "recover", "vm", "--yes"]);
+    cluster.wait_until_healthy("vm");
+    let new_id = get_id(&cluster.show_volume("vm"));
+    cluster.control_nodes("start", &MEMBERS[..2]);
+    let old_uri = cluster.get_uri("node1", &format!("vm:{old_id}"));
+    run_qemu_io(&old_uri, &READ_OLD);
+    thread::sleep(SETTLE_TIME);
+    cluster.control_nodes("kill", &ALL_NODES[2..]);
+    run_qemu_io(&old_uri, &READ_OLD);
+
+    let error = cluster.run_failing(&["volume", "delete", "vm", "--force"]);
+    [&old_id, &new_id].into_iter().for_each(|id| assert_contains(&error, id));
+    run_qemu_io(&old_uri, &READ_OLD);
+}
+
+#[test]
+fn recovery_that_times_out_is_cancelled_for_good() {
+    let cluster = start_cluster(&[]);
+    let old_ids = list_volume_ids(&cluster);
+    lose_majority(&cluster);
+    let server = cluster.get_node("node4");
+    let arguments = ["volume", "recover", "vm", "--yes"];
+    let mut command = build_command_via(&cluster, &server.admin_address, &arguments);
+    let mut recovery = cluster.spawn("recovery", &mut command);
+    wait_until("the recovery is sent", || server.read_log().contains("is_cancelled=false"));
+    cluster.control_nodes("pause", &["node3"]);
+    wait_until("the cancellation is sent", || server.read_log().contains("is_cancelled=true"));
+    cluster.control_nodes("resume", &["node3"]);
+
+    assert!(!recovery.wait_for_exit().success());
+    assert_contains(&recovery.read_log(), "nothing was changed");
+    thread::sleep(SETTLE_TIME);
+    assert_eq!(list_volume_ids(&cluster), old_ids);
+    cluster.run(&arguments);
+    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_OLD);
+}
+
+#[test]
+fn late_abandonment_leaves_the_name_to_a_volume_whose_hosts_have_returned() {
+    let cluster = start_cluster(&["--nodes", "6"]);
+    cluster.control_nodes("kill", &MEMBERS);
+    let plan = run_command(&mut build_request(&cluster, "node4", "/abandonment"));
+    cluster.control_nodes("start", &MEMBERS);
+    run_qemu_io(&cluster.get_uri("node4", "vm"), &WRITE_NEW);
+
+    let reply =
+        run_command(build_request(&cluster, "node4", "/abandonment").args(["--json", &plan]));
+    assert_contains(&cluster.run_failing(&["volume", "create", "vm", "--size", "8MiB"]), "exists");
+    assert_contains(&reply, r#""outcome":"failed""#);
+    run_qemu_io(&cluster.get_uri("node5", "vm"), &READ_NEW);
+}
+
+#[test]
+fn abandonment_that_times_out_is_reported_as_unknown() {
+    let cluster = start_cluster(&[]);
+    let id = get_id(&cluster.show_volume("vm"));
+    lose_majority(&cluster);
+    let server = cluster.get_node("node4");
+    let arguments = ["volume", "delete", "vm", "--id", &id, "--without-majority"];
+    let mut command = build_command_via(&cluster, &server.admin_address, &arguments);
+    let mut delete = cluster.spawn("delete", &mut command);
+    wait_until("the delete is sent", || server.read_log().contains("without its majority"));
+    cluster.control_nodes("pause", &["node3"]);
+
+    assert!(!delete.wait_for_exit().success());
+    assert_contains(&delete.read_log(), "the outcome is unknown");
 }

@@ -49,6 +49,24 @@ fn stop_counts_the_voters_that_a_move_leads_to() {
 }
 
 #[test]
+fn copy_that_a_recovery_kept_blocks_no_stop() {
+    let mut fleet = Fleet::new(7);
+    let old_volume = fleet.add_volume("vm", [1, 2, 3]).volume;
+    fleet.remove_controller("vm");
+    fleet.get_host(2).replicas.clear();
+    fleet.get_host(3).replicas.clear();
+    let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [3, 4, 5]));
+    config.recovered_from = Some(old_volume);
+    fleet.get_controller("vm").config = config.into();
+    let server = TestServer::start(fleet);
+
+    for host in ["host1", "host3"] {
+        assert!(list_blockers(&server, &[host], None).is_empty(), "{host}");
+    }
+    assert_eq!(list_blockers(&server, &["host3", "host4"], None), ["vm"]);
+}
+
+#[test]
 fn drain_without_enough_other_hosts_is_reported_as_blocked() {
     let mut fleet = Fleet::new(4);
     fleet.add_volume("vm", [0, 1, 2]);

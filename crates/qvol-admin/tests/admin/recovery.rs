@@ -82,3 +82,34 @@ fn recovery_needs_the_id_if_another_catalog_disagrees() {
         assert_eq!(server.client.plan_recovery(&selector, None).unwrap().volume_id, id);
     }
 }
+
+#[test]
+fn recovery_needs_a_choice_if_the_survivor_may_lack_a_write_below_its_last_index() {
+    let add_gap: fn(&mut Fleet) = |fleet| fleet.get_replica(2, "vm").commit_index += 10;
+    let add_epoch: fn(&mut Fleet) =
+        |fleet| fleet.get_replica(1, "vm").version.stamp.epoch.number += 1;
+    for change in [add_gap, add_epoch] {
+        let mut fleet = build_fleet_without_majority();
+        fleet.get_replica(1, "vm").version.last_index += 2;
+        fleet.get_replica(2, "vm").version.last_index += 10;
+        change(&mut fleet);
+        let plan = TestServer::start(fleet).client.plan_recovery(&"vm".into(), None).unwrap();
+        assert_eq!((plan.survivor.as_str(), plan.needs_choice), ("host2", true));
+    }
+}
+
+#[test]
+fn command_needs_the_id_if_the_listed_volume_is_down_and_another_serves() {
+    let mut fleet = Fleet::new(7);
+    let serving = fleet.add_volume("vm", [1, 2, 3]).volume;
+    let listed = fleet.add_volume("vm", [4, 5, 6]).volume;
+    (4..7).for_each(|index| fleet.silence_host(index));
+    let server = TestServer::start(fleet);
+
+    let error = server.client.pin_volume(&"vm".into()).unwrap_err();
+    [serving, listed].iter().for_each(|id| assert_contains(&error.message, &id.to_string()));
+    for id in [serving, listed] {
+        let selector = VolumeSelector { name: "vm".into(), id: Some(id) };
+        assert_eq!(server.client.pin_volume(&selector).unwrap().id, Some(id));
+    }
+}

@@ -349,7 +349,7 @@ impl Request<'_> {
             let volume = location.volume;
             match self.resize_volume(name, location, size_bytes).await {
                 Err(IntentError::NotFound(_)) => {
-                    self.context.survey.borrow_mut().volumes.mark_deleted(volume)
+                    self.context.survey.borrow_mut().volumes.mark_released(volume)
                 }
                 result => return result,
             }

@@ -48,7 +48,7 @@ pub(super) async fn find_existing_volume(
         let has_lost_host =
             record.nodes.iter().any(|it| context.survey.borrow().is_unreachable(*it));
         if context.get_entry(&get_tombstone_key(record.volume)).await?.is_some() {
-            context.survey.borrow_mut().volumes.mark_deleted(record.volume);
+            context.survey.borrow_mut().volumes.mark_released(record.volume);
         } else if !has_lost_host || may_take_name(context, name, &record).await {
             return Ok(Some(record));
         }

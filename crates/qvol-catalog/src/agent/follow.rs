@@ -96,7 +96,8 @@ pub(super) async fn update_record(
         && context.get_entry(&get_tombstone_key(stored.volume)).await?.is_none()
     {
         guards.push(Guard::Equals(get_tombstone_key(stored.volume), None));
-        writes.push(build_tombstone(stored.volume, name));
+        let tombstone = context.survey.borrow().volumes.build_tombstone(stored.volume, name);
+        writes.push((get_tombstone_key(stored.volume), Some(encode(&tombstone))));
     }
     let result = commit(context, Transaction { guards, writes }).await;
     if let (Err(StoreError::Conflict), Some(record)) = (&result, record) {
@@ -114,7 +115,7 @@ async fn read_tombstones(
     let request = StoreRequest::Get(volumes.keys().cloned().collect());
     let tombstones = context.io.execute(request).await?.entries;
     let index = &mut context.survey.borrow_mut().volumes;
-    tombstones.iter().filter_map(|it| volumes.get(&it.key)).for_each(|it| index.mark_deleted(*it));
+    tombstones.iter().filter_map(|it| volumes.get(&it.key)).for_each(|it| index.mark_released(*it));
     Ok(())
 }
 

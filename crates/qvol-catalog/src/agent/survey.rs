@@ -15,7 +15,7 @@ use qvol_core::{
 
 use super::context::{CALL_TIMEOUT, Context, Failure};
 use crate::STORE_TIMEOUT;
-use crate::records::{HostReport, VolumeRecord};
+use crate::records::{HostReport, Tombstone, VolumeRecord};
 
 /// Bounds the memory that replies take.
 const MAX_CONCURRENT_CALL_COUNT: usize = 128;
@@ -32,6 +32,8 @@ pub(super) struct VolumeIndex {
     /// A name has several volumes until the deletion of the older ones is reported.
     by_name: BTreeMap<String, Vec<VolumeRecord>>,
     deleted: BTreeSet<VolumeId>,
+    /// Those of `deleted` that are known only from a tombstone in the store, which may keep the data.
+    released: BTreeSet<VolumeId>,
     /// Counts the changes.
     pub version: u64,
 }
@@ -39,7 +41,7 @@ pub(super) struct VolumeIndex {
 impl VolumeIndex {
     pub fn merge_report(&mut self, report: HostReport) {
         self.version += 1;
-        self.deleted.extend(report.deleted_volumes);
+        report.deleted_volumes.into_iter().for_each(|volume| self.mark_deleted(volume));
         for replica in report.replicas {
             let records = self.by_name.entry(replica.name).or_default();
             match records.iter_mut().find(|known| known.volume == replica.record.volume) {
@@ -50,8 +52,26 @@ impl VolumeIndex {
         }
     }
 
+    /// Records that a majority of the volume committed its deletion.
     pub fn mark_deleted(&mut self, volume: VolumeId) {
+        self.released.remove(&volume);
         self.version += u64::from(self.deleted.insert(volume));
+    }
+
+    /// Records that the volume has lost its name. Its replicas may remain.
+    pub fn mark_released(&mut self, volume: VolumeId) {
+        if self.deleted.insert(volume) {
+            self.released.insert(volume);
+            self.version += 1;
+        }
+    }
+
+    /// Returns the tombstone for a volume that [`Self::is_deleted`].
+    pub fn build_tombstone(&self, volume: VolumeId, name: &str) -> Tombstone {
+        match self.released.contains(&volume) {
+            true => Tombstone::Abandoned { name: name.into() },
+            false => Tombstone::Deleted(name.into()),
+        }
     }
 
     pub fn is_deleted(&self, volume: VolumeId) -> bool {

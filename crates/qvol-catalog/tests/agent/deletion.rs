@@ -100,3 +100,21 @@ fn store_keeps_the_copy_that_a_recovery_did_not_choose() {
     assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
     assert_eq!(count_replicas(&mut cluster, volume), 1);
 }
+
+#[test]
+fn abandonment_that_is_undone_in_the_store_does_not_become_a_deletion() {
+    let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
+    cluster.kill_hosts(4..7);
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = serde_json::to_string(&cluster.list_volumes()["disk"]).unwrap();
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    cluster.start_host(6);
+    cluster.run_for(CONVERGENCE_TIME);
+    // As after a restore that the reconciler has not noticed.
+    let tombstone_key = format!("{DELETED_PREFIX}{volume}");
+    cluster
+        .write_store(vec![(tombstone_key, None), (format!("{VOLUME_PREFIX}disk"), Some(record))]);
+    let _ = cluster.create_volume(cluster.get_leader(), "disk", &[]);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!(count_replicas(&mut cluster, volume), 1);
+}

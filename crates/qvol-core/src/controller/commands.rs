@@ -47,8 +47,12 @@ impl PendingCommand {
             }
             // Without a new config, a delayed copy of the request could succeed later.
             Err(reason) => {
+                // The caller of a delete that has waited is gone, so the volume's events report it.
+                let has_waited =
+                    matches!(action, CommandAction::Delete(DeleteCondition::NoWriteAfter(_)));
+                let description = has_waited.then(|| format!("dropped a forced delete: {reason}"));
                 self.refusal = Some(reason);
-                controller.propose_config(context, None, |_| {});
+                controller.propose_config(context, description, |_| {});
             }
         }
         Ok(None)

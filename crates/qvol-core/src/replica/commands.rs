@@ -61,7 +61,7 @@ impl<S: Storage> ReplicaSet<S> {
             return outcome;
         }
         let id = command.expected.replica;
-        let is_diverged = self.replicas[&id].record.condition == ReplicaCondition::Diverged;
+        let is_diverged = command.expected.is_diverged;
         match (finding, command.action) {
             (_, ReplicaAction::Recover { .. }) if self.disk.storage.get_progress(id).is_none() => {
                 self.count_refusal(&command.expected);
@@ -146,6 +146,7 @@ impl Replica {
             promised: self.record.promised,
             stamp: self.record.config.as_ref().map(|config| config.stamp).unwrap_or_default(),
             last_index: disk.get_indexes(self.id).0.max(tail_index),
+            is_diverged: self.record.condition == ReplicaCondition::Diverged,
             incarnation: context.incarnation,
             refusal_count: self.refusal_count,
         }

@@ -2,7 +2,8 @@
 
 use qvol_core::{
     Call, CallError, CallResult, Command, CommandAction, CommandId, CommandOutcome,
-    DeleteCondition, HostCall, ReplicaAction, ReplicaCommand, Reply, VolumeConfig, VolumeId,
+    DeleteCondition, HostCall, ReplicaAction, ReplicaCommand, ReplicaCondition, Reply,
+    VolumeConfig, VolumeId,
 };
 
 use crate::cluster::*;
@@ -143,6 +144,8 @@ fn a_delete_that_waited_is_refused_by_a_later_write_of_the_same_writer() {
         let action = CommandAction::Delete(DeleteCondition::NoWriteAfter(seen_index));
         assert!(matches!(run_command(cluster, D, action), CommandOutcome::Refused(_)));
         assert_eq!(cluster.read(client, X), value);
+        let events = cluster.get_volume_status(D, VOLUME).unwrap().config.events.clone();
+        assert!(events.iter().any(|event| event.description.contains("dropped a forced delete")));
     });
 }
 
@@ -264,4 +267,43 @@ fn a_discarded_copy_takes_no_other_with_it() {
         cluster.restore_all();
         assert_eq!(cluster.read_via(C, X), value);
     });
+}
+
+#[test]
+fn a_late_recovery_does_not_fire_because_its_source_has_diverged_since() {
+    for seed in 0..3 {
+        let options =
+            WorldOptions { seed, host_count: 5, skips_entry_checks: true, ..build_options() };
+        let mut cluster = Cluster::new(options, 16 * 4096);
+        cluster.run_for(from_millis(500));
+        // These hosts would be witnesses of B.
+        let isolation = cluster.partition(&[B], &[D, E]);
+        cluster.cut_power(C);
+        let snapshot = cluster.take_snapshot(B).unwrap();
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        cluster.remove_client(client);
+        cluster.run_for(from_millis(1200));
+        cluster.cut_power(B);
+        cluster.run_for(TIMEOUT);
+        let command = plan_replica_command(&mut cluster, A, RECOVER);
+
+        let partition = cluster.partition(&[A], &[B, C, D, E, F]);
+        cluster.restore_snapshot(snapshot);
+        cluster.remove_rules(&isolation);
+        [B, C].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.attach_writer(B);
+        cluster.start_move(A, D);
+        cluster.wait_for_voters(&[B, C, D]);
+        cluster.remove_rules(&partition);
+        cluster.run_for(TIMEOUT * 2);
+        let replicas = cluster.get_host_status(A).replicas;
+        let diverged = replicas.iter().find(|copy| copy.condition == ReplicaCondition::Diverged);
+        let expected = diverged.unwrap().version;
+        assert_eq!(get_outcome(cluster.call_host(A, command)), CommandOutcome::Failed);
+
+        let command = ReplicaCommand { expected, action: RECOVER, is_cancelled: false };
+        let result = cluster.call_host(A, HostCall::CommandReplica(command));
+        assert_eq!(get_outcome(result), CommandOutcome::Done);
+    }
 }

@@ -1,6 +1,7 @@
 //! `qvol volume delete`.
 
-use qvol_admin::Client;
+use anyhow::anyhow;
+use qvol_admin::{Client, Outcome};
 
 use super::SelectorArgs;
 use crate::commands::admin::*;
@@ -26,7 +27,13 @@ impl DeleteArgs {
             return output.print_report(&report, |_| format!("deleted {name}"));
         }
         let plan = client.plan_abandonment(&selector)?;
-        client.abandon_volume(name, &plan)?;
+        client.abandon_volume(name, &plan).map_err(|error| match error.outcome {
+            Some(Outcome::Unknown) => anyhow!(
+                "the outcome is unknown: {error}. A copy of {selector} may be deleted now or later, \
+                 but only while it is unchanged and finds no majority. Repeating the command is safe"
+            ),
+            _ => error.into(),
+        })?;
         let hosts = Vec::from_iter(plan.copies.iter().map(|copy| &copy.node));
         let mut text = format!("deleted {selector}, and its copies on: {}", join_names(&hosts));
         if !plan.lost_nodes.is_empty() {

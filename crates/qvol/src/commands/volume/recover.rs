@@ -69,7 +69,8 @@ fn describe_failure(name: &str, error: &ApiError) -> anyhow::Error {
     match error.outcome {
         Some(Outcome::Unknown) => anyhow!(
             "the outcome is unknown: {error}. {name} may be recovered now or later, but only while \
-             that copy is unchanged and finds no majority. Repeating the command is safe"
+             that copy is unchanged, and is diverged or finds no majority. Repeating the command is \
+             safe"
         ),
         Some(Outcome::Superseded) => anyhow!("the recovery of {name} was superseded: {error}"),
         _ => anyhow!("cannot recover {name}, and nothing was changed: {error}"),

@@ -6,19 +6,33 @@ use bytes::Bytes;
 
 use crate::{Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, SECTOR_SIZE};
 
-/// The pauses before the repetitions of a request.
-pub const RETRY_DELAYS: [Duration; 3] =
-    [Duration::from_millis(1), Duration::from_millis(30), Duration::from_millis(300)];
-/// A failing device can take seconds for each read. So after this many failures within one read,
+/// An error costs a replica only once it has lasted this long. That outlasts a device's reset.
+pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The failures in which [`FAILURE_TIMEOUT`] must pass, so that two far apart do not suffice.
+pub const MIN_FAILURE_COUNT: u32 = 8;
+/// The pauses before the repetitions of a request: short ones, and then ones that outlast an outage.
+pub const SHORT_RETRY_DELAYS: &[Duration] =
+    &[Duration::from_millis(1), Duration::from_millis(30), Duration::from_millis(300)];
+pub const LONG_RETRY_DELAYS: &[Duration] =
+    &[FAILURE_TIMEOUT.checked_div(MIN_FAILURE_COUNT).unwrap(); MIN_FAILURE_COUNT as usize];
+/// A failing device can take seconds for each read. So after this many failures within one pass,
 /// each part that fails counts as unreadable as a whole.
 const MAX_READ_FAILURE_COUNT: u32 = 256;
 
-/// Runs the request of `build_request` until it does not fail, a bounded number of times.
+/// Runs the request of `build_request` until it does not fail, for [`FAILURE_TIMEOUT`] at most.
 pub fn run_with_retries(
     disk: &mut impl Disk,
+    build_request: impl FnMut() -> Request,
+) -> DiskResult {
+    run_with_delays(disk, &[SHORT_RETRY_DELAYS, LONG_RETRY_DELAYS].concat(), build_request)
+}
+
+fn run_with_delays(
+    disk: &mut impl Disk,
+    delays: &[Duration],
     mut build_request: impl FnMut() -> Request,
 ) -> DiskResult {
-    for duration in RETRY_DELAYS {
+    for &duration in delays {
         match disk.run_blocking(build_request()) {
             Err(DiskError::Failed(reason)) => tracing::warn!(reason, "repeating a disk request"),
             result => return result,
@@ -44,23 +58,49 @@ pub fn write_durably(
 }
 
 /// Fills `buffer` from `offset`. Returns it with zeroes for the sectors that are unreadable, and
-/// whether all were readable. A lack of resources is an error, not damage.
+/// their ranges within it. A lack of resources is an error, not damage.
 pub fn read_sectors(
     disk: &mut impl Disk,
     file: FileId,
     offset: u64,
     buffer: Buffer,
-) -> Result<(Buffer, bool), DiskError> {
+) -> Result<(Buffer, Vec<Range<usize>>), DiskError> {
     let (length, mut first_buffer) = (buffer.len(), Some(buffer));
-    let result = run_with_retries(disk, || {
+    let mut build_request = || {
         let buffer = first_buffer.take().unwrap_or_else(|| Buffer::new(length));
         Request::Read { file, offset, buffer }
-    });
+    };
+    let result = run_with_delays(disk, SHORT_RETRY_DELAYS, &mut build_request);
     if let Some(buffer) = take_buffer(result)? {
-        return Ok((buffer, true));
+        return Ok((buffer, Vec::new()));
     }
-    let (mut output, mut is_complete, mut failure_count) = (Buffer::new(length), true, 0);
-    let mut parts = Vec::from(split_range(0..length));
+    let mut output = Buffer::new(length);
+    let parts = read_parts(disk, file, offset, &mut output, split_range(0..length).into())?;
+    // With no readable sector, the cause may be an outage of the whole device.
+    if parts.iter().map(Range::len).sum::<usize>() == length
+        && let Some(buffer) = take_buffer(run_with_delays(disk, LONG_RETRY_DELAYS, build_request))?
+    {
+        return Ok((buffer, Vec::new()));
+    }
+    // An outage may have ended after some of `parts` failed.
+    let parts = read_parts(disk, file, offset, &mut output, parts)?;
+    for part in &parts {
+        let offset = offset + part.start as u64;
+        tracing::error!(%file, offset, length = part.len(), "sectors are unreadable");
+    }
+    Ok((output, parts))
+}
+
+/// Reads `parts` of `output`, which belongs at `offset`, and splits each that fails. Returns the
+/// ranges that remain unread.
+fn read_parts(
+    disk: &mut impl Disk,
+    file: FileId,
+    offset: u64,
+    output: &mut [u8],
+    mut parts: Vec<Range<usize>>,
+) -> Result<Vec<Range<usize>>, DiskError> {
+    let (mut failed_parts, mut failure_count) = (Vec::new(), 0);
     while let Some(part) = parts.pop() {
         let (offset, buffer) = (offset + part.start as u64, Buffer::new(part.len()));
         if let Some(buffer) =
@@ -73,11 +113,10 @@ pub fn read_sectors(
         if part.len() > SECTOR_SIZE && failure_count < MAX_READ_FAILURE_COUNT {
             parts.extend(split_range(part));
         } else {
-            tracing::error!(%file, offset, length = part.len(), "sectors are unreadable");
-            is_complete = false;
+            failed_parts.push(part);
         }
     }
-    Ok((output, is_complete))
+    Ok(failed_parts)
 }
 
 /// Splits at a power of two, so that the parts suit any sector size for as long as possible.

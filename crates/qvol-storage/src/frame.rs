@@ -229,3 +229,6 @@ impl<H> Frame<H> {
         Frame { header: convert(self.header), mutations: self.mutations, length: self.length }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -95,7 +95,7 @@ impl StoredCheckpoint {
 
     /// Makes both copies hold this checkpoint and `mutations`, so that either can be lost. Returns
     /// the copy to write next.
-    pub fn store(self, disk: &mut impl Disk, mutations: &[Mutation]) -> Result<u8, DiskError> {
+    pub fn store(&self, disk: &mut impl Disk, mutations: &[Mutation]) -> Result<u8, DiskError> {
         let other_copy = self.copy ^ 1;
         if self.has_equal_copy && mutations.is_empty() {
             return Ok(other_copy);

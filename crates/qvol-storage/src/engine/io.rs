@@ -7,13 +7,9 @@ use slab::Slab;
 
 use super::Purpose;
 use crate::{
-    Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, blocking::RETRY_DELAYS,
+    Buffer, Disk, DiskError, DiskResult, FileId, Request, Response,
+    blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
 };
-
-/// An error costs a replica only once it has lasted this long. That outlasts a device's reset.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The failures in which [`FAILURE_TIMEOUT`] must pass, so that two far apart do not suffice.
-const MIN_FAILURE_COUNT: u32 = 8;
 
 /// Failures of one kind of write, with no success between them.
 #[derive(Default)]
@@ -98,10 +94,9 @@ impl Read {
 
     /// A peer repairs an unreadable block, but an unreadable table costs the whole replica.
     fn get_retry_delay(&self) -> Option<Duration> {
-        let index = self.failure_count as usize;
-        let is_retried = matches!(self.file, FileId::Table(_))
-            && index < RETRY_DELAYS.len() + MIN_FAILURE_COUNT as usize;
-        RETRY_DELAYS.get(index).copied().or(is_retried.then(|| FAILURE_TIMEOUT / MIN_FAILURE_COUNT))
+        let long_delays =
+            if matches!(self.file, FileId::Table(_)) { LONG_RETRY_DELAYS } else { &[] };
+        SHORT_RETRY_DELAYS.iter().chain(long_delays).nth(self.failure_count as usize).copied()
     }
 }
 

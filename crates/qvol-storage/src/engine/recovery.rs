@@ -104,9 +104,9 @@ impl<D: Disk> Engine<D> {
 
         // Everything has decoded. Nothing was written before this point.
         engine.io.disk.record_format()?;
+        engine.initialize_space(get_length(FileId::Ballast));
         engine.record_defects(checkpoint, defects)?;
         engine.report_replayed_damage();
-        engine.initialize_space(get_length(FileId::Ballast));
         if keeps_wal {
             if let Err(error) = write_filler(&mut engine.io.disk, ring, defective_ranges) {
                 tracing::warn!(%error, "cannot rewrite damaged free space of the WAL");
@@ -134,7 +134,8 @@ impl<D: Disk> Engine<D> {
             })
             .collect();
         if let Some(checkpoint) = checkpoint {
-            self.checkpointer.next_copy = checkpoint.store(&mut self.io.disk, &mutations)?;
+            self.checkpointer.next_copy =
+                self.write_with_ballast(|disk| checkpoint.store(disk, &mutations))?;
         }
         mutations.into_iter().for_each(|mutation| self.state.apply(mutation, 0));
         Ok(())
@@ -197,13 +198,17 @@ impl<D: Disk> Engine<D> {
         self.write_checkpoint_blocking()?;
         self.checkpointer.is_abandoning_wal = false;
 
-        write_filler(&mut self.io.disk, ring, std::iter::once(0..ring.capacity))?;
+        self.write_with_ballast(|disk| {
+            write_filler(disk, ring, std::iter::once(0..ring.capacity))
+        })?;
         let (file, length) = (FileId::Wal, ring.capacity);
         run_with_retries(&mut self.io.disk, || Request::Truncate { file, length })?;
         let snapshot = self.state.take_snapshot();
         let frame = self.encode_checkpoint(snapshot, ring.capacity, point);
         for copy in 0..2 {
-            write_durably(&mut self.io.disk, FileId::Checkpoint(copy), 0, &frame)?;
+            self.write_with_ballast(|disk| {
+                write_durably(disk, FileId::Checkpoint(copy), 0, &frame)
+            })?;
         }
         self.measure_space_blocking();
         Ok(())
@@ -259,22 +264,23 @@ fn choose_wal_bytes(
     }
 }
 
-/// Passes the ring to `consume` through one small buffer. Returns whether all of it was readable.
+/// Passes the ring to `consume` through one small buffer. Returns the unreadable byte ranges.
 fn read_ring(
     disk: &mut impl Disk,
     ring: Ring,
     mut consume: impl FnMut(&[u8]) -> Result<(), OpenError>,
-) -> Result<bool, OpenError> {
+) -> Result<RangeSet<u64>, OpenError> {
     let step = (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
-    let (mut window, mut is_readable) = (Buffer::new(step as usize), true);
+    let (mut window, mut unreadable_ranges) = (Buffer::new(step as usize), RangeSet::new());
     for offset in (0..ring.capacity).step_by(step as usize) {
         let buffer = window.split_to(step.min(ring.capacity - offset) as usize);
-        let is_complete;
-        (window, is_complete) = read_sectors(disk, FileId::Wal, offset, buffer)?;
-        is_readable &= is_complete;
+        let parts;
+        (window, parts) = read_sectors(disk, FileId::Wal, offset, buffer)?;
+        unreadable_ranges
+            .extend(parts.iter().map(|part| offset + part.start as u64..offset + part.end as u64));
         consume(&window)?;
     }
-    Ok(is_readable)
+    Ok(unreadable_ranges)
 }
 
 /// Returns the free ranges of the file that have to be stamped again.
@@ -295,12 +301,13 @@ fn replay_unstamped_wal(
     replay: &mut Replay,
 ) -> Result<(), OpenError> {
     let mut bytes = Vec::with_capacity(ring.capacity as usize);
-    let is_readable = read_ring(disk, ring, |pages| {
+    let unreadable_ranges = read_ring(disk, ring, |pages| {
         bytes.extend_from_slice(pages);
         Ok(())
     })?;
     format_1::replay_ring(&bytes, ring, replay).map_err(|error| error.for_file(FileId::Wal))?;
-    if !is_readable {
+    let mut next_ranges = ring.list_batch_ranges(replay.get_head().offset).into_iter();
+    if next_ranges.any(|range| unreadable_ranges.overlaps(&range)) {
         // Without stamps, nothing shows that the sectors were not part of the last batch.
         replay.record_final_loss("sectors of the WAL are unreadable");
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use qvol_core::DiskSpace;
 
 use super::{Engine, Purpose};
-use crate::{Disk, DiskResult, FileId, Request, Response};
+use crate::{Disk, DiskError, DiskResult, FileId, Request, Response};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -114,6 +114,22 @@ impl<D: Disk> Engine<D> {
         if self.can_allocate_ballast() {
             let result = self.io.disk.run_blocking(self.build_ballast_request());
             self.space.finish_ballast_allocation(result.is_ok());
+        }
+    }
+
+    /// Runs the blocking `write`. If the disk is full, releases the ballast file and repeats it.
+    pub(super) fn write_with_ballast<T>(
+        &mut self,
+        mut write: impl FnMut(&mut D) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        match write(&mut self.io.disk) {
+            Err(DiskError::NoSpace) if self.space.ballast == Ballast::Present => {
+                tracing::warn!("the file system is full; releasing the ballast file");
+                self.io.disk.run_blocking(Request::Remove { file: FileId::Ballast })?;
+                self.space.finish_ballast_removal();
+                write(&mut self.io.disk)
+            }
+            result => result,
         }
     }
 

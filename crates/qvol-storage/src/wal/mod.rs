@@ -5,7 +5,7 @@ pub mod scan;
 pub mod stamp;
 mod streaming;
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, MAX_COUNTER, MAX_ENTRY_BLOCKS, ReplicaId, WalPosition};
@@ -70,6 +70,13 @@ impl Ring {
     fn get_max_batch_length(self) -> u64 {
         let mutation_bytes = (MAX_ENTRY_BLOCKS + 1) * BLOCK_BYTES;
         get_stamped_length((2 * self.get_full_batch_weight() + mutation_bytes) as usize)
+    }
+
+    /// Returns the bytes of the file that the batch after the unwrapped `offset` may take.
+    pub fn list_batch_ranges(self, offset: u64) -> Vec<Range<u64>> {
+        let (start, length) = (offset % self.capacity, self.get_max_batch_length());
+        let wrapped_range = (start + length > self.capacity).then_some(0..length);
+        wrapped_range.into_iter().chain(Some(start..start + length)).collect()
     }
 }
 

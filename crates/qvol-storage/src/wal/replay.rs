@@ -1,6 +1,6 @@
 //! Applies the batches of a WAL to the state, and puts in doubt the replicas that lost one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_core::{BLOCK_BYTES, Epoch, LogIndex, ReplicaId};
 
@@ -19,6 +19,8 @@ pub struct Replay {
     last_replicas: Vec<ReplicaId>,
     has_loss: bool,
     has_gap: bool,
+    /// The replicas that lost a batch. A later `ClearDamage` was not meant for that loss.
+    damaged_replicas: BTreeSet<ReplicaId>,
     /// Set once a lost batch may have changed any replica, or created one.
     unknown_loss: Option<String>,
     /// Tail entries that a lost batch may have replaced. A later commit must not apply them: the
@@ -47,6 +49,7 @@ impl Replay {
             last_replicas: Vec::new(),
             has_loss: false,
             has_gap: false,
+            damaged_replicas: BTreeSet::new(),
             unknown_loss: None,
             withheld_entries: BTreeMap::new(),
         }
@@ -71,6 +74,12 @@ impl Replay {
                 && !self.state.replicas.contains_key(id)
             {
                 self.state.damage_replica(*id, reason);
+                self.damaged_replicas.insert(*id);
+            }
+            if let Mutation::Replica(id, ReplicaMutation::ClearDamage) = &mutation
+                && self.damaged_replicas.contains(id)
+            {
+                continue;
             }
             self.require_bypassed_data(&mutation);
             self.state.apply(mutation, position);
@@ -117,7 +126,9 @@ impl Replay {
     }
 
     fn record_loss(&mut self, replicas: &[ReplicaId], reason: &str) {
+        tracing::error!(reason, "changes in the WAL are lost");
         self.has_loss = true;
+        self.damaged_replicas.extend(replicas);
         for &id in replicas {
             self.state.damage_replica(id, reason);
             let tail =

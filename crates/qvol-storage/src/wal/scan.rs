@@ -187,7 +187,13 @@ impl RingScan {
     fn find_batch(&self, point: WalPoint) -> (Verdict, u64) {
         let at_end = (self.classify_batch(point, point.offset), point.offset);
         let next_lap = point.offset.next_multiple_of(self.ring.capacity);
-        if !(1..self.ring.get_max_batch_length()).contains(&(next_lap - point.offset)) {
+        // A large record can make a batch exceed the maximum length.
+        let is_stamped = self
+            .get_page(next_lap)
+            .first
+            .is_some_and(|stamp| stamp.is_of_batch(point.sequence, next_lap));
+        let distance = next_lap - point.offset;
+        if distance == 0 || (distance >= self.ring.get_max_batch_length() && !is_stamped) {
             return at_end;
         }
         match (at_end, (self.classify_batch(point, next_lap), next_lap)) {

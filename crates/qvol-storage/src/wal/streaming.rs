@@ -11,12 +11,13 @@ use crate::Buffer;
 type Word = [u8; 16];
 
 pub struct StreamingWriter<'a> {
-    /// Each is aligned to its size, since the buffer is.
+    /// Each is aligned to its size.
     remainder: &'a mut [Word],
 }
 
 impl<'a> StreamingWriter<'a> {
     pub fn new(buffer: &'a mut Buffer) -> Self {
+        assert!(buffer.as_ptr().addr().is_multiple_of(size_of::<Word>()), "buffer is unaligned");
         Self { remainder: buffer.as_chunks_mut().0 }
     }
 

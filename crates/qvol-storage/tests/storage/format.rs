@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use qvol_core::{BlockContent, RecordKey, Storage};
 use qvol_storage::{
-    DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId, Request,
+    Disk, DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId, Request,
     SimulatedDisk,
 };
 
@@ -106,6 +106,29 @@ fn torn_last_batch_of_format_1_is_dropped_without_damage() {
     let mut harness = Harness::open(disk, EngineOptions::for_simulation());
     harness.assert_data(FIRST, 0..2, 1);
     assert_eq!(harness.damaged, []);
+}
+
+#[test]
+fn unreadable_sector_of_format_1_is_damage_only_where_the_last_batch_may_be() {
+    let wal = load_sample(1, 0).read_file(FileId::Wal);
+    let last_page = wal.chunks(4096).rposition(|page| page.iter().any(|byte| *byte != 0)).unwrap();
+    for (offset, expected) in [(900 << 10, &[][..]), (last_page as u64 * 4096, &[FIRST])] {
+        let mut disk = load_sample(1, 0);
+        disk.make_unreadable(FileId::Wal, offset);
+        assert_eq!(Harness::open(disk, EngineOptions::for_simulation()).damaged, expected);
+    }
+}
+
+#[test]
+fn migration_on_a_full_disk_uses_the_ballast() {
+    let mut disk = load_sample(1, 0);
+    // A copy that keeps holes allocates none of the WAL's unused space.
+    let (file, length) = (FileId::Wal, 1 << 19);
+    disk.run_blocking(Request::Punch { file, offset: length, length }).unwrap();
+    disk.run_blocking(Request::Sync { file }).unwrap();
+    disk.run_blocking(Request::Allocate { file: FileId::Ballast, length: 1 << 20 }).unwrap();
+    disk.set_capacity(disk.get_used_bytes() + (64 << 10));
+    assert_sample(&mut Harness::open(disk, EngineOptions::for_simulation()));
 }
 
 #[test]

@@ -13,12 +13,12 @@ use crate::{
 
 const PAGE_BYTES: u64 = 4096;
 
-fn fail_if(is_failing: bool) -> Result<(), DiskError> {
+pub fn fail_if(is_failing: bool) -> Result<(), DiskError> {
     if is_failing { Err(DiskError::Failed("injected error".into())) } else { Ok(()) }
 }
 
 /// Has data in the files, in the WAL, and in a tail entry that bypassed the WAL.
-fn create_busy_disk() -> SimulatedDisk {
+pub fn create_busy_disk() -> SimulatedDisk {
     let mut harness = create_checkpointed();
     harness.write(FIRST, 8..12, 2);
     harness.append_entry(FIRST, build_entry(3, build_write(64..128, 3))).unwrap();

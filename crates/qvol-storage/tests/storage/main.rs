@@ -12,4 +12,5 @@ mod old_files;
 mod open;
 mod overwrites;
 mod resources;
+mod start_faults;
 mod torn_or_damaged;

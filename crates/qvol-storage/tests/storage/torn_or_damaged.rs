@@ -5,11 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 use fastrand::Rng;
 use qvol_core::{BlockContent, LogIndex, RecordKey, ReplicaId, Storage, WalPosition};
 use qvol_storage::{
-    EngineOptions, FileId, SECTOR_SIZE, SectorDefect, SimulatedDisk, SimulatedDiskOptions,
+    Disk, DiskError, Engine, EngineOptions, FileId, Request, SECTOR_SIZE, SectorDefect,
+    SimulatedDisk, SimulatedDiskOptions,
 };
 
 use crate::{
     crash::run_seeds,
+    filtered_disk::FilteredDisk,
     harness::{Harness, build_entry, build_write},
 };
 
@@ -41,13 +43,14 @@ struct Scenario {
     replicas: BTreeMap<ReplicaId, Vec<Write>>,
     next_id: u64,
     has_had_fault: bool,
+    interrupts_starts: bool,
     /// Few steps and small writes make consecutive starts write over each other's batches.
     max_step_count: u32,
     max_block_count: u64,
 }
 
 impl Scenario {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, interrupts_starts: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let disk_options =
             SimulatedDiskOptions { max_latency: Duration::from_millis(5), ..<_>::default() };
@@ -61,6 +64,7 @@ impl Scenario {
             replicas: BTreeMap::new(),
             next_id: 0,
             has_had_fault: false,
+            interrupts_starts,
         }
     }
 
@@ -133,6 +137,9 @@ impl Scenario {
         let is_faulty = injects_faults && self.rng.bool();
         let fault = if is_faulty { damage_sector(&mut disk, &mut self.rng) } else { Fault::None };
         self.has_had_fault |= is_faulty;
+        while self.interrupts_starts && self.rng.u8(..3) > 0 {
+            interrupt_start(&mut disk, options, self.rng.u32(20..80));
+        }
         self.harness = Harness::open(disk, options);
         let recovered_position = self.harness.get_durable_position();
         let has_lost_all = fault == Fault::LastCheckpoint && recovered_position == 0;
@@ -150,6 +157,28 @@ impl Scenario {
             .for_each(|id| self.check_replica(id, recovered_position));
         (self, doubt_count)
     }
+}
+
+/// Cuts the power during the start's request at `crash_index`, and so may tear a durable write.
+fn interrupt_start(disk: &mut SimulatedDisk, options: EngineOptions, crash_index: u32) {
+    let (mut request_count, mut last_write) = (0, None);
+    let crash = |request: &Request| {
+        if let Request::Write { file, offset, buffers, .. } = request
+            && request_count == crash_index
+        {
+            let (file, offset, buffers) = (*file, *offset, buffers.clone());
+            last_write = Some(Request::Write { file, offset, buffers, is_durable: false });
+        }
+        request_count += 1;
+        if request_count > crash_index {
+            Err(DiskError::Exhausted("crashed".into()))
+        } else {
+            Ok(())
+        }
+    };
+    _ = Engine::open(FilteredDisk::new(disk, crash), options);
+    last_write.into_iter().for_each(|request| disk.start(0, request));
+    disk.lose_power();
 }
 
 fn damage_sector(disk: &mut SimulatedDisk, rng: &mut Rng) -> Fault {
@@ -175,8 +204,8 @@ fn damage_sector(disk: &mut SimulatedDisk, rng: &mut Rng) -> Fault {
     fault
 }
 
-fn run_scenario(seed: u64, injects_faults: bool) -> usize {
-    let (mut scenario, mut total_count) = (Scenario::new(seed), 0);
+fn run_scenario(seed: u64, injects_faults: bool, interrupts_starts: bool) -> usize {
+    let (mut scenario, mut total_count) = (Scenario::new(seed, interrupts_starts), 0);
     for _ in 0..CRASH_COUNT {
         scenario.create_replicas();
         scenario.run_load();
@@ -189,10 +218,18 @@ fn run_scenario(seed: u64, injects_faults: bool) -> usize {
 
 #[test]
 fn torn_batches_cause_no_doubt_and_never_return() {
-    run_seeds(60, |seed| assert_eq!(run_scenario(seed, false), 0));
+    run_seeds(60, |seed| assert_eq!(run_scenario(seed, false, false), 0));
 }
 
 #[test]
 fn damaged_sector_loses_no_acknowledged_write_silently() {
-    run_seeds(60, |seed| _ = run_scenario(seed, true));
+    run_seeds(60, |seed| _ = run_scenario(seed, true, false));
+}
+
+#[test]
+fn power_cut_during_a_start_causes_no_doubt_and_hides_no_damage() {
+    run_seeds(30, |seed| {
+        assert_eq!(run_scenario(seed, false, true), 0);
+        run_scenario(seed, true, true);
+    });
 }

@@ -49,7 +49,9 @@ def change_files(paths, change):
 
 
 def flip_bit(content):
-    return content[:-1] + bytes([content[-1] ^ 1])
+    """Flip a bit of the last whole block. The bytes after it are padding."""
+    index = len(content) - len(content) % BLOCK_BYTES - 1
+    return content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :]
 
 
 class QvolTest(unittest.TestCase):

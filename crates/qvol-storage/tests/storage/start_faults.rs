@@ -3,7 +3,7 @@
 use std::{cell::Cell, time::Duration};
 
 use qvol_core::{BlockContent, BlockData, Operation, Query, RecordKey, Storage};
-use qvol_storage::{EngineOptions, FileId, Request, SimulatedDisk};
+use qvol_storage::{Engine, EngineOptions, FileId, OpenError, Request, SimulatedDisk};
 
 use crate::{
     damage::{assert_damage, corrupt_frame, create_checkpointed},
@@ -67,6 +67,23 @@ fn start_on_a_full_disk_uses_the_ballast_to_record_a_loss() {
             harness.assert_data(SECOND, 8..12, 2);
         }
     }
+}
+
+#[test]
+fn start_that_has_no_space_to_record_a_loss_succeeds_once_there_is_some() {
+    let mut harness = create_checkpointed();
+    harness.write(FIRST, 8..9, 2);
+    harness.write(SECOND, 8..12, 2);
+    let options = harness.options;
+    let mut harness = harness.restart(|disk| {
+        corrupt_frame(disk, 1, 30);
+        disk.set_capacity(0);
+        let result = Engine::open(FilteredDisk::new(disk, |_: &Request| Ok(())), options);
+        assert!(matches!(result, Err(OpenError::WriteBackFailed)));
+        disk.set_capacity(1 << 30);
+    });
+    harness.assert_data(SECOND, 8..12, 2);
+    assert_damage(harness, &[FIRST]);
 }
 
 #[test]

@@ -94,7 +94,8 @@ pub trait Machine {
 }
 
 struct SimulatedMachine {
-    has_io_errors: bool,
+    /// How many consecutive writes or syncs an injected error fails, or zero for no errors.
+    error_count: u32,
 }
 
 impl Machine for SimulatedMachine {
@@ -115,10 +116,10 @@ impl Machine for SimulatedMachine {
     }
 
     fn inject_errors(&self, disk: &mut SimulatedDisk, rng: &mut Rng) {
-        match self.has_io_errors.then(|| rng.u8(..3)) {
+        match (self.error_count > 0).then(|| rng.u8(..3)) {
             Some(0) => disk.fail_next_reads(rng.u64(..8), 1),
-            Some(1) => disk.fail_next_writes(1),
-            Some(_) => disk.fail_next_syncs(1),
+            Some(1) => disk.fail_next_writes(self.error_count),
+            Some(_) => disk.fail_next_syncs(self.error_count),
             None => {}
         }
     }
@@ -143,11 +144,11 @@ pub struct Scenario<M: Machine> {
     commit_percent: u32,
 }
 
-fn build_simulated_scenario(seed: u64, has_io_errors: bool) -> Scenario<SimulatedMachine> {
+fn build_simulated_scenario(seed: u64, error_count: u32) -> Scenario<SimulatedMachine> {
     let mut rng = Rng::with_seed(seed);
     let max_latency = Duration::from_micros([200, 5000][rng.usize(..2)]);
     let disk = SimulatedDisk::new(seed, SimulatedDiskOptions { max_latency, ..<_>::default() });
-    Scenario::new(rng, SimulatedMachine { has_io_errors }, disk)
+    Scenario::new(rng, SimulatedMachine { error_count }, disk)
 }
 
 impl<M: Machine> Scenario<M> {
@@ -395,17 +396,24 @@ pub fn run_seeds(default_count: u64, run_seed: impl Fn(u64) + Sync + RefUnwindSa
 
 #[test]
 fn state_after_a_crash_is_a_prefix_of_the_mutations() {
-    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed, false).run(false));
+    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed, 0).run(false));
 }
 
 #[test]
 fn running_out_of_space_loses_and_damages_nothing() {
-    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed, false).run(true));
+    run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed, 0).run(true));
 }
 
 #[test]
 fn transient_io_errors_lose_and_damage_nothing() {
-    run_seeds(DEFAULT_SEED_COUNT / 2, |seed| build_simulated_scenario(seed, true).run(false));
+    run_seeds(DEFAULT_SEED_COUNT / 2, |seed| build_simulated_scenario(seed, 1).run(false));
+}
+
+#[test]
+fn bursts_of_io_errors_on_a_full_disk_lose_and_damage_nothing() {
+    run_seeds(DEFAULT_SEED_COUNT / 4, |seed| {
+        build_simulated_scenario(seed, 2 + seed as u32 % 5).run(seed % 2 == 0)
+    });
 }
 
 #[test]

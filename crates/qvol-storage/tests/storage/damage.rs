@@ -271,12 +271,18 @@ fn damaged_table_damages_that_replica_and_can_be_salvaged() {
 
 #[test]
 fn zeroed_table_page_is_not_mistaken_for_unwritten_blocks() {
-    let punch = Request::Punch { file: FileId::Table(FIRST), offset: 0, length: PAGE_BYTES };
+    let punch = |disk: &mut SimulatedDisk| {
+        let file = FileId::Table(FIRST);
+        disk.run_blocking(Request::Punch { file, offset: 0, length: PAGE_BYTES }).unwrap();
+    };
+    let harness = create_checkpointed().restart(punch);
+    assert_damage(harness, &[FIRST]);
+
     let mut harness = create_checkpointed();
     // A start examines only the page that was written last.
     harness.write(FIRST, 1000..1001, 2);
     harness.checkpoint();
-    let mut harness = harness.restart(|disk| drop(disk.run_blocking(punch)));
+    let mut harness = harness.restart(punch);
     assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
     assert_damage(harness, &[FIRST]);
 }
@@ -340,6 +346,13 @@ fn random_bit_rot_never_gives_wrong_data() {
             let result = harness.run_query(FIRST, Query::Blocks(block..block + 1));
             if result.is_err() || harness.damaged.contains(&FIRST) {
                 assert!(harness.damaged.contains(&FIRST));
+                // It can be a source of repairs, so old data must have its old version.
+                for run in harness.read(FIRST, 0..40) {
+                    if matches!(run.content, BlockContent::Data(_)) {
+                        harness.assert_data(FIRST, run.get_blocks(), run.version);
+                    }
+                    assert!(run.content != BlockContent::Zero || run.version == 0);
+                }
                 defect_count += 1;
                 break;
             }

@@ -158,7 +158,7 @@ impl Storage for MemoryStorage {
         self.replicas.remove(&replica);
     }
 
-    fn clear_damage(&mut self, _replica: ReplicaId) {}
+    fn clear_damage(&mut self, _replica: ReplicaId, _max_version: LogIndex) {}
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         self.mutate_replica(replica)?.tail.insert(entry.index, entry);

@@ -139,7 +139,8 @@ pub trait Storage {
     fn create_replica(&mut self, replica: ReplicaId) -> Result<(), StorageError>;
     fn delete_replica(&mut self, replica: ReplicaId);
     /// Accepts what is left of a damaged replica as its content, for `qvol volume recover`.
-    fn clear_damage(&mut self, replica: ReplicaId);
+    /// Its files may be of different ages, so all that is known of its versions is `max_version`.
+    fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex);
 
     /// Whether this start lost mutations and recovered later ones. The state of a damaged replica is
     /// then not even that of a prefix.

@@ -155,6 +155,8 @@ pub enum ReplicaMutation {
     RestoreUnusedBlocks(Box<[RangeSet<u64>; 2]>),
     /// Only in a checkpoint.
     RestoreSyncedFiles(SyncedFiles),
+    /// The table may be newer than its summary, and then a read would prefer an older unswept write.
+    RaiseMaxVersion(LogIndex),
 }
 
 impl Mutation {

@@ -75,6 +75,11 @@ impl Replica {
                     extent.salvaged_pages = extent.stored_pages;
                 }
             }
+            ReplicaMutation::RaiseMaxVersion(version) => {
+                for extent in self.summary.extents.values_mut() {
+                    extent.max_version = extent.max_version.max(version);
+                }
+            }
             ReplicaMutation::Append(epoch, change) => {
                 self.reserve_side(&change, generation);
                 self.tail.insert(change.version, (epoch, change));

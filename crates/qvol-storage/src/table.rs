@@ -257,7 +257,9 @@ impl Summary {
         self.data_block_count -= u64::from(old_extent.data_block_count);
         if extent.stored_pages != 0 {
             self.data_block_count += u64::from(extent.data_block_count);
-            self.extents.insert(index, extent);
+            // The bound may have been raised since the sweep planned this extent.
+            let max_version = extent.max_version.max(old_extent.max_version);
+            self.extents.insert(index, ExtentSummary { max_version, ..extent });
         }
     }
 }

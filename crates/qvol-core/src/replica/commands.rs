@@ -118,7 +118,7 @@ impl<S: Storage> ReplicaSet<S> {
         replica.is_new = true;
 
         self.disk.entry_queue.drop_entries(id, LogIndex::MAX);
-        self.disk.storage.clear_damage(id);
+        self.disk.storage.clear_damage(id, replica.record.recovery_index);
         if self.replicas[&id].is_damaged {
             // No client could overwrite these, and they would hold up each learner.
             let first_block = old.get_block_count();

@@ -266,7 +266,7 @@ impl Storage for ModelStorage {
         self.mutate_replica(replica, ReplicaMutation::Delete);
     }
 
-    fn clear_damage(&mut self, replica: ReplicaId) {
+    fn clear_damage(&mut self, replica: ReplicaId, _max_version: LogIndex) {
         self.image.damaged.remove(&replica);
     }
 

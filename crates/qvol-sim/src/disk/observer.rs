@@ -156,8 +156,8 @@ impl Storage for ObservedStorage {
         self.backend.delete_replica(replica);
     }
 
-    fn clear_damage(&mut self, replica: ReplicaId) {
-        self.backend.clear_damage(replica);
+    fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex) {
+        self.backend.clear_damage(replica, max_version);
     }
 
     fn has_mutation_gap(&self) -> bool {

@@ -154,7 +154,7 @@ impl Storage for FleetDisk {
         self.memory.delete_replica(replica);
     }
 
-    fn clear_damage(&mut self, _replica: ReplicaId) {}
+    fn clear_damage(&mut self, _replica: ReplicaId, _max_version: LogIndex) {}
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         if let Operation::Zero { .. } = entry.operation {

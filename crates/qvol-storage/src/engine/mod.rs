@@ -330,10 +330,11 @@ impl<D: Disk> Storage for Engine<D> {
         self.wal.request_sync();
     }
 
-    fn clear_damage(&mut self, replica: ReplicaId) {
+    fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex) {
         if self.state.get_healthy_replica(replica).is_none() {
             self.mutate_replica(replica, ReplicaMutation::ClearDamage);
         }
+        self.mutate_replica(replica, ReplicaMutation::RaiseMaxVersion(max_version));
     }
 
     fn has_mutation_gap(&self) -> bool {

@@ -9,7 +9,7 @@ use qvol_storage::{
 
 use crate::{
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write},
+    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, build_data, build_entry, build_write},
 };
 
 const PAGE_BYTES: u64 = 4096;
@@ -135,7 +135,7 @@ fn commit_after_a_lost_batch_does_not_apply_the_entry_that_it_replaced() {
     harness.commit_entries(FIRST, 2);
     harness.sync();
     let mut harness = assert_damage(harness.restart(|disk| corrupt_frame(disk, 1, 30)), &[FIRST]);
-    harness.clear_damage(FIRST);
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
     harness.assert_data(FIRST, 0..4, 1);
 }
 
@@ -261,7 +261,7 @@ fn damaged_table_damages_that_replica_and_can_be_salvaged() {
     // What is left can still repair another replica.
     harness.assert_data(FIRST, 100..104, 2);
 
-    harness.clear_damage(FIRST);
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
     harness.sync();
     let mut harness = harness.restart(|_| {});
     harness.assert_data(FIRST, 100..104, 2);
@@ -366,4 +366,23 @@ fn random_bit_rot_never_gives_wrong_data() {
         }
     }
     assert!(defect_count > 50, "only {defect_count} defects were hit");
+}
+
+#[test]
+fn table_that_is_newer_than_the_wal_reads_the_same_before_and_after_a_sweep() {
+    let mut harness = create_checkpointed();
+    harness.write(FIRST, 0..1, 2);
+    harness.sync();
+    let older = harness.get_disk().clone();
+    harness.write(FIRST, 0..1, 3);
+    harness.checkpoint();
+    let is_log = |file| matches!(file, FileId::Wal | FileId::Checkpoint(_));
+    let mut harness = harness.restart(|disk| disk.restore_files(&older, is_log));
+
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
+    let before_sweep = harness.read(FIRST, 0..1);
+    harness.write(SECOND, 0..1, 4);
+    harness.checkpoint();
+    assert_eq!(harness.read(FIRST, 0..1), before_sweep);
+    harness.restart(|_| {}).assert_data(FIRST, 0..1, 3);
 }

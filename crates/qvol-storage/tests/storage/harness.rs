@@ -14,6 +14,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 pub const FIRST: ReplicaId = ReplicaId(1);
 pub const SECOND: ReplicaId = ReplicaId(2);
+/// Above every index that a test writes.
+pub const RECOVERY_INDEX: u64 = 1 << 40;
 /// The node polls at least this often.
 const TICK: Duration = Duration::from_millis(50);
 const MAX_STEP_COUNT: u32 = 1_000_000;

@@ -5,7 +5,7 @@ use qvol_storage::EngineOptions;
 
 use crate::{
     damage::corrupt_frame,
-    harness::{FIRST, Harness, build_entry, build_write},
+    harness::{FIRST, Harness, RECOVERY_INDEX, build_entry, build_write},
 };
 
 const EXTENT_BLOCKS: u64 = 1 << 14;
@@ -50,7 +50,7 @@ fn skipped_block_is_corrupt_and_not_old_if_the_wal_loses_its_replacement() {
     let (harness, version) = overwrite_during_sweep(true);
     let mut harness = harness.restart(|disk| corrupt_frame(disk, 0, 30));
     assert!(harness.damaged.contains(&FIRST));
-    harness.clear_damage(FIRST);
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
     let run = harness.read(FIRST, BLOCK..BLOCK + 1).remove(0);
     assert_eq!((run.version, run.content), (version, BlockContent::Corrupt));
 }

@@ -8,7 +8,7 @@ use qvol_storage::{Engine, EngineOptions, FileId, OpenError, Request, SimulatedD
 use crate::{
     damage::{assert_damage, corrupt_frame, create_checkpointed},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, SECOND, build_entry, build_write},
+    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, build_entry, build_write},
     io_errors::{create_busy_disk, fail_if},
 };
 
@@ -95,7 +95,7 @@ fn damage_that_was_cleared_does_not_cover_a_batch_that_is_lost_later() {
     harness.write(FIRST, 2000..2001, 3);
     harness.run_query(FIRST, Query::Blocks(0..1)).unwrap_err();
     harness.sync();
-    harness.clear_damage(FIRST);
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
     harness.sync();
     assert_damage(harness.restart(|disk| corrupt_frame(disk, 2, 30)), &[FIRST]);
 }

@@ -217,9 +217,12 @@ Bugs that the seeds found in the new code:
 | 20 | A corrupt last block of less than 4 KiB could never be overwritten | Each write to it was a patch |
 | 1084, 419812 | Each learner waited 60 s after a recover | A salvaged table page was corrupt past the volume's end too. The first fix created one more page there |
 | 210416 | A recovered volume was healthy with a voter that stored nothing | The source had a record and no data |
+| 10027563, 10178988 | A volume could neither elect a controller nor be recovered | Recover counted the majority in a config that only a replica in doubt held |
 | 306533, 403370 | A standalone frontend did not find a volume in 10 s | It asked the host after a random id, which is almost never one whose id closely follows another's |
 
 Wrong guesses: seed 325 looked like a fenced client that wrote, and was a plain client that had moved to the others' frontend.
+Seed 615373 applied a plain client's held write after that of a guest on the same frontend: the node cannot tell that client
+from a live one that waits for the role, so the check now demands the order only across frontends and for later connections.
 Seed 1460 looked like a stuck learner, and was a table page whose reads the engine repeats for 10 s.
 
 A seed costs 10% more: 600 seeds took 35.6 and 34.7 s of CPU, against 31.9 and 31.6 s, alternately on a busy machine.

@@ -319,10 +319,7 @@ fn may_have_other_writes(other: &ReplicaStatus, survivor: &ReplicaStatus) -> boo
 fn check_no_majority(survey: &Survey, volume: &SurveyedVolume) -> Result<(), String> {
     let Some(config) = &volume.config else { return Ok(()) };
     let copies = survey.list_copies(config.volume);
-    let has_majority = config.has_quorum(|member| {
-        copies.iter().any(|(_, copy)| copy.replica == member.replica && is_intact(copy))
-    });
-    if has_majority {
+    if ReplicaStatus::has_majority(copies.iter().map(|(_, copy)| *copy)) {
         Err("a majority of its replicas answers, so it heals without losing data; replace a \
              replica with `qvol volume move`"
             .into())

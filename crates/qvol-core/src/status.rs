@@ -113,6 +113,28 @@ pub struct ReplicaStatus {
     pub resync: Option<ResyncStatus>,
 }
 
+impl ReplicaStatus {
+    fn get_voting_config(&self) -> Option<&Arc<VolumeConfig>> {
+        self.config.as_ref().filter(|_| self.condition == ReplicaCondition::Intact)
+    }
+
+    /// Returns the config that a takeover among `copies` of one volume would use. A replica in doubt
+    /// may hold a newer one, which no candidate learns.
+    pub fn find_takeover_config<'a>(
+        copies: impl Iterator<Item = &'a Self>,
+    ) -> Option<&'a Arc<VolumeConfig>> {
+        copies.filter_map(Self::get_voting_config).max_by_key(|config| config.stamp)
+    }
+
+    /// Whether `copies` of one volume can elect a controller.
+    pub fn has_majority<'a>(copies: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let voting = copies.clone().filter(|copy| copy.get_voting_config().is_some());
+        Self::find_takeover_config(copies).is_some_and(|config| {
+            config.has_quorum(|member| voting.clone().any(|copy| copy.replica == member.replica))
+        })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResyncStatus {
     /// False while the resync waits for admission.

@@ -131,12 +131,16 @@ impl<'a> Fencing<'a> {
     fn find_overtaking_write(&self, (write, id): SentWrite) -> Option<Tick> {
         let connection = self.history.get_connection(id);
         let must_wait = |other_id| {
-            let opened_at = self.history.get_connection(other_id).handshake.start;
-            if connection.was_held && self.history.get_identity(id).has_id() {
-                // The node cannot know of the hang-up, so only connection numbers order the two.
-                self.history.get_identity(other_id).has_id() && opened_at > connection.handshake.end
-            } else {
-                opened_at > write.ticks.end || !self.may_share_role(id, other_id)
+            let other = self.history.get_connection(other_id);
+            let is_opened_later = other.handshake.start > write.ticks.end;
+            // A node cannot know of a held hang-up. Connection numbers or a probe must order the two.
+            match (connection.was_held, self.history.get_identity(id).has_id()) {
+                (true, true) => {
+                    self.history.get_identity(other_id).has_id()
+                        && other.handshake.start > connection.handshake.end
+                }
+                (true, false) => is_opened_later || other.node != connection.node,
+                (false, _) => is_opened_later || !self.may_share_role(id, other_id),
             }
         };
         self.find_successor(write.ticks.end, must_wait).map(|successor| successor.ticks.end)

@@ -1,10 +1,14 @@
 //! Before a replica obeys a [`ReplicaCommand`], its own host looks for a majority of the volume. The
 //! caller's survey may be old, or have missed hosts that this one reaches.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use crate::{
-    Copies, HostCall, Message, NodeId, ReplicaCommand, ReplicaCondition, VolumeConfig,
+    Copies, HostCall, Message, NodeId, ReplicaCommand, ReplicaStatus, VolumeConfig,
     context::Context,
     timing::{Backoff, LEASE_INTERVAL},
 };
@@ -109,19 +113,16 @@ impl Probe {
         if locations().any(|location| location.is_committed && location.config.is_deleted) {
             return Some(Finding::Deleted);
         }
-        let has_majority = self.config.has_quorum(|member| {
-            let replicas = self.answers.get(&member.node).into_iter().flat_map(|own| &own.replicas);
-            replicas.into_iter().any(|status| {
-                status.replica == member.replica
-                    && status.config.is_some()
-                    && status.condition == ReplicaCondition::Intact
-            })
-        });
-        if has_majority || locations().any(|location| location.has_controller) {
+        let copies = self.answers.values().flat_map(|copies| &copies.replicas);
+        if ReplicaStatus::has_majority(copies.clone())
+            || locations().any(|location| location.has_controller)
+        {
             return Some(Finding::Majority(self.config.clone()));
         }
-        let members = self.config.get_members().map(|member| member.node);
-        let silent_nodes = Vec::from_iter(members.filter(|node| !self.answers.contains_key(node)));
+        let configs = ReplicaStatus::find_takeover_config(copies).into_iter().chain([&self.config]);
+        let members = configs.flat_map(|config| config.get_members()).map(|member| member.node);
+        let silent_nodes =
+            BTreeSet::from_iter(members.filter(|node| !self.answers.contains_key(node)));
         if silent_nodes.iter().any(|node| !self.tokens.contains_key(node)) {
             self.started_at = context.now;
             self.backoff.reset();

@@ -152,3 +152,12 @@ fn a_handover_that_is_done_has_fenced_the_writer() {
     assert!(!resume(Some(true)));
     assert!(resume(Some(false)) && resume(None));
 }
+
+#[test]
+fn a_plain_clients_held_write_may_land_until_another_frontend_has_written() {
+    let is_readable = |rival_node| {
+        let connections = [Connect(2, rival_node), Connect(0, 0), Hold(1)];
+        list_readable(&[&connections[..], &[Abandon(1), Write(0), Write(0)]].concat())[1]
+    };
+    assert!(is_readable(0) && !is_readable(1));
+}

@@ -16,6 +16,8 @@ const MAX_COMMAND_DELAY: Duration = from_millis(20_000);
 const MAX_COMMAND_TIMEOUT: Duration = from_millis(2000);
 /// A takeover that is under way can change a replica between the two steps of a recover.
 const MAX_RECOVER_ATTEMPT_COUNT: usize = 5;
+/// The leases of a controller that has just lost its majority last a little longer.
+const RECOVER_RETRY_DELAY: Duration = from_millis(1000);
 
 fn build_cancellation(mut call: Call) -> Call {
     match &mut call {
@@ -168,6 +170,7 @@ impl Run {
             if self.world.wait_for_call(token) == Ok(Reply::Outcome(CommandOutcome::Done)) {
                 return self.add_clients_to_new_volumes();
             }
+            self.run_for(RECOVER_RETRY_DELAY);
         }
         panic!("volume{volume} has no majority, and cannot be recovered");
     }

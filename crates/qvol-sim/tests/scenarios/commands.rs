@@ -307,3 +307,29 @@ fn a_late_recovery_does_not_fire_because_its_source_has_diverged_since() {
         assert_eq!(get_outcome(result), CommandOutcome::Done);
     }
 }
+
+#[test]
+fn a_config_that_only_a_replica_in_doubt_holds_does_not_prevent_a_recovery() {
+    run_unchecked_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let value = cluster.write(client, X);
+        let new_node = cluster.get_node_id(D);
+        let is_last_step = match_request!(Configure(config) if config.voters.iter().any(|voter| voter.node == new_node));
+        let last_step = cluster.intercept(Action::Drop, &[A], ANY, is_last_step);
+        cluster.start_move(C, D);
+        cluster.wait_for_match(last_step);
+        cluster.run_for(from_millis(10));
+        // B and D are a majority of A's config, and not of the joint one that a takeover must use.
+        [A, C].into_iter().for_each(|node| cluster.copy_directory(node));
+        cluster.restore_all();
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, TIMEOUT);
+        assert!(!get_own_config(cluster, A).is_joint() && get_own_config(cluster, B).is_joint());
+
+        let recover = plan_replica_command(cluster, B, RECOVER);
+        assert_eq!(get_outcome(cluster.call_host(B, recover)), CommandOutcome::Done);
+        let recovered = cluster.find_volume(NEW_VOLUME).unwrap();
+        let reader = cluster.add_pinned_client(B, recovered);
+        assert_eq!(cluster.read(reader, X), value);
+    });
+}

@@ -127,6 +127,10 @@ impl Backend for Engine<SimulatedDisk> {
         }
     }
 
+    fn make_table_unreadable(&mut self, replica: ReplicaId) {
+        self.get_disk_mut().make_unreadable(FileId::Table(replica), 0);
+    }
+
     fn set_sync_failing(&mut self, is_failing: bool) {
         self.get_disk_mut().fail_next_syncs(is_failing.into());
     }

@@ -97,6 +97,14 @@ impl World {
         }
     }
 
+    /// Has no effect if the replica's node is stopped, or does not run the engine.
+    pub fn make_table_unreadable(&mut self, member: Member) {
+        self.trace(format_args!("the table of {member:?} becomes unreadable"));
+        if let Some(storage) = self.get_storage_mut(self.get_node_index(member.node)) {
+            storage.backend.make_table_unreadable(member.replica);
+        }
+    }
+
     /// Makes the node's next sync fail, or cancels that.
     pub fn set_sync_failing(&mut self, node: NodeIndex, is_failing: bool) {
         self.trace(format_args!("n{node} is_sync_failing={is_failing}"));

@@ -22,6 +22,7 @@ mod slow_disk;
 mod stalls;
 mod takeover;
 mod third_copy;
+mod unreadable_tables;
 mod writer_role;
 mod writes;
 mod zombies;

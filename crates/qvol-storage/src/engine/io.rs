@@ -11,6 +11,12 @@ use crate::{
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
 };
 
+/// A retry delay of at least this length starts with a *probe*: a read of the WAL, which succeeds
+/// unless the whole device is failing.
+const MIN_PROBED_DELAY: Duration = Duration::from_secs(1);
+/// This many successful probes in a row, each between two failures, rule out an outage of the device.
+const MIN_PROBE_COUNT: u32 = 2;
+
 /// Failures of one kind of write, with no success between them.
 #[derive(Default)]
 pub struct FailureStreak {
@@ -31,6 +37,9 @@ impl FailureStreak {
 
 enum ReadStage {
     Reading,
+    Probing {
+        retry_delay: Duration,
+    },
     Sleeping,
     /// Each page is read by itself. Those before `index` are done.
     ReadingPages {
@@ -44,15 +53,19 @@ struct Read {
     offset: u64,
     length: usize,
     failure_count: u32,
+    /// The successful probes since the last failed one.
+    probe_count: u32,
     stage: ReadStage,
 }
 
 impl Read {
     /// Returns the next request, or the result, in which unreadable pages are zero.
+    /// `is_blocking` says that the writes of other replicas wait for this read.
     fn advance(
         &mut self,
         result: DiskResult,
         may_retry: impl Fn(ReplicaId) -> bool,
+        is_blocking: bool,
     ) -> ControlFlow<DiskResult, Request> {
         let (file, offset) = (self.file, self.offset);
         match (&mut self.stage, result) {
@@ -69,9 +82,16 @@ impl Read {
                 if let Some(duration) =
                     self.get_retry_delay().filter(|_| file.get_replica().is_some_and(may_retry))
                 {
-                    (self.stage, self.failure_count) =
-                        (ReadStage::Sleeping, self.failure_count + 1);
-                    return ControlFlow::Continue(Request::Sleep { duration });
+                    self.failure_count += 1;
+                    return ControlFlow::Continue(self.start_retry_delay(duration));
+                }
+                self.stage = ReadStage::ReadingPages { output: Buffer::new(self.length), index: 0 };
+            }
+            (&mut ReadStage::Probing { retry_delay }, result) => {
+                self.probe_count = if result.is_ok() { self.probe_count + 1 } else { 0 };
+                if !is_blocking || self.probe_count < MIN_PROBE_COUNT {
+                    self.stage = ReadStage::Sleeping;
+                    return ControlFlow::Continue(Request::Sleep { duration: retry_delay });
                 }
                 self.stage = ReadStage::ReadingPages { output: Buffer::new(self.length), index: 0 };
             }
@@ -90,6 +110,15 @@ impl Read {
         }
         let offset = offset + (*index * BLOCK_SIZE) as u64;
         ControlFlow::Continue(Request::Read { file, offset, buffer: Buffer::new(BLOCK_SIZE) })
+    }
+
+    fn start_retry_delay(&mut self, duration: Duration) -> Request {
+        if duration < MIN_PROBED_DELAY {
+            self.stage = ReadStage::Sleeping;
+            return Request::Sleep { duration };
+        }
+        self.stage = ReadStage::Probing { retry_delay: duration };
+        Request::Read { file: FileId::Wal, offset: 0, buffer: Buffer::new(BLOCK_SIZE) }
     }
 
     /// A peer repairs an unreadable block, but an unreadable table costs the whole replica.
@@ -117,24 +146,29 @@ impl<D: Disk> Io<D> {
     pub fn start(&mut self, purpose: Purpose, request: Request) {
         let read = match &request {
             &Request::Read { file, offset, ref buffer } => {
-                let length = buffer.len();
-                Some(Read { file, offset, length, failure_count: 0, stage: ReadStage::Reading })
+                let (length, stage) = (buffer.len(), ReadStage::Reading);
+                Some(Read { file, offset, length, failure_count: 0, probe_count: 0, stage })
             }
             _ => None,
         };
         self.disk.start(self.requests.insert((purpose, read)), request);
     }
 
-    /// A read is repeated only while `may_retry` accepts its replica.
+    /// A read is repeated only while `may_retry` accepts its replica. While `is_sweep_blocking`, a
+    /// read of the sweep is not repeated once probes have shown that its error is local.
     pub fn pop_completion(
         &mut self,
         may_retry: impl Fn(ReplicaId) -> bool,
+        is_sweep_blocking: bool,
     ) -> Option<(Purpose, DiskResult)> {
         loop {
             let (tag, result) = self.disk.pop_completion()?;
-            let step = match &mut self.requests[tag].1 {
-                Some(read) => read.advance(result, &may_retry),
-                None => ControlFlow::Break(result),
+            let step = match &mut self.requests[tag] {
+                (purpose, Some(read)) => {
+                    let is_blocking = is_sweep_blocking && matches!(purpose, Purpose::Sweep { .. });
+                    read.advance(result, &may_retry, is_blocking)
+                }
+                (_, None) => ControlFlow::Break(result),
             };
             match step {
                 ControlFlow::Continue(request) => self.disk.start(tag, request),

@@ -262,8 +262,11 @@ impl<D: Disk> Engine<D> {
     }
 
     fn handle_completions(&mut self) {
+        // Only the sweep's progress frees the WAL, and earns credit.
+        let is_sweep_blocking = self.state.replicas.len() > 1
+            && (self.wal.is_waiting_for_space() || !self.has_credit());
         while let Some((purpose, result)) =
-            self.io.pop_completion(|id| self.state.needs_intact_files(id))
+            self.io.pop_completion(|id| self.state.needs_intact_files(id), is_sweep_blocking)
         {
             self.handle_completion(purpose, result);
         }

@@ -259,6 +259,11 @@ impl Wal {
         self.appended_weight - self.started_weight >= self.get_full_batch_weight()
     }
 
+    /// Whether the next batch did not fit in the ring at the last [`Self::write_frames`].
+    pub fn is_waiting_for_space(&self) -> bool {
+        self.queue.front().is_some_and(|batch| batch.stage == Stage::Bypassing(0))
+    }
+
     pub fn request_sync(&mut self) -> WalPosition {
         self.requested_position = self.position;
         self.position

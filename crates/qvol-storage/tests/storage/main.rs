@@ -14,3 +14,4 @@ mod overwrites;
 mod resources;
 mod start_faults;
 mod torn_or_damaged;
+mod unreadable_tables;

@@ -84,9 +84,10 @@ impl Run {
     }
 
     pub(super) fn delete_volume(&mut self, node: NodeIndex, volume: VolumeIndex) {
-        let voters = self.world.get_config(volume).voters.iter();
+        let replicas =
+            self.world.list_hosts().flat_map(|host| self.world.list_replicas(volume, host));
         let commit_indexes =
-            voters.filter_map(|voter| Some(self.world.get_progress(*voter)?.commit_index));
+            replicas.filter_map(|member| Some(self.world.get_progress(member)?.commit_index));
         let pending = DeleteCondition::NoWriteAfter(commit_indexes.max().unwrap_or(0));
         let (unforced, forced) = (DeleteCondition::Unused, DeleteCondition::NoWriter);
         let condition = self.rng.draw_item(&[unforced, forced, forced, pending]);

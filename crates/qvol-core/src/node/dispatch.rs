@@ -208,6 +208,7 @@ impl<S: Storage> Node<S> {
         let context = &mut self.context;
         let (volume, epoch) = (location.config.volume, location.config.stamp.epoch);
         self.replicas.retire_replicas(context, &location);
+        self.replicas.depose_outdated_controller(context, &location);
         self.lookups.is_dirty = true;
         let is_deleted = location.is_committed && location.config.is_deleted;
         if self
@@ -216,6 +217,10 @@ impl<S: Storage> Node<S> {
             .is_some_and(|controller| is_deleted || controller.get_epoch() < epoch)
         {
             self.controllers.remove(&volume);
+            // The host that sent it may have no vote, and then no pre-vote reports that epoch.
+            if !from.is_frontend() {
+                context.observe_epoch(epoch);
+            }
         }
         let is_news = context.routes.learn(from, &location, context.now);
         if is_deleted {

@@ -181,6 +181,24 @@ impl<S: Storage> ReplicaSet<S> {
         }
     }
 
+    /// Deposes the controller of `location` if a replica in doubt has adopted a later epoch, as an
+    /// intact one would by its refusal. Only a later config can show that the replica has diverged.
+    pub fn depose_outdated_controller(&self, context: &mut Context, location: &Location) {
+        if !location.is_committed || !location.has_controller {
+            return;
+        }
+        let epoch = location.config.stamp.epoch;
+        for replica in self.find_replicas(location.config.volume) {
+            if let Some(config) = replica.record.config.clone()
+                && !replica.is_intact()
+                && config.stamp.epoch > epoch
+            {
+                let own = Location { config, is_committed: false, has_controller: false };
+                context.send(epoch.node, Message::Location(own));
+            }
+        }
+    }
+
     /// Asks for the location of each replica that has no controller, which may retire it.
     pub(super) fn locate_orphans(&self, context: &mut Context) {
         for replica in self.replicas.values() {

@@ -303,6 +303,7 @@ fn a_replica_in_doubt_that_diverged_under_a_higher_epoch_repairs_nothing() {
         cluster.restart(A);
         write_via(cluster, A, X);
     }
+    let holder = cluster.get_member(A);
     cluster.damage_directory(A, Damage::TableRot);
     cluster.restore_snapshot(snapshot);
     [B, C].into_iter().for_each(|node| cluster.start_node(node));
@@ -328,4 +329,6 @@ fn a_replica_in_doubt_that_diverged_under_a_higher_epoch_repairs_nothing() {
     let value = cluster.write(client, X);
     cluster.remove_client(client);
     assert_eq!(cluster.read_via(A, X), value);
+    cluster.run_for(TIMEOUT * 2);
+    assert_eq!(get_condition(cluster, holder), Some(ReplicaCondition::Diverged));
 }

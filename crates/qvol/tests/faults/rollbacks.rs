@@ -170,12 +170,44 @@ fn rollback_that_is_found_late_keeps_the_volume_serving_and_every_copy() {
     cluster.control_nodes("start", &["node2"]);
     cluster.wait_until_healthy(VOLUME);
     assert!(list_problem_kinds(&cluster).contains(&"replica_diverged".to_owned()));
-    let entries = fs::read_dir(cluster.get_node("node2").data_dir).unwrap();
-    let mut paths = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
-    assert!(paths.any(|path| {
-        path.to_str().unwrap().contains(".blocks")
-            && find_new_value(&fs::read(path).unwrap()).is_some()
-    }));
+    assert!(has_new_value_on_node2(&cluster));
+}
+
+fn list_files_of_node2(cluster: &TestCluster, name_part: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.get_node("node2").data_dir).unwrap().map(Result::unwrap);
+    let matches = entries.filter(|entry| entry.file_name().to_str().unwrap().contains(name_part));
+    matches.map(|entry| entry.path()).collect()
+}
+
+fn has_new_value_on_node2(cluster: &TestCluster) -> bool {
+    let paths = list_files_of_node2(cluster, ".blocks");
+    paths.iter().any(|path| find_new_value(&fs::read(path).unwrap()).is_some())
+}
+
+#[test]
+fn diverged_replica_is_kept_although_its_table_is_missing() {
+    let cluster = start_cluster("3");
+    cluster.control_nodes("kill", &["node3"]);
+    let backup = Backup::create(&cluster, "node1");
+    write_block(&cluster, "node2", 0, NEW_VALUE);
+    wait_until("node2 has written the block back", || has_new_value_on_node2(&cluster));
+    cluster.control_nodes("stop", &["node2"]);
+    let tables = list_files_of_node2(&cluster, ".table");
+    assert_eq!(tables.len(), 1);
+    fs::remove_file(&tables[0]).unwrap();
+    backup.restore(&cluster);
+    delete_markers(&cluster, "node1");
+    cluster.control_nodes("start", &["node1", "node3"]);
+    write_block(&cluster, "node3", 4096, OLD_VALUE);
+
+    cluster.control_nodes("start", &["node2"]);
+    cluster.wait_until_healthy(VOLUME);
+    cluster.control_nodes("stop", &["node2"]);
+    cluster.control_nodes("start", &["node2"]);
+    wait_until("status reports the divergence", || {
+        list_problem_kinds(&cluster).contains(&"replica_diverged".to_owned())
+    });
+    assert!(has_new_value_on_node2(&cluster));
 }
 
 #[test]

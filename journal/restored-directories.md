@@ -19,6 +19,7 @@ open, for every restore that makes new files.
 | A default beside `data_directory` | Rejected: moving the directory would lose the marker, and put every moved directory in doubt. The default follows the config |
 | One condition for all doubt | Rejected. The operator may overrule "this is a copy", but not "this lacks a state that it once had". `Copied` rises to `Lost` on any such proof: a witness drops its evidence once it has been checked, so it could not be applied later |
 | A changed identity with no marker causes no doubt | Rejected: a reinstalled host with a restored backup is exactly that. A missing marker alone causes none |
+| Any clean stop in the marker excuses a changed identity | Wrong, found in review: a restored or read-only state directory keeps an old clean stop, and excused a backup of a later start. Only the directory's latest start counts |
 | Store the doubt in the node record | Not needed. The old identity and the old marker keep causing the doubt until it is durable on every replica, since both are replaced only afterwards |
 
 ## What remains

@@ -53,8 +53,16 @@ impl DiskEvidence {
         self.markers.iter().find(|marker| marker.position.disk == history.get_disk())
     }
 
+    /// Whether the latest start in `history` ended with a clean stop. That of an earlier start says
+    /// nothing about the later ones.
+    pub(crate) fn has_clean_stop(&self, history: &DiskHistory) -> bool {
+        self.find_marker(history).is_some_and(|marker| {
+            marker.is_clean_stop && marker.position.boot_number == history.get_boot_number()
+        })
+    }
+
     /// Returns the condition of the directory's replicas, if they are in doubt. `history` includes
-    /// the current start, and `recorded_identity` is the WAL's at the previous one.
+    /// the current start, and `recorded_identity` is that of the last WAL known to be exact.
     pub(crate) fn find_doubt(
         &self,
         history: &DiskHistory,
@@ -66,7 +74,6 @@ impl DiskEvidence {
             return Some(ReplicaCondition::Lost(reason.to_owned()));
         }
         let is_copy = !recorded_identity?.is_same_file(&self.wal_identity?);
-        (is_copy && !marker.is_some_and(|marker| marker.is_clean_stop))
-            .then_some(ReplicaCondition::Copied)
+        is_copy.then_some(ReplicaCondition::Copied)
     }
 }

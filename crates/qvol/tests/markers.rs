@@ -100,6 +100,30 @@ fn backup_from_a_clean_stop_is_noticed_after_a_later_start() {
     assert_eq!(list_lost_nodes(&cluster), ["node1"]);
 }
 
+/// A state directory that was restored too, or has been read-only since, has such a marker.
+#[test]
+fn clean_stop_of_an_earlier_start_does_not_make_a_backup_exact() {
+    let cluster = start_cluster();
+    let directory = cluster.get_node("node1").data_dir;
+    let [state, old_state, backup] =
+        ["state/node1", "old-state", "backup"].map(|name| cluster.get_directory().join(name));
+    cluster.control_nodes("stop", &["node1"]);
+    copy_files(&state, &old_state);
+    cluster.control_nodes("start", &["node1"]);
+    cluster.wait_until_healthy(VOLUME);
+    cluster.control_nodes("pause", &["node1"]);
+    copy_files(&directory, &backup);
+    cluster.control_nodes("resume", &["node1"]);
+    run_qemu_io(&cluster.get_uri("node1", VOLUME), &["write -P 3 0 64k"]);
+    cluster.control_nodes("kill", &NODES);
+
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(&backup, &directory).unwrap();
+    copy_files(&old_state, &state);
+    cluster.control_nodes("start", &["node1"]);
+    assert_eq!(list_lost_nodes(&cluster), ["node1"]);
+}
+
 #[test]
 fn directories_moved_after_a_clean_stop_keep_voting() {
     let cluster = start_cluster();

@@ -85,6 +85,10 @@ impl<S: Storage> ReplicaSet<S> {
             ..NodeRecord::default()
         });
         let mut disk = Disk::new(storage, node_record, witnesses);
+        // Saved with this start, after which the clean stop no longer counts.
+        if evidence.has_clean_stop(&disk.record.history) {
+            disk.record.wal_identity = evidence.wal_identity;
+        }
         // With a correct clock, a boot after a rollback has a higher number than every lost boot.
         // A wrong clock only makes late evidence disqualify replicas that it could have spared.
         let marker = evidence.find_marker(&disk.record.history);

@@ -3,13 +3,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
+    time::Duration,
 };
 
 use futures::{
     StreamExt,
     stream::{self, FuturesUnordered},
 };
-use qvol_core::{HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
+use qvol_core::{Call, HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
 
 use super::{
     commit::commit,
@@ -22,6 +23,8 @@ use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 const MAX_CONCURRENT_UPDATE_COUNT: usize = 256;
 /// Every node caches them, and probes them at each handshake.
 const MAX_RIVAL_COUNT: usize = 16;
+/// A lookup does not end while no volume of the name has a majority.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Compares every record with the survey, and corrects it. Skips `creating_names`, whose intents
 /// write their own records. Fails if any difference remains.
@@ -37,7 +40,7 @@ pub(super) async fn follow_replicas(
         let name = entry.key[VOLUME_PREFIX.len()..].to_owned();
         let index = &context.survey.borrow().volumes;
         let stored = decode::<VolumeRecord>(&entry);
-        let record = plan_record(index, &name, stored.as_ref(), false);
+        let record = plan_record(index, &name, stored.as_ref(), false, None);
         // A rival's tombstone may be in the store alone.
         if record == stored && record.is_none_or(|record| record.rivals.is_empty()) {
             entries.remove(&name);
@@ -68,14 +71,20 @@ pub(super) async fn update_record(
     entry: Option<&Entry>,
 ) -> Result<(), StoreError> {
     let stored = entry.and_then(decode::<VolumeRecord>);
-    let plan = |is_outdated| {
-        plan_record(&context.survey.borrow().volumes, name, stored.as_ref(), is_outdated)
+    let plan = |is_outdated, serving| {
+        plan_record(&context.survey.borrow().volumes, name, stored.as_ref(), is_outdated, serving)
     };
-    let mut record = plan(false);
+    let mut record = plan(false, None);
     if let Some(contested) = record.as_ref().filter(|record| !record.rivals.is_empty()) {
         let rivals = contested.rivals.iter().map(|rival| rival.volume);
         read_tombstones(context, rivals.chain([contested.volume])).await?;
-        record = plan(is_from_backup(context, name, stored.as_ref()).await);
+        let is_outdated = is_from_backup(context, name, stored.as_ref()).await;
+        record = plan(is_outdated, None);
+        if record.as_ref().is_some_and(|new| {
+            !new.rivals.is_empty() && stored.as_ref().is_none_or(|it| it.volume != new.volume)
+        }) {
+            record = plan(is_outdated, find_serving_volume(context, name).await);
+        }
     }
     if let Some(new) = &record
         && stored.as_ref().is_none_or(|stored| stored.volume != new.volume)
@@ -104,6 +113,14 @@ pub(super) async fn update_record(
         read_tombstones(context, [record.volume]).await?;
     }
     result
+}
+
+/// Returns the volume that a handshake on this node would open under `name`.
+async fn find_serving_volume(context: &Context, name: &str) -> Option<VolumeId> {
+    match context.io.call(Call::FindVolume(name.into()), LOOKUP_TIMEOUT).await {
+        Ok(Reply::Location(location)) => Some(location.volume),
+        _ => None,
+    }
 }
 
 /// Marks those of `volumes` as deleted that have a tombstone in the store.
@@ -145,12 +162,14 @@ async fn is_from_backup(context: &Context, name: &str, stored: Option<&VolumeRec
 }
 
 /// Returns what the record of `name` should be. Only a deletion or a recovery takes a name from its
-/// volume, or a repair if the record `is_outdated` and no host has that volume.
+/// volume, or a repair if the record `is_outdated` and no host has that volume. A free name goes
+/// to the volume that is `serving`, and not to a leftover.
 fn plan_record(
     index: &VolumeIndex,
     name: &str,
     stored: Option<&VolumeRecord>,
     is_outdated: bool,
+    serving: Option<VolumeId>,
 ) -> Option<VolumeRecord> {
     let reported = Vec::from_iter(index.find_volumes(name));
     let find_reported = |volume| reported.iter().copied().find(|record| record.volume == volume);
@@ -163,7 +182,7 @@ fn plan_record(
         Some(stored) => find_reported(stored.volume)
             .filter(|record| record.stamp > stored.stamp && !record.is_equivalent(stored))
             .unwrap_or(stored),
-        None => reported.first()?,
+        None => serving.and_then(find_reported).or(reported.first().copied())?,
     };
     // One step for each volume at most, so that no report can cause an endless loop.
     for _ in &reported {

@@ -71,6 +71,47 @@ fn abandoned_volume_frees_its_name_and_keeps_a_replica_that_returns() {
 }
 
 #[test]
+fn repair_of_a_wiped_store_does_not_give_a_name_to_a_leftover() {
+    // The order of the hosts' reports must not matter.
+    for (old_hosts, new_hosts) in [([0, 1, 2], [4, 5, 6]), ([4, 5, 6], [0, 1, 2])] {
+        let mut cluster = Cluster::new(7);
+        let volume = cluster.create_volume(3, "disk", &old_hosts).unwrap().volume;
+        cluster.kill_hosts(old_hosts);
+        cluster.run_operation(3, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+        let successor = cluster.create_volume(3, "disk", &new_hosts).unwrap();
+        old_hosts[1..].iter().for_each(|index| cluster.wipe_host(*index));
+        cluster.start_hosts(old_hosts);
+        cluster.run_for(CONVERGENCE_TIME);
+        cluster.store = MemoryStore::default();
+        cluster.run_for(2 * CONVERGENCE_TIME);
+        assert_eq!(cluster.list_volumes()["disk"].volume, successor.volume);
+        let found = cluster.run_call(3, qvol_core::Call::FindVolume("disk".into()));
+        assert!(
+            matches!(found, Ok(qvol_core::Reply::Location(it)) if it.volume == successor.volume)
+        );
+    }
+}
+
+#[test]
+fn abandonment_that_a_partial_restore_undoes_does_not_become_a_deletion() {
+    let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
+    cluster.kill_hosts(4..7);
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = serde_json::to_string(&cluster.list_volumes()["disk"]).unwrap();
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    cluster.start_host(6);
+    cluster.run_for(CONVERGENCE_TIME);
+    // No node can notice a restore of only these keys.
+    cluster.write_store(vec![
+        (format!("{VOLUME_PREFIX}disk"), Some(record)),
+        (format!("{DELETED_PREFIX}{volume}"), None),
+    ]);
+    cluster.create_volume(0, "other", &[]).unwrap();
+    cluster.run_for(3 * CONVERGENCE_TIME);
+    assert_eq!(count_replicas(&mut cluster, volume), 1);
+}
+
+#[test]
 fn abandonment_that_the_store_loses_does_not_become_a_deletion() {
     let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
     cluster.kill_hosts(4..7);

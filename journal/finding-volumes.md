@@ -30,6 +30,17 @@ A recovery used to count as a deletion in the catalog. Without that, the status 
 the old volume once the new one was deleted, and a create on the reconciler's host failed. Such a volume now needs a host that
 answers for it. Status records from before a restore are ignored for the same reason.
 
+The review broke the assumption that some host of the old volume knows of the new one. After `delete --without-majority` and a create on
+other hosts, the old hosts returned with the store down, and all three served the old data under the plain name.
+
+| Option | Outcome |
+|---|---|
+| Search, and wait, at every plain handshake | Rejected: a flood and 300 ms for each |
+| Search at every start | Rejected: each step of a rolling restart floods the fleet, and a healed partition is missed |
+| A member searches when it promises after a start or 2 s without a controller, and remembers the result | Chosen: a name changes owner only while its volume has no majority, so an election ends that |
+
+A repair of a wiped store gave a name to whichever volume was reported first, and a leftover then blocked its successor. It now asks a lookup.
+
 ## Where it is
 
 | Option | Outcome |

@@ -9,7 +9,7 @@ use crate::{
     ConnectionNumber, Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch, HostCall,
     HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId, Operation, Patch, Query,
     QueryResult, ReplicaId, Reply, SearchResult, SearchTarget, Segment, Stamp, StoredName,
-    VersionList, VolumeCall, VolumeConfig, VolumeId,
+    VersionList, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -118,6 +118,8 @@ pub struct NameAnswer {
     pub locations: Vec<Location>,
     /// Those of which it has a replica that votes.
     pub intact_volumes: Vec<VolumeId>,
+    /// The other volumes of this name that the sender has heard of, if it has `locations`.
+    pub rivals: Vec<VolumeLocation>,
     /// How many hosts the sender knows.
     pub host_count: usize,
 }

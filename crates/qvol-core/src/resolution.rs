@@ -125,6 +125,9 @@ impl Resolution {
         self.inquiry.answered.insert(from);
         self.inquiry.intact_replicas.extend(answer.intact_volumes.iter().map(|it| (*it, from)));
         self.max_host_count = self.max_host_count.max(answer.host_count);
+        for rival in &answer.rivals {
+            self.found.entry(rival.volume).or_insert_with(|| rival.clone());
+        }
         answer.locations.iter().for_each(|location| self.add_hint((&*location.config).into()));
     }
 

@@ -215,3 +215,20 @@ fn old_majority_that_returns_after_a_recovery_blocks_only_the_plain_name() {
     }
     assert_eq!(find_problem(&cluster, "name_conflict"), None);
 }
+
+#[test]
+fn abandoned_volume_whose_majority_returns_is_not_served_under_its_successors_name() {
+    let cluster = TestCluster::start(&["--store", "etcd", "--nodes", "6"]);
+    let lost = ["node4", "node5", "node6"];
+    let old_id = create_disk(&cluster, &lost, WRITE_OLD);
+    wait_until_cached(&cluster, "node1");
+    cluster.control_nodes("kill", &lost);
+    cluster.run(&["volume", "delete", "disk", "--id", &old_id, "--without-majority"]);
+    create_disk(&cluster, &["node1", "node2", "node3"], WRITE_NEW);
+
+    cluster.run_dev(&["store", "kill"]);
+    cluster.control_nodes("start", &lost);
+    run_qemu_io(&cluster.get_uri("node6", &format!("disk:{old_id}")), &[READ_OLD]);
+    let mut open = build_qemu_io_command(&cluster.get_uri("node6", "disk"), &[READ_NEW]);
+    assert_contains(&run_failing_command(&mut open), "several volumes have this name");
+}

@@ -97,6 +97,10 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn handle_search_result(&mut self, result: Box<SearchResult>) {
+        let mut own_configs = self.replicas.get_configs();
+        if own_configs.any(|own| own.name == result.name && own.volume != result.location.volume) {
+            self.rivals.insert(&result.name, &result.location);
+        }
         let context = &mut self.context;
         result.hosts.iter().for_each(|host| context.directory.merge_host(host.get_id(), host));
         for frontend in context.searches.list_frontends(&result) {

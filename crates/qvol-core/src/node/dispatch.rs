@@ -225,6 +225,7 @@ impl<S: Storage> Node<S> {
         let is_news = context.routes.learn(from, &location, context.now);
         if is_deleted {
             self.candidates.remove(&volume);
+            self.rivals.remove_volume(volume);
             context.incidents.remove_volume(volume);
             for connection in self.frontend.handle_deletion(context, volume) {
                 self.start_connection_lookup(connection);

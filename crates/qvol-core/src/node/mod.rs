@@ -8,6 +8,7 @@ mod invitations;
 mod lookup;
 mod majority_probes;
 mod name_queries;
+mod rivals;
 mod timers;
 
 use std::{
@@ -18,7 +19,7 @@ use std::{
 pub(crate) use self::majority_probes::Finding;
 use self::{
     calls::OutgoingCall, gossip::Gossip, lookup::Lookups, majority_probes::MajorityProbes,
-    name_queries::StoreQueries, timers::Timers,
+    name_queries::StoreQueries, rivals::Rivals, timers::Timers,
 };
 use crate::{
     CallResult, CatalogSnapshot, Channel, ClientCheck, ClientId, CloseKind, ConnectionId,
@@ -88,6 +89,7 @@ pub struct Node<S> {
     candidates: BTreeMap<VolumeId, Candidate>,
     lookups: Lookups,
     store_queries: StoreQueries,
+    rivals: Rivals,
     calls: BTreeMap<u64, OutgoingCall>,
     majority_probes: MajorityProbes,
     gossip: Gossip,
@@ -132,6 +134,7 @@ impl<S: Storage> Node<S> {
             majority_probes: MajorityProbes::default(),
             gossip: Gossip::default(),
             overlay: Overlay::default(),
+            rivals: Rivals::default(),
             timers: Timers::default(),
             marker_state: MarkerState::default(),
             duplicate_peers: Vec::new(),

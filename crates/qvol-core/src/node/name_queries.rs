@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use super::Node;
 use crate::{
     Event, Message, NameAnswer, NameQuery, NodeId, Reply, Storage, StoredName, VolumeConfig,
+    VolumeLocation,
 };
 
 /// Further queries are dropped, and their senders repeat them.
@@ -28,7 +29,15 @@ impl<S: Storage> Node<S> {
     pub(super) fn answer_name_query(&mut self, from: NodeId, name: String, token: u64) {
         let configs = self.list_own_configs().filter(|config| config.name == name);
         let volumes = BTreeSet::from_iter(configs.map(|config| config.volume));
+        let catalog = self.context.directory.get_catalog();
+        let listed = catalog.volumes.get(&name).into_iter();
+        let hints = listed.chain(catalog.rivals.get(&name).into_iter().flatten());
+        // Otherwise any outdated catalog would keep an unknown name from being refused.
+        let is_rival =
+            |hint: &&VolumeLocation| !volumes.is_empty() && !volumes.contains(&hint.volume);
+        let rivals = hints.chain(self.rivals.list_locations(&name)).filter(is_rival);
         let answer = NameAnswer {
+            rivals: rivals.cloned().collect(),
             name,
             token,
             locations: volumes.iter().filter_map(|volume| self.get_location(*volume)).collect(),

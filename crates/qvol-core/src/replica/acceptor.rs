@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use super::{
     disk::{AfterSync, Disk, QueryOwner},
+    lifecycle::ORPHAN_DELAY,
     records::{ReplicaRecord, save_record},
     resync::Resync,
     retention::RepairState,
@@ -12,7 +13,7 @@ use super::{
 use crate::{
     BlockContent, BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId,
     Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
-    ReplicaReport, ReplicaRequest, Storage, VolumeConfig, context::Context,
+    ReplicaReport, ReplicaRequest, SearchTarget, Storage, VolumeConfig, context::Context,
     incident::check_invariant, is_valid_range, timing::from_millis,
 };
 
@@ -259,6 +260,14 @@ impl Replica {
         self.lease_expiry = context.now + context.settings.failure_timeout;
     }
 
+    /// A restart of the controller's own host is left out, because every majority has another member.
+    fn may_have_lost_majority(&self, context: &Context) -> bool {
+        let promised = self.record.promised;
+        let is_unclaimed = self.recovered_promise == Some(promised) && !self.has_served;
+        (is_unclaimed && promised.node != context.id)
+            || context.get_elapsed(self.lease_expiry) > ORPHAN_DELAY
+    }
+
     fn handle_prepare(
         &mut self,
         context: &mut Context,
@@ -269,6 +278,10 @@ impl Replica {
         let Some(config) = self.record.config.clone() else { return };
         let is_fresh = address.epoch > self.record.promised;
         if is_fresh {
+            if self.may_have_lost_majority(context) {
+                // The name may have gone to another volume meanwhile.
+                context.searches.request_target(SearchTarget::from_name(&config.name), context.now);
+            }
             self.raise_promise(context, disk, address.epoch);
             self.save(disk);
         } else if self.is_promise_pending {

@@ -17,7 +17,7 @@ use crate::{
 /// A pending replica has never voted, so deleting one too early costs a replacement, not data.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
 /// A replica that no controller has claimed for this long asks whether it is still a member.
-const ORPHAN_DELAY: Duration = Duration::from_secs(2);
+pub(super) const ORPHAN_DELAY: Duration = Duration::from_secs(2);
 
 impl<S: Storage> ReplicaSet<S> {
     /// Sends `message` once everything that this host has done so far is durable.

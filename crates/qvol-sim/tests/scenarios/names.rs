@@ -1,6 +1,6 @@
 //! A handshake opens the volume that serves under its name, whatever else the node holds.
 
-use qvol_core::{CommandAction, DeleteCondition, Message};
+use qvol_core::{Call, CallError, CommandAction, DeleteCondition, Message};
 
 use crate::cluster::*;
 
@@ -46,6 +46,32 @@ fn a_handshake_leaves_a_volume_that_is_deleted_out_of_its_reach() {
     cluster.run_until(from_millis(5000), |world| world.is_connected(client));
     let status = cluster.get_volume_status(D, successor).unwrap();
     assert_eq!(status.frontends, [cluster.get_node_id(C)]);
+}
+
+#[test]
+fn a_majority_that_returns_learns_that_its_name_has_gone_to_another_volume() {
+    for is_restarted in [true, false] {
+        let mut cluster =
+            Cluster::new(WorldOptions { host_count: 6, ..build_options() }, 16 * 4096);
+        cluster.wait_for_controller(A);
+        for node in [A, B, C] {
+            if is_restarted {
+                cluster.cut_power(node);
+            } else {
+                cluster.partition(&[node], &Vec::from_iter((0..6).filter(|other| *other != node)));
+            }
+        }
+        cluster.recreate_volume(VOLUME, &[3, 4, 5]);
+        cluster.run_for(TIMEOUT);
+        cluster.restore_all();
+        cluster.run_for(TIMEOUT);
+        for node in [A, B, C] {
+            let name = cluster.get_config(VOLUME).name.clone();
+            let lookup = cluster.start_call(node, Call::FindVolume(name.as_str().into()));
+            let result = cluster.wait_for_call(lookup);
+            assert!(matches!(result, Err(CallError::Refused(_))), "{result:?}");
+        }
+    }
 }
 
 #[test]

@@ -38,6 +38,7 @@ other hosts, the old hosts returned with the store down, and all three served th
 | Search, and wait, at every plain handshake | Rejected: a flood and 300 ms for each |
 | Search at every start | Rejected: each step of a rolling restart floods the fleet, and a healed partition is missed |
 | A member searches when it promises after a start or 2 s without a controller, and remembers the result | Chosen: a name changes owner only while its volume has no majority, so an election ends that |
+| That, with no wait for the search | Failed its test under load: a handshake just after the election was faster than the search |
 
 A repair of a wiped store gave a name to whichever volume was reported first, and a leftover then blocked its successor. It now asks a lookup.
 

@@ -1,6 +1,6 @@
 //! Messages between nodes. Any may be lost, duplicated, delayed or reordered.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +120,8 @@ pub struct NameAnswer {
     pub intact_volumes: Vec<VolumeId>,
     /// The other volumes of this name that the sender has heard of, if it has `locations`.
     pub rivals: Vec<VolumeLocation>,
+    /// The sender is searching for more of them, and is to be asked again after this long.
+    pub search_duration: Duration,
     /// How many hosts the sender knows.
     pub host_count: usize,
 }

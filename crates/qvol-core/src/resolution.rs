@@ -25,7 +25,7 @@ const PROBE_TIMEOUT: Duration = from_millis(250);
 /// A candidate's hosts are asked in each lease interval, and one answer may be lost.
 const CONFIRMATION_LIFETIME: Duration = LEASE_INTERVAL.saturating_mul(3);
 /// How long other volumes of the name have to show a majority, before a serving one is used.
-const RIVAL_TIMEOUT: Duration = from_millis(500);
+pub(crate) const RIVAL_TIMEOUT: Duration = from_millis(500);
 /// Outlasts an election, and the lease of a member that has missed its volume's deletion.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the store has to make a query to all hosts unnecessary, by the cost of that query.
@@ -53,6 +53,8 @@ struct Inquiry {
     /// When each host was first and last asked.
     asked: BTreeMap<NodeId, (Duration, Duration)>,
     answered: BTreeSet<NodeId>,
+    /// Hosts that may know more once a candidate serves, and the earliest time to ask them again.
+    provisional: BTreeMap<NodeId, Duration>,
     /// Hosts whose link has failed since they were asked.
     unreachable: BTreeSet<NodeId>,
     /// The hosts that have an intact replica of each volume.
@@ -77,13 +79,22 @@ impl Inquiry {
         }
     }
 
-    /// Whether a host that has not answered yet may still name a second volume.
+    /// Forgets the provisional answers that are due, so that their hosts are asked again.
+    fn expire_provisional_answers(&mut self, now: Duration) {
+        for (node, _) in self.provisional.extract_if(.., |_, at| *at <= now) {
+            self.asked.remove(&node);
+            self.answered.remove(&node);
+        }
+    }
+
+    /// Whether a host that has not given its final answer may still name a second volume.
     fn is_awaiting_host(&self, now: Duration) -> bool {
-        self.asked.iter().any(|(node, (first_at, _))| {
-            now < *first_at + PROBE_TIMEOUT
-                && !self.answered.contains(node)
-                && !self.unreachable.contains(node)
-        })
+        !self.provisional.is_empty()
+            || self.asked.iter().any(|(node, (first_at, _))| {
+                now < *first_at + PROBE_TIMEOUT
+                    && !self.answered.contains(node)
+                    && !self.unreachable.contains(node)
+            })
     }
 }
 
@@ -96,6 +107,7 @@ pub(crate) struct Resolution {
     hinted_at: Duration,
     /// Since when a serving volume has not been the only candidate.
     contested_at: Option<Duration>,
+    has_serving_candidate: bool,
     /// The volumes that hosts have named during this resolution.
     found: BTreeMap<VolumeId, VolumeLocation>,
     inquiry: Inquiry,
@@ -121,8 +133,14 @@ impl Resolution {
         self.found.insert(hint.volume, hint);
     }
 
-    pub fn record_answer(&mut self, from: NodeId, answer: &NameAnswer) {
+    pub fn record_answer(&mut self, from: NodeId, answer: &NameAnswer, now: Duration) {
         self.inquiry.answered.insert(from);
+        // The election that this host waits for may start a search.
+        let precedes_election = !self.has_serving_candidate
+            && answer.locations.iter().any(|location| !location.has_controller);
+        if precedes_election || !answer.search_duration.is_zero() {
+            self.inquiry.provisional.insert(from, now + answer.search_duration.min(RIVAL_TIMEOUT));
+        }
         self.inquiry.intact_replicas.extend(answer.intact_volumes.iter().map(|it| (*it, from)));
         self.max_host_count = self.max_host_count.max(answer.host_count);
         for rival in &answer.rivals {
@@ -220,13 +238,21 @@ impl Resolution {
             // The decision must not rest on answers from before a long wait.
             (self.contested_at, self.inquiry) = (Some(now), Inquiry::default());
         }
+        self.has_serving_candidate = !serving.is_empty();
+        if self.has_serving_candidate {
+            self.inquiry.expire_provisional_answers(now);
+        }
         // The host of a recovered volume is the only one that is sure to know of it, and it was a
         // member of the old one.
         if self.selector.id.is_none() {
             candidates.values().flatten().for_each(|node| _ = self.ask_host(context, *node));
         }
         let result = match (&serving[..], self.contested_at) {
-            ([config], None) if !self.inquiry.is_awaiting_host(now) => Some(Ok(config.clone())),
+            ([config], None)
+                if self.selector.id.is_some() || !self.inquiry.is_awaiting_host(now) =>
+            {
+                Some(Ok(config.clone()))
+            }
             (_, Some(since)) => self.decide_contest(context, candidates, &serving, now - since),
             _ => None,
         };

@@ -193,7 +193,7 @@ impl<S: Storage> Node<S> {
     pub(super) fn handle_name_answer(&mut self, from: NodeId, answer: NameAnswer) {
         self.lookups.update_resolutions(&answer.name, |resolution| {
             if resolution.get_token() == answer.token {
-                resolution.record_answer(from, &answer);
+                resolution.record_answer(from, &answer, self.context.now);
             }
         });
         if answer.host_count > self.context.directory.get_catalog().hosts.len() {

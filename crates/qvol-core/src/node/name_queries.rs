@@ -36,7 +36,10 @@ impl<S: Storage> Node<S> {
         let is_rival =
             |hint: &&VolumeLocation| !volumes.is_empty() && !volumes.contains(&hint.volume);
         let rivals = hints.chain(self.rivals.list_locations(&name)).filter(is_rival);
+        let search_durations =
+            volumes.iter().map(|it| self.replicas.get_name_search_duration(*it, self.context.now));
         let answer = NameAnswer {
+            search_duration: search_durations.max().unwrap_or_default(),
             rivals: rivals.cloned().collect(),
             name,
             token,

@@ -14,7 +14,7 @@ use crate::{
     BlockContent, BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId,
     Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
     ReplicaReport, ReplicaRequest, SearchTarget, Storage, VolumeConfig, context::Context,
-    incident::check_invariant, is_valid_range, timing::from_millis,
+    incident::check_invariant, is_valid_range, resolution::RIVAL_TIMEOUT, timing::from_millis,
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -41,6 +41,8 @@ pub(super) struct Replica {
     pub is_new: bool,
     /// The promise that this process recovered, until the replica is complete under a later epoch.
     pub recovered_promise: Option<Epoch>,
+    /// Until then, the search that followed an outage may still find another volume of this name.
+    pub name_search_deadline: Duration,
     /// The storage has lost some of the replica's mutations.
     pub is_damaged: bool,
     /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
@@ -70,6 +72,7 @@ impl Replica {
             is_promise_pending: false,
             is_new: false,
             recovered_promise: None,
+            name_search_deadline: Duration::ZERO,
             is_damaged: false,
             is_contradicted: false,
             durable_complete_index: 0,
@@ -281,6 +284,7 @@ impl Replica {
             if self.may_have_lost_majority(context) {
                 // The name may have gone to another volume meanwhile.
                 context.searches.request_target(SearchTarget::from_name(&config.name), context.now);
+                self.name_search_deadline = context.now + RIVAL_TIMEOUT;
             }
             self.raise_promise(context, disk, address.epoch);
             self.save(disk);

@@ -193,6 +193,12 @@ impl<S: Storage> ReplicaSet<S> {
         self.find_replicas(volume).any(Replica::is_intact)
     }
 
+    /// Returns how much longer this host waits for its search for the name of `volume`.
+    pub fn get_name_search_duration(&self, volume: VolumeId, now: Duration) -> Duration {
+        let deadlines = self.find_replicas(volume).map(|replica| replica.name_search_deadline);
+        deadlines.max().unwrap_or_default().saturating_sub(now)
+    }
+
     /// Returns what this host's replicas and tombstones say about `volume`.
     pub fn list_locations(
         &self,

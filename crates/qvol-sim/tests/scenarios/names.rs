@@ -1,6 +1,6 @@
 //! A handshake opens the volume that serves under its name, whatever else the node holds.
 
-use qvol_core::{Call, CallError, CommandAction, DeleteCondition, Message};
+use qvol_core::{Call, CallError, CommandAction, DeleteCondition, Message, Reply};
 
 use crate::cluster::*;
 
@@ -61,16 +61,24 @@ fn a_majority_that_returns_learns_that_its_name_has_gone_to_another_volume() {
                 cluster.partition(&[node], &Vec::from_iter((0..6).filter(|other| *other != node)));
             }
         }
+        let old_volume = cluster.get_config(VOLUME).volume;
         cluster.recreate_volume(VOLUME, &[3, 4, 5]);
         cluster.run_for(TIMEOUT);
         cluster.restore_all();
-        cluster.run_for(TIMEOUT);
-        for node in [A, B, C] {
-            let name = cluster.get_config(VOLUME).name.clone();
-            let lookup = cluster.start_call(node, Call::FindVolume(name.as_str().into()));
-            let result = cluster.wait_for_call(lookup);
-            assert!(matches!(result, Err(CallError::Refused(_))), "{result:?}");
+        // From before the election until long after it.
+        let name = cluster.get_config(VOLUME).name.clone();
+        let mut lookups = Vec::new();
+        for index in 0..200 {
+            lookups.push(cluster.start_call(index % 3, Call::FindVolume(name.as_str().into())));
+            cluster.run_for(from_millis(20));
         }
+        for lookup in lookups {
+            let result = cluster.wait_for_call(lookup);
+            let is_old = matches!(&result, Ok(Reply::Location(it)) if it.volume == old_volume);
+            assert!(!is_old, "{result:?}");
+        }
+        let lookup = cluster.start_call(A, Call::FindVolume(name.as_str().into()));
+        assert!(matches!(cluster.wait_for_call(lookup), Err(CallError::Refused(_))));
     }
 }
 

@@ -187,7 +187,8 @@ fn a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_
         let (start_time, client) = (cluster.get_time(), cluster.add_client(C, VOLUME));
         let write = cluster.start_write(client, X);
         // The reservation starts just before the client would displace the silent writer.
-        cluster.run_until(TIMEOUT, |world| world.is_connected(client));
+        // That writer's timeout starts with the controller, and not with the handshake's reply.
+        cluster.get_volume_status(C, VOLUME).unwrap();
         cluster.check_blocked(write, from_millis(2800));
         hand_over(cluster, to, None);
         cluster.check_blocked(write, from_millis(1500));

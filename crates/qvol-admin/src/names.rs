@@ -15,6 +15,11 @@ impl SurveyedVolume {
     pub fn is_serving(&self) -> bool {
         self.config.is_some() && self.report.state != VolumeState::Unavailable
     }
+
+    /// Whether only the catalog mentions the volume, and one of its hosts has not answered.
+    fn is_silent(&self) -> bool {
+        self.config.is_none() && self.report.replicas.iter().any(|replica| replica.fault.is_none())
+    }
 }
 
 impl NameGroup<'_> {
@@ -51,7 +56,9 @@ impl NameGroup<'_> {
             [sole] => {
                 let mut rivals = self.catalog.rivals.get(&sole.report.name).into_iter().flatten();
                 let is_rival = rivals.any(|rival| rival.volume == sole.location.volume);
-                self.volumes.len() > 1 && (is_rival || self.is_superseded(sole))
+                let has_silent_owner =
+                    self.volumes.iter().any(|it| it.is_silent() && !self.is_superseded(it));
+                self.volumes.len() > 1 && (is_rival || has_silent_owner || self.is_superseded(sole))
             }
             _ => true,
         }

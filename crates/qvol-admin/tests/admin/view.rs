@@ -160,6 +160,18 @@ fn two_serving_groups_of_one_volume_are_a_problem() {
 }
 
 #[test]
+fn listed_volume_whose_hosts_are_down_is_not_hidden_by_a_serving_volume_of_its_name() {
+    let mut fleet = Fleet::new(6);
+    let abandoned = fleet.add_volume("vm", [0, 1, 2]).volume;
+    let listed = fleet.add_volume("vm", [3, 4, 5]).volume;
+    (3..6).for_each(|index| fleet.silence_host(index));
+    let status = TestServer::start(fleet).client.get_status().unwrap();
+    assert_eq!(status.volumes.total, 2);
+    let conflict = status.problems.iter().find(|it| it.kind == ProblemKind::NameConflict).unwrap();
+    assert!([abandoned, listed].iter().all(|id| conflict.cause.contains(&id.to_string())));
+}
+
+#[test]
 fn incidents_name_their_volume_and_host() {
     let mut fleet = Fleet::new(3);
     let volume = fleet.add_volume("vm", [0, 1, 2]).volume;

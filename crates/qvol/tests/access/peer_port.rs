@@ -74,6 +74,10 @@ fn a_frontend_cannot_use_the_session_of_another() {
     let own_id = frontend.links.get_id();
     let has_session =
         |id: NodeId| cluster.show_volume("disk")["frontends"].to_string().contains(&id.to_string());
+    // A session is listed only while it reports a client.
+    let client = ClientId::Labeled { boot_id: "machine".into(), label: "guest".into() };
+    let clients = vec![ConnectedClient { client, is_silent: false }];
+    let report = Arc::new(AttachmentReport { clients, ..AttachmentReport::default() });
     // Directly and through each relay, and last under its own id, which must work.
     wait_until("the frontend has a session", || {
         for node in &ALL_NODES[..3] {
@@ -88,7 +92,7 @@ fn a_frontend_cannot_use_the_session_of_another() {
                 };
                 frontend.send(
                     node,
-                    Message::ToController(address, FrontendMessage::Check { number: 1 }),
+                    Message::ToController(address, FrontendMessage::Report(report.clone())),
                 );
             }
         }

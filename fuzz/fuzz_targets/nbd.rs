@@ -3,7 +3,8 @@
 
 use qvol_nbd::*;
 
-const EXPORT: Export = Export { size_bytes: 1 << 33, is_read_only: false, allows_multi_connection: true };
+const EXPORT: Export =
+    Export { size_bytes: 1 << 33, is_read_only: false, allows_multi_connection: true };
 
 struct Server {
     handshake: Handshake,

@@ -30,8 +30,16 @@ impl Cluster {
         let roles = hosts.iter().cloned().map(Role::Host).chain([frontend]);
         let nodes = roles.zip(0..).map(|(role, seed)| {
             let (settings, catalog) = (Settings::default(), catalog.clone());
-            let options = NodeOptions { role, settings, seed, start_time: STEP, catalog, evidence: Default::default() };
-            let node = Node::new(options, MemoryStorage::default()).expect("an empty disk has no record");
+            let options = NodeOptions {
+                role,
+                settings,
+                seed,
+                start_time: STEP,
+                catalog,
+                evidence: Default::default(),
+            };
+            let node =
+                Node::new(options, MemoryStorage::default()).expect("an empty disk has no record");
             (node.get_id(), node)
         });
         Self { nodes: nodes.collect(), now: Duration::ZERO, packets: vec![], replies: vec![] }

@@ -190,7 +190,10 @@ fn diverged_replica_is_kept_although_its_table_is_missing() {
     cluster.control_nodes("kill", &["node3"]);
     let backup = Backup::create(&cluster, "node1");
     write_block(&cluster, "node2", 0, NEW_VALUE);
-    wait_until("node2 has written the block back", || has_new_value_on_node2(&cluster));
+    // The table follows the blocks, and a stop does not wait for it.
+    wait_until("node2 has written the block back", || {
+        has_new_value_on_node2(&cluster) && !list_files_of_node2(&cluster, ".table").is_empty()
+    });
     cluster.control_nodes("stop", &["node2"]);
     let tables = list_files_of_node2(&cluster, ".table");
     assert_eq!(tables.len(), 1);

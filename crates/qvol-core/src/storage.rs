@@ -142,9 +142,9 @@ pub trait Storage {
     /// Its files may be of different ages, so all that is known of its versions is `max_version`.
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex);
 
-    /// Whether this start lost mutations and recovered later ones. The state of a damaged replica is
-    /// then not even that of a prefix.
-    fn has_mutation_gap(&self) -> bool {
+    /// Whether a start lost mutations of the replica and recovered later ones. Its state is then not
+    /// even that of a prefix. This is as durable as the replica's damage, and is cleared with it.
+    fn has_mutation_gap(&self, _replica: ReplicaId) -> bool {
         false
     }
 

@@ -157,6 +157,8 @@ pub enum ReplicaMutation {
     RestoreSyncedFiles(SyncedFiles),
     /// The table may be newer than its summary, and then a read would prefer an older unswept write.
     RaiseMaxVersion(LogIndex),
+    /// Only in a checkpoint. See [`qvol_core::Storage::has_mutation_gap`].
+    RestoreMutationGap,
 }
 
 impl Mutation {

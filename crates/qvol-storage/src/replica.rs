@@ -39,6 +39,7 @@ pub struct Replica {
     /// Oldest first, and only for generations that changed the replica.
     pub overlays: Vec<(Generation, Overlay)>,
     pub damage: Option<String>,
+    pub has_mutation_gap: bool,
     /// A deleted replica is swept like any other until its deletion is durable.
     pub deletion_position: Option<WalPosition>,
     /// By side: false if there is certainly no block file, and so nothing to punch.
@@ -67,8 +68,9 @@ impl Replica {
             // `State` handles these.
             ReplicaMutation::Create | ReplicaMutation::Delete => {}
             ReplicaMutation::MarkDamaged(reason) => _ = self.damage.get_or_insert(reason),
+            ReplicaMutation::RestoreMutationGap => self.has_mutation_gap = true,
             ReplicaMutation::ClearDamage => {
-                self.damage = None;
+                (self.damage, self.has_mutation_gap) = (None, false);
                 self.synced_files = SyncedFiles::default();
                 self.summary.has_block_file = [false; 2];
                 for extent in self.summary.extents.values_mut() {
@@ -106,6 +108,7 @@ impl Replica {
         let progress = ReplicaMutation::RestoreProgress(Box::new(self.progress.clone()));
         let mut mutations = vec![ReplicaMutation::Create, progress];
         mutations.extend(self.damage.clone().map(ReplicaMutation::MarkDamaged));
+        mutations.extend(self.has_mutation_gap.then_some(ReplicaMutation::RestoreMutationGap));
         for (epoch, change) in self.tail.values().cloned().collect::<Vec<_>>() {
             self.reserve_side(&change, next_generation);
             mutations.push(ReplicaMutation::Append(epoch, change));

@@ -319,7 +319,8 @@ impl Replica {
     /// Whether the replica has committed an entry that the history of the newer `config` lacks.
     pub fn is_diverged_from(&self, disk: &Disk<impl Storage>, config: &VolumeConfig) -> bool {
         let (commit_index, _) = disk.get_indexes(self.id);
-        !self.record.may_lack_config
+        // A gap may have taken a later config, and left the commits that followed it.
+        !disk.storage.has_mutation_gap(self.id)
             && self.record.config.as_ref().is_some_and(|own| {
                 own.volume == config.volume
                     && own.stamp < config.stamp

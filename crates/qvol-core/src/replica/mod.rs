@@ -136,10 +136,6 @@ impl<S: Storage> ReplicaSet<S> {
             // A damaged replica may have lost the config under which its tail is valid.
             if !replica.is_damaged {
                 replica.restore_invariants(context, &mut set.disk);
-            } else if set.disk.storage.has_mutation_gap() {
-                replica.record.may_lack_config = true;
-                replica.save(&mut set.disk);
-                set.disk.storage.request_sync();
             }
         }
         Ok(set)

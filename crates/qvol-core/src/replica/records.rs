@@ -34,9 +34,6 @@ pub(super) struct ReplicaRecord {
     pub promised: Epoch,
     /// `None` while the replica is pending.
     pub config: Option<Arc<VolumeConfig>>,
-    /// The storage may have lost a later config, and kept the commits that followed it.
-    #[serde(default)]
-    pub may_lack_config: bool,
     pub condition: ReplicaCondition,
     pub resync_cursor: Option<ResyncCursor>,
     /// Includes every block that was copied or found as corrupt, or is in an unreadable entry, until a scrub finds it intact.
@@ -55,7 +52,6 @@ impl ReplicaRecord {
             continued_boot_number: 0,
             promised: Epoch::default(),
             config,
-            may_lack_config: false,
             condition: ReplicaCondition::Intact,
             resync_cursor: None,
             corrupt_blocks: RangeSet::new(),

@@ -160,8 +160,8 @@ impl Storage for ObservedStorage {
         self.backend.clear_damage(replica, max_version);
     }
 
-    fn has_mutation_gap(&self) -> bool {
-        self.backend.has_mutation_gap()
+    fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
+        self.backend.has_mutation_gap(replica)
     }
 
     fn has_credit(&self) -> bool {

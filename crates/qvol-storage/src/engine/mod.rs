@@ -119,7 +119,6 @@ pub struct Engine<D> {
     now: Duration,
     state: State,
     wal: Wal,
-    has_mutation_gap: bool,
     /// No batch starts before this time. See [`Self::get_batch_delay`].
     next_batch_time: Duration,
     /// When the last timer that was started expires.
@@ -162,7 +161,6 @@ impl<D: Disk> Engine<D> {
             now: Duration::ZERO,
             state,
             wal,
-            has_mutation_gap: false,
             next_batch_time: Duration::ZERO,
             timer_deadline: Duration::ZERO,
             log_failures: FailureStreak::default(),
@@ -340,8 +338,8 @@ impl<D: Disk> Storage for Engine<D> {
         self.mutate_replica(replica, ReplicaMutation::RaiseMaxVersion(max_version));
     }
 
-    fn has_mutation_gap(&self) -> bool {
-        self.has_mutation_gap
+    fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
+        self.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }
 
     fn has_credit(&self) -> bool {

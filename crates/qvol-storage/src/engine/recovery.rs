@@ -92,7 +92,6 @@ impl<D: Disk> Engine<D> {
 
         let mut engine = Self::new(disk, options, replayed.state, wal);
         engine.checkpointer.number = header.number;
-        engine.has_mutation_gap = replayed.has_gap;
         while engine.state.pop_deleted_replica(u64::MAX).is_some() {}
         engine.reclaimer.replicas.extend(engine.state.list_replicas());
         engine.assign_files(&files);

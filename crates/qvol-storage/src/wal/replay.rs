@@ -18,6 +18,7 @@ pub struct Replay {
     /// Those that the batch before `head` changed.
     last_replicas: Vec<ReplicaId>,
     has_loss: bool,
+    /// A batch was applied after a lost one.
     has_gap: bool,
     /// The replicas that lost a batch. A later `ClearDamage` was not meant for that loss.
     damaged_replicas: BTreeSet<ReplicaId>,
@@ -35,8 +36,6 @@ pub struct ReplayedWal {
     pub last_replicas: Vec<ReplicaId>,
     /// Only the ring shows the loss, so no batch may be written until a checkpoint records it.
     pub has_loss: bool,
-    /// A batch was applied after a lost one.
-    pub has_gap: bool,
 }
 
 impl Replay {
@@ -148,7 +147,10 @@ impl Replay {
                 replica.tail.entry(index).or_insert(entry);
             }
         }
-        let Self { state, head, last_replicas, has_loss, has_gap, .. } = self;
-        ReplayedWal { state, head, last_replicas, has_loss, has_gap }
+        for (id, replica) in &mut self.state.replicas {
+            replica.has_mutation_gap |= self.has_gap && self.damaged_replicas.contains(id);
+        }
+        let Self { state, head, last_replicas, has_loss, .. } = self;
+        ReplayedWal { state, head, last_replicas, has_loss }
     }
 }

@@ -70,7 +70,7 @@ fn lost_metadata_of_the_last_batch_damages_all_replicas() {
     let position = harness.get_durable_position();
     let harness = harness.restart(|disk| corrupt_frame(disk, 0, 30));
     assert!(harness.get_durable_position() >= position);
-    assert!(!harness.has_mutation_gap());
+    assert!(!harness.has_mutation_gap(FIRST));
     assert_damage(harness, &[FIRST, SECOND]);
 }
 
@@ -83,8 +83,11 @@ fn lost_metadata_of_an_earlier_batch_damages_only_its_replicas() {
     let mut harness = harness.restart(|disk| corrupt_frame(disk, 1, 30));
     assert_eq!(harness.get_durable_position(), position);
     harness.assert_data(SECOND, 8..9, 2);
-    assert!(harness.has_mutation_gap());
-    assert_damage(harness, &[FIRST]);
+    assert!(harness.has_mutation_gap(FIRST) && !harness.has_mutation_gap(SECOND));
+    // The start's checkpoint hides the lost batch from the next start.
+    let harness = harness.restart(|_| {});
+    assert!(harness.has_mutation_gap(FIRST));
+    assert!(assert_damage(harness, &[FIRST]).has_mutation_gap(FIRST));
 }
 
 #[test]

@@ -41,6 +41,10 @@ impl<S: Storage> ReplicaSet<S> {
                 _ => CommandOutcome::Failed,
             });
         }
+        // A restart with a loss of state may have forgotten that it obeyed.
+        if expected.incarnation != context.incarnation && !replica.is_intact() {
+            return Err(CommandOutcome::Superseded);
+        }
         if replica.get_version(context, &self.disk) != expected {
             return Err(CommandOutcome::Failed);
         }

@@ -180,6 +180,20 @@ fn a_failed_recovery_stays_failed_after_the_source_forgets_its_refusal() {
 }
 
 #[test]
+fn a_source_that_was_restored_does_not_report_a_done_recovery_as_failed() {
+    run_unchecked_scenario(|cluster| {
+        lose_majority(cluster);
+        let snapshot = cluster.take_snapshot(C).unwrap();
+        let command = plan_replica_command(cluster, C, RECOVER);
+        assert_eq!(get_outcome(cluster.call_host(C, command.clone())), CommandOutcome::Done);
+        cluster.run_for(TIMEOUT);
+        cluster.restore_data_disk(snapshot);
+        cluster.start_node(C);
+        assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Superseded);
+    });
+}
+
+#[test]
 fn a_source_that_pauses_during_its_probe_asks_again() {
     run_scenario(|cluster| {
         lose_majority(cluster);

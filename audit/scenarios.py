@@ -27,6 +27,7 @@ PROCESS_SCENARIOS: list[Scenario] = [
     membership_scenarios.overlap_faults,
     writer_scenarios.move_clients,
     writer_scenarios.migrate_writer,
+    writer_scenarios.kill_migration_source,
     writer_scenarios.displace_writer,
     writer_scenarios.start_second_guest,
     writer_scenarios.kill_guest,

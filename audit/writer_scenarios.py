@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from urllib.parse import urlparse
 
 from client import Client
@@ -47,6 +48,18 @@ def move_clients(nemesis: Nemesis, volume: str) -> None:
 
 def migrate_writer(nemesis: Nemesis, volume: str) -> None:
     """The destination's writes wait until the idle source disconnects, also across a failover."""
+    run_migration(nemesis, volume, nemesis.recorder.shut_down_client)
+
+
+def kill_migration_source(nemesis: Nemesis, volume: str) -> None:
+    """As `migrate_writer`, but the source uses TCP and closes without NBD_CMD_DISC."""
+    nemesis.replace_writer(volume, nemesis.choose_node())
+    run_migration(nemesis, volume, nemesis.recorder.close_client)
+
+
+def run_migration(
+    nemesis: Nemesis, volume: str, close_source: Callable[[Client], None]
+) -> None:
     recorder, source = nemesis.recorder, nemesis.writers[volume]
     others = [f for f in FRONTENDS if f != nemesis.frontends[source]]
     source.is_generating = False
@@ -62,7 +75,7 @@ def migrate_writer(nemesis: Nemesis, volume: str) -> None:
     # Longer than `writer_timeout`, which must not apply to a live writer.
     time.sleep(4)
     recorder.append_event("standby", [])
-    recorder.shut_down_client(source)
+    close_source(source)
     nemesis.hold_faults(0)
 
 

@@ -45,6 +45,9 @@ impl Presence {
     /// Call this while the volume is unavailable: the writer could not have been heard.
     pub fn restart_timers(&mut self, now: Duration) {
         (self.alive_at, self.written_at) = (now, now);
+        if let Some((_, seen_at)) = &mut self.other_sighting {
+            *seen_at = now;
+        }
     }
 
     pub fn record_write(&mut self, now: Duration) {
@@ -105,5 +108,31 @@ impl Presence {
     /// Whether the writer has chosen not to write, as opposed to being cut off with its frontend.
     pub(super) fn is_idle(&self) -> bool {
         self.reported_at >= self.written_at + IDLE_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientId, ConnectedClient};
+
+    #[test]
+    fn outage_does_not_count_as_silence_of_a_reconnected_writer() {
+        let [old, new] =
+            [1, 2].map(|id| AttachmentId { frontend: NodeId(id), ..Default::default() });
+        let client =
+            ClientId::Remote { address: [127, 0, 0, 1].into(), label: Some("guest".into()) };
+        let writer =
+            Writer { attachment: new, clients: vec![client.clone()], ..Default::default() };
+        let build_report = |is_silent| AttachmentReport {
+            clients: vec![ConnectedClient { client: client.clone(), is_silent }],
+            ..Default::default()
+        };
+        let (start, end) = (Duration::ZERO, Duration::from_secs(60));
+        let mut presence = Presence::new(start, Some(new));
+        presence.record_report(start, &writer, old, &build_report(false));
+        presence.restart_timers(end);
+        presence.record_report(end, &writer, old, &build_report(true));
+        assert_eq!((presence.state, presence.alive_at), (State::Connected(new), end));
     }
 }

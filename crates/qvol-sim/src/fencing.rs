@@ -139,7 +139,11 @@ impl<'a> Fencing<'a> {
                     self.history.get_identity(other_id).has_id()
                         && other.handshake.start > connection.handshake.end
                 }
-                (true, false) => is_opened_later || other.node != connection.node,
+                (true, false) => {
+                    is_opened_later
+                        || other.node != connection.node
+                        || !self.may_share_role(id, other_id)
+                }
                 (false, _) => is_opened_later || !self.may_share_role(id, other_id),
             }
         };

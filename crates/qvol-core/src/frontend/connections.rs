@@ -30,12 +30,12 @@ enum Access {
 
 /// The data of a closed socket can arrive late, or wait unread in a paused node. The client may have
 /// rewritten it through another frontend. Without an ID only a probe, or the handshake, excludes that:
-/// it proves that the socket was open after any other attachment last held the role.
+/// it proves that the socket was open after any other writer last held the role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Probe {
     Valid,
     Needed,
-    /// `is_valid` holds if no other attachment has held the role since the probe started.
+    /// `is_valid` holds if no other writer has held the role since the probe started.
     Running {
         is_valid: bool,
     },
@@ -99,8 +99,12 @@ pub(super) struct RoleView<'a> {
 }
 
 impl RoleView<'_> {
+    /// Whether the writer is one whose role this attachment's clients without an ID cannot share.
     fn has_other_writer(&self) -> bool {
-        self.config.writer.as_ref().is_some_and(|writer| writer.attachment != self.attachment)
+        self.config.writer.as_ref().is_some_and(|writer| {
+            writer.attachment != self.attachment
+                || (!writer.clients.is_empty() && writer.clients.iter().all(ClientId::has_id))
+        })
     }
 }
 

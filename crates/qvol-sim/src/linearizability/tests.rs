@@ -154,10 +154,11 @@ fn a_handover_that_is_done_has_fenced_the_writer() {
 }
 
 #[test]
-fn a_plain_clients_held_write_may_land_until_another_frontend_has_written() {
-    let is_readable = |rival_node| {
-        let connections = [Connect(2, rival_node), Connect(0, 0), Hold(1)];
+fn a_plain_clients_held_write_may_land_until_a_rival_for_the_role_has_written() {
+    let is_readable = |other| {
+        let connections = [other, Connect(0, 0), Hold(1)];
         list_readable(&[&connections[..], &[Abandon(1), Write(0), Write(0)]].concat())[1]
     };
-    assert!(is_readable(0) && !is_readable(1));
+    assert!(is_readable(Connect(1, 0)));
+    assert!(!is_readable(Connect(1, 1)) && !is_readable(Connect(2, 0)));
 }

@@ -22,7 +22,8 @@ impl World {
             .unwrap_or_else(|| panic!("request {request} has no answer after {REQUEST_TIMEOUT:?}"))
     }
 
-    /// Runs one request, and panics unless it succeeds, perhaps after reconnections.
+    /// Runs one request, and panics unless it succeeds. Only a client with an ID may have to
+    /// reconnect, since only its connections can be superseded.
     #[track_caller]
     pub fn check_success(
         &mut self,
@@ -35,6 +36,10 @@ impl World {
             world.get_request(world.find_last_attempt(first)).outcome.is_some()
         });
         let request = self.find_last_attempt(first);
+        assert!(
+            request == first || self.get_identity(client).has_id(),
+            "request {first} of a client without an ID lost its connection"
+        );
         let outcome = &self.get_request(request).outcome;
         assert!(
             matches!(outcome, Some(Outcome::Written | Outcome::Read(_))),

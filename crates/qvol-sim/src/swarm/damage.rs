@@ -1,10 +1,13 @@
 //! What the faults of a run may have destroyed. Every allowance of the checks rests on this record.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, iter::successors, ops::Range};
 
 use qvol_core::{Member, ReplicaId};
 
-use crate::{NodeIndex, World};
+use crate::{NodeIndex, VolumeIndex, World};
+
+/// The host of a loss that a recovery causes. It differs from every real host.
+const RECOVERY_HOST: NodeIndex = NodeIndex::MAX;
 
 /// When a node can know that a fault has cost it state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,11 +29,18 @@ pub(super) enum Extent {
     Block(u64),
 }
 
+struct Loss {
+    host: NodeIndex,
+    extent: Extent,
+    /// The volumes whose data the fault can have reached.
+    volumes: Vec<VolumeIndex>,
+}
+
 #[derive(Default)]
 pub(super) struct DamageLog {
     /// Only these replicas may ever be in doubt.
     exposed: BTreeMap<ReplicaId, Detection>,
-    losses: Vec<(NodeIndex, Extent)>,
+    losses: Vec<Loss>,
     /// A fault came before the damage of the previous one was repaired.
     has_overlap: bool,
 }
@@ -44,19 +54,29 @@ impl DamageLog {
         }
     }
 
-    pub fn record_loss(&mut self, host: NodeIndex, extent: Extent) {
-        self.losses.push((host, extent));
+    /// Records a loss for each volume that has had a member on `host`.
+    pub fn record_loss(&mut self, world: &World, host: NodeIndex, extent: Extent) {
+        let node = world.get_node_id(host);
+        let volumes = world.list_volumes().filter(|volume| {
+            let mut members = world.list_configs(*volume).flat_map(|config| config.get_members());
+            members.any(|member| member.node == node)
+        });
+        self.losses.push(Loss { host, extent, volumes: volumes.collect() });
+    }
+
+    pub fn record_block_loss(&mut self, host: NodeIndex, volume: VolumeIndex, block: u64) {
+        self.losses.push(Loss { host, extent: Extent::Block(block), volumes: vec![volume] });
     }
 
     pub fn record_overlap(&mut self) {
         self.has_overlap = true;
     }
 
-    /// A recovery takes a voter from the old volume. It leaves one copy of each block, and accepts
-    /// that copy's damage.
-    pub fn record_recovery(&mut self) {
+    /// A recovery takes a voter from `volume`.
+    pub fn record_recovery(&mut self, volume: VolumeIndex) {
         self.has_overlap = true;
-        self.record_loss(NodeIndex::MAX, Extent::AnyBlock);
+        let (host, extent) = (RECOVERY_HOST, Extent::Replicas);
+        self.losses.push(Loss { host, extent, volumes: vec![volume] });
     }
 
     pub fn count_losses(&self) -> usize {
@@ -64,7 +84,7 @@ impl DamageLog {
     }
 
     pub fn has_loss(&self, extent: Extent) -> bool {
-        self.losses.iter().any(|(_, other)| *other == extent)
+        self.losses.iter().any(|loss| loss.extent == extent)
     }
 
     pub fn has_overlap(&self) -> bool {
@@ -76,7 +96,7 @@ impl DamageLog {
     }
 
     pub fn has_lost_nothing(&self, host: NodeIndex) -> bool {
-        self.losses.iter().all(|(other, _)| *other != host)
+        self.losses.iter().all(|loss| loss.host != host)
     }
 
     /// Whether `member` is known to keep its vote.
@@ -98,15 +118,34 @@ impl DamageLog {
         })
     }
 
+    /// Returns the hosts and extents of the losses of `volume`, and of those it was recovered from.
+    fn list_losses(&self, world: &World, volume: VolumeIndex) -> Vec<(NodeIndex, Extent)> {
+        let get_origin = |volume: &VolumeIndex| Some(world.get_volume(*volume).origin?.volume);
+        let lineage = Vec::from_iter(successors(Some(volume), get_origin));
+        let losses = self.losses.iter();
+        let losses = losses.filter(|loss| lineage.iter().any(|other| loss.volumes.contains(other)));
+        let mut losses = Vec::from_iter(losses.map(|loss| (loss.host, loss.extent)));
+        // A recovered volume starts with one copy of each block, and accepts that copy's damage.
+        losses.extend((lineage.len() > 1).then_some((RECOVERY_HOST, Extent::AnyBlock)));
+        losses
+    }
+
+    /// Whether an intact replica of `volume` may be unable to read `block`.
+    pub fn may_have_corrupt_copy(&self, world: &World, volume: VolumeIndex, block: u64) -> bool {
+        let mut losses = self.list_losses(world, volume).into_iter();
+        losses.any(|(_, extent)| [Extent::AnyBlock, Extent::Block(block)].contains(&extent))
+    }
+
     /// Whether both copies of a write to one of `blocks` may be gone: one is unreadable on an intact
-    /// replica, and another host has lost data too.
-    pub fn may_be_corrupt(&self, blocks: Range<u64>) -> bool {
-        let losses = self.losses.iter().filter(|(_, extent)| match extent {
+    /// replica of `volume`, and another of its hosts has lost data too.
+    pub fn may_be_corrupt(&self, world: &World, volume: VolumeIndex, blocks: Range<u64>) -> bool {
+        let mut losses = self.list_losses(world, volume);
+        losses.retain(|(_, extent)| match extent {
             Extent::Block(block) => blocks.contains(block),
             Extent::Replicas | Extent::AnyBlock => true,
         });
-        losses.clone().any(|(host, extent)| {
-            losses.clone().any(|(other_host, other_extent)| {
+        losses.iter().any(|(host, extent)| {
+            losses.iter().any(|(other_host, other_extent)| {
                 let are_two_blocks = matches!(extent, Extent::Block(..))
                     && matches!(other_extent, Extent::Block(..));
                 *extent != Extent::Replicas && host != other_host && !are_two_blocks

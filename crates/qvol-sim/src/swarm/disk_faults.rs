@@ -116,7 +116,7 @@ impl Run {
             }
             _ => Extent::Replicas,
         };
-        self.damage.record_loss(host, extent);
+        self.damage.record_loss(&self.world, host, extent);
     }
 
     /// Cuts the power while the node records what it has found.
@@ -216,9 +216,8 @@ impl Run {
         let first_block = self.rng.choice(&self.plan.regions).map_or(0, |blocks| blocks.start);
         let block = first_block + self.rng.u64(..self.plan.workload.hot_block_count);
         let member = self.rng.draw_item(&self.world.get_config(volume).voters);
-        let extent = Extent::Block(block);
-        if !self.damage.has_loss(extent) {
-            self.damage.record_loss(self.world.get_node_index(member.node), extent);
+        if !self.damage.has_loss(Extent::Block(block)) {
+            self.damage.record_block_loss(self.world.get_node_index(member.node), volume, block);
             self.world.corrupt_block(member, block);
         }
     }

@@ -139,8 +139,8 @@ impl Run {
         let Some(namesake) = self.world.add_namesake(host) else { return };
         // Its replicas count as lost now, and those of the new machine once that is retired.
         self.damage.record_overlap();
-        self.damage.record_loss(host, Extent::Replicas);
-        self.damage.record_loss(namesake, Extent::Replicas);
+        self.damage.record_loss(&self.world, host, Extent::Replicas);
+        self.damage.record_loss(&self.world, namesake, Extent::Replicas);
         let is_paused = self.rng.bool();
         self.apply_node_fault(host, |world| {
             if is_paused { world.set_paused(host, true) } else { world.crash(host) }

@@ -9,7 +9,7 @@ use crate::{Access, ClientIndex, Outcome, SECTOR_SIZE, VolumeIndex, history::get
 
 impl Run {
     pub(super) fn overwrite_lost_blocks(&mut self, volume: VolumeIndex) {
-        if !self.damage.may_be_corrupt(0..u64::MAX) {
+        if !self.damage.may_be_corrupt(&self.world, volume, 0..u64::MAX) {
             return;
         }
         let sector_count = self.world.get_config(volume).size_bytes / SECTOR_SIZE;

@@ -1,6 +1,6 @@
 //! The second phase of a run: with only a smallest quorum running, a write must succeed in time.
 
-use super::{Run, WRITABLE_TIMEOUT, damage::Extent};
+use super::{Run, WRITABLE_TIMEOUT};
 use crate::{
     Access, NodeIndex, Outcome, SECTOR_SIZE, SECTORS_PER_BLOCK, VolumeIndex, World, random::Draw,
 };
@@ -88,9 +88,12 @@ impl Run {
         let sector_count = self.world.get_config(volume).size_bytes / SECTOR_SIZE;
         self.world.list_requests().iter().any(|request| {
             let is_partial_write_to_corrupt_block = |sector: u64| {
-                let extents = [Extent::AnyBlock, Extent::Block(sector / SECTORS_PER_BLOCK)];
                 !sector.is_multiple_of(SECTORS_PER_BLOCK)
-                    && extents.into_iter().any(|extent| self.damage.has_loss(extent))
+                    && self.damage.may_have_corrupt_copy(
+                        &self.world,
+                        volume,
+                        sector / SECTORS_PER_BLOCK,
+                    )
             };
             request.volume == self.world.get_volume(volume).id
                 && request.access.is_write()

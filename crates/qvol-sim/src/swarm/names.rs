@@ -20,9 +20,12 @@ impl Run {
                 self.rng.shuffle(&mut namesakes);
                 namesakes.split_off(1).into_iter().for_each(|other| self.force_deletion(other));
             }
-            if let Some(&expected) = namesakes.first().filter(|kept| !self.is_superseded(**kept)) {
+            if let Some(&expected) = namesakes.first() {
                 let opened = self.open_name(volume);
-                assert_eq!(opened, Some(expected), "the name of volume{volume} leads elsewhere");
+                assert!(
+                    opened == Some(expected) || (opened.is_none() && self.is_superseded(expected)),
+                    "the name of volume{volume} opens {opened:?}, not volume{expected}"
+                );
             }
         }
         for volume in self.world.list_volumes() {

@@ -135,7 +135,7 @@ impl Run {
         let source = self.list_copies(volume, host).pop().unwrap_or(source);
         let call = self.build_recovery(host, &source);
         // The source leaves its volume at an unknown time, and is then the only copy of another.
-        self.damage.record_recovery();
+        self.damage.record_recovery(volume);
         if self.rng.bool() {
             self.world.start_call(host, call.clone());
         }
@@ -158,7 +158,7 @@ impl Run {
 
     /// Recovers a volume that has no majority although everything runs, unless no copy is left.
     pub(super) fn rescue_volume(&mut self, volume: VolumeIndex) {
-        self.damage.record_recovery();
+        self.damage.record_recovery(volume);
         self.abandoned_volumes.push(volume);
         for _ in 0..MAX_RECOVER_ATTEMPT_COUNT {
             let mut copies = Vec::new();

@@ -7,7 +7,7 @@ use qvol_core::{HostCall, IoError};
 use super::{Fault, Repair, Run, WRITABLE_TIMEOUT};
 use crate::{
     Access, ClientIdentity, ClientIndex, Outcome, SECTOR_SIZE, StorageKind, VolumeIndex,
-    from_millis, random::Draw,
+    commands::CommandKind, from_millis, random::Draw,
 };
 
 /// Longer than the timeout of a call.
@@ -53,6 +53,7 @@ impl Run {
         self.world.check_history();
         self.check_errors();
         self.check_doubts();
+        self.check_undone_recoveries();
     }
 
     fn remove_all_clients(&mut self) {
@@ -142,6 +143,19 @@ impl Run {
         }
     }
 
+    /// Only a fault of the source's disk may undo a recovery that was reported as done.
+    fn check_undone_recoveries(&self) {
+        for command in self.world.history.commands.list_all().filter(|command| command.is_done) {
+            if let CommandKind::Recover { source, new_volume } = command.kind {
+                assert!(
+                    !self.world.ledger.is_recovery_undone(new_volume)
+                        || self.damage.is_exposed(source),
+                    "{command:?} was undone without a fault of its source's disk"
+                );
+            }
+        }
+    }
+
     /// Without faults, a controller moves at most once, to its writer's node.
     fn check_controllers_are_stable(&mut self) {
         // The clients that have just left may still have an invitation in flight.
@@ -183,20 +197,25 @@ impl Run {
     fn check_errors(&self) {
         for (index, request) in self.world.list_requests().iter().enumerate() {
             let Some(Outcome::Failed(error)) = request.outcome else { continue };
+            let volume = self.world.find_volume(request.volume);
             let is_expected = match error {
                 IoError::NotWriter => {
                     self.world.history.has_rival(request.volume, request.client, request.ticks.end)
                 }
                 IoError::NoSpace => self.plan.faults.contains(&Fault::FullDisk),
-                IoError::Deleted => (self.world.find_volume(request.volume))
-                    .is_some_and(|volume| self.world.get_config(volume).is_deleted),
-                IoError::Corrupt => self.damage.may_be_corrupt(request.get_blocks()),
-                // A plain client can find a smaller volume under its name.
-                IoError::OutOfRange => {
-                    request.sectors.end * SECTOR_SIZE > self.plan.volume_bytes
-                        && !self.world.get_identity(request.client).is_pinned
-                        && self.world.list_volumes().len() > self.plan.volume_count
+                IoError::Deleted => {
+                    volume.is_some_and(|volume| self.world.get_config(volume).is_deleted)
                 }
+                IoError::Corrupt => volume.is_some_and(|volume| {
+                    self.damage.may_be_corrupt(&self.world, volume, request.get_blocks())
+                }),
+                // A plain client can find a smaller volume under its name.
+                IoError::OutOfRange => volume.is_some_and(|volume| {
+                    let is_namesake = |other| other != volume && self.has_same_name(other, volume);
+                    request.sectors.end * SECTOR_SIZE > self.world.get_volume(volume).size_bytes
+                        && !self.world.get_identity(request.client).is_pinned
+                        && self.world.list_volumes().any(is_namesake)
+                }),
             };
             assert!(is_expected, "request {index} failed with {error:?}");
         }

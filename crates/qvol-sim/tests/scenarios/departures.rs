@@ -57,3 +57,21 @@ fn a_claim_that_commits_after_an_outage_does_not_outlive_its_client() {
         assert_eq!(cluster.get_config(VOLUME).fenced_clients, []);
     });
 }
+
+#[test]
+fn a_closed_plain_connections_write_does_not_follow_a_guest_on_its_frontend() {
+    run_scenario(|cluster| {
+        let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
+        let client = connect_as(cluster, A, PLAIN_TCP);
+        cluster.start_write(client, X);
+        cluster.run_for(from_millis(100));
+        let connection = cluster.hold_connection(client, false).unwrap();
+        cluster.remove_client(client);
+        let expected = cluster.write(guest, X);
+        cluster.release_connection(connection, TIMEOUT);
+        cluster.disconnect_client(guest);
+        cluster.run_for(TIMEOUT);
+
+        assert_eq!(cluster.read_via(B, X), expected);
+    });
+}

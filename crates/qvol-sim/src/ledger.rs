@@ -110,6 +110,8 @@ pub(crate) struct Ledger {
     /// The first condition other than intact that each replica has had.
     doubts: BTreeMap<ReplicaId, ReplicaCondition>,
     durable_records: BTreeMap<(VolumeId, ReplicaId), Arc<ReplicaRecord>>,
+    /// An acknowledgement counts towards a commit even if its disk loses the config afterwards.
+    durable_stamps: BTreeSet<(VolumeId, ReplicaId, Stamp)>,
     /// Only configs are tracked, for runs whose entries would not fit in memory.
     pub skips_entries: bool,
     /// The distinct configs saved so far, of all volumes.
@@ -148,10 +150,9 @@ impl Ledger {
             Observation::RecordDurable(record) => {
                 self.durable_records.insert((volume, replica), record.clone());
                 let Some(config) = &record.config else { return };
+                self.durable_stamps.insert((volume, replica, config.stamp));
                 let is_committed = config.has_quorum(|member| {
-                    let record = self.durable_records.get(&(volume, member.replica));
-                    let stored = record.and_then(|record| record.config.as_ref());
-                    stored.is_some_and(|stored| stored.stamp == config.stamp)
+                    self.durable_stamps.contains(&(volume, member.replica, config.stamp))
                 });
                 if is_committed {
                     ledger.committed_stamp = ledger.committed_stamp.max(config.stamp);
@@ -200,6 +201,13 @@ impl Ledger {
 
     pub fn is_recovery_undone(&self, volume: VolumeId) -> bool {
         self.undone_recoveries.contains(&volume)
+    }
+
+    /// Whether a power loss would bring back a doubt that the operator has just cleared.
+    pub fn has_durable_doubt(&self, replica: ReplicaId) -> bool {
+        let key = self.records.get(&replica).map(|record| (record.volume, replica));
+        let record = key.and_then(|key| self.durable_records.get(&key));
+        record.is_some_and(|record| record.condition != ReplicaCondition::Intact)
     }
 
     pub fn is_committed(&self, command: CommandId) -> bool {

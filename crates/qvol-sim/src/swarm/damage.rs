@@ -103,7 +103,10 @@ impl DamageLog {
     pub fn is_trusted(&self, world: &World, member: Member) -> bool {
         match self.exposed.get(&member.replica) {
             None => true,
-            Some(Detection::AtStart) => world.get_adopted_config(member).is_some(),
+            Some(Detection::AtStart) => {
+                world.get_adopted_config(member).is_some()
+                    && !world.ledger.has_durable_doubt(member.replica)
+            }
             Some(Detection::Later) => false,
         }
     }

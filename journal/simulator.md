@@ -233,3 +233,18 @@ A seed costs 10% more: 600 seeds took 35.6 and 34.7 s of CPU, against 31.9 and 3
 writes 100 GiB that one replica misses, on the model disk. In virtual time the volume was writable 0.50 s
 after that replica returned, and 1.05 s after the complete one was lost and the third returned. The test
 run does the same with 2 GiB, and with 64 MiB on the engine.
+
+## Four runs of 300,000 seeds
+
+| Build | Failures | Causes |
+|---|---|---|
+| 7420cf1 | 25 | One wrong read: a recovered replica whose table was newer than its checkpoint read differently before and after its sweep, so its learners copied other data. The rest were stalls, above all from a biased sample of hosts |
+| 53489db | 3 | Two needless divergences, which ended once a WAL gap was stored; a restored source that called its done recovery failed |
+| 2d19a71 | 2 | Both the simulator's: it forgot a config's acknowledgement when that disk lost state, and trusted a declared copy before the declaration was durable |
+| The same product and seeds, with those two corrected | 0 | |
+
+Each fresh range found something that the one before had not, so the last row does not show that the next range is clean.
+
+The fleet's `outage` starts 3 replacements on 600 hosts with seed 0, against a target of 0. On 120 hosts, 2 of 24 seeds start one, and so do 2 of the 22 seeds that
+0.1.0 completes; the other two fail 0.1.0's check that complete replicas are identical, which was not traced. By reading, the scenario's `replace_delay` of 8 s
+ends for the first rack just when the second loss becomes visible.

@@ -45,3 +45,10 @@ That misses the target of 3% for the engine alone. A whole node spends several t
 
 A loss, a migration and a change of size all take one path: sweep, checkpoint with no WAL, stamp the ring, checkpoint again.
 It blocks the start. Holding back batches while an ordinary checkpoint runs would have needed a second state machine.
+
+## Whole nodes
+
+Five alternating runs against 0.1.0 on a quiet machine: on tmpfs (9b95d4c) the medians fell by 6% for 4 KiB writes and 11% for 64 KiB, at 4 to 8%
+more CPU. The ranges overlap. On the disk (2d19a71) the rates varied twofold, and the median CPU for a 4 KiB write rose by 2 to 4%. So the
+target of 3% is missed. This was not profiled, so the copy's share of it is not known. Not tried: stamping only the metadata sectors, and
+leaving the payload where it is, which needs another proof that a payload sector is old and not damaged.

@@ -2,7 +2,9 @@
 
 use std::cell::Cell;
 
-use qvol_core::{CommandOutcome, HostCall, ReplicaAction, ReplicaCommand, Reply, VolumeId};
+use qvol_core::{
+    CommandOutcome, HostCall, ReplicaAction, ReplicaCommand, ReplicaCondition, Reply, VolumeId,
+};
 use qvol_sim::Damage;
 
 use crate::cluster::*;
@@ -181,4 +183,26 @@ fn a_replacement_finishes_while_one_complete_source_answers_only_the_controller(
                 .run_until(TIMEOUT, |world| !world.get_config(VOLUME).has_member(outgoing.replica));
         });
     }
+}
+
+#[test]
+fn a_copy_that_was_declared_exact_keeps_its_vote_through_a_power_loss() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(D);
+        let value = cluster.write(client, X);
+        cluster.run_for(from_millis(500));
+        cluster.cut_power(A);
+        [B, C].into_iter().for_each(|node| cluster.copy_directory(node));
+        [B, C].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(from_millis(500));
+        for node in [B, C] {
+            let status = cluster.get_host_status(node);
+            assert_eq!(status.replicas[0].condition, ReplicaCondition::Copied);
+            let call = HostCall::DeclareCopyExact { boot_number: status.boot_number };
+            assert_eq!(cluster.call_host(node, call), Ok(Reply::Done));
+            cluster.cut_power(node);
+        }
+        [B, C].into_iter().for_each(|node| cluster.start_node(node));
+        assert_eq!(cluster.read_via(B, X), value);
+    });
 }

@@ -92,8 +92,8 @@ fn repair_of_a_wiped_store_does_not_give_a_name_to_a_leftover() {
     }
 }
 
-#[test]
-fn abandonment_that_a_partial_restore_undoes_does_not_become_a_deletion() {
+/// Abandons a volume, brings one of its copies back, and restores its keys in the store.
+fn undo_abandonment_in_store() -> (Cluster, VolumeId) {
     let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
     cluster.kill_hosts(4..7);
     cluster.run_for(CONVERGENCE_TIME);
@@ -106,6 +106,12 @@ fn abandonment_that_a_partial_restore_undoes_does_not_become_a_deletion() {
         (format!("{VOLUME_PREFIX}disk"), Some(record)),
         (format!("{DELETED_PREFIX}{volume}"), None),
     ]);
+    (cluster, volume)
+}
+
+#[test]
+fn abandonment_that_a_partial_restore_undoes_does_not_become_a_deletion() {
+    let (mut cluster, volume) = undo_abandonment_in_store();
     cluster.create_volume(0, "other", &[]).unwrap();
     cluster.run_for(3 * CONVERGENCE_TIME);
     assert_eq!(count_replicas(&mut cluster, volume), 1);
@@ -144,17 +150,7 @@ fn store_keeps_the_copy_that_a_recovery_did_not_choose() {
 
 #[test]
 fn abandonment_that_is_undone_in_the_store_does_not_become_a_deletion() {
-    let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
-    cluster.kill_hosts(4..7);
-    cluster.run_for(CONVERGENCE_TIME);
-    let record = serde_json::to_string(&cluster.list_volumes()["disk"]).unwrap();
-    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
-    cluster.start_host(6);
-    cluster.run_for(CONVERGENCE_TIME);
-    // As after a restore that the reconciler has not noticed.
-    let tombstone_key = format!("{DELETED_PREFIX}{volume}");
-    cluster
-        .write_store(vec![(tombstone_key, None), (format!("{VOLUME_PREFIX}disk"), Some(record))]);
+    let (mut cluster, volume) = undo_abandonment_in_store();
     let _ = cluster.create_volume(cluster.get_leader(), "disk", &[]);
     cluster.run_for(2 * CONVERGENCE_TIME);
     assert_eq!(count_replicas(&mut cluster, volume), 1);

@@ -264,14 +264,16 @@ fn a_member_that_diverged_between_its_archive_and_the_history_serves_nothing() {
     });
 }
 
-#[test]
-fn a_damaged_replica_that_has_diverged_is_kept_and_repairs_nothing() {
-    // Only the model is certain to report the damage at the start.
+/// Only the model is certain to report damage at the start.
+fn create_model_cluster() -> Cluster {
     let storage = StorageKind::Model;
     let options =
         WorldOptions { storage, host_count: 3, skips_entry_checks: true, ..build_options() };
-    let cluster = &mut Cluster::new(options, 16 * 4096);
-    let (holder, blocks) = leave_commits_only_on_a(cluster, 3);
+    Cluster::new(options, 16 * 4096)
+}
+
+/// Returns the writer of `X`, whose only intact copy is then an older one on A.
+fn write_and_corrupt_on_b_and_c(cluster: &mut Cluster) -> ClientIndex {
     let client = cluster.attach_writer(B);
     cluster.write(client, X);
     cluster.run_for(from_millis(1200));
@@ -279,6 +281,14 @@ fn a_damaged_replica_that_has_diverged_is_kept_and_repairs_nothing() {
         let member = cluster.get_member(node);
         cluster.corrupt_block(member, X);
     }
+    client
+}
+
+#[test]
+fn a_damaged_replica_that_has_diverged_is_kept_and_repairs_nothing() {
+    let cluster = &mut create_model_cluster();
+    let (holder, blocks) = leave_commits_only_on_a(cluster, 3);
+    let client = write_and_corrupt_on_b_and_c(cluster);
     cluster.damage_directory(A, Damage::TableRot);
     cluster.start_node(A);
     let read = cluster.start_read(client, X);
@@ -292,10 +302,7 @@ fn a_damaged_replica_that_has_diverged_is_kept_and_repairs_nothing() {
 
 #[test]
 fn a_replica_in_doubt_that_diverged_under_a_higher_epoch_repairs_nothing() {
-    let storage = StorageKind::Model;
-    let options =
-        WorldOptions { storage, host_count: 3, skips_entry_checks: true, ..build_options() };
-    let cluster = &mut Cluster::new(options, 16 * 4096);
+    let cluster = &mut create_model_cluster();
     write_via(cluster, A, X);
     cluster.cut_power(C);
     let snapshot = cluster.take_snapshot(B).unwrap();
@@ -307,13 +314,7 @@ fn a_replica_in_doubt_that_diverged_under_a_higher_epoch_repairs_nothing() {
     cluster.damage_directory(A, Damage::TableRot);
     cluster.restore_snapshot(snapshot);
     [B, C].into_iter().for_each(|node| cluster.start_node(node));
-    let client = cluster.attach_writer(B);
-    cluster.write(client, X);
-    cluster.run_for(from_millis(1200));
-    for node in [B, C] {
-        let member = cluster.get_member(node);
-        cluster.corrupt_block(member, X);
-    }
+    let client = write_and_corrupt_on_b_and_c(cluster);
     cluster.start_node(A);
     let read = cluster.start_read(client, X);
     assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));

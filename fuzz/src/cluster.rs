@@ -25,7 +25,7 @@ pub struct Cluster {
 impl Cluster {
     fn new(hosts: &[HostInfo]) -> Self {
         let by_id = hosts.iter().map(|host| (host.get_id(), host.clone())).collect();
-        let catalog = CatalogSnapshot { hosts: Arc::new(by_id), ..CatalogSnapshot::default() };
+        let catalog = CatalogCopy { hosts: Arc::new(by_id), ..CatalogCopy::default() };
         let frontend = Role::Frontend { id: FRONTEND, preferred_controller: None };
         let roles = hosts.iter().cloned().map(Role::Host).chain([frontend]);
         let nodes = roles.zip(0..).map(|(role, seed)| {

@@ -8,7 +8,7 @@ use std::{
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use qvol_core::{
-    Call, CallError, CallResult, CatalogSnapshot, HostCall, HostStatus, NodeClient, NodeId, Reply,
+    Call, CallError, CallResult, CatalogCopy, HostCall, HostStatus, NodeClient, NodeId, Reply,
 };
 use tokio::{
     sync::Semaphore,
@@ -67,7 +67,7 @@ impl Cluster {
         }
     }
 
-    pub async fn get_catalog(&self) -> ApiResult<CatalogSnapshot> {
+    pub async fn get_catalog(&self) -> ApiResult<CatalogCopy> {
         match self.call(Call::GetCatalog, STATUS_TIMEOUT).await {
             Ok(Reply::Catalog(catalog)) => Ok(catalog),
             _ => Err(ApiError::unavailable("the node's event loop does not answer; check its log")),
@@ -98,7 +98,7 @@ impl Cluster {
     }
 
     /// The configs in the answers have no events.
-    pub async fn survey_hosts(&self, catalog: CatalogSnapshot, nodes: &[NodeId]) -> Survey {
+    pub async fn survey_hosts(&self, catalog: CatalogCopy, nodes: &[NodeId]) -> Survey {
         let _permit = self.survey_permits.acquire().await;
         let mut pending = FuturesUnordered::from_iter(nodes.iter().map(|&node| async move {
             (node, self.request_status(node, HostCall::GetBriefStatus, MAX_SURVEY_DURATION).await)
@@ -125,7 +125,7 @@ impl Cluster {
     /// Also returns the nodes that were asked.
     async fn survey_volume(
         &self,
-        catalog: CatalogSnapshot,
+        catalog: CatalogCopy,
         name: &str,
         first_nodes: &[NodeId],
     ) -> (Survey, BTreeSet<NodeId>) {
@@ -211,7 +211,7 @@ fn list_named_nodes(status: &HostStatus, name: &str) -> Vec<NodeId> {
         .chain(status.volumes.iter().map(|controlled| &controlled.config))
         .filter(|config| config.name == name)
         .flat_map(|config| {
-            config.get_members().map(|member| member.node).chain([config.stamp.epoch.node])
+            config.get_members().map(|member| member.node).chain([config.version.epoch.node])
         })
         .collect()
 }

@@ -34,7 +34,7 @@ impl CommandTarget for Service {
         let call = Call::Volume(volume.location, VolumeCall::GetStatus);
         match self.cluster.call(call, CONFIRMATION_TIMEOUT).await {
             Ok(Reply::Volume(status)) => Ok(VolumeVersion {
-                version: Some(status.config.stamp),
+                version: Some(status.config.version),
                 has_writer: status.config.has_writer(),
                 writer_generation: status.config.writer_generation,
                 is_attached: !status.frontends.is_empty(),
@@ -51,7 +51,7 @@ impl CommandTarget for Service {
         tracing::info!(volume = name, id = %request.expected.id, ?request.action, "admin request");
         let CommandRequest { id, expected, action } = request;
         let location = self.locate_version(expected).await?;
-        let Some(expected_stamp) = expected.version else {
+        let Some(expected_version) = expected.version else {
             if !matches!(action, RequestedAction::ForceDelete) {
                 return Err(ApiError::invalid("only `force_delete` takes a null `version`"));
             }
@@ -73,7 +73,7 @@ impl CommandTarget for Service {
                 )
             }
         };
-        let command = Command { id: *id, expected_stamp, action };
+        let command = Command { id: *id, expected_version, action };
         if !matches!(command.action, CommandAction::Delete(_) | CommandAction::FenceWriter) {
             return self
                 .call_for_outcome(Call::Volume(location, VolumeCall::Command(command)))

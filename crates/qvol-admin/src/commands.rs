@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{CommandId, Stamp, VolumeId, VolumeSelector};
+use qvol_core::{CommandId, ConfigVersion, VolumeId, VolumeSelector};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
@@ -24,7 +24,7 @@ pub struct VolumeVersion {
     pub id: VolumeId,
     /// The config's version, as a majority has just confirmed. Null if no majority answered.
     #[schema(value_type = Option<Object>)]
-    pub version: Option<Stamp>,
+    pub version: Option<ConfigVersion>,
     /// The hosts of the members.
     pub nodes: Vec<String>,
     /// A writer is recorded, whether or not it is connected.

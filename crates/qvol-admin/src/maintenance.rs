@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
-use qvol_core::{
-    CatalogSnapshot, HostCall, Member, NodeId, ResyncLimits, VolumeConfig, VolumeState,
-};
+use qvol_core::{CatalogCopy, HostCall, Member, NodeId, ResyncLimits, VolumeConfig, VolumeState};
 
 use crate::{
     cluster::Cluster,
@@ -14,14 +12,14 @@ use crate::{
     *,
 };
 
-pub fn find_host(catalog: &CatalogSnapshot, name: &str) -> ApiResult<NodeId> {
+pub fn find_host(catalog: &CatalogCopy, name: &str) -> ApiResult<NodeId> {
     qvol_core::validate_name(name).map_err(ApiError::invalid)?;
     Some(NodeId::from_name(name))
         .filter(|node| catalog.hosts.contains_key(node))
         .ok_or_else(|| ApiError::not_found(format!("no host {name:?}; see `qvol host list`")))
 }
 
-fn select_hosts(catalog: &CatalogSnapshot, selection: &HostSelection) -> ApiResult<Vec<NodeId>> {
+fn select_hosts(catalog: &CatalogCopy, selection: &HostSelection) -> ApiResult<Vec<NodeId>> {
     let named_nodes = selection.nodes.iter().map(|name| find_host(catalog, name));
     let mut nodes = named_nodes.collect::<ApiResult<BTreeSet<NodeId>>>()?;
     if let Some(rack) = &selection.rack {

@@ -1,13 +1,13 @@
 //! Says which of several volumes has their name, as a handshake decides it, and what the others are.
 
-use qvol_core::{CatalogSnapshot, VolumeState};
+use qvol_core::{CatalogCopy, VolumeState};
 
 use crate::{survey::SurveyedVolume, *};
 
 /// The volumes that have one name and are not known to be deleted.
 pub struct NameGroup<'a> {
     pub volumes: &'a [SurveyedVolume],
-    pub catalog: &'a CatalogSnapshot,
+    pub catalog: &'a CatalogCopy,
 }
 
 impl SurveyedVolume {

@@ -307,7 +307,7 @@ fn is_intact(copy: &ReplicaStatus) -> bool {
 fn may_have_other_writes(other: &ReplicaStatus, survivor: &ReplicaStatus) -> bool {
     let is_comparable = is_intact(survivor) && other.condition != ReplicaCondition::Diverged;
     let has_valid_tail = survivor.complete_index >= survivor.commit_index
-        && other.version.stamp.epoch <= survivor.version.stamp.epoch;
+        && other.version.config_version.epoch <= survivor.version.config_version.epoch;
     let covered_index = match (is_comparable, has_valid_tail) {
         (false, _) => 0,
         (true, false) => survivor.complete_index,

@@ -13,7 +13,7 @@ pub fn list_split_volumes(survey: &Survey) -> Vec<(String, Vec<String>)> {
     let replicas = survey.answers.values().flat_map(|host| &host.replicas);
     for replica in replicas.filter(|replica| replica.controller_absence.is_none()) {
         if let Some(config) = &replica.config {
-            let group = groups.entry((config.volume, config.stamp.epoch));
+            let group = groups.entry((config.volume, config.version.epoch));
             group.or_insert((config, Vec::new())).1.push(replica.replica);
         }
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use qvol_core::{
-    CatalogSnapshot, HostInfo, HostStatus, Member, MemberState, NodeId, ReplicaCondition,
+    CatalogCopy, HostInfo, HostStatus, Member, MemberState, NodeId, ReplicaCondition,
     ReplicaStatus, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
 };
 
@@ -15,7 +15,7 @@ use crate::{names::NameGroup, *};
 
 /// The local node's cached catalog, and the status of each host that answered.
 pub struct Survey {
-    pub catalog: CatalogSnapshot,
+    pub catalog: CatalogCopy,
     pub answers: BTreeMap<NodeId, HostStatus>,
 }
 
@@ -93,7 +93,7 @@ impl Survey {
             for status in host.volumes.iter().filter(|status| is_selected(&status.config.name)) {
                 deleted_volumes.extend(status.config.is_deleted.then_some(status.config.volume));
                 let controller = &mut evidence.entry(status.config.volume).or_default().controller;
-                if controller.is_none_or(|other| other.config.stamp < status.config.stamp) {
+                if controller.is_none_or(|other| other.config.version < status.config.version) {
                     *controller = Some(status);
                 }
             }
@@ -124,10 +124,10 @@ impl Survey {
 
     fn merge_volume(&self, evidence: &Evidence<'_>) -> Option<SurveyedVolume> {
         let replica_configs = evidence.replicas.iter().filter_map(|status| status.config.as_ref());
-        let replica_config = replica_configs.max_by_key(|config| config.stamp);
+        let replica_config = replica_configs.max_by_key(|config| config.version);
         // A controller below a replica's epoch has been deposed, whatever it believes.
         let controller = evidence.controller.filter(|status| {
-            replica_config.is_none_or(|config| config.stamp.epoch <= status.config.stamp.epoch)
+            replica_config.is_none_or(|config| config.version.epoch <= status.config.version.epoch)
         });
         let Some(config) = controller.map(|status| &status.config).or(replica_config) else {
             return evidence.catalog_entry.map(|(name, entry)| self.describe_unknown(name, entry));
@@ -148,9 +148,9 @@ impl Survey {
             size_bytes: config.size_bytes,
             state,
             state_age_seconds: state_age.map(|age| age.as_secs()),
-            epoch: config.stamp.epoch.number,
-            generation: config.stamp.generation,
-            controller: controller.map(|_| self.get_name(config.stamp.epoch.node)),
+            epoch: config.version.epoch.number,
+            generation: config.version.generation,
+            controller: controller.map(|_| self.get_name(config.version.epoch.node)),
             writer: config.writer.as_ref().map(|writer| self.get_name(writer.attachment.frontend)),
             frontends: frontends.map(|node| self.get_name(*node)).collect(),
             writing_clients: config

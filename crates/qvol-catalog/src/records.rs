@@ -106,7 +106,8 @@ pub struct VolumeRecord {
     pub nodes: Vec<NodeId>,
     /// The epoch number and generation of the config that this was taken from. A later config
     /// with the same size and hosts causes no write.
-    pub stamp: (u64, u64),
+    #[serde(rename = "stamp")]
+    pub version: (u64, u64),
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<VolumeId>,
     /// The other volumes that hosts hold under this name. Only the reconciler adds any.
@@ -121,7 +122,7 @@ impl From<&VolumeConfig> for VolumeRecord {
             volume: config.volume,
             size_bytes: config.size_bytes,
             nodes: Vec::from_iter(voters.map(|voter| voter.node).collect::<BTreeSet<_>>()),
-            stamp: (config.stamp.epoch.number, config.stamp.generation),
+            version: (config.version.epoch.number, config.version.generation),
             recovered_from: config.recovered_from,
             rivals: Vec::new(),
         }
@@ -133,7 +134,7 @@ impl VolumeRecord {
         VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
     }
 
-    /// Whether the two differ in nothing but the stamp and the rivals.
+    /// Whether the two differ in nothing but the version and the rivals.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         (self.volume, self.size_bytes, &self.nodes)
             == (other.volume, other.size_bytes, &other.nodes)
@@ -191,7 +192,7 @@ impl From<&HostStatus> for HostReport {
 }
 
 impl HostReport {
-    /// Whether the two differ only in stamps, and in free space by at most 5% of the disk.
+    /// Whether the two differ only in versions, and in free space by at most 5% of the disk.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         self.free_bytes.abs_diff(other.free_bytes) <= self.capacity_bytes / 20
             && self.deleted_volumes == other.deleted_volumes

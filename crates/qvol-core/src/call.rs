@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogSnapshot, Command, CommandOutcome, HostStatus, Location, NameQuery, NodeId,
-    ReplicaCommand, ReplicaId, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId,
-    VolumeLocation, VolumeSelector, VolumeStatus,
+    CatalogCopy, Command, CommandOutcome, HostStatus, Location, NameQuery, NodeId, ReplicaCommand,
+    ReplicaId, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId, VolumeLocation,
+    VolumeSelector, VolumeStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,7 +17,7 @@ pub enum Call {
     /// Returns [`Reply::Catalog`]: the local node's copy, its own host record included.
     GetCatalog,
     /// Merges the hosts by version and replaces the volume locations. Returns [`Reply::Done`].
-    SetCatalog(CatalogSnapshot),
+    SetCatalog(CatalogCopy),
     /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`], or
     /// [`CallError::NotFound`] only if the name is known not to exist. A selector with the id of a
     /// deleted volume gets [`CallError::Deleted`].
@@ -108,7 +108,7 @@ impl VolumeCall {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     Done,
-    Catalog(CatalogSnapshot),
+    Catalog(CatalogCopy),
     Location(VolumeLocation),
     NameQueries(Vec<NameQuery>),
     Host(Box<HostStatus>),

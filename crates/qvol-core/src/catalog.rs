@@ -85,7 +85,7 @@ pub enum StoredName {
 
 /// The maps are shared, so cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CatalogSnapshot {
+pub struct CatalogCopy {
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     /// By volume name.
     pub volumes: Arc<BTreeMap<String, VolumeLocation>>,

@@ -4,8 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{
     Channel, Counters, DiskId, Epoch, Event, Incarnation, IncidentKind, Member, Message, NodeId,
-    ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages, directory::Directory,
-    incident::Incidents, peers::Peers, routes::Routes, search::Searches,
+    ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages,
+    discovery::directory::Directory, discovery::peers::Peers, discovery::routes::Routes,
+    discovery::search::Searches, incident::Incidents,
 };
 
 #[derive(Clone, Copy, Debug)]

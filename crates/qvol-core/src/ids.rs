@@ -119,7 +119,7 @@ pub struct Epoch {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Stamp {
+pub struct ConfigVersion {
     pub epoch: Epoch,
     pub generation: u64,
 }

@@ -52,7 +52,7 @@ impl Incidents {
                 Message::ToReplica(address, _) | Message::FromReplica(address, _) => {
                     self.is_stopped(address.volume)
                 }
-                Message::Recruit { volume, .. } => self.is_stopped(*volume),
+                Message::AllocateReplica { volume, .. } => self.is_stopped(*volume),
                 _ => false,
             }
     }

@@ -47,10 +47,10 @@ pub enum VolumeState {
     Unknown,
 }
 
-/// A volume as its controller sees it. Of two reports, the higher `config.stamp` is the newer.
+/// A volume as its controller sees it. Of two reports, the higher `config.version` is the newer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeStatus {
-    /// The committed config. The controller's node is `config.stamp.epoch.node`.
+    /// The committed config. The controller's node is `config.version.epoch.node`.
     pub config: Arc<VolumeConfig>,
     pub state: VolumeState,
     /// How long this controller has seen the volume in `state`.
@@ -123,7 +123,7 @@ impl ReplicaStatus {
     pub fn find_takeover_config<'a>(
         copies: impl Iterator<Item = &'a Self>,
     ) -> Option<&'a Arc<VolumeConfig>> {
-        copies.filter_map(Self::get_voting_config).max_by_key(|config| config.stamp)
+        copies.filter_map(Self::get_voting_config).max_by_key(|config| config.version)
     }
 
     /// Whether `copies` of one volume can elect a controller.

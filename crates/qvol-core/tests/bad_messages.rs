@@ -5,21 +5,24 @@ use std::{sync::Arc, time::Duration};
 use qvol_core::*;
 
 #[test]
-fn two_configs_with_one_stamp_cause_no_message_loop() {
+fn two_configs_with_one_version_cause_no_message_loop() {
     let host = HostInfo::new("host".into(), String::new());
     let options = NodeOptions {
         role: Role::Host(host),
         settings: Settings::default(),
         seed: 1,
         start_time: Duration::ZERO,
-        catalog: CatalogSnapshot::default(),
+        catalog: CatalogCopy::default(),
         evidence: Default::default(),
     };
     let mut node = Node::new(options, MemoryStorage::default()).unwrap();
     let build_config = |replica_id| {
         let voter = Member { replica: ReplicaId(replica_id), node: NodeId(1) };
         let config = VolumeConfig::new(VolumeId(1), "disk".into(), 4096, vec![voter]);
-        Arc::new(VolumeConfig { stamp: Stamp { generation: 1, ..config.stamp }, ..config })
+        Arc::new(VolumeConfig {
+            version: ConfigVersion { generation: 1, ..config.version },
+            ..config
+        })
     };
     node.handle_message(NodeId(1), Message::TakeOver(build_config(0)));
     let mut request_count = 0;

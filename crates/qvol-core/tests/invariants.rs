@@ -18,7 +18,7 @@ impl Host {
             seed,
             evidence: DiskEvidence::default(),
             start_time: Duration::ZERO,
-            catalog: CatalogSnapshot::default(),
+            catalog: CatalogCopy::default(),
         };
         Self(Node::new(options, MemoryStorage::default()).unwrap())
     }
@@ -57,7 +57,7 @@ impl Host {
         let Reply::Replica(replica) = self.call_host(call) else { panic!("no replica") };
         let voters = vec![Member { replica, node: self.0.get_id() }];
         let mut config = VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, voters);
-        config.stamp = Stamp { epoch: EPOCH, generation: 1 };
+        config.version = ConfigVersion { epoch: EPOCH, generation: 1 };
         config.epoch_history.start_epoch(EPOCH, 0);
         assert!(self.is_answered(&config, ReplicaRequest::Configure(Arc::new(config.clone()))));
         config
@@ -98,8 +98,8 @@ fn check_only_one_volume_stops(expected: &str, violate: impl Fn(&mut Host, &Volu
 }
 
 #[test]
-fn two_configs_with_one_stamp_stop_only_their_volume() {
-    check_only_one_volume_stops("two configs have the stamp", |host, config| {
+fn two_configs_with_one_version_stop_only_their_volume() {
+    check_only_one_volume_stops("two configs have the version", |host, config| {
         let other = Arc::new(VolumeConfig { size_bytes: 8192, ..config.clone() });
         assert!(!host.is_answered(config, ReplicaRequest::Configure(other)));
     });
@@ -110,7 +110,7 @@ fn an_entry_from_above_the_promise_stops_only_its_volume() {
     check_only_one_volume_stops("would be stored under", |host, config| {
         let later_epoch = Epoch { number: 2, ..EPOCH };
         let mut next = config.clone();
-        next.stamp.generation += 1;
+        next.version.generation += 1;
         next.epoch_history.start_epoch(later_epoch, 5);
         assert!(host.is_answered(config, ReplicaRequest::Configure(Arc::new(next))));
         assert!(!host.is_answered(config, build_append(later_epoch, 6)));
@@ -139,7 +139,7 @@ fn a_config_that_arrives_as_a_tombstone_and_then_from_its_controller_stops_nothi
     let old = retained_host.create_volume(volume);
     let event = ConfigEvent { unix_time: 0, epoch: 1, generation: 2, description: "moved".into() };
     let config = Arc::new(VolumeConfig {
-        stamp: Stamp { epoch: EPOCH, generation: 2 },
+        version: ConfigVersion { epoch: EPOCH, generation: 2 },
         voters: Vec::new(),
         retained: vec![RetainedReplica { member: old.voters[0], commit_index: 0 }],
         events: vec![event],
@@ -182,7 +182,7 @@ fn run_takeover(
                 ReplicaReply::Promise(Box::new(build_promise(address.epoch, promise)))
             }
             ReplicaRequest::Configure(config) => ReplicaReply::Ack {
-                stamp: config.stamp,
+                version: config.version,
                 indexes: Vec::from_iter(Some(1..100)),
                 disk_position: DiskPosition {
                     disk: DiskId(1),
@@ -211,7 +211,7 @@ fn check_only_one_takeover_stops(expected: &str, violate: impl Fn(Epoch, Promise
 #[test]
 fn a_promise_with_a_config_of_the_candidates_own_epoch_stops_only_its_volume() {
     check_only_one_takeover_stops("which is not older", |epoch, mut promise| {
-        Arc::make_mut(&mut promise.config).stamp.epoch = epoch;
+        Arc::make_mut(&mut promise.config).version.epoch = epoch;
         promise
     });
 }

@@ -10,7 +10,7 @@ fn start_node(storage: MemoryStorage, seed: u64) -> Node<MemoryStorage> {
         settings: Settings::default(),
         seed,
         start_time: Duration::from_secs(seed),
-        catalog: CatalogSnapshot::default(),
+        catalog: CatalogCopy::default(),
         evidence: Default::default(),
     };
     Node::new(options, storage).unwrap()

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{CatalogSnapshot, compute_checksum};
+use qvol_core::{CatalogCopy, compute_checksum};
 
 /// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
 const MAGIC: &[u8] = b"qvolcat2";
@@ -19,7 +19,7 @@ const VERSION_1_MAGIC: &[u8] = b"qvolcat1";
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the saved catalog, or `None` if there is no usable one: peers have it too.
-pub fn load_catalog(path: &Path) -> Option<CatalogSnapshot> {
+pub fn load_catalog(path: &Path) -> Option<CatalogCopy> {
     let result = fs::read(path).and_then(|bytes| {
         decode_catalog(&bytes).ok_or_else(|| io::Error::other("damaged, or of another version"))
     });
@@ -31,7 +31,7 @@ pub fn load_catalog(path: &Path) -> Option<CatalogSnapshot> {
     result.ok()
 }
 
-fn decode_catalog(bytes: &[u8]) -> Option<CatalogSnapshot> {
+fn decode_catalog(bytes: &[u8]) -> Option<CatalogCopy> {
     let (magic, rest) = bytes.split_at_checked(MAGIC.len())?;
     let (checksum, body) = rest.split_first_chunk()?;
     match magic {
@@ -39,14 +39,14 @@ fn decode_catalog(bytes: &[u8]) -> Option<CatalogSnapshot> {
         MAGIC => postcard::from_bytes(body).ok(),
         VERSION_1_MAGIC => {
             let (hosts, volumes) = postcard::from_bytes(body).ok()?;
-            Some(CatalogSnapshot { hosts, volumes, ..CatalogSnapshot::default() })
+            Some(CatalogCopy { hosts, volumes, ..CatalogCopy::default() })
         }
         _ => None,
     }
 }
 
 /// Replaces the file atomically. After a power loss it may be the previous one, which is harmless.
-fn save_catalog(path: &Path, catalog: &CatalogSnapshot) -> io::Result<()> {
+fn save_catalog(path: &Path, catalog: &CatalogCopy) -> io::Result<()> {
     let body = postcard::to_stdvec(catalog).map_err(io::Error::other)?;
     let temporary_path = path.with_added_extension("new");
     let mut file = File::create(&temporary_path)?;
@@ -57,7 +57,7 @@ fn save_catalog(path: &Path, catalog: &CatalogSnapshot) -> io::Result<()> {
 
 /// Saves catalogs on its own thread, so that a slow disk never blocks the event loop.
 pub struct CatalogWriter {
-    sender: mpsc::SyncSender<CatalogSnapshot>,
+    sender: mpsc::SyncSender<CatalogCopy>,
     thread: JoinHandle<()>,
     next_save_time: Duration,
     is_changed: bool,
@@ -76,7 +76,7 @@ impl CatalogWriter {
         self.is_changed = true;
     }
 
-    pub fn save_if_due(&mut self, now: Duration, catalog: &CatalogSnapshot) {
+    pub fn save_if_due(&mut self, now: Duration, catalog: &CatalogCopy) {
         if self.is_changed && now >= self.next_save_time {
             self.is_changed = self.sender.try_send(catalog.clone()).is_err();
             self.next_save_time = now + SAVE_INTERVAL;
@@ -84,7 +84,7 @@ impl CatalogWriter {
     }
 
     /// Saves any last change, and waits for it.
-    pub fn finish(self, catalog: &CatalogSnapshot) {
+    pub fn finish(self, catalog: &CatalogCopy) {
         let is_sent = !self.is_changed || self.sender.send(catalog.clone()).is_ok();
         drop(self.sender);
         if self.thread.join().is_err() || !is_sent {
@@ -94,7 +94,7 @@ impl CatalogWriter {
 }
 
 /// Retries a failed save, such as on a full disk, until it succeeds or a newer catalog arrives.
-fn save_catalogs(path: &Path, receiver: &Receiver<CatalogSnapshot>) {
+fn save_catalogs(path: &Path, receiver: &Receiver<CatalogCopy>) {
     while let Ok(mut catalog) = receiver.recv() {
         while let Err(error) = save_catalog(path, &catalog) {
             tracing::warn!(path = %path.display(), %error, "cannot save the catalog cache");
@@ -115,9 +115,9 @@ mod tests {
 
     use super::*;
 
-    fn build_catalog(name: &str) -> CatalogSnapshot {
+    fn build_catalog(name: &str) -> CatalogCopy {
         let location = VolumeLocation { volume: VolumeId(7), nodes: vec![NodeId(1), NodeId(2)] };
-        CatalogSnapshot { volumes: Arc::new([(name.into(), location)].into()), ..<_>::default() }
+        CatalogCopy { volumes: Arc::new([(name.into(), location)].into()), ..<_>::default() }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::{
 };
 
 use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
-use qvol_core::{CatalogSnapshot, Event, LoopMetrics, Node, Storage};
+use qvol_core::{CatalogCopy, Event, LoopMetrics, Node, Storage};
 use qvol_transport::{LinkEvent, Links};
 use slab::Slab;
 
@@ -48,7 +48,7 @@ pub struct EventLoop<S> {
     /// `None` once it has started.
     fallback: Option<FallbackFrontend>,
     /// The catalog whose addresses the links have.
-    linked_catalog: CatalogSnapshot,
+    linked_catalog: CatalogCopy,
     /// The origin of the node's time, and of the times below.
     start_time: Instant,
     next_metrics_time: Duration,
@@ -114,7 +114,7 @@ impl<S: Storage> EventLoop<S> {
             catalog_writer: options.catalog_cache.map(CatalogWriter::start).transpose()?,
             marker_writer: options.marker.map(MarkerWriter::start).transpose()?,
             fallback,
-            linked_catalog: CatalogSnapshot::default(),
+            linked_catalog: CatalogCopy::default(),
             start_time: Instant::now(),
             next_metrics_time: Duration::ZERO,
             next_housekeeping_time: HOUSEKEEPING_INTERVAL,

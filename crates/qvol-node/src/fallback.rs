@@ -9,7 +9,7 @@ use std::{
     time::SystemTime,
 };
 
-use qvol_core::{CatalogSnapshot, MemoryStorage, NodeOptions, Role};
+use qvol_core::{CatalogCopy, MemoryStorage, NodeOptions, Role};
 use qvol_transport::LinkOptions;
 
 use crate::{EventLoop, Options};
@@ -42,7 +42,7 @@ impl FallbackFrontend {
     }
 
     /// The frontend runs until the process exits.
-    pub fn start(mut self, catalog: CatalogSnapshot) -> io::Result<()> {
+    pub fn start(mut self, catalog: CatalogCopy) -> io::Result<()> {
         self.options.node.catalog = catalog;
         self.options.node.start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let run_frontend = move || {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use qvol_core::{
-    Call, CallError, CallResult, CatalogSnapshot, HostCall, MemoryStorage, NodeClient, NodeId,
+    Call, CallError, CallResult, CatalogCopy, HostCall, MemoryStorage, NodeClient, NodeId,
     NodeOptions, Reply, Role, Settings, VolumeId, VolumeLocation,
 };
 use qvol_node::{EventLoop, Handle, NbdOptions, Options};
@@ -39,7 +39,7 @@ fn start_loop(directory: &Path, nbd: NbdOptions) -> (Handle, JoinHandle<()>) {
             settings: Settings::default(),
             seed: 1,
             start_time: Duration::ZERO,
-            catalog: CatalogSnapshot::default(),
+            catalog: CatalogCopy::default(),
             evidence: Default::default(),
         },
         links: LinkOptions {
@@ -84,7 +84,7 @@ fn catalog_survives_a_restart() {
     let directory = create_directory();
     let location = VolumeLocation { volume: VolumeId(7), nodes: vec![NodeId(1)] };
     let volumes = Arc::new([("disk".into(), location)].into());
-    let catalog = CatalogSnapshot { volumes, ..CatalogSnapshot::default() };
+    let catalog = CatalogCopy { volumes, ..CatalogCopy::default() };
     for (call, expected) in [
         (Call::SetCatalog(catalog.clone()), Reply::Done),
         (Call::GetCatalog, Reply::Catalog(catalog)),

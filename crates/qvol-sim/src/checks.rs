@@ -51,7 +51,7 @@ impl World {
     /// Returns the number of epochs whose config any replica has stored.
     pub fn count_epochs(&self, volume: VolumeIndex) -> usize {
         let mut epochs: Vec<_> =
-            self.list_configs(volume).map(|config| config.stamp.epoch).collect();
+            self.list_configs(volume).map(|config| config.version.epoch).collect();
         epochs.dedup();
         epochs.iter().filter(|epoch| epoch.number > 0).count()
     }

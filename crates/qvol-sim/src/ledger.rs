@@ -7,8 +7,8 @@ use std::{
 };
 
 use qvol_core::{
-    BLOCK_SIZE, CommandId, Entry, Epoch, LogIndex, Operation, ReplicaAddress, ReplicaCondition,
-    ReplicaId, Stamp, VolumeConfig, VolumeId,
+    BLOCK_SIZE, CommandId, ConfigVersion, Entry, Epoch, LogIndex, Operation, ReplicaAddress,
+    ReplicaCondition, ReplicaId, VolumeConfig, VolumeId,
 };
 
 use crate::{
@@ -21,16 +21,16 @@ struct EntryState {
     blocks: Range<u64>,
     checksum: u64,
     /// The committed config when the entry was first stored. No older one is current for it.
-    min_stamp: Stamp,
+    min_version: ConfigVersion,
     /// The replicas on which it has been durable.
     holders: Vec<ReplicaId>,
 }
 
 #[derive(Default)]
 struct VolumeLedger {
-    configs: BTreeMap<Stamp, Arc<VolumeConfig>>,
-    /// The highest stamp that has been durable on a quorum.
-    committed_stamp: Stamp,
+    configs: BTreeMap<ConfigVersion, Arc<VolumeConfig>>,
+    /// The highest version that has been durable on a quorum.
+    committed_version: ConfigVersion,
     entries: BTreeMap<(LogIndex, Epoch), EntryState>,
     applied: BTreeMap<LogIndex, Epoch>,
     /// The entries that hold data of each write.
@@ -39,7 +39,7 @@ struct VolumeLedger {
 
 impl VolumeLedger {
     fn is_on_majority(&self, entry: &EntryState) -> bool {
-        self.configs.range(entry.min_stamp..).any(|(_, config)| {
+        self.configs.range(entry.min_version..).any(|(_, config)| {
             let holders =
                 config.voters.iter().filter(|voter| entry.holders.contains(&voter.replica));
             holders.count() * 2 > config.voters.len()
@@ -67,19 +67,19 @@ impl VolumeLedger {
                 self.entries_by_value.entry(value).or_default().push((index, epoch));
             }
         }
-        let min_stamp = self.committed_stamp;
-        let state = EntryState { blocks, checksum, min_stamp, holders: Vec::new() };
+        let min_version = self.committed_version;
+        let state = EntryState { blocks, checksum, min_version, holders: Vec::new() };
         self.entries.insert((index, epoch), state);
     }
 
     /// A voter may hold the only copy of a write until a committed config has removed it.
     fn check_deletion(&self, replica: ReplicaId, record: &ReplicaRecord) {
-        let Some(config) = self.configs.get(&self.committed_stamp) else { return };
+        let Some(config) = self.configs.get(&self.committed_version) else { return };
         let is_needed = config.has_voter(replica) || config.get_retained(replica).is_some();
         assert!(
             record.config.is_none() || config.is_deleted || !is_needed,
             "{replica:?} was deleted although the committed config {:?} needs it",
-            config.stamp
+            config.version
         );
     }
 
@@ -111,7 +111,7 @@ pub(crate) struct Ledger {
     doubts: BTreeMap<ReplicaId, ReplicaCondition>,
     durable_records: BTreeMap<(VolumeId, ReplicaId), Arc<ReplicaRecord>>,
     /// An acknowledgement counts towards a commit even if its disk loses the config afterwards.
-    durable_stamps: BTreeSet<(VolumeId, ReplicaId, Stamp)>,
+    durable_versions: BTreeSet<(VolumeId, ReplicaId, ConfigVersion)>,
     /// Only configs are tracked, for runs whose entries would not fit in memory.
     pub skips_entries: bool,
     /// The distinct configs saved so far, of all volumes.
@@ -143,19 +143,19 @@ impl Ledger {
         match observation {
             Observation::RecordSaved(record) => {
                 let Some(config) = &record.config else { return };
-                self.config_count += usize::from(!ledger.configs.contains_key(&config.stamp));
-                let known = ledger.configs.entry(config.stamp).or_insert_with(|| config.clone());
-                assert_eq!(known, config, "two configs share a stamp");
+                self.config_count += usize::from(!ledger.configs.contains_key(&config.version));
+                let known = ledger.configs.entry(config.version).or_insert_with(|| config.clone());
+                assert_eq!(known, config, "two configs share a version");
             }
             Observation::RecordDurable(record) => {
                 self.durable_records.insert((volume, replica), record.clone());
                 let Some(config) = &record.config else { return };
-                self.durable_stamps.insert((volume, replica, config.stamp));
+                self.durable_versions.insert((volume, replica, config.version));
                 let is_committed = config.has_quorum(|member| {
-                    self.durable_stamps.contains(&(volume, member.replica, config.stamp))
+                    self.durable_versions.contains(&(volume, member.replica, config.version))
                 });
                 if is_committed {
-                    ledger.committed_stamp = ledger.committed_stamp.max(config.stamp);
+                    ledger.committed_version = ledger.committed_version.max(config.version);
                     self.committed_commands.extend(config.last_command.map(|command| command.id));
                 }
             }
@@ -256,13 +256,13 @@ impl Ledger {
             || entries.any(|entry| entry.blocks.contains(&block) && ledger.is_on_majority(entry))
     }
 
-    /// Returns the config with the highest stamp that a quorum has stored.
+    /// Returns the config with the highest version that a quorum has stored.
     pub fn get_committed_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
         let ledger = self.volumes.get(&volume)?;
-        ledger.configs.get(&ledger.committed_stamp)
+        ledger.configs.get(&ledger.committed_version)
     }
 
-    /// Returns every config that a replica has saved, in stamp order.
+    /// Returns every config that a replica has saved, in version order.
     pub fn list_configs(&self, volume: VolumeId) -> impl Iterator<Item = &Arc<VolumeConfig>> {
         self.volumes.get(&volume).into_iter().flat_map(|ledger| ledger.configs.values())
     }

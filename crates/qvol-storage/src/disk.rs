@@ -11,7 +11,7 @@ use crate::{Buffer, FORMAT_VERSION, MIN_WAL_BYTES};
 /// The unit that a device writes atomically, and in which it fails.
 pub const SECTOR_SIZE: usize = 512;
 
-/// Leaves room for the byte that each sweep adds to a block file.
+/// Leaves room for the byte that each write-back adds to a block file.
 pub const MAX_FILE_BYTES: u64 = MAX_VOLUME_BYTES + (16 << 30);
 
 /// One of the two files in which a replica's block can be, at the same offset in either.
@@ -38,7 +38,7 @@ pub enum FileId {
     /// Copy 0 or 1 of the checkpoint.
     Checkpoint(u8),
     /// Reserved space, which is released when the file system is full.
-    Ballast,
+    Reserve,
     /// The version and checksum of each block of a replica.
     Table(ReplicaId),
     Blocks(ReplicaId, Side),
@@ -48,7 +48,7 @@ impl FileId {
     pub fn get_replica(self) -> Option<ReplicaId> {
         match self {
             Self::Table(replica) | Self::Blocks(replica, _) => Some(replica),
-            Self::Wal | Self::Checkpoint(_) | Self::Ballast => None,
+            Self::Wal | Self::Checkpoint(_) | Self::Reserve => None,
         }
     }
 
@@ -62,7 +62,7 @@ impl fmt::Display for FileId {
         match self {
             Self::Wal => write!(formatter, "wal"),
             Self::Checkpoint(copy) => write!(formatter, "checkpoint-{copy}"),
-            Self::Ballast => write!(formatter, "ballast"),
+            Self::Reserve => write!(formatter, "ballast"),
             Self::Table(replica) => write!(formatter, "{replica}.table"),
             Self::Blocks(replica, Side::A) => write!(formatter, "{replica}.blocks-a"),
             Self::Blocks(replica, Side::B) => write!(formatter, "{replica}.blocks-b"),
@@ -75,7 +75,7 @@ impl FromStr for FileId {
 
     fn from_str(name: &str) -> Result<Self, ()> {
         let replica = name.split_once('.').and_then(|(stem, _)| stem.parse().ok());
-        [Self::Wal, Self::Checkpoint(0), Self::Checkpoint(1), Self::Ballast]
+        [Self::Wal, Self::Checkpoint(0), Self::Checkpoint(1), Self::Reserve]
             .into_iter()
             .chain(replica.into_iter().flat_map(Self::list_replica_files))
             .find(|file| file.to_string() == name)

@@ -155,7 +155,7 @@ pub enum ReplicaMutation {
     RestoreUnusedBlocks(Box<[RangeSet<u64>; 2]>),
     /// Only in a checkpoint.
     RestoreSyncedFiles(SyncedFiles),
-    /// The table may be newer than its summary, and then a read would prefer an older unswept write.
+    /// The table may be newer than its summary, and then a read would prefer an older dirty write.
     RaiseMaxVersion(LogIndex),
     /// Only in a checkpoint. See [`qvol_core::Storage::has_mutation_gap`].
     RestoreMutationGap,

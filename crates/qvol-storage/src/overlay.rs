@@ -33,7 +33,7 @@ pub struct Block {
     pub position: WalPosition,
 }
 
-/// Ignores `position`, which a sweep resets without changing the value.
+/// Ignores `position`, which a write-back resets without changing the value.
 impl PartialEq for Block {
     fn eq(&self, other: &Self) -> bool {
         self.version == other.version && self.content == other.content
@@ -69,7 +69,7 @@ pub struct Overlay {
     /// Each of these supersedes the entry of `zeroes` that covers it.
     pub blocks: BTreeMap<u64, Block>,
     pub zeroes: RangeMap<u64, LogIndex>,
-    /// Blocks with data that bypassed the WAL. The sweep of an earlier generation must not write or
+    /// Blocks with data that bypassed the WAL. The write-back of an earlier generation must not write or
     /// punch that side.
     pub reservations: RangeMap<u64, Side>,
 }

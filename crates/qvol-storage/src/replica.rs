@@ -13,7 +13,7 @@ use crate::{
     table::{EXTENT_PAGES, PAGE_BLOCKS, Summary, SyncedFiles, TablePage, get_pages},
 };
 
-/// Numbers the stretches of mutations between two snapshots. Each is swept and checkpointed whole.
+/// Numbers the stretches of mutations between two state images. Each is written back and checkpointed whole.
 pub type Generation = u64;
 
 /// The table page that has to be read before a lookup can succeed.
@@ -40,7 +40,7 @@ pub struct Replica {
     pub overlays: Vec<(Generation, Overlay)>,
     pub damage: Option<String>,
     pub has_mutation_gap: bool,
-    /// A deleted replica is swept like any other until its deletion is durable.
+    /// A deleted replica is written back like any other until its deletion is durable.
     pub deletion_position: Option<WalPosition>,
     /// By side: false if there is certainly no block file, and so nothing to punch.
     pub may_have_block_file: [bool; 2],
@@ -104,7 +104,7 @@ impl Replica {
 
     /// Returns the mutations that rebuild everything but the blocks, and carries the tail's
     /// reservations into `next_generation`.
-    pub fn take_snapshot(&mut self, next_generation: Generation) -> Vec<ReplicaMutation> {
+    pub fn take_state_image(&mut self, next_generation: Generation) -> Vec<ReplicaMutation> {
         let progress = ReplicaMutation::RestoreProgress(Box::new(self.progress.clone()));
         let mut mutations = vec![ReplicaMutation::Create, progress];
         mutations.extend(self.damage.clone().map(ReplicaMutation::MarkDamaged));
@@ -181,16 +181,16 @@ impl Replica {
     }
 
     /// Returns the side on which `blocks` can be overwritten without destroying data that a restart
-    /// or a read may need, if there is one. `sweeping` is the generation being swept.
+    /// or a read may need, if there is one. `write_backing` is the generation being written back.
     pub fn find_free_side(
         &self,
         blocks: Range<u64>,
-        sweeping: Option<Generation>,
+        writing_back: Option<Generation>,
         table_cache: &mut PageCache<()>,
     ) -> Result<Option<Side>, MissingPage> {
         let is_busy = self.overlays.iter().any(|(generation, overlay)| {
             overlay.reservations.overlaps(&blocks)
-                || (Some(*generation) == sweeping
+                || (Some(*generation) == writing_back
                     && overlay.find_first_block(blocks.clone()).is_some())
         });
         if is_busy || self.has_failed_bypass {

@@ -42,7 +42,7 @@ impl State {
         self.replicas.keys().copied().filter(|&id| self.get_replica(id).is_some()).collect()
     }
 
-    pub fn has_unswept_changes(&self) -> bool {
+    pub fn has_dirty_changes(&self) -> bool {
         let mut overlays = self.replicas.values().flat_map(|replica| &replica.overlays);
         overlays.any(|(_, overlay)| overlay.get_change_count() > 0)
     }
@@ -93,15 +93,15 @@ impl State {
     }
 
     /// Starts the next generation. Returns the mutations that rebuild everything but the blocks.
-    pub fn take_snapshot(&mut self) -> Vec<Mutation> {
+    pub fn take_state_image(&mut self) -> Vec<Mutation> {
         self.generation += 1;
         let records = self.records.iter();
         let mut mutations: Vec<_> =
             records.map(|(key, value)| Mutation::PutRecord(*key, value.clone())).collect();
         for (&id, replica) in &mut self.replicas {
             if replica.deletion_position.is_none() {
-                let snapshot = replica.take_snapshot(self.generation).into_iter();
-                mutations.extend(snapshot.map(|mutation| Mutation::Replica(id, mutation)));
+                let state_image = replica.take_state_image(self.generation).into_iter();
+                mutations.extend(state_image.map(|mutation| Mutation::Replica(id, mutation)));
             }
         }
         mutations

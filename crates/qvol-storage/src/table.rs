@@ -59,7 +59,7 @@ pub struct Sector {
     sector_index: U64,
     write_back_number: U64,
     write_back_start: U16,
-    /// Not zero if entries were lost. A sweep may rewrite the sector before that is durably known.
+    /// Not zero if entries were lost. A write-back may rewrite the sector before that is durably known.
     is_damaged: u8,
     reserved: u8,
     checksum: U32,
@@ -154,21 +154,21 @@ impl TablePage {
     }
 }
 
-/// Names a sweep.
+/// Names a write-back.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WriteBackId {
     /// That of the checkpoint that follows it.
     pub number: u64,
-    /// The low bits of the start id. A restart reuses the number of the sweep that a crash cut off.
+    /// The low bits of the start id. A restart reuses the number of the write-back that a crash cut off.
     pub start: u16,
 }
 
 /// What a replica's files held when they were last synced. An older copy of one differs from that.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SyncedFiles {
-    /// The last page of the table that was written, and by which sweep.
+    /// The last page of the table that was written, and by which write-back.
     pub table_page: Option<(u64, WriteBackId)>,
-    /// By side. A block file has no room for a number, so each sweep that uses it adds a byte.
+    /// By side. A block file has no room for a number, so each write-back that uses it adds a byte.
     pub block_file_lengths: [u64; 2],
 }
 
@@ -257,7 +257,7 @@ impl Summary {
         self.data_block_count -= u64::from(old_extent.data_block_count);
         if extent.stored_pages != 0 {
             self.data_block_count += u64::from(extent.data_block_count);
-            // The bound may have been raised since the sweep planned this extent.
+            // The bound may have been raised since the write-back planned this extent.
             let max_version = extent.max_version.max(old_extent.max_version);
             self.extents.insert(index, ExtentSummary { max_version, ..extent });
         }

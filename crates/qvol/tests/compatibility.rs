@@ -2,7 +2,7 @@
 //!
 //! `fixtures/create` made `fixtures/cluster-0.1.0.tar.gz` with qvol 0.1.0: the data directories of
 //! three nodes, catalog caches included, and their SQLite catalog. It wrote to one volume, waited
-//! for the sweep, wrote again and killed the nodes, so the last writes are only in the WALs. The
+//! for the write-back, wrote again and killed the nodes, so the last writes are only in the WALs. The
 //! archive has no credentials; the test creates a CA for the same cluster id.
 //!
 //! Never regenerate an archive. When a format changes, add one for the new version.
@@ -26,7 +26,7 @@ const VOLUME_BYTES: usize = 16 * KIB * KIB;
 
 /// The requests of `fixtures/create` in order, as (byte, offset, length). Byte 0 is a discard.
 const FIXTURE_WRITES: [(u8, usize, usize); 10] = [
-    // Swept to the block files.
+    // Written back to the block files.
     (0x11, 0, 256 * KIB),
     (0x22, 128 * KIB, 128 * KIB),
     (0x33, 1024 * KIB, 64 * KIB),
@@ -97,7 +97,7 @@ fn data_written_by_version_0_1_0_is_readable_and_writable() {
     }
     assert_eq!(list_table_files(cluster.get_directory()), table_files);
 
-    // An unaligned write merges with a swept block and with a block from the WAL.
+    // An unaligned write merges with a written back block and with a block from the WAL.
     run_qemu_io(&cluster.get_uri("node2", VOLUME), &["write -P 0x99 15000 3000"]);
     expected[15_000..18_000].fill(0x99);
     cluster.control_nodes("kill", &NODES);

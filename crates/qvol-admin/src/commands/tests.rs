@@ -37,7 +37,7 @@ impl CommandTarget for ScriptedTarget {
         let (has_writer, writer_generation) = self.reads.borrow_mut().pop_front().unwrap();
         Ok(VolumeVersion {
             id: VOLUME,
-            version: Some(Stamp { generation, ..Stamp::default() }),
+            version: Some(ConfigVersion { generation, ..ConfigVersion::default() }),
             nodes: Vec::new(),
             has_writer,
             writer_generation,

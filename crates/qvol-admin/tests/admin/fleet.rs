@@ -83,7 +83,7 @@ impl Fleet {
             node: get_node_id(index),
         });
         let mut config = VolumeConfig::new(volume, name.into(), 200 << 30, voters.into());
-        config.stamp.epoch = Epoch { number: 5, node: voters[0].node, ..Epoch::default() };
+        config.version.epoch = Epoch { number: 5, node: voters[0].node, ..Epoch::default() };
         let config = Arc::new(config);
         self.volumes.insert(name.into(), VolumeLocation::from(&*config));
         self.get_host(hosts[0]).volumes.push(VolumeStatus {
@@ -181,7 +181,7 @@ impl Fleet {
             Call::Host(_, HostCall::CommandReplica(_)) => {
                 Some(Reply::Outcome(CommandOutcome::Done))
             }
-            Call::GetCatalog => Some(Reply::Catalog(CatalogSnapshot {
+            Call::GetCatalog => Some(Reply::Catalog(CatalogCopy {
                 rivals: Arc::default(),
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
                 volumes: Arc::new(self.volumes.clone()),

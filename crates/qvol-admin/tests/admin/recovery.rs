@@ -87,7 +87,7 @@ fn recovery_needs_the_id_if_another_catalog_disagrees() {
 fn recovery_needs_a_choice_if_the_survivor_may_lack_a_write_below_its_last_index() {
     let add_gap: fn(&mut Fleet) = |fleet| fleet.get_replica(2, "vm").commit_index += 10;
     let add_epoch: fn(&mut Fleet) =
-        |fleet| fleet.get_replica(1, "vm").version.stamp.epoch.number += 1;
+        |fleet| fleet.get_replica(1, "vm").version.config_version.epoch.number += 1;
     for change in [add_gap, add_epoch] {
         let mut fleet = build_fleet_without_majority();
         fleet.get_replica(1, "vm").version.last_index += 2;

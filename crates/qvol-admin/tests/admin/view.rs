@@ -65,7 +65,7 @@ fn name_of_two_volumes_is_a_problem() {
 fn status_of_a_superseded_controller_is_ignored() {
     let mut fleet = Fleet::new(3);
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
-    config.stamp.epoch = Epoch { number: 6, node: get_node_id(1), ..Epoch::default() };
+    config.version.epoch = Epoch { number: 6, node: get_node_id(1), ..Epoch::default() };
     let config = Arc::new(config);
     let mut successor = fleet.get_controller("vm").clone();
     (successor.config, successor.state) = (config.clone(), VolumeState::Rebuilding);

@@ -4,8 +4,8 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use futures::{executor::LocalSpawner, lock::Mutex, task::LocalSpawnExt};
 use qvol_core::{
-    Call, CallError, CatalogSnapshot, HostCall, HostStatus, NodeId, Reply, VolumeCall,
-    VolumeLocation, VolumeStatus,
+    Call, CallError, CatalogCopy, HostCall, HostStatus, NodeId, Reply, VolumeCall, VolumeLocation,
+    VolumeStatus,
 };
 
 use super::{
@@ -110,7 +110,7 @@ impl Context {
         }
     }
 
-    pub async fn get_local_catalog(&self) -> Result<CatalogSnapshot, CallError> {
+    pub async fn get_local_catalog(&self) -> Result<CatalogCopy, CallError> {
         match self.io.call(Call::GetCatalog, CALL_TIMEOUT).await? {
             Reply::Catalog(catalog) => Ok(catalog),
             _ => Err(build_reply_error()),

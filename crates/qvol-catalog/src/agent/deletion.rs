@@ -44,7 +44,7 @@ pub(super) async fn run_queued_delete(
         let status = context.call_volume(location, VolumeCall::GetStatus).await?;
         let command = Command {
             id: CommandId(context.io.generate_id()),
-            expected_stamp: status.config.stamp,
+            expected_version: status.config.version,
             action: CommandAction::Delete(DeleteCondition::NoWriteAfter(last_index)),
         };
         send_command(context, location, command, CALL_TIMEOUT).await

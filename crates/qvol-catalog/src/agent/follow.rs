@@ -180,7 +180,7 @@ fn plan_record(
     });
     let mut owner = match stored {
         Some(stored) => find_reported(stored.volume)
-            .filter(|record| record.stamp > stored.stamp && !record.is_equivalent(stored))
+            .filter(|record| record.version > stored.version && !record.is_equivalent(stored))
             .unwrap_or(stored),
         None => serving.and_then(find_reported).or(reported.first().copied())?,
     };

@@ -26,7 +26,7 @@ pub(super) const STRAGGLER_DELAY: Duration = Duration::from_millis(300);
 const ACTIVATION_WINDOW: Duration = STORE_TIMEOUT.saturating_add(CALL_TIMEOUT);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The highest stamp seen of each volume, and the volumes known to be deleted.
+/// The highest version seen of each volume, and the volumes known to be deleted.
 #[derive(Default)]
 pub(super) struct VolumeIndex {
     /// A name has several volumes until the deletion of the older ones is reported.
@@ -45,7 +45,7 @@ impl VolumeIndex {
         for replica in report.replicas {
             let records = self.by_name.entry(replica.name).or_default();
             match records.iter_mut().find(|known| known.volume == replica.record.volume) {
-                Some(known) if known.stamp < replica.record.stamp => *known = replica.record,
+                Some(known) if known.version < replica.record.version => *known = replica.record,
                 Some(_) => {}
                 None => *records = [records.as_slice(), &[replica.record]].concat(),
             }
@@ -200,7 +200,7 @@ impl Survey {
                     volume: *volume,
                     size_bytes: 0,
                     nodes: nodes.clone(),
-                    stamp: (0, 0),
+                    version: (0, 0),
                     recovered_from: None,
                     rivals: Vec::new(),
                 };

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{Call, CatalogSnapshot, HostInfo};
+use qvol_core::{Call, CatalogCopy, HostInfo};
 
 use super::{
     context::{CALL_TIMEOUT, Context, Failure},
@@ -69,7 +69,7 @@ pub(super) struct SyncState {
     /// When polling starts the first full sync of `history`. Chosen once that is possible.
     first_full_sync_time: Option<Duration>,
     /// It has no hosts. Its volumes are shared with the node, unless that has taken a peer's copy instead.
-    applied_catalog: CatalogSnapshot,
+    applied_catalog: CatalogCopy,
     retained_names: BTreeSet<String>,
     retention_deadline: Duration,
     started_poll_count: u64,
@@ -154,7 +154,7 @@ async fn poll_store(context: &Context, is_background: bool) -> Result<(), Failur
 
 /// Every host reads the whole catalog after a restart. All at once, they would time out on a
 /// contended store, start again and never report, so each waits a random time with its cached copy.
-fn is_full_sync_deferred(context: &Context, cached: &CatalogSnapshot) -> bool {
+fn is_full_sync_deferred(context: &Context, cached: &CatalogCopy) -> bool {
     let now = context.io.get_time();
     let mut state = context.sync.borrow_mut();
     if state.cursor.is_some() || state.is_leader() {
@@ -170,7 +170,7 @@ fn is_full_sync_deferred(context: &Context, cached: &CatalogSnapshot) -> bool {
         .get_or_insert_with(|| now + context.io.generate_jitter(spread))
 }
 
-async fn read_local_catalog(context: &Context) -> Result<CatalogSnapshot, Failure> {
+async fn read_local_catalog(context: &Context) -> Result<CatalogCopy, Failure> {
     let catalog = context.get_local_catalog().await?;
     let own_host = catalog.hosts.get(&context.node);
     let own_host = own_host.ok_or_else(|| Failure::Cluster("this node is not a host".into()))?;
@@ -253,7 +253,7 @@ fn read_history(context: &Context, entry: Option<&Entry>) -> Result<u64, StoreEr
 
 async fn update_local_catalog(
     context: &Context,
-    cached: CatalogSnapshot,
+    cached: CatalogCopy,
     head: Head,
 ) -> Result<(), Failure> {
     let io = &context.io;
@@ -286,7 +286,7 @@ async fn update_local_catalog(
             (read_full_catalog(context, &cached).await?, cursor)
         }
     };
-    let applied_catalog = CatalogSnapshot { hosts: Arc::default(), ..catalog.clone() };
+    let applied_catalog = CatalogCopy { hosts: Arc::default(), ..catalog.clone() };
     if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
         io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
     }
@@ -329,9 +329,9 @@ async fn read_changes(
 /// The pages are of different revisions. The next incremental sync replays what changed meanwhile.
 async fn read_full_catalog(
     context: &Context,
-    cached: &CatalogSnapshot,
-) -> Result<CatalogSnapshot, StoreError> {
-    let mut catalog = CatalogSnapshot::default();
+    cached: &CatalogCopy,
+) -> Result<CatalogCopy, StoreError> {
+    let mut catalog = CatalogCopy::default();
     let visit = |entry| {
         apply_entry(&mut catalog, &entry);
     };
@@ -354,7 +354,7 @@ async fn read_full_catalog(
 }
 
 /// Returns the volume's name, if `entry` is of a volume.
-fn apply_entry<'a>(catalog: &mut CatalogSnapshot, entry: &'a Entry) -> Option<&'a str> {
+fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a str> {
     if entry.key.starts_with(HOST_PREFIX) {
         let host: HostInfo = decode(entry)?;
         Arc::make_mut(&mut catalog.hosts).insert(host.get_id(), host);

@@ -46,7 +46,7 @@ pub(super) async fn finish_intent(
     if let Some(entry) = context.get_entry(&get_volume_key(name)).await?
         && let Some(stored) = decode::<VolumeRecord>(&entry)
         && stored.volume == record.volume
-        && stored.stamp < record.stamp
+        && stored.version < record.version
     {
         transaction.writes.push((entry.key.clone(), Some(encode(record))));
         transaction.guards.push(Guard::Equals(entry.key, entry.value));

@@ -7,8 +7,8 @@ use std::{
 
 use qvol_catalog::{records::*, *};
 use qvol_core::{
-    CatalogSnapshot, ClientId, CloseKind, ConnectionId, Event, HostInfo, MemoryStorage, Message,
-    Node, NodeId, NodeOptions, Role, Settings,
+    CatalogCopy, ClientId, CloseKind, ConnectionId, Event, HostInfo, MemoryStorage, Message, Node,
+    NodeId, NodeOptions, Role, Settings,
 };
 
 pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,7 +56,7 @@ enum Input {
 pub struct Host {
     process: Option<Process>,
     /// The disk of a stopped host.
-    disk: (MemoryStorage, CatalogSnapshot),
+    disk: (MemoryStorage, CatalogCopy),
     start_count: u64,
     /// When the store received each of this host's transactions.
     pub write_times: Vec<Duration>,
@@ -173,7 +173,7 @@ impl Cluster {
         self.get_process(index).agent.get_health()
     }
 
-    pub fn get_catalog(&mut self, index: usize) -> CatalogSnapshot {
+    pub fn get_catalog(&mut self, index: usize) -> CatalogCopy {
         self.get_process(index).node.get_catalog().clone()
     }
 

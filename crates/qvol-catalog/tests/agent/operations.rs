@@ -67,7 +67,7 @@ impl Cluster {
         let condition = if force { DeleteCondition::NoWriter } else { DeleteCondition::Unused };
         let command = Command {
             id: CommandId(self.rng.u64(..)),
-            expected_stamp: status.config.stamp,
+            expected_version: status.config.version,
             action: CommandAction::Delete(condition),
         };
         Operation::SendDeleteCommand { name, location, command }

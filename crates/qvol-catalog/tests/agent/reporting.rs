@@ -13,7 +13,7 @@ fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
     let leader = cluster.get_leader();
     cluster.hosts.iter_mut().for_each(|host| host.write_times.clear());
     cluster.listed_entry_count = 0;
-    // Takeovers change stamps and nothing else.
+    // Takeovers change versions and nothing else.
     let bystander = (leader + 1) % 8;
     cluster.kill_host(bystander);
     cluster.run_for(from_secs(200));

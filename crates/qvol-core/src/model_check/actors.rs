@@ -9,8 +9,8 @@ use std::{
 use bytesize::ByteSize;
 
 use crate::{
-    context::Context, controller::Controller, directory::Directory, replica::ReplicaSet,
-    takeover::Candidate, *,
+    context::Context, discovery::directory::Directory, gateway::candidate::Candidate,
+    gateway::controller::Controller, shard::ReplicaSet, *,
 };
 
 pub const VOLUME: VolumeId = VolumeId(1);
@@ -27,7 +27,7 @@ fn create_context(node: u64) -> Context {
     // The search delays messages in every way by itself.
     let settings =
         Settings { resync, third_copy_delay: std::time::Duration::ZERO, ..Settings::default() };
-    Context::new(NodeId(node), settings, node, Directory::new(CatalogSnapshot::default()))
+    Context::new(NodeId(node), settings, node, Directory::new(CatalogCopy::default()))
 }
 
 fn drain_messages(context: &mut Context) -> Vec<(NodeId, Message)> {
@@ -265,8 +265,8 @@ impl Proposer {
             controller.handle_call(context, from, 1, VolumeCall::Move { from, to: Some(to.node) });
             controller.flush(context);
             for (_, message) in drain_messages(context) {
-                if let Message::Recruit { token, .. } = message {
-                    controller.handle_recruited(token, Ok(to.replica));
+                if let Message::AllocateReplica { token, .. } = message {
+                    controller.handle_replica_allocated(token, Ok(to.replica));
                 }
             }
         });

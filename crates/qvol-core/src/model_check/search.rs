@@ -288,9 +288,9 @@ impl Search {
             );
         }
 
-        let is_last = newest.stamp.epoch.number == proposers.len() as u64;
+        let is_last = newest.version.epoch.number == proposers.len() as u64;
         coverage.takeover_count += usize::from(
-            is_last && acknowledged.iter().any(|entry| entry.epoch < newest.stamp.epoch),
+            is_last && acknowledged.iter().any(|entry| entry.epoch < newest.version.epoch),
         );
         coverage.single_copy_count += usize::from(is_last && has_single_copy);
         let is_replaced =

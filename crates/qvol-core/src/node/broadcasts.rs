@@ -86,7 +86,7 @@ impl<S: Storage> Node<S> {
         let mut nodes = BTreeSet::from([self.context.id]);
         if known.has_controller {
             nodes.extend(known.config.get_members().map(|member| member.node));
-            nodes.insert(known.config.stamp.epoch.node);
+            nodes.insert(known.config.version.epoch.node);
         }
         let hosts = &self.context.directory.get_catalog().hosts;
         Some(SearchResult {

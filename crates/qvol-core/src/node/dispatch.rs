@@ -3,7 +3,7 @@
 use super::Node;
 use crate::{
     FrontendMessage, Location, Message, NameQuery, NodeId, QueryResult, ReplicaAddress,
-    ReplicaReply, SessionAddress, Storage, VolumeId, controller::Controller,
+    ReplicaReply, SessionAddress, Storage, VolumeId, gateway::controller::Controller,
 };
 
 impl<S: Storage> Node<S> {
@@ -62,17 +62,17 @@ impl<S: Storage> Node<S> {
                 self.enqueue_store_query(NameQuery { from, name, token })
             }
 
-            Message::Recruit { volume, token, required_bytes } => {
+            Message::AllocateReplica { volume, token, required_bytes } => {
                 let result = self.replicas.create_replica(context, volume, required_bytes);
                 self.replicas.send_after_sync(
                     context,
                     from,
-                    Message::Recruited { volume, token, result },
+                    Message::ReplicaAllocated { volume, token, result },
                 );
             }
-            Message::Recruited { volume, token, result } => {
+            Message::ReplicaAllocated { volume, token, result } => {
                 if let Some(controller) = self.controllers.get_mut(&volume) {
-                    controller.handle_recruited(token, result);
+                    controller.handle_replica_allocated(token, result);
                     self.dirty_controllers.insert(volume);
                 }
             }
@@ -176,9 +176,9 @@ impl<S: Storage> Node<S> {
             let Location { config, is_committed, .. } = location;
             (
                 *is_committed && config.is_deleted,
-                config.stamp.epoch,
+                config.version.epoch,
                 *is_committed && location.has_controller,
-                config.stamp,
+                config.version,
                 *is_committed,
             )
         };
@@ -206,7 +206,7 @@ impl<S: Storage> Node<S> {
 
     pub(super) fn handle_location(&mut self, from: NodeId, location: Location) {
         let context = &mut self.context;
-        let (volume, epoch) = (location.config.volume, location.config.stamp.epoch);
+        let (volume, epoch) = (location.config.volume, location.config.version.epoch);
         self.replicas.retire_replicas(context, &location);
         self.replicas.depose_outdated_controller(context, &location);
         self.lookups.is_dirty = true;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use super::Node;
 use crate::{
-    CatalogSnapshot, DiskPosition, Heartbeat, Message, NodeId, Storage,
+    CatalogCopy, DiskPosition, Heartbeat, Message, NodeId, Storage,
     timing::{IDLE_LEASE_INTERVAL, IDLE_LEASE_ROUNDS, LEASE_INTERVAL},
 };
 
@@ -128,19 +128,19 @@ impl<S: Storage> Node<S> {
         volume_digest: Option<u64>,
     ) {
         let directory = &self.context.directory;
-        let mut catalog = CatalogSnapshot::default();
+        let mut catalog = CatalogCopy::default();
         if host_digest != directory.get_host_digest() {
             catalog.hosts = directory.get_catalog().hosts.clone();
         }
         if volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest()) {
-            catalog = CatalogSnapshot { hosts: catalog.hosts, ..directory.get_catalog().clone() };
+            catalog = CatalogCopy { hosts: catalog.hosts, ..directory.get_catalog().clone() };
         }
         if !catalog.hosts.is_empty() || !catalog.volumes.is_empty() {
             self.context.send(from, Message::Catalog(catalog));
         }
     }
 
-    pub(super) fn handle_catalog(&mut self, catalog: CatalogSnapshot) {
+    pub(super) fn handle_catalog(&mut self, catalog: CatalogCopy) {
         self.context.directory.merge_hosts(&catalog.hosts);
         if self.is_taking_volumes_from_peers() && !catalog.volumes.is_empty() {
             self.context.directory.set_volumes(catalog);

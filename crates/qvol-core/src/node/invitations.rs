@@ -13,7 +13,7 @@ const MAX_VOTER_COUNT: usize = 2 * REPLICA_COUNT;
 
 impl<S: Storage> Node<S> {
     pub(super) fn handle_takeover_request(&mut self, from: NodeId, config: Arc<VolumeConfig>) {
-        let handover_from = Some(config.stamp.epoch);
+        let handover_from = Some(config.version.epoch);
         let config =
             if from.is_frontend() { self.choose_safe_config(&config) } else { Some(config) };
         if let Some(config) = config {
@@ -30,7 +30,7 @@ impl<S: Storage> Node<S> {
         let controlled =
             self.controllers.get(&claimed.volume).map(|controller| controller.get_config());
         let held = self.replicas.get_configs().filter(|config| config.volume == claimed.volume);
-        if let Some(config) = held.chain(controlled).max_by_key(|config| config.stamp) {
+        if let Some(config) = held.chain(controlled).max_by_key(|config| config.version) {
             return Some(config.clone());
         }
         let VolumeConfig { volume, voters, .. } = claimed;

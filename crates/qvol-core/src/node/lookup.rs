@@ -7,7 +7,7 @@ use super::Node;
 use crate::{
     CallError, ClientId, CloseKind, ConnectionId, Event, NameAnswer, NodeId, OpenError, Reply,
     Storage, StoredName, VolumeId, VolumeLocation, VolumeSelector,
-    resolution::{QueryBudget, Resolution, ResolutionResult},
+    discovery::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
 /// A handshake that takes longer is resolved again: its volume may have been deleted or recovered

@@ -69,7 +69,7 @@ impl MajorityProbes {
             };
             probe.answers.insert(*node, copies.clone());
             if let Some(location) = &copies.location
-                && location.config.stamp > probe.config.stamp
+                && location.config.version > probe.config.version
             {
                 probe.config = location.config.clone();
             }

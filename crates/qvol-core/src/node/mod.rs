@@ -22,11 +22,12 @@ use self::{
     name_queries::StoreQueries, rivals::Rivals, timers::Timers,
 };
 use crate::{
-    CallResult, CatalogSnapshot, Channel, ClientCheck, ClientId, CloseKind, ConnectionId,
-    DiskEvidence, DiskPosition, HostInfo, Incident, IoError, IoReply, IoRequest, MarkerState,
-    Message, NodeId, OpenError, OpenedVolume, RecordError, Settings, Storage, VolumeId,
-    VolumeSelector, context::Context, controller::Controller, directory::Directory,
-    frontend::Frontend, replica::ReplicaSet, search::Overlay, takeover::Candidate,
+    CallResult, CatalogCopy, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, DiskEvidence,
+    DiskPosition, HostInfo, Incident, IoError, IoReply, IoRequest, MarkerState, Message, NodeId,
+    OpenError, OpenedVolume, RecordError, Settings, Storage, VolumeId, VolumeSelector,
+    context::Context, discovery::directory::Directory, discovery::search::Overlay,
+    gateway::candidate::Candidate, gateway::controller::Controller, gateway::frontend::Frontend,
+    shard::ReplicaSet,
 };
 
 /// A longer gap between two polls means that the process was paused, and counts as only this much.
@@ -49,7 +50,7 @@ pub struct NodeOptions {
     /// The wall clock when `now` is zero, since 1970. Safety does not depend on it.
     pub start_time: Duration,
     /// The copy saved after the last [`Event::CatalogChanged`], or an empty one.
-    pub catalog: CatalogSnapshot,
+    pub catalog: CatalogCopy,
     pub evidence: DiskEvidence,
 }
 
@@ -332,7 +333,7 @@ impl<S: Storage> Node<S> {
         self.frontend.answer_client_check(&mut self.context, check, is_dead);
     }
 
-    pub fn get_catalog(&self) -> &CatalogSnapshot {
+    pub fn get_catalog(&self) -> &CatalogCopy {
         self.context.directory.get_catalog()
     }
 

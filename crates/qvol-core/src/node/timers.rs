@@ -8,8 +8,8 @@ use super::{
 };
 use crate::{
     Epoch, Message, Storage, VolumeConfig, VolumeId,
-    controller::Controller,
-    takeover::Candidate,
+    gateway::candidate::Candidate,
+    gateway::controller::Controller,
     timing::{FAST_TICK, IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
 };
 
@@ -114,7 +114,7 @@ impl<S: Storage> Node<S> {
         elections.retain(|(config, _)| {
             self.controllers
                 .get(&config.volume)
-                .is_none_or(|controller| controller.get_epoch() < config.stamp.epoch)
+                .is_none_or(|controller| controller.get_epoch() < config.version.epoch)
         });
         for controller in
             self.controllers.values().filter(|controller| controller.needs_new_epoch(&self.context))

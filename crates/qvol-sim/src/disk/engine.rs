@@ -17,7 +17,7 @@ const REPLICA_FILE_KINDS: u32 = 0b1100;
 fn get_file_kind(file: FileId) -> u32 {
     match file {
         FileId::Wal => 0,
-        FileId::Checkpoint(_) | FileId::Ballast => 1,
+        FileId::Checkpoint(_) | FileId::Reserve => 1,
         FileId::Table(_) => 2,
         FileId::Blocks(..) => 3,
     }

@@ -36,7 +36,7 @@ impl fmt::Display for ReplicaRecord {
         let Self { volume, promised, config, condition, .. } = self;
         write!(formatter, "{condition:?} replica of {volume}, promised {}", promised.number)?;
         let Some(config) = config else { return Ok(()) };
-        let (epoch, generation) = (config.stamp.epoch.number, config.stamp.generation);
+        let (epoch, generation) = (config.version.epoch.number, config.version.generation);
         let members = Vec::from_iter(config.get_members().map(|member| member.node));
         write!(formatter, ", config {epoch}.{generation} of {members:?}")?;
         write!(formatter, "{}", if config.is_deleted { ", deleted" } else { "" })

@@ -49,7 +49,8 @@ impl Fleet {
         let mut newest: Vec<Option<VolumeStatus>> = vec![None; self.guests.len()];
         for status in self.list_host_statuses().into_iter().flat_map(|host| host.volumes) {
             let volume: usize = status.config.name["volume".len()..].parse().expect("an index");
-            if newest[volume].as_ref().is_none_or(|old| old.config.stamp < status.config.stamp) {
+            if newest[volume].as_ref().is_none_or(|old| old.config.version < status.config.version)
+            {
                 newest[volume] = Some(status);
             }
         }

@@ -89,7 +89,7 @@ pub(super) struct Host {
     pub store_write_count: u64,
     process: Option<Box<Process>>,
     /// Present while `process` is not.
-    disk: Option<(FleetDisk, CatalogSnapshot)>,
+    disk: Option<(FleetDisk, CatalogCopy)>,
     egress: Device,
     ingress: Device,
 }
@@ -126,10 +126,10 @@ impl Fleet {
             HostInfo::new(format!("host{index}"), format!("rack{}", index % options.rack_count))
         };
         let infos: Vec<HostInfo> = (0..options.host_count).map(build_info).collect();
-        let catalog = CatalogSnapshot {
+        let catalog = CatalogCopy {
             hosts: BTreeMap::from_iter(infos.iter().map(|info| (info.get_id(), info.clone())))
                 .into(),
-            ..CatalogSnapshot::default()
+            ..CatalogCopy::default()
         };
         let build_host = |info: HostInfo| Host {
             id: info.get_id(),

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use qvol_catalog::{Operation, OperationReply, VolumeSpec};
 use qvol_core::{
-    Call, CatalogSnapshot, HostCall, Member, PlacementCandidate, REPLICA_COUNT, Reply,
-    VolumeConfig, VolumeId, VolumeLocation, choose_host,
+    Call, CatalogCopy, HostCall, Member, PlacementCandidate, REPLICA_COUNT, Reply, VolumeConfig,
+    VolumeId, VolumeLocation, choose_host,
 };
 
 use super::{
@@ -75,7 +75,7 @@ impl Fleet {
         }));
         let volumes = configs.iter().map(|config| (config.name.clone(), config.into()));
         let volumes = BTreeMap::from_iter(volumes).into();
-        let call = Call::SetCatalog(CatalogSnapshot { volumes, ..CatalogSnapshot::default() });
+        let call = Call::SetCatalog(CatalogCopy { volumes, ..CatalogCopy::default() });
         self.run_calls((0..self.hosts.len()).map(|host| (host, call.clone())).collect());
         self.attach_guests(configs.iter().map(VolumeLocation::from));
     }
@@ -109,7 +109,7 @@ impl Fleet {
             fleet.guests.iter().all(|guest| guest.writable_at.is_some())
                 && fleet.list_volume_statuses().iter().enumerate().all(|(volume, status)| {
                     let guest_node = fleet.hosts[fleet.get_guest_host(volume)].id;
-                    status.as_ref().is_some_and(|it| it.config.stamp.epoch.node == guest_node)
+                    status.as_ref().is_some_and(|it| it.config.version.epoch.node == guest_node)
                 })
         });
     }

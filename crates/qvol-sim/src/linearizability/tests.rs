@@ -38,7 +38,7 @@ fn run_handover(history: &mut History, client: Option<ClientIndex>, is_done: Opt
     let tick = history.advance_tick();
     let client = client.map(|client| history.get_client(client).identity.build_client_id(client));
     let action = CommandAction::Handover { to: None, client };
-    let command = Command { id: CommandId(tick), expected_stamp: Default::default(), action };
+    let command = Command { id: CommandId(tick), expected_version: Default::default(), action };
     let location = VolumeLocation::from(&VolumeConfig::default());
     let call = Call::Volume(location, VolumeCall::Command(command));
     history.commands.record_call(tick as usize, &call, tick);

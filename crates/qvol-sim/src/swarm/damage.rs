@@ -115,7 +115,8 @@ impl DamageLog {
     pub fn is_redundant(&self, world: &World) -> bool {
         world.list_volumes().all(|volume| {
             let committed = world.get_config(volume);
-            let configs = world.list_configs(volume).filter(|other| other.stamp >= committed.stamp);
+            let configs =
+                world.list_configs(volume).filter(|other| other.version >= committed.version);
             let mut members = configs.flat_map(|config| config.get_members());
             committed.is_deleted || members.all(|member| self.is_trusted(world, member))
         })

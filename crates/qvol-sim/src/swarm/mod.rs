@@ -236,7 +236,7 @@ impl Run {
                     && is_counted(member)
             })
         };
-        configs.max_by_key(|config| config.stamp).is_some_and(|config| has_quorum(config))
+        configs.max_by_key(|config| config.version).is_some_and(|config| has_quorum(config))
             && has_quorum(self.world.get_config(volume))
     }
 

@@ -39,7 +39,7 @@ impl World {
     /// Returns a command whose caller has just read the volume's committed config.
     pub fn build_command(&mut self, volume: VolumeIndex, action: CommandAction) -> Call {
         let (id, config) = (CommandId(self.rng.u64(..)), self.get_config(volume));
-        let command = Command { id, expected_stamp: config.stamp, action };
+        let command = Command { id, expected_version: config.version, action };
         Call::Volume(VolumeLocation::from(&**config), VolumeCall::Command(command))
     }
 
@@ -124,7 +124,7 @@ impl World {
         self.ledger.get_committed_config(self.volumes[volume].id).expect("the volume was created")
     }
 
-    /// Returns every config that any replica has saved, in stamp order.
+    /// Returns every config that any replica has saved, in version order.
     pub fn list_configs(&self, volume: VolumeIndex) -> impl Iterator<Item = &Arc<VolumeConfig>> {
         self.ledger.list_configs(self.volumes[volume].id)
     }
@@ -132,7 +132,7 @@ impl World {
     /// Before the first takeover, this is the first voter's node.
     pub fn get_controller(&self, volume: VolumeIndex) -> NodeIndex {
         let config = self.get_config(volume);
-        let epoch = Some(config.stamp.epoch).filter(|epoch| epoch.number > 0);
+        let epoch = Some(config.version.epoch).filter(|epoch| epoch.number > 0);
         self.get_node_index(epoch.map_or(config.voters[0].node, |epoch| epoch.node))
     }
 

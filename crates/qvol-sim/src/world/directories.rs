@@ -1,6 +1,6 @@
 //! Damages, copies and restores the data directories of hosts.
 
-use qvol_core::{CatalogSnapshot, DiskPosition, Storage};
+use qvol_core::{CatalogCopy, DiskPosition, Storage};
 
 use super::{NodeIndex, World, markers::Markers};
 use crate::{Damage, disk::Image};
@@ -9,7 +9,7 @@ use crate::{Damage, disk::Image};
 pub struct DiskSnapshot {
     node: NodeIndex,
     image: Box<dyn Image>,
-    catalog: CatalogSnapshot,
+    catalog: CatalogCopy,
     markers: Markers,
     /// `image` holds nothing later. `None` if the node's start was not durable yet.
     max_position: Option<DiskPosition>,

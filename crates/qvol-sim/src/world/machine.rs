@@ -6,7 +6,7 @@ use std::{
 };
 
 use qvol_core::{
-    CatalogSnapshot, Channel, Event, IncidentKind, Message, Node, NodeId, NodeOptions, ReplicaId,
+    CatalogCopy, Channel, Event, IncidentKind, Message, Node, NodeId, NodeOptions, ReplicaId,
     ReplicaReply, Role,
 };
 
@@ -46,7 +46,7 @@ pub(super) struct Machine {
     /// Without power, a machine does not even refuse connections.
     pub has_power: bool,
     pub start_count: usize,
-    pub catalog: CatalogSnapshot,
+    pub catalog: CatalogCopy,
     pub markers: Markers,
     pub disk_conditions: DiskConditions,
     /// The CPU time of one iteration. Inputs that arrive meanwhile form the next batch.
@@ -62,7 +62,7 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    pub fn new(role: Role, image: Box<dyn Image>, catalog: CatalogSnapshot) -> Self {
+    pub fn new(role: Role, image: Box<dyn Image>, catalog: CatalogCopy) -> Self {
         Self {
             id: match &role {
                 Role::Host(host) => host.get_id(),

@@ -17,7 +17,7 @@ pub use admin::CallToken;
 pub use clients::ClientIndex;
 pub use directories::DiskSnapshot;
 use qvol_core::{
-    CallResult, CatalogSnapshot, ConnectionId, HostInfo, Incident, NodeId, Role, Settings,
+    CallResult, CatalogCopy, ConnectionId, HostInfo, Incident, NodeId, Role, Settings,
 };
 use qvol_storage::EngineOptions;
 pub use volumes::{Volume, VolumeIndex};
@@ -95,7 +95,7 @@ pub struct World {
     held_traffic: BTreeMap<ConnectionId, HeldTraffic>,
     volumes: Vec<Volume>,
     /// What the store would hold.
-    catalog: CatalogSnapshot,
+    catalog: CatalogCopy,
     /// By token.
     call_results: Vec<Option<CallResult>>,
     digest: u64,
@@ -120,9 +120,9 @@ impl World {
     pub fn new(options: WorldOptions) -> Self {
         let mut rng = fastrand::Rng::with_seed(options.seed);
         let hosts: Vec<_> = (0..options.host_count).map(build_host).collect();
-        let catalog = CatalogSnapshot {
+        let catalog = CatalogCopy {
             hosts: Arc::new(hosts.iter().map(|host| (host.get_id(), host.clone())).collect()),
-            ..CatalogSnapshot::default()
+            ..CatalogCopy::default()
         };
         let frontends = (0..options.frontend_count as u64).map(|index| Role::Frontend {
             id: NodeId(u64::MAX - index),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qvol_core::{CatalogSnapshot, NodeId};
+use qvol_core::{CatalogCopy, NodeId};
 
 use super::{NodeIndex, World, machine::Machine};
 
@@ -21,7 +21,7 @@ impl World {
         }
         let (node, role) = (self.machines.len(), self.machines[host].role.clone());
         self.trace(format_args!("n{node} joins under the name of n{host}"));
-        let catalog = CatalogSnapshot { hosts: self.catalog.hosts.clone(), ..Default::default() };
+        let catalog = CatalogCopy { hosts: self.catalog.hosts.clone(), ..Default::default() };
         let image = self.options.storage.create_image(self.rng.u64(..));
         self.machines.push(Machine::new(role, image, catalog));
         self.namesake = Some(Namesake { node, peers_of_original: BTreeSet::new() });

@@ -87,7 +87,7 @@ impl World {
             let id = self.volumes[*index].id;
             self.run_until(CALL_TIMEOUT, |world| {
                 let config = world.ledger.get_committed_config(id);
-                config.is_some_and(|config| config.stamp.epoch.number > 0)
+                config.is_some_and(|config| config.version.epoch.number > 0)
             });
         }
         indexes

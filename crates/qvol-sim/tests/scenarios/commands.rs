@@ -15,8 +15,8 @@ const RECOVER: ReplicaAction = ReplicaAction::Recover { new_volume: NEW_VOLUME }
 
 #[track_caller]
 fn plan_command(cluster: &mut Cluster, via: NodeIndex, action: CommandAction) -> Command {
-    let expected_stamp = cluster.get_volume_status(via, VOLUME).unwrap().config.stamp;
-    Command { id: CommandId(cluster.get_time().as_nanos() as u64), expected_stamp, action }
+    let expected_version = cluster.get_volume_status(via, VOLUME).unwrap().config.version;
+    Command { id: CommandId(cluster.get_time().as_nanos() as u64), expected_version, action }
 }
 
 #[track_caller]

@@ -26,7 +26,7 @@ fn a_replica_in_doubt_answers_nothing_else_even_after_restarts_without_witnesses
         let replica = cluster.get_member(C).replica;
         // So that it stays a member.
         cluster.intercept(Action::Drop, ANY, ANY, |message| {
-            matches!(message, Message::Recruited { .. })
+            matches!(message, Message::ReplicaAllocated { .. })
         });
         let value = put_in_doubt(cluster, client, &[C]);
         let replies = cluster.intercept(Action::Watch, &[C], ANY, move |message| {

@@ -9,14 +9,14 @@ fn an_idle_volume_sends_a_lease_every_2_s_and_keeps_its_controller() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(E);
         cluster.run_for(from_millis(IDLE_MILLISECONDS));
-        let epoch = cluster.get_config(VOLUME).stamp.epoch;
+        let epoch = cluster.get_config(VOLUME).version.epoch;
         let rule = cluster.intercept(Action::Watch, ANY, &[B], match_request!(Lease(_)));
         cluster.run_for(from_millis(20_000));
         assert_eq!(cluster.get_matches(rule).len(), 10);
         cluster.read_via(D, X);
         cluster.run_for(from_millis(IDLE_MILLISECONDS));
         assert!(cluster.time_write(client, X) < from_millis(20));
-        assert_eq!(cluster.get_config(VOLUME).stamp.epoch, epoch);
+        assert_eq!(cluster.get_config(VOLUME).version.epoch, epoch);
     });
 }
 

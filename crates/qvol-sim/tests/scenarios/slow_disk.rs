@@ -7,7 +7,7 @@ use qvol_storage::EngineOptions;
 use crate::cluster::*;
 
 const VOLUME_BLOCK_COUNT: u64 = 8192;
-/// Longer than a sweep of one generation takes on the slow disk.
+/// Longer than a write-back of one generation takes on the slow disk.
 const PAUSE_DURATION: Duration = Duration::from_secs(70);
 
 /// A writer's node, its volume's hosts, and its requests.

@@ -95,7 +95,7 @@ fn a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
         });
         let grants = cluster.intercept(Action::Duplicate, ANY, &[E], match_reply!(PreVote { .. }));
         let client = cluster.attach_remote_writer();
-        let old_epoch = cluster.get_config(VOLUME).stamp.epoch;
+        let old_epoch = cluster.get_config(VOLUME).version.epoch;
         let pre_votes = cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
         let (write, appends) = store_write_only_on_a(cluster, client);
         cluster.crash(F);
@@ -128,15 +128,15 @@ fn the_higher_epoch_wins_over_the_higher_generation() {
             cluster.restart(A);
             cluster.run_for(from_millis(2000));
         }
-        let old_stamp = cluster.get_adopted_config(cluster.get_member(A)).unwrap().stamp;
+        let old_version = cluster.get_adopted_config(cluster.get_member(A)).unwrap().version;
         cluster.crash(A);
         cluster.remove_rules(&[configs, pre_votes]);
 
         let client = cluster.attach_writer(B);
         let value = cluster.write(client, X);
         cluster.cut_power(B);
-        let stamp = cluster.get_config(VOLUME).stamp;
-        assert!(stamp.epoch > old_stamp.epoch && stamp.generation < old_stamp.generation);
+        let version = cluster.get_config(VOLUME).version;
+        assert!(version.epoch > old_version.epoch && version.generation < old_version.generation);
         cluster.start_node(A);
         assert_eq!(cluster.read_via(C, X), value);
     });
@@ -299,7 +299,7 @@ fn a_replica_votes_promptly_after_a_long_disk_stall() {
             Action::Duplicate,
             ANY,
             &[B],
-            match_request!(Configure(config) if config.stamp.epoch.number > 1),
+            match_request!(Configure(config) if config.version.epoch.number > 1),
         );
         cluster.intercept(Action::Drop, &[E], &[B], match_request!(Lease(_)));
         cluster.set_disk_stalled(B, true);

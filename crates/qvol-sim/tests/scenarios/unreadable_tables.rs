@@ -19,7 +19,7 @@ fn an_unreadable_table_page_stalls_another_volume_for_under_3_s() {
             cluster.restart(B);
             cluster.make_table_unreadable(member);
             cluster.write(client, X);
-            // The sweep needs the table only once B knows that the write is committed.
+            // The write-back needs the table only once B knows that the write is committed.
             cluster.run_for(from_millis(1000));
             // B is now in the only majority, and these writes exceed the capacity of its WAL.
             cluster.cut_power(C);

@@ -16,7 +16,7 @@ fn a_late_copy_of_a_retried_write_is_rejected() {
             matches!(message, Message::ToController(_, FrontendMessage::Write { .. }))
                 && std::mem::take(&mut is_first)
         });
-        let epoch = cluster.get_config(VOLUME).stamp.epoch;
+        let epoch = cluster.get_config(VOLUME).version.epoch;
         cluster.write(client, X);
         let second = cluster.write(client, X);
 
@@ -25,7 +25,7 @@ fn a_late_copy_of_a_retried_write_is_rejected() {
         cluster.run_for(from_millis(100));
         assert_eq!(cluster.read(client, X), second);
         assert_eq!(cluster.get_counters(A).stale_requests_rejected, 1);
-        assert_eq!(cluster.get_config(VOLUME).stamp.epoch, epoch);
+        assert_eq!(cluster.get_config(VOLUME).version.epoch, epoch);
     });
 }
 

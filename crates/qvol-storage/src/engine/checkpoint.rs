@@ -1,8 +1,8 @@
 //! Generations and checkpoints.
 //!
-//! The mutations are cut into generations that each fit the WAL, with a snapshot of everything but
-//! the blocks at each cut. Once a generation is durable in the WAL, its blocks are swept into the
-//! replicas' files and its snapshot is written as the checkpoint, which frees its part of the WAL.
+//! The mutations are cut into generations that each fit the WAL, with a state image of everything but
+//! the blocks at each cut. Once a generation is durable in the WAL, its blocks are written back into the
+//! replicas' files and its state image is written as the checkpoint, which frees its part of the WAL.
 //! No step of that needs room in the WAL, so a full WAL always drains.
 
 use std::{
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
 use serde::{Deserialize, Serialize};
 
-use super::{Engine, Purpose, io::FailureStreak, sweep::Sweep};
+use super::{Engine, Purpose, io::FailureStreak, write_back::WriteBack};
 use crate::{
     Disk, DiskResult, FileId, Request,
     frame::FrameBuilder,
@@ -26,9 +26,9 @@ use crate::{
 
 /// A generation is closed after this long without a write, so that an idle node holds no data.
 const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
-/// A generation is closed at this age if sweeping it matters for free space.
+/// A generation is closed at this age if writing back it matters for free space.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
-/// Each attempt at a failed checkpoint repeats its whole sweep.
+/// Each attempt at a failed checkpoint repeats its whole write-back.
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub struct CheckpointHeader {
 
 struct ClosedGeneration {
     generation: Generation,
-    snapshot: Vec<Mutation>,
+    state_image: Vec<Mutation>,
     end_sequence: u64,
     end_position: WalPosition,
     end_weight: u64,
@@ -51,13 +51,13 @@ struct ClosedGeneration {
 
 /// The checkpoint of the first closed generation.
 pub struct RunningCheckpoint {
-    pub sweep: Sweep,
-    /// Set once the sweep is done.
+    pub write_back: WriteBack,
+    /// Set once the write-back is done.
     frame: Vec<Bytes>,
     written_copy_count: u8,
-    /// Some data may not have been written, so the generation has to be swept again.
+    /// Some data may not have been written, so the generation has to be written back again.
     must_retry: bool,
-    /// Set by the sweep's first I/O error: whether errors have lasted too long for another attempt.
+    /// Set by the write-back's first I/O error: whether errors have lasted too long for another attempt.
     is_failure_permanent: Option<bool>,
 }
 
@@ -70,8 +70,8 @@ pub struct Checkpointer {
     pub is_abandoning_wal: bool,
     pub checkpointed_weight: u64,
     pub running: Option<RunningCheckpoint>,
-    /// Counts the sweeps. Only one that starts after a block was looked up can overwrite that block.
-    pub sweep_count: u64,
+    /// Counts the write-backs. Only one that starts after a block was looked up can overwrite that block.
+    pub write_back_count: u64,
     closed: VecDeque<ClosedGeneration>,
     closed_weight: u64,
     /// The times of the open generation's first and last change of blocks.
@@ -80,7 +80,7 @@ pub struct Checkpointer {
     /// Damage that the next checkpoint records, because its WAL record may not be durable by then.
     damage: BTreeMap<ReplicaId, String>,
     retry_time: Duration,
-    sweep_failures: FailureStreak,
+    write_back_failures: FailureStreak,
 }
 
 impl Checkpointer {
@@ -96,12 +96,12 @@ impl Checkpointer {
         }
     }
 
-    /// Records an I/O error of the running sweep. Returns whether such errors count as permanent.
-    pub fn record_sweep_failure(&mut self, now: Duration) -> bool {
+    /// Records an I/O error of the running write-back. Returns whether such errors count as permanent.
+    pub fn record_write_back_failure(&mut self, now: Duration) -> bool {
         self.running.as_mut().is_some_and(|running| {
             *running
                 .is_failure_permanent
-                .get_or_insert_with(|| self.sweep_failures.record_failure(now))
+                .get_or_insert_with(|| self.write_back_failures.record_failure(now))
         })
     }
 
@@ -119,13 +119,13 @@ impl Checkpointer {
         self.running.as_ref().and(self.closed.front()).map(|closed| closed.generation)
     }
 
-    pub fn get_unswept_fraction(&self) -> Option<f64> {
-        self.running.as_ref().map(|running| running.sweep.get_unswept_fraction())
+    pub fn get_dirty_fraction(&self) -> Option<f64> {
+        self.running.as_ref().map(|running| running.write_back.get_dirty_fraction())
     }
 }
 
 impl<D: Disk> Engine<D> {
-    /// Returns the weight at which a generation is closed. While one is swept, the WAL has room
+    /// Returns the weight at which a generation is closed. While one is written back, the WAL has room
     /// for the next and for half of a third.
     pub(super) fn get_generation_weight(&self) -> u64 {
         self.wal.get_capacity() * 3 / 8
@@ -143,7 +143,7 @@ impl<D: Disk> Engine<D> {
         checkpointer.discarded_block_count = 0;
         checkpointer.closed.push_back(ClosedGeneration {
             generation: self.state.generation,
-            snapshot: self.state.take_snapshot(),
+            state_image: self.state.take_state_image(),
             end_sequence,
             end_position,
             end_weight: self.wal.appended_weight,
@@ -161,17 +161,17 @@ impl<D: Disk> Engine<D> {
         }
         let closed = &mut self.checkpointer.closed;
         let Some(index) = closed.partition_point(is_durable).checked_sub(1) else { return };
-        // One sweep covers all durable generations, and only the last snapshot is needed.
+        // One write-back covers all durable generations, and only the last state image is needed.
         closed.drain(..index);
         let id = WriteBackId {
             number: self.checkpointer.number + 1,
             start: self.wal.get_start_id() as u16,
         };
-        let sweep = Sweep::new(&mut self.state, closed[0].generation, id);
-        self.checkpointer.sweep_count += 1;
+        let write_back = WriteBack::new(&mut self.state, closed[0].generation, id);
+        self.checkpointer.write_back_count += 1;
         self.reset_credit();
         self.checkpointer.running = Some(RunningCheckpoint {
-            sweep,
+            write_back,
             frame: Vec::new(),
             written_copy_count: 0,
             must_retry: false,
@@ -189,32 +189,32 @@ impl<D: Disk> Engine<D> {
             || (self.now >= first_time + URGENT_TIMEOUT && is_urgent())
     }
 
-    /// Writes the checkpoint after its sweep is done and synced.
-    pub(super) fn finish_sweep(&mut self) {
+    /// Writes the checkpoint after its write-back is done and synced.
+    pub(super) fn finish_write_back(&mut self) {
         if self.checkpointer.running.as_ref().is_none_or(|running| running.must_retry) {
             return self.abort_checkpoint();
         }
-        self.checkpointer.sweep_failures = FailureStreak::default();
+        self.checkpointer.write_back_failures = FailureStreak::default();
         let closed = &self.checkpointer.closed[0];
         let wal_point = self.wal.get_point(closed.end_sequence, closed.end_position);
         let wal_bytes =
             if self.checkpointer.is_abandoning_wal { 0 } else { self.wal.get_capacity() };
-        let frame = self.encode_checkpoint(closed.snapshot.clone(), wal_bytes, wal_point);
+        let frame = self.encode_checkpoint(closed.state_image.clone(), wal_bytes, wal_point);
         if let Some(running) = &mut self.checkpointer.running {
             running.frame = frame.clone();
         }
         self.io.start(Purpose::Checkpoint, self.build_checkpoint_write(frame));
     }
 
-    /// Returns the frame of a new checkpoint: `snapshot`, and the current summaries.
+    /// Returns the frame of a new checkpoint: `state_image`, and the current summaries.
     pub(super) fn encode_checkpoint(
         &mut self,
-        snapshot: Vec<Mutation>,
+        state_image: Vec<Mutation>,
         wal_bytes: u64,
         wal_point: WalPoint,
     ) -> Vec<Bytes> {
         let mut builder = FrameBuilder::default();
-        for mut mutation in snapshot {
+        for mut mutation in state_image {
             let replica = mutation.get_replica().and_then(|id| self.state.replicas.get(&id));
             if let Some(payload) = mutation.get_payload_mut()
                 && !payload.bytes.is_empty()
@@ -266,7 +266,7 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    /// The next attempt also sweeps later generations, whose discards may free the missing space.
+    /// The next attempt also write-backs later generations, whose discards may free the missing space.
     fn abort_checkpoint(&mut self) {
         self.checkpointer.running = None;
         self.checkpointer.retry_time = self.now + RETRY_DELAY;
@@ -286,7 +286,7 @@ impl<D: Disk> Engine<D> {
             replica.overlays.retain(|(generation, _)| *generation > closed.generation);
         }
         // An entry that stays in a tail must not keep its whole chunk of memory from being reused.
-        for mutation in &closed.snapshot {
+        for mutation in &closed.state_image {
             if let Mutation::Replica(id, ReplicaMutation::Append(_, change)) = mutation
                 && let Some(replica) = self.state.replicas.get_mut(id)
                 && let Some((_, change)) = replica.tail.get_mut(&change.version)

@@ -154,18 +154,19 @@ impl<D: Disk> Io<D> {
         self.disk.start(self.requests.insert((purpose, read)), request);
     }
 
-    /// A read is repeated only while `may_retry` accepts its replica. While `is_sweep_blocking`, a
-    /// read of the sweep is not repeated once probes have shown that its error is local.
+    /// A read is repeated only while `may_retry` accepts its replica. While `is_write_back_blocking`, a
+    /// read of the write-back is not repeated once probes have shown that its error is local.
     pub fn pop_completion(
         &mut self,
         may_retry: impl Fn(ReplicaId) -> bool,
-        is_sweep_blocking: bool,
+        is_write_back_blocking: bool,
     ) -> Option<(Purpose, DiskResult)> {
         loop {
             let (tag, result) = self.disk.pop_completion()?;
             let step = match &mut self.requests[tag] {
                 (purpose, Some(read)) => {
-                    let is_blocking = is_sweep_blocking && matches!(purpose, Purpose::Sweep { .. });
+                    let is_blocking =
+                        is_write_back_blocking && matches!(purpose, Purpose::WriteBack { .. });
                     read.advance(result, &may_retry, is_blocking)
                 }
                 (_, None) => ControlFlow::Break(result),

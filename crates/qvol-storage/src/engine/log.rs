@@ -12,7 +12,7 @@ use crate::{
     wal::WalWrite,
 };
 
-/// While a sweep runs, the WAL's headroom is used up no faster than in this time.
+/// While a write-back runs, the WAL's headroom is used up no faster than in this time.
 const PACING_TIME: Duration = Duration::from_millis(15);
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(30);
 
@@ -50,8 +50,8 @@ impl<D: Disk> Engine<D> {
             && !self.estimate_space().is_full
             && let Some(state) = self.state.get_replica(replica)
         {
-            let sweeping = self.checkpointer.get_running_generation();
-            match state.find_free_side(blocks.clone(), sweeping, &mut self.table_cache) {
+            let writing_back = self.checkpointer.get_running_generation();
+            match state.find_free_side(blocks.clone(), writing_back, &mut self.table_cache) {
                 Ok(Some(side))
                     if self.reclaimer.conflicts_with(FileId::Blocks(replica, side), blocks) => {}
                 Ok(side) => payload.side = side,
@@ -95,19 +95,19 @@ impl<D: Disk> Engine<D> {
         self.wal.get_capacity() / 16 * 15
     }
 
-    /// Returns the usable bytes of the WAL that are free, less the unswept part of the running
+    /// Returns the usable bytes of the WAL that are free, less the dirty part of the running
     /// checkpoint.
     ///
     /// A checkpoint frees its part of the WAL all at once. This measure changes smoothly instead.
     pub(super) fn get_headroom(&self) -> Option<f64> {
         let withheld =
-            self.get_generation_weight() as f64 * self.checkpointer.get_unswept_fraction()?;
+            self.get_generation_weight() as f64 * self.checkpointer.get_dirty_fraction()?;
         let used = self.wal.started_weight - self.checkpointer.checkpointed_weight;
         Some(self.get_usable_wal_bytes() as f64 - used as f64 - withheld)
     }
 
     /// Returns how long a batch of `weight` holds up the next one. The rate of writers that outrun
-    /// the sweep falls with the headroom until it matches the sweep's, so they never stall.
+    /// the write-back falls with the headroom until it matches the write-back's, so they never stall.
     fn get_batch_delay(&self, weight: u64) -> Duration {
         // At this floor the last sixteenth of the WAL lasts for 32 times `PACING_TIME`.
         let min_headroom = self.wal.get_capacity() as f64 / 512.0;
@@ -132,7 +132,7 @@ impl<D: Disk> Engine<D> {
                 if let Some(replica) = self.state.replicas.get_mut(&replica) {
                     replica.has_failed_bypass = true;
                 }
-                // The error may belong to an unsynced write of the running sweep.
+                // The error may belong to an unsynced write of the running write-back.
                 self.checkpointer.require_retry();
                 self.handle_write_failure(&error);
             }
@@ -156,7 +156,7 @@ impl<D: Disk> Engine<D> {
     pub(super) fn handle_write_failure(&mut self, error: &DiskError) {
         tracing::warn!(%error, "a disk request failed");
         if *error == DiskError::NoSpace {
-            self.release_ballast();
+            self.release_reserve_file();
         }
     }
 }

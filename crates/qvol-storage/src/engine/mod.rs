@@ -12,9 +12,9 @@ mod reclaim;
 mod recovery;
 mod space;
 mod sparse;
-mod sweep;
-mod sweep_plan;
-mod sweep_sync;
+mod write_back;
+mod write_back_plan;
+mod write_back_sync;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -38,7 +38,7 @@ use self::{
     query::{PendingQuery, QueryRead},
     reclaim::Reclaimer,
     space::Space,
-    sweep::SweepIo,
+    write_back::WriteBackIo,
 };
 use crate::{
     Disk, DiskResult, FileId, Request,
@@ -54,8 +54,8 @@ pub const MIN_WAL_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct EngineOptions {
-    /// Also bounds the memory of unswept writes, and the work of a restart. A change takes effect
-    /// at the first start at which the WAL holds no unswept write.
+    /// Also bounds the memory of dirty writes, and the work of a restart. A change takes effect
+    /// at the first start at which the WAL holds no dirty write.
     pub wal_bytes: u64,
     /// Each byte describes 256 bytes of a volume.
     pub table_cache_bytes: u64,
@@ -96,16 +96,16 @@ impl EngineOptions {
 enum Purpose {
     Wal(WalWrite),
     Query(QueryRead),
-    Sweep {
-        io: SweepIo,
+    WriteBack {
+        io: WriteBackIo,
         start_time: Duration,
     },
     Checkpoint,
     MeasureSpace {
         checkpointed_weight: u64,
     },
-    AllocateBallast,
-    RemoveBallast,
+    AllocateReserveFile,
+    RemoveReserveFile,
     Punch,
     Remove,
     /// Wakes the event loop.
@@ -138,7 +138,7 @@ pub struct Engine<D> {
     table_cache: PageCache<()>,
     /// Tagged with each block's version and checksum.
     block_cache: PageCache<(LogIndex, u32)>,
-    /// Holds written data until it is swept.
+    /// Holds written data until it is written back.
     write_arena: Arena,
     /// Holds short-lived I/O buffers.
     io_arena: Arena,
@@ -260,11 +260,11 @@ impl<D: Disk> Engine<D> {
     }
 
     fn handle_completions(&mut self) {
-        // Only the sweep's progress frees the WAL, and earns credit.
-        let is_sweep_blocking = self.state.replicas.len() > 1
+        // Only the write-back's progress frees the WAL, and earns credit.
+        let is_write_back_blocking = self.state.replicas.len() > 1
             && (self.wal.is_waiting_for_space() || !self.has_credit());
         while let Some((purpose, result)) =
-            self.io.pop_completion(|id| self.state.needs_intact_files(id), is_sweep_blocking)
+            self.io.pop_completion(|id| self.state.needs_intact_files(id), is_write_back_blocking)
         {
             self.handle_completion(purpose, result);
         }
@@ -274,14 +274,18 @@ impl<D: Disk> Engine<D> {
         match purpose {
             Purpose::Wal(write) => self.finish_wal_write(write, result),
             Purpose::Query(read) => self.finish_query_read(read, result),
-            Purpose::Sweep { io, start_time } => self.finish_sweep_io(io, start_time, result),
+            Purpose::WriteBack { io, start_time } => {
+                self.finish_write_back_io(io, start_time, result)
+            }
             Purpose::Checkpoint => self.finish_checkpoint_write(result),
             Purpose::MeasureSpace { checkpointed_weight } => {
                 self.finish_space_measurement(checkpointed_weight, result);
             }
-            Purpose::AllocateBallast => self.space.finish_ballast_allocation(result.is_ok()),
-            Purpose::RemoveBallast => {
-                self.space.finish_ballast_removal();
+            Purpose::AllocateReserveFile => {
+                self.space.finish_reserve_file_allocation(result.is_ok())
+            }
+            Purpose::RemoveReserveFile => {
+                self.space.finish_reserve_file_removal();
                 self.finish_removal(result);
             }
             Purpose::Remove => {
@@ -430,9 +434,9 @@ impl<D: Disk> Storage for Engine<D> {
 
     fn get_allocated_bytes(&self, replica: ReplicaId) -> u64 {
         self.state.get_replica(replica).map_or(0, |replica| {
-            // Whether an unswept block overwrites a stored one is unknown until the sweep.
-            let unswept = replica.overlays.iter().map(|(_, overlay)| overlay.blocks.len() as u64);
-            unswept.fold(replica.summary.data_block_count, u64::max) * BLOCK_BYTES
+            // Whether an dirty block overwrites a stored one is unknown until the write-back.
+            let dirty = replica.overlays.iter().map(|(_, overlay)| overlay.blocks.len() as u64);
+            dirty.fold(replica.summary.data_block_count, u64::max) * BLOCK_BYTES
         })
     }
 
@@ -469,7 +473,7 @@ impl<D: Disk> Storage for Engine<D> {
     fn submit(&mut self) {
         self.advance_checkpoint();
         self.advance_wal();
-        self.advance_sweep();
+        self.advance_write_back();
         self.advance_reclaim();
         self.advance_space();
         let mut deleted_replicas = BTreeSet::new();

@@ -38,7 +38,7 @@ pub struct PendingQuery {
     next_block: u64,
     read_count: usize,
     /// At the time of the lookup.
-    sweep_count: u64,
+    write_back_count: u64,
     must_repeat: bool,
     /// The caller knew that the replica is damaged, and wants what is left of its blocks.
     accepts_damage: bool,
@@ -110,7 +110,7 @@ impl<D: Disk> Engine<D> {
             runs: Vec::new(),
             next_block: 0,
             read_count: 0,
-            sweep_count: 0,
+            write_back_count: 0,
             must_repeat: false,
             error: None,
         });
@@ -140,7 +140,7 @@ impl<D: Disk> Engine<D> {
             Ok((pieces, next_block)) => {
                 pending.runs.clear();
                 pending.next_block = next_block;
-                pending.sweep_count = self.checkpointer.sweep_count;
+                pending.write_back_count = self.checkpointer.write_back_count;
                 self.collect_data(query_key, pieces);
             }
             Err(MissingPage(page)) => {
@@ -265,10 +265,10 @@ impl<D: Disk> Engine<D> {
         verified_pages
     }
 
-    /// Whether a sweep may have overwritten `pieces` since the query at `query_key` looked them up.
+    /// Whether a write-back may have overwritten `pieces` since the query at `query_key` looked them up.
     fn may_be_overwritten(&mut self, query_key: usize, pieces: &[Piece]) -> bool {
         let pending = &self.queries[query_key];
-        if pending.sweep_count == self.checkpointer.sweep_count {
+        if pending.write_back_count == self.checkpointer.write_back_count {
             return false;
         }
         let blocks = pieces[0].blocks.start..pieces[pieces.len() - 1].blocks.end;

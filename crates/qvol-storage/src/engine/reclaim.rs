@@ -1,6 +1,6 @@
-//! Punches holes where a sweep left unused data, one small request at a time.
+//! Punches holes where a write-back left unused data, one small request at a time.
 //!
-//! Punching is slow and locks the file. In the sweep, a discard of a whole volume would hold up
+//! Punching is slow and locks the file. In the write-back, a discard of a whole volume would hold up
 //! the checkpoint, and so every volume of the node.
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
@@ -25,7 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct Reclaimer {
     /// The replicas that may have unused blocks.
     pub replicas: BTreeSet<ReplicaId>,
-    /// The files that were punched since a sweep last synced them.
+    /// The files that were punched since a write-back last synced them.
     pub unsynced_files: BTreeSet<FileId>,
     running_punch: Option<(ReplicaId, Side, Range<u64>)>,
     /// Replicas take turns.
@@ -68,7 +68,7 @@ impl<D: Disk> Engine<D> {
         self.reclaimer.unused_bytes = block_count.saturating_mul(BLOCK_BYTES);
     }
 
-    /// Whether the unused space is small, and no sweep needs the punches.
+    /// Whether the unused space is small, and no write-back needs the punches.
     fn may_delay_punches(&self) -> bool {
         let Reclaimer { replicas, unused_bytes, .. } = &self.reclaimer;
         let space = self.estimate_space();
@@ -78,9 +78,12 @@ impl<D: Disk> Engine<D> {
     }
 
     pub(super) fn advance_reclaim(&mut self) {
-        // Each further punch would make the sweep sync again.
-        let is_syncing =
-            self.checkpointer.running.as_ref().is_some_and(|running| running.sweep.is_syncing());
+        // Each further punch would make the write-back sync again.
+        let is_syncing = self
+            .checkpointer
+            .running
+            .as_ref()
+            .is_some_and(|running| running.write_back.is_syncing());
         if is_syncing || !self.is_reclaiming() {
             return;
         }

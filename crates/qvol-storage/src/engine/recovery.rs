@@ -25,7 +25,7 @@ use crate::{
 /// The length of each file in bytes.
 pub type FileLengths = BTreeMap<FileId, u64>;
 
-/// Exceeds the attempts after which a sweep gives up on a replica.
+/// Exceeds the attempts after which a write-back gives up on a replica.
 const MAX_WRITE_BACK_ATTEMPT_COUNT: u32 = 24;
 
 impl<D: Disk> Engine<D> {
@@ -67,7 +67,7 @@ impl<D: Disk> Engine<D> {
         let replayed = replay.finish();
 
         let is_usable = ring.capacity > 0 && format_version == FORMAT_VERSION && !replayed.has_loss;
-        let capacity = if is_usable && replayed.state.has_unswept_changes() {
+        let capacity = if is_usable && replayed.state.has_dirty_changes() {
             ring.capacity
         } else {
             let old_bytes = if is_usable { ring.capacity } else { get_length(FileId::Wal) };
@@ -103,7 +103,7 @@ impl<D: Disk> Engine<D> {
 
         // Everything has decoded. Nothing was written before this point.
         engine.io.disk.record_format()?;
-        engine.initialize_space(get_length(FileId::Ballast));
+        engine.initialize_space(get_length(FileId::Reserve));
         engine.record_defects(checkpoint, defects)?;
         engine.report_replayed_damage();
         if keeps_wal {
@@ -119,7 +119,7 @@ impl<D: Disk> Engine<D> {
         Ok(engine)
     }
 
-    /// Stores `defects` in the checkpoint at once, because a sweep could overwrite their evidence.
+    /// Stores `defects` in the checkpoint at once, because a write-back could overwrite their evidence.
     fn record_defects(
         &mut self,
         checkpoint: Option<StoredCheckpoint>,
@@ -134,7 +134,7 @@ impl<D: Disk> Engine<D> {
             .collect();
         if let Some(checkpoint) = checkpoint {
             self.checkpointer.next_copy =
-                self.write_with_ballast(|disk| checkpoint.store(disk, &mutations))?;
+                self.write_with_reserve_file(|disk| checkpoint.store(disk, &mutations))?;
         }
         mutations.into_iter().for_each(|mutation| self.state.apply(mutation, 0));
         Ok(())
@@ -197,15 +197,15 @@ impl<D: Disk> Engine<D> {
         self.write_checkpoint_blocking()?;
         self.checkpointer.is_abandoning_wal = false;
 
-        self.write_with_ballast(|disk| {
+        self.write_with_reserve_file(|disk| {
             write_filler(disk, ring, std::iter::once(0..ring.capacity))
         })?;
         let (file, length) = (FileId::Wal, ring.capacity);
         run_with_retries(&mut self.io.disk, || Request::Truncate { file, length })?;
-        let snapshot = self.state.take_snapshot();
-        let frame = self.encode_checkpoint(snapshot, ring.capacity, point);
+        let state_image = self.state.take_state_image();
+        let frame = self.encode_checkpoint(state_image, ring.capacity, point);
         for copy in 0..2 {
-            self.write_with_ballast(|disk| {
+            self.write_with_reserve_file(|disk| {
                 write_durably(disk, FileId::Checkpoint(copy), 0, &frame)
             })?;
         }
@@ -213,14 +213,14 @@ impl<D: Disk> Engine<D> {
         Ok(())
     }
 
-    /// Sweeps the replayed changes and writes their checkpoint, with no write to the WAL.
+    /// Write-backs the replayed changes and writes their checkpoint, with no write to the WAL.
     fn write_checkpoint_blocking(&mut self) -> Result<(), OpenError> {
         self.close_generation();
         for _ in 0..MAX_WRITE_BACK_ATTEMPT_COUNT {
             loop {
                 if self.checkpointer.has_closed_generation() {
                     self.advance_checkpoint();
-                    self.advance_sweep();
+                    self.advance_write_back();
                     self.advance_reclaim();
                 }
                 if self.io.get_request_count() == 0 {
@@ -248,7 +248,7 @@ fn choose_wal_bytes(
     if configured_bytes == old_bytes {
         return Ok(old_bytes);
     }
-    // The WAL, the ballast file and the reserve.
+    // The WAL, the reserve file and the reserve.
     let required_bytes = 3 * configured_bytes;
     let free_bytes = match run_with_retries(disk, || Request::MeasureSpace)? {
         Response::Space { free_bytes, .. } => free_bytes + old_bytes,

@@ -1,7 +1,7 @@
-//! Free space: the estimate, the reserve, and the ballast file.
+//! Free space: the estimate, the reserve, and the reserve file.
 //!
 //! The disk reports itself full while a reserve is still free. If another program takes that
-//! space, removing the ballast file lets the sweep empty the WAL, so that votes and discards work.
+//! space, removing the reserve file lets the write-back empty the WAL, so that votes and discards work.
 
 use std::time::Duration;
 
@@ -13,12 +13,12 @@ use crate::{Disk, DiskError, DiskResult, FileId, Request, Response};
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Ballast {
+enum ReserveFile {
     #[default]
     Missing,
     Allocating,
     Present,
-    /// The removal would unlink a new ballast file too.
+    /// The removal would unlink a new reserve file too.
     Removing,
 }
 
@@ -30,7 +30,7 @@ pub struct Space {
     measured_weight: u64,
     next_measurement_time: Duration,
     is_measuring: bool,
-    ballast: Ballast,
+    reserve_file: ReserveFile,
 }
 
 impl Space {
@@ -38,12 +38,12 @@ impl Space {
         self.next_measurement_time = Duration::ZERO;
     }
 
-    pub fn finish_ballast_removal(&mut self) {
-        self.ballast = Ballast::Missing;
+    pub fn finish_reserve_file_removal(&mut self) {
+        self.reserve_file = ReserveFile::Missing;
     }
 
-    pub fn finish_ballast_allocation(&mut self, is_success: bool) {
-        self.ballast = if is_success { Ballast::Present } else { Ballast::Missing };
+    pub fn finish_reserve_file_allocation(&mut self, is_success: bool) {
+        self.reserve_file = if is_success { ReserveFile::Present } else { ReserveFile::Missing };
         if is_success {
             self.request_measurement();
         }
@@ -54,16 +54,17 @@ impl<D: Disk> Engine<D> {
     pub(super) fn estimate_space(&self) -> DiskSpace {
         let unmeasured_bytes = self.wal.appended_weight - self.space.measured_weight;
         let free_bytes = self.space.measured_free_bytes.saturating_sub(unmeasured_bytes);
-        let is_full =
-            free_bytes < self.get_reserve_bytes() || self.space.ballast != Ballast::Present;
+        let is_full = free_bytes < self.get_reserve_bytes()
+            || self.space.reserve_file != ReserveFile::Present;
         DiskSpace { capacity_bytes: self.space.capacity_bytes, free_bytes, is_full }
     }
 
     pub(super) fn has_space_for(&self, payload_bytes: u64) -> bool {
-        self.space.ballast == Ballast::Present && self.estimate_space().free_bytes >= payload_bytes
+        self.space.reserve_file == ReserveFile::Present
+            && self.estimate_space().free_bytes >= payload_bytes
     }
 
-    pub(super) fn get_ballast_bytes(&self) -> u64 {
+    pub(super) fn get_reserve_file_bytes(&self) -> u64 {
         self.wal.get_capacity()
     }
 
@@ -73,12 +74,12 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Reacts to `ENOSPC`.
-    pub(super) fn release_ballast(&mut self) {
+    pub(super) fn release_reserve_file(&mut self) {
         self.space.measured_free_bytes = 0;
-        if self.space.ballast == Ballast::Present {
-            tracing::warn!("the file system is full; releasing the ballast file");
-            self.space.ballast = Ballast::Removing;
-            self.io.start(Purpose::RemoveBallast, Request::Remove { file: FileId::Ballast });
+        if self.space.reserve_file == ReserveFile::Present {
+            tracing::warn!("the file system is full; releasing the reserve file");
+            self.space.reserve_file = ReserveFile::Removing;
+            self.io.start(Purpose::RemoveReserveFile, Request::Remove { file: FileId::Reserve });
         }
     }
 
@@ -97,36 +98,36 @@ impl<D: Disk> Engine<D> {
         result: DiskResult,
     ) {
         self.record_space(checkpointed_weight, result);
-        if self.can_allocate_ballast() {
-            self.space.ballast = Ballast::Allocating;
-            self.io.start(Purpose::AllocateBallast, self.build_ballast_request());
+        if self.can_allocate_reserve_file() {
+            self.space.reserve_file = ReserveFile::Allocating;
+            self.io.start(Purpose::AllocateReserveFile, self.build_reserve_file_request());
         }
     }
 
-    /// Measures the space and allocates the ballast file while the engine is being opened.
-    pub(super) fn initialize_space(&mut self, ballast_bytes: u64) {
-        if ballast_bytes == self.get_ballast_bytes() {
-            self.space.ballast = Ballast::Present;
+    /// Measures the space and allocates the reserve file while the engine is being opened.
+    pub(super) fn initialize_space(&mut self, reserve_file_bytes: u64) {
+        if reserve_file_bytes == self.get_reserve_file_bytes() {
+            self.space.reserve_file = ReserveFile::Present;
         } else {
-            _ = self.io.disk.run_blocking(Request::Remove { file: FileId::Ballast });
+            _ = self.io.disk.run_blocking(Request::Remove { file: FileId::Reserve });
         }
         self.measure_space_blocking();
-        if self.can_allocate_ballast() {
-            let result = self.io.disk.run_blocking(self.build_ballast_request());
-            self.space.finish_ballast_allocation(result.is_ok());
+        if self.can_allocate_reserve_file() {
+            let result = self.io.disk.run_blocking(self.build_reserve_file_request());
+            self.space.finish_reserve_file_allocation(result.is_ok());
         }
     }
 
-    /// Runs the blocking `write`. If the disk is full, releases the ballast file and repeats it.
-    pub(super) fn write_with_ballast<T>(
+    /// Runs the blocking `write`. If the disk is full, releases the reserve file and repeats it.
+    pub(super) fn write_with_reserve_file<T>(
         &mut self,
         mut write: impl FnMut(&mut D) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
         match write(&mut self.io.disk) {
-            Err(DiskError::NoSpace) if self.space.ballast == Ballast::Present => {
-                tracing::warn!("the file system is full; releasing the ballast file");
-                self.io.disk.run_blocking(Request::Remove { file: FileId::Ballast })?;
-                self.space.finish_ballast_removal();
+            Err(DiskError::NoSpace) if self.space.reserve_file == ReserveFile::Present => {
+                tracing::warn!("the file system is full; releasing the reserve file");
+                self.io.disk.run_blocking(Request::Remove { file: FileId::Reserve })?;
+                self.space.finish_reserve_file_removal();
                 write(&mut self.io.disk)
             }
             result => result,
@@ -147,12 +148,13 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    fn can_allocate_ballast(&self) -> bool {
-        let required_bytes = self.get_ballast_bytes() + self.wal.get_capacity() / 2;
-        self.space.ballast == Ballast::Missing && self.estimate_space().free_bytes >= required_bytes
+    fn can_allocate_reserve_file(&self) -> bool {
+        let required_bytes = self.get_reserve_file_bytes() + self.wal.get_capacity() / 2;
+        self.space.reserve_file == ReserveFile::Missing
+            && self.estimate_space().free_bytes >= required_bytes
     }
 
-    fn build_ballast_request(&self) -> Request {
-        Request::Allocate { file: FileId::Ballast, length: self.get_ballast_bytes() }
+    fn build_reserve_file_request(&self) -> Request {
+        Request::Allocate { file: FileId::Reserve, length: self.get_reserve_file_bytes() }
     }
 }

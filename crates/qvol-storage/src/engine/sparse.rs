@@ -1,4 +1,4 @@
-//! Finds the scattered first writes of a sweep, whose blocks are allocated ahead of them.
+//! Finds the scattered first writes of a write-back, whose blocks are allocated ahead of them.
 //!
 //! ext4 sets aside up to 8 MiB around each write into a hole. That keeps a file contiguous as it
 //! fills, but scattered writes use up all large free ranges, and then each allocation searches the
@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use qvol_core::BLOCK_BYTES;
 
-use super::sweep_plan::get_swept_overlay;
+use super::write_back_plan::get_written_back_overlay;
 use crate::{
     FileId, Side,
     overlay::Content,
@@ -18,16 +18,16 @@ use crate::{
 
 /// An extent is sparse below this many blocks of data, so at most 1/64 of a full one is displaced.
 const MAX_SPARSE_BLOCK_COUNT: usize = 256;
-/// Bounds the time that the sweep of a replica waits for one request.
+/// Bounds the time that the write-back of a replica waits for one request.
 const MAX_EXTENT_COUNT: usize = 128;
 
-/// Returns the byte ranges to allocate for the next extents of the sweep from `first_block` on, and
+/// Returns the byte ranges to allocate for the next extents of the write-back from `first_block` on, and
 /// the block at which those extents end.
 ///
 /// A block that the table puts on side B is allocated on side A in vain. It stays allocated until it
 /// is discarded or moves, which is cheaper than reading the table first.
 pub fn list_sparse_ranges(replica: &Replica, first_block: u64) -> (Vec<(FileId, Range<u64>)>, u64) {
-    let overlay = get_swept_overlay(replica);
+    let overlay = get_written_back_overlay(replica);
     let (mut blocks, mut end_block) = (Vec::new(), first_block);
     for _ in 0..MAX_EXTENT_COUNT {
         let Some((block, _)) = overlay.blocks.range(end_block..).next() else {

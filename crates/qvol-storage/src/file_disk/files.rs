@@ -270,7 +270,7 @@ impl Files {
     }
 
     fn remove(&self, file: FileId) -> io::Result<()> {
-        // The ballast's space is needed at once. After an error, the unlink frees the rest.
+        // The reserve file's space is needed at once. After an error, the unlink frees the rest.
         if file.get_replica().is_some() {
             _ = self.run_if_present(file, |handle| free_gradually(handle, thread::sleep));
         }

@@ -11,7 +11,7 @@ use std::{
 use super::files::{Files, lock};
 use crate::{DiskResult, Request};
 
-/// Exceeds the sweep's queue depth, so that a slow sweep leaves threads for the WAL and for reads.
+/// Exceeds the write-back's queue depth, so that a slow write-back leaves threads for the WAL and for reads.
 const MAX_THREAD_COUNT: usize = 128;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const STACK_BYTES: usize = 128 << 10;

@@ -125,7 +125,7 @@ enum PendingRequest {
 }
 
 /// A request takes effect when it completes, except that every other read sees the data at its
-/// start. A clone has the files but no pending request, so it serves as a snapshot.
+/// start. A clone has the files but no pending request, so it serves as a state image.
 pub struct SimulatedDisk {
     options: SimulatedDiskOptions,
     rng: Rng,

@@ -131,7 +131,7 @@ struct Batch {
 }
 
 /// A mutation's *weight* is the bytes that it would take in the WAL if it bypassed nothing, plus a
-/// block for a discard. It bounds the space, the memory and the sweep work that it causes.
+/// block for a discard. It bounds the space, the memory and the write-back work that it causes.
 pub struct Wal {
     ring: Ring,
     start_id: u64,

@@ -328,7 +328,7 @@ impl<M: Machine> Scenario<M> {
         }
         self.model = self.restart_model.clone();
         self.reads.clear();
-        // Checking the blocks gives the sweep time to finish, which some crashes must not.
+        // Checking the blocks gives the write-back time to finish, which some crashes must not.
         let checks_blocks = self.rng.bool();
         self.check_state(checks_blocks);
         self
@@ -417,7 +417,7 @@ fn bursts_of_io_errors_on_a_full_disk_lose_and_damage_nothing() {
 }
 
 #[test]
-fn slow_read_of_the_table_does_not_cache_a_page_that_a_sweep_replaced() {
+fn slow_read_of_the_table_does_not_cache_a_page_that_a_write_back_replaced() {
     // Every other read sees the data at its start, so in one round the last read returns old data.
     for earlier_read_count in 0..2 {
         let mut harness = Harness::create(EngineOptions::for_simulation());

@@ -372,7 +372,7 @@ fn random_bit_rot_never_gives_wrong_data() {
 }
 
 #[test]
-fn table_that_is_newer_than_the_wal_reads_the_same_before_and_after_a_sweep() {
+fn table_that_is_newer_than_the_wal_reads_the_same_before_and_after_a_write_back() {
     let mut harness = create_checkpointed();
     harness.write(FIRST, 0..1, 2);
     harness.sync();
@@ -383,9 +383,9 @@ fn table_that_is_newer_than_the_wal_reads_the_same_before_and_after_a_sweep() {
     let mut harness = harness.restart(|disk| disk.restore_files(&older, is_log));
 
     harness.clear_damage(FIRST, RECOVERY_INDEX);
-    let before_sweep = harness.read(FIRST, 0..1);
+    let before_write_back = harness.read(FIRST, 0..1);
     harness.write(SECOND, 0..1, 4);
     harness.checkpoint();
-    assert_eq!(harness.read(FIRST, 0..1), before_sweep);
+    assert_eq!(harness.read(FIRST, 0..1), before_write_back);
     harness.restart(|_| {}).assert_data(FIRST, 0..1, 3);
 }

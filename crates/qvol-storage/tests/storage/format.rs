@@ -120,13 +120,13 @@ fn unreadable_sector_of_format_1_is_damage_only_where_the_last_batch_may_be() {
 }
 
 #[test]
-fn migration_on_a_full_disk_uses_the_ballast() {
+fn migration_on_a_full_disk_uses_the_reserve_file() {
     let mut disk = load_sample(1, 0);
     // A copy that keeps holes allocates none of the WAL's unused space.
     let (file, length) = (FileId::Wal, 1 << 19);
     disk.run_blocking(Request::Punch { file, offset: length, length }).unwrap();
     disk.run_blocking(Request::Sync { file }).unwrap();
-    disk.run_blocking(Request::Allocate { file: FileId::Ballast, length: 1 << 20 }).unwrap();
+    disk.run_blocking(Request::Allocate { file: FileId::Reserve, length: 1 << 20 }).unwrap();
     disk.set_capacity(disk.get_used_bytes() + (64 << 10));
     assert_sample(&mut Harness::open(disk, EngineOptions::for_simulation()));
 }
@@ -146,5 +146,5 @@ fn write_sample_of_the_current_format() {
     harness.checkpoint();
     harness.write(FIRST, 0..1, 4);
     assert!(harness.get_backlog_bytes() > 0, "the last write must be only in the WAL");
-    fs::remove_file(path.join(FileId::Ballast.to_string())).unwrap();
+    fs::remove_file(path.join(FileId::Reserve.to_string())).unwrap();
 }

@@ -92,7 +92,7 @@ fn outage_of_the_whole_disk_for_some_seconds_damages_nothing() {
         |request: &Request| fail_if(is_failing.get() && !matches!(request, Request::Sleep { .. }));
     let options = EngineOptions::for_simulation();
     let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
-    // The WAL, a write that bypasses it, the sweep and a read of the table all fail.
+    // The WAL, a write that bypasses it, the write-back and a read of the table all fail.
     is_failing.set(true);
     harness.append_entry(SECOND, build_entry(2, build_write(1024..1088, 2))).unwrap();
     harness.commit_entries(SECOND, 2);
@@ -115,12 +115,12 @@ fn outage_of_the_whole_disk_for_some_seconds_damages_nothing() {
 #[test]
 fn one_failed_write_or_sync_is_repeated() {
     for inject_fault in [SimulatedDisk::fail_next_writes, SimulatedDisk::fail_next_syncs] {
-        // The faulty I/O is a WAL write, a write that bypasses the WAL, or part of the sweep.
-        for (block_count, is_in_sweep) in [(1, false), (64, false), (1, true)] {
+        // The faulty I/O is a WAL write, a write that bypasses the WAL, or part of the write-back.
+        for (block_count, is_in_write_back) in [(1, false), (64, false), (1, true)] {
             let mut harness = create_checkpointed();
-            inject_fault(harness.get_disk_mut(), u32::from(!is_in_sweep));
+            inject_fault(harness.get_disk_mut(), u32::from(!is_in_write_back));
             harness.write(FIRST, 0..block_count, 2);
-            inject_fault(harness.get_disk_mut(), u32::from(is_in_sweep));
+            inject_fault(harness.get_disk_mut(), u32::from(is_in_write_back));
             harness.checkpoint();
             assert_damage(harness, &[]).assert_data(FIRST, 0..block_count, 2);
         }
@@ -135,7 +135,7 @@ fn failed_sync_of_the_table_does_not_bring_back_a_discarded_page() {
             EngineOptions::for_simulation(),
         );
         harness.create_replica(FIRST).unwrap();
-        // More pages than the table cache holds, so that the second sweep has to read some.
+        // More pages than the table cache holds, so that the second write-back has to read some.
         let first_blocks = (0..200).map(|page| page * 256);
         first_blocks.clone().for_each(|block| harness.write(FIRST, block..block + 1, 1));
         harness.checkpoint();

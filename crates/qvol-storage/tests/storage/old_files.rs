@@ -28,7 +28,7 @@ fn missing_or_truncated_file_damages_that_replica() {
 }
 
 #[test]
-fn truncated_file_of_a_large_write_that_is_not_swept_damages_that_replica() {
+fn truncated_file_of_a_large_write_that_is_not_written_back_damages_that_replica() {
     let mut harness = create_checkpointed();
     harness.write(FIRST, 1024..1088, 2);
     assert_damage(harness.restart(|disk| disk.truncate_file(BLOCKS, 1050 << 12)), &[FIRST]);
@@ -51,7 +51,7 @@ fn older_copy_of_a_file_damages_that_replica_and_an_old_block_is_never_served() 
 }
 
 #[test]
-fn sweep_that_overwrites_the_evidence_before_a_crash_does_not_hide_the_damage() {
+fn write_back_that_overwrites_the_evidence_before_a_crash_does_not_hide_the_damage() {
     for step_count in 0..20 {
         let mut harness = create_checkpointed();
         let backup = harness.get_disk().clone();

@@ -1,4 +1,4 @@
-//! A sweep does not write a block that a later generation has durably replaced.
+//! A write-back does not write a block that a later generation has durably replaced.
 
 use qvol_core::{BlockContent, Storage};
 use qvol_storage::EngineOptions;
@@ -9,12 +9,12 @@ use crate::{
 };
 
 const EXTENT_BLOCKS: u64 = 1 << 14;
-/// The sweep reaches this block only after the writes to the earlier extents.
+/// The write-back reaches this block only after the writes to the earlier extents.
 const BLOCK: u64 = 30 * EXTENT_BLOCKS;
 
 /// `BLOCK` has seed 1 in its file, and seed 2 in a generation that is checkpointed while seed 3
 /// replaces it. Returns the version of seed 2 too.
-fn overwrite_during_sweep(is_synced: bool) -> (Harness, u64) {
+fn overwrite_during_write_back(is_synced: bool) -> (Harness, u64) {
     let mut harness = Harness::create(EngineOptions::for_simulation());
     harness.write(FIRST, BLOCK..BLOCK + 1, 1);
     harness.checkpoint();
@@ -36,8 +36,8 @@ fn overwrite_during_sweep(is_synced: bool) -> (Harness, u64) {
 }
 
 #[test]
-fn skipped_block_is_restored_from_the_wal_and_written_by_the_next_sweep() {
-    let mut harness = overwrite_during_sweep(true).0;
+fn skipped_block_is_restored_from_the_wal_and_written_by_the_next_write_back() {
+    let mut harness = overwrite_during_write_back(true).0;
     for _ in 0..2 {
         harness = harness.restart(|_| {});
         harness.assert_data(FIRST, BLOCK..BLOCK + 1, 3);
@@ -47,7 +47,7 @@ fn skipped_block_is_restored_from_the_wal_and_written_by_the_next_sweep() {
 
 #[test]
 fn skipped_block_is_corrupt_and_not_old_if_the_wal_loses_its_replacement() {
-    let (harness, version) = overwrite_during_sweep(true);
+    let (harness, version) = overwrite_during_write_back(true);
     let mut harness = harness.restart(|disk| corrupt_frame(disk, 0, 30));
     assert!(harness.damaged.contains(&FIRST));
     harness.clear_damage(FIRST, RECOVERY_INDEX);
@@ -57,5 +57,5 @@ fn skipped_block_is_corrupt_and_not_old_if_the_wal_loses_its_replacement() {
 
 #[test]
 fn block_is_written_if_its_replacement_is_not_durable() {
-    overwrite_during_sweep(false).0.restart(|_| {}).assert_data(FIRST, BLOCK..BLOCK + 1, 2);
+    overwrite_during_write_back(false).0.restart(|_| {}).assert_data(FIRST, BLOCK..BLOCK + 1, 2);
 }

@@ -104,9 +104,9 @@ fn reads_of_recent_writes_and_cached_blocks_complete_at_once() {
 }
 
 #[test]
-fn writers_that_outrun_the_sweep_are_slowed_without_a_stall() {
+fn writers_that_outrun_the_write_back_are_slowed_without_a_stall() {
     let mut harness = Harness::create(EngineOptions { wal_bytes: 32 * MIB, ..<_>::default() });
-    // At this latency a sweep takes over 200 ms.
+    // At this latency a write-back takes over 200 ms.
     harness.get_disk_mut().set_latency(Duration::from_millis(4), Duration::from_millis(5));
     let (mut rng, mut index) = (fastrand::Rng::with_seed(1), 0);
     let mut longest_sync = Duration::ZERO;
@@ -211,7 +211,7 @@ fn two_thousand_replicas_are_created_without_files_and_all_work() {
 }
 
 #[test]
-fn wal_is_resized_only_when_it_holds_no_unswept_write() {
+fn wal_is_resized_only_when_it_holds_no_dirty_write() {
     let mut harness = create_harness();
     harness.write(FIRST, 0..4, 1);
     let position = harness.get_durable_position();
@@ -286,7 +286,7 @@ fn many_small_discards_are_all_punched() {
 }
 
 #[test]
-fn sweep_that_runs_out_of_space_is_repeated_once_space_is_freed() {
+fn write_back_that_runs_out_of_space_is_repeated_once_space_is_freed() {
     let mut harness = create_harness();
     (0..40).for_each(|index| harness.write(FIRST, index << 12..(index << 12) + 1, index));
     harness.get_disk_mut().set_capacity(0);
@@ -418,7 +418,7 @@ fn caches_give_way_to_the_buffers_of_the_node_until_those_shrink() {
 }
 
 #[test]
-fn large_writes_leave_memory_before_they_are_swept() {
+fn large_writes_leave_memory_before_they_are_written_back() {
     let mut harness = Harness::create(EngineOptions { wal_bytes: 128 * MIB, ..<_>::default() });
     let list_blocks = || (0..128).map(|index| index * 64..(index + 1) * 64);
     list_blocks().for_each(|blocks| harness.write(FIRST, blocks, 1));
@@ -474,7 +474,7 @@ fn repairs_on_a_slow_disk_get_only_the_credit_that_entries_leave() {
 }
 
 #[test]
-fn stuck_wal_ends_the_credit_before_any_sweep() {
+fn stuck_wal_ends_the_credit_before_any_write_back() {
     let mut harness = Harness::create(EngineOptions { wal_bytes: 32 * MIB, ..<_>::default() });
     harness.get_disk_mut().set_sync_delay(Duration::from_secs(1));
     for index in 1..=2048 {

@@ -47,7 +47,7 @@ fn outage_of_some_seconds_at_any_point_of_a_start_costs_nothing() {
 }
 
 #[test]
-fn start_on_a_full_disk_uses_the_ballast_to_record_a_loss() {
+fn start_on_a_full_disk_uses_the_reserve_file_to_record_a_loss() {
     let defects: [fn(&mut SimulatedDisk); 2] =
         [|disk| disk.remove_file(FileId::Table(FIRST)), |disk| corrupt_frame(disk, 1, 30)];
     // With some of these lengths, the record of the loss makes the checkpoint one page longer.

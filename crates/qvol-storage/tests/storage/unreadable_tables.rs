@@ -1,4 +1,4 @@
-//! A sweep that retries a read of one replica's table delays the checkpoint of all replicas.
+//! A write-back that retries a read of one replica's table delays the checkpoint of all replicas.
 
 use std::{cell::Cell, time::Duration};
 
@@ -50,7 +50,7 @@ fn run_read_outage(is_affected: fn(FileId) -> bool, write_count: u64) -> bool {
     let position = harness.request_sync();
     harness.run_for(Duration::from_secs(8));
     let is_stalled = harness.get_durable_position() < position;
-    assert!(table_failure_count.get() > 6, "the sweep did not retry its read for 3 s");
+    assert!(table_failure_count.get() > 6, "the write-back did not retry its read for 3 s");
     is_failing.set(false);
     harness.checkpoint();
     assert_eq!(harness.damaged, []);

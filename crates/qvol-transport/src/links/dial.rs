@@ -74,7 +74,7 @@ impl Links {
             Poll::Ready(Some(index)) => {
                 link.dialed = Some(index);
                 self.connections[index].link = Some(key);
-                self.schedule_sweep(self.now + one_way::DIAL_BACK_INTERVAL);
+                self.schedule_maintenance(self.now + one_way::DIAL_BACK_INTERVAL);
             }
             Poll::Ready(None) => self.report_link_down(key, true),
             Poll::Pending => {}
@@ -111,7 +111,7 @@ impl Links {
     pub(super) fn retry_seeds_if_isolated(&mut self) {
         if !self.seeds.is_empty() && self.is_isolated() {
             self.seeds.iter_mut().for_each(|seed| seed.is_reached = false);
-            self.schedule_sweep(self.now);
+            self.schedule_maintenance(self.now);
         }
     }
 
@@ -142,7 +142,7 @@ impl Links {
     }
 
     /// Returns the new connection's index, or `None` if the dial failed at once. While the backoff
-    /// plus `delay` or a name lookup is pending, schedules a sweep instead.
+    /// plus `delay` or a name lookup is pending, schedules maintenance instead.
     fn dial_when_due(
         &mut self,
         address: &str,
@@ -150,12 +150,12 @@ impl Links {
         delay: Duration,
     ) -> Poll<Option<usize>> {
         if let Some(time) = backoff.next_attempt.filter(|time| *time + delay > self.now) {
-            self.schedule_sweep(time + delay);
+            self.schedule_maintenance(time + delay);
             return Poll::Pending;
         }
         let Poll::Ready(resolved) = self.resolver.resolve(address, backoff.attempt_count, self.now)
         else {
-            self.schedule_sweep(self.now);
+            self.schedule_maintenance(self.now);
             return Poll::Pending;
         };
         backoff.start_attempt(self.now, &mut self.random);

@@ -50,9 +50,9 @@ const HANDSHAKE_STEPS_PER_ITERATION: usize = 8;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Holds a whole fleet's dials after a reboot. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 4096;
-const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(10);
-const BACKLOG_SWEEP_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
+const BACKLOG_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct LinkOptions {
     pub credentials: Credentials,
@@ -129,7 +129,7 @@ pub struct Links {
     start_time: Instant,
     now: Instant,
     /// When to look at timeouts and redials.
-    next_sweep: Instant,
+    next_maintenance_time: Instant,
     random: fastrand::Rng,
     log: FailureLog,
     metrics: LinkMetrics,
@@ -211,7 +211,7 @@ impl Links {
             write_buffer: Vec::new(),
             start_time: now,
             now,
-            next_sweep: now,
+            next_maintenance_time: now,
             random,
             log: FailureLog::default(),
             metrics: LinkMetrics::default(),
@@ -310,8 +310,8 @@ impl Links {
     /// Writes the queued messages, with one system call for each link unless they are many.
     pub fn flush(&mut self, now: Instant) {
         self.now = now;
-        if now >= self.next_sweep {
-            self.sweep();
+        if now >= self.next_maintenance_time {
+            self.run_maintenance();
         }
         let mut dial_budget = HANDSHAKE_STEPS_PER_ITERATION;
         let ready_count = self.ready_links.len();
@@ -327,7 +327,7 @@ impl Links {
                 (None, None)
                     if has_backlog && key.channel == Channel::Control && key.peer < self.id =>
                 {
-                    self.schedule_sweep(self.now + BACKLOG_SWEEP_INTERVAL);
+                    self.schedule_maintenance(self.now + BACKLOG_MAINTENANCE_INTERVAL);
                 }
                 (None, None) if dial_budget == 0 => self.mark_link_ready(key),
                 (None, None) => dial_budget -= usize::from(self.dial_link(key)),
@@ -342,7 +342,7 @@ impl Links {
             && self.ready_links.is_empty()
             && self.events.is_empty()
             && !self.is_listener_ready;
-        if is_idle { self.next_sweep } else { self.now }
+        if is_idle { self.next_maintenance_time } else { self.now }
     }
 
     pub fn get_metrics(&self) -> LinkMetrics {
@@ -363,12 +363,13 @@ impl Links {
         }
     }
 
-    fn schedule_sweep(&mut self, time: Instant) {
-        self.next_sweep = self.next_sweep.min(time.max(self.now + MIN_SWEEP_INTERVAL));
+    fn schedule_maintenance(&mut self, time: Instant) {
+        self.next_maintenance_time =
+            self.next_maintenance_time.min(time.max(self.now + MIN_MAINTENANCE_INTERVAL));
     }
 
-    fn sweep(&mut self) {
-        self.next_sweep = self.now + MAX_SWEEP_INTERVAL;
+    fn run_maintenance(&mut self) {
+        self.next_maintenance_time = self.now + MAX_MAINTENANCE_INTERVAL;
         // Retries an accept that failed, for example for lack of descriptors.
         self.accept_connections();
         self.close_untrusted_connections();

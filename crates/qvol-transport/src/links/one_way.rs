@@ -66,10 +66,10 @@ impl Links {
         });
         for (key, due_time) in Vec::from_iter(unanswered) {
             if self.now < due_time {
-                self.schedule_sweep(due_time);
+                self.schedule_maintenance(due_time);
             } else {
                 self.request_dial_back(key);
-                self.schedule_sweep(self.now + DIAL_BACK_INTERVAL);
+                self.schedule_maintenance(self.now + DIAL_BACK_INTERVAL);
             }
         }
     }

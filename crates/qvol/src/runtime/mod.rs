@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use qvol_core::{CatalogSnapshot, NodeOptions, Role};
+use qvol_core::{CatalogCopy, NodeOptions, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::supervisor::{Supervisor, notify_ready};
@@ -43,7 +43,7 @@ pub fn build_node_options(role: Role, config: &NodeConfig) -> NodeOptions {
         // The standard library keys this hasher from the kernel's random source.
         seed: RandomState::new().hash_one(start_time),
         start_time,
-        catalog: CatalogSnapshot::default(),
+        catalog: CatalogCopy::default(),
         evidence: Default::default(),
     }
 }

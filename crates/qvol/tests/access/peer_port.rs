@@ -86,7 +86,7 @@ fn a_frontend_cannot_use_the_session_of_another() {
                     AttachmentId { frontend: id, incarnation: Incarnation(1), counter: 1 };
                 let address = SessionAddress {
                     volume: config.volume,
-                    epoch: config.stamp.epoch,
+                    epoch: config.version.epoch,
                     attachment,
                     writer_generation: 0,
                 };

@@ -185,7 +185,7 @@ fn rotation_keeps_links_until_the_old_authority_is_removed() {
         cluster.issue(Role::Host, name);
         node.links.credentials.reload().unwrap();
     }
-    a.clock_offset += MAX_SWEEP_INTERVAL;
+    a.clock_offset += MAX_MAINTENANCE_INTERVAL;
     deliver(&mut b, &mut a, 2);
     deliver(&mut stale, &mut a, 3);
     assert!(!a.has_link_down(stale.id));

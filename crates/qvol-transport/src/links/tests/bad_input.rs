@@ -66,7 +66,7 @@ fn bad_frames_and_identities_close_only_their_connection() {
     let (host_hello, frontend_hello) =
         (encode_hello(WIRE_VERSION, None), encode_hello(WIRE_VERSION, Some("x")));
     let message = encode_frame(&build_control_message(1));
-    let host_only = encode_frame(&Message::Catalog(CatalogSnapshot::default()));
+    let host_only = encode_frame(&Message::Catalog(CatalogCopy::default()));
     let oversized = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes().to_vec();
     let cases = [
         (Role::Host, [encode_hello(WIRE_VERSION + 1, None), vec![]]),

@@ -47,7 +47,7 @@ fn backlog_leaves_control_links_to_the_lower_id_until_the_startup_ends() {
     }
     assert_eq!(links.connections.len(), old_count + 1);
     let delay = links.now.checked_duration_since(links.start_time + STARTUP_DURATION);
-    assert!(delay.is_some_and(|delay| delay <= BACKLOG_SWEEP_INTERVAL), "{delay:?}");
+    assert!(delay.is_some_and(|delay| delay <= BACKLOG_MAINTENANCE_INTERVAL), "{delay:?}");
 }
 
 #[test]

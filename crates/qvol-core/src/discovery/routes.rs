@@ -1,0 +1,139 @@
+//! Finds a volume's members and controller by asking the nodes that last held it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use crate::{
+    Epoch, Location, Message, NodeId, SearchTarget, VolumeConfig, VolumeId, VolumeLocation,
+    context::Context,
+    timing::{Backoff, LEASE_INTERVAL, from_millis},
+};
+
+/// A route that nothing has used for this long is forgotten.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Longer than an election. After this long without a controller, the hints may all be outdated.
+const SEARCH_DELAY: Duration = from_millis(500);
+/// A caller that still needs a controller asks at least this often.
+const MAX_LOCATE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Route {
+    /// The config with the highest version seen, committed or not.
+    pub config: Option<Arc<VolumeConfig>>,
+    /// The highest epoch seen to serve.
+    pub controller: Option<Epoch>,
+    /// When a node last said that `controller` makes progress.
+    pub confirmed_at: Option<Duration>,
+    /// The last member that hears `controller`, and can relay to it.
+    pub relay: Option<NodeId>,
+    pub is_deleted: bool,
+    nodes: Vec<NodeId>,
+    backoff: Backoff,
+    used_at: Duration,
+    /// When a controller was first and last needed, since one was last confirmed.
+    wait: Option<(Duration, Duration)>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Routes {
+    by_volume: BTreeMap<VolumeId, Route>,
+}
+
+impl Routes {
+    pub fn get(&self, volume: VolumeId) -> Option<&Route> {
+        self.by_volume.get(&volume)
+    }
+
+    pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        self.by_volume
+            .values()
+            .filter(|route| !route.is_deleted)
+            .filter_map(|route| route.config.as_ref())
+    }
+
+    /// Starts a route from `hint`, or adds the hint's nodes to the route.
+    pub fn add_hint(&mut self, hint: &VolumeLocation, now: Duration) -> &Route {
+        let route = self.by_volume.entry(hint.volume).or_default();
+        route.used_at = now;
+        for node in &hint.nodes {
+            if !route.nodes.contains(node) {
+                route.nodes.push(*node);
+            }
+        }
+        route
+    }
+
+    /// Records what `from` knows. Returns whether the route has a new config or controller.
+    pub fn learn(&mut self, from: NodeId, location: &Location, now: Duration) -> bool {
+        let config = &location.config;
+        let route = self.by_volume.entry(config.volume).or_default();
+        route.used_at = now;
+        let mut is_news = route.config.as_ref().is_none_or(|known| known.version < config.version);
+        if is_news {
+            route.config = Some(config.clone());
+            route.nodes = VolumeLocation::from(&**config).nodes;
+            route.backoff.reset();
+        }
+        if location.is_committed && config.is_deleted {
+            is_news |= !std::mem::replace(&mut route.is_deleted, true);
+        }
+        let epoch = config.version.epoch;
+        if location.has_controller && Some(epoch) >= route.controller {
+            is_news |= route.controller.replace(epoch) != Some(epoch);
+            (route.confirmed_at, route.wait) = (Some(now), None);
+            if from != epoch.node {
+                route.relay = Some(from);
+            }
+        }
+        is_news
+    }
+
+    pub fn remove_idle(&mut self, now: Duration) {
+        self.by_volume.retain(|_, route| now < route.used_at + IDLE_TIMEOUT);
+    }
+}
+
+impl Context {
+    /// Asks the route's nodes where the volume is, and all hosts once that leads to no controller.
+    pub fn locate_volume(&mut self, volume: VolumeId) {
+        let now = self.now;
+        let route = self.routes.by_volume.get_mut(&volume).filter(|route| !route.is_deleted);
+        let Some(route) = route else { return };
+        let wait = route.wait.filter(|(_, last_at)| now < *last_at + MAX_LOCATE_INTERVAL);
+        let since = wait.map_or(now, |(since, _)| since);
+        route.wait = Some((since, now));
+        if now >= since + SEARCH_DELAY {
+            self.searches.request_target(SearchTarget::Volume(volume), now);
+        }
+        self.ask_route(volume);
+    }
+
+    /// Asks the nodes that a search has found, at once.
+    pub fn follow_hint(&mut self, hint: &VolumeLocation) {
+        let known_count = self.routes.get(hint.volume).map_or(0, |route| route.nodes.len());
+        self.routes.add_hint(hint, self.now);
+        if let Some(route) = self.routes.by_volume.get_mut(&hint.volume)
+            && route.nodes.len() > known_count
+        {
+            route.backoff.reset();
+        }
+        self.ask_route(hint.volume);
+    }
+
+    /// Asks the route's nodes where the volume is, unless they were asked just now.
+    pub fn ask_route(&mut self, volume: VolumeId) {
+        let now = self.now;
+        let Some(route) = self.routes.by_volume.get_mut(&volume) else { return };
+        if now > route.used_at + LEASE_INTERVAL {
+            route.backoff.reset();
+        }
+        route.used_at = now;
+        if route.is_deleted || !route.backoff.try_attempt(now, LEASE_INTERVAL) {
+            return;
+        }
+        let mut nodes = route.nodes.clone();
+        nodes.extend(route.controller.map(|epoch| epoch.node));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes.into_iter().for_each(|node| self.send(node, Message::Locate(volume)));
+    }
+}

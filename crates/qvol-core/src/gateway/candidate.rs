@@ -1,0 +1,308 @@
+//! A candidate gains a volume's epoch from a quorum, and recovers the writes that were in flight.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use crate::{
+    ConfigVersion, DiskPosition, Entry, Epoch, Location, LogIndex, Member, Message, NodeId,
+    Promise, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig,
+    context::Context,
+    incident::check_invariant,
+    timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL},
+};
+
+/// A pre-vote describes the moment, so an old one does not count.
+const GRANT_LIFETIME: Duration = Duration::from_secs(1);
+/// An invited node that finds no quorum this quickly would be a poor controller.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Far longer than an fsync in a reboot storm, because giving up costs a new epoch.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Failovers further apart than this, in seconds, are unrelated.
+const FAILOVER_STREAK_SECONDS: u64 = 120;
+
+#[derive(Clone, Debug, Hash)]
+enum Phase {
+    PreVote {
+        granted_at: BTreeMap<ReplicaId, Duration>,
+    },
+    /// `diverged` has the promises of replicas whose commits are not in the config's history.
+    Prepare {
+        promises: Promises,
+        diverged: Promises,
+    },
+}
+
+type Promises = BTreeMap<ReplicaId, (NodeId, Promise)>;
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Candidate {
+    /// The config with the highest version so far.
+    config: Arc<VolumeConfig>,
+    /// Its number is 0 until the pre-vote has succeeded.
+    epoch: Epoch,
+    highest_number: u64,
+    /// The controller that consents to being replaced.
+    handover_from: Option<Epoch>,
+    phase: Phase,
+    phase_started_at: Duration,
+    backoff: Backoff,
+    is_refused: bool,
+}
+
+/// What a quorum of promises determines. None of it is committed until a quorum has stored it.
+pub(crate) struct Takeover {
+    /// Stamped with the new epoch, whose entries start after the cut.
+    pub config: VolumeConfig,
+    pub previous_epoch: Epoch,
+    pub commit_index: LogIndex,
+    /// The entries from `commit_index + 1` through the cut.
+    pub recovered: Vec<Entry>,
+}
+
+impl Candidate {
+    pub fn new(context: &Context, config: &VolumeConfig, handover_from: Option<Epoch>) -> Self {
+        Self {
+            // `config` only says whom to ask. Without its version, any replica's own replaces it.
+            config: Arc::new(VolumeConfig { version: ConfigVersion::default(), ..config.clone() }),
+            epoch: Epoch { number: 0, node: context.id, incarnation: context.incarnation },
+            highest_number: 0,
+            handover_from,
+            phase: Phase::PreVote { granted_at: BTreeMap::new() },
+            phase_started_at: context.now,
+            backoff: Backoff::default(),
+            is_refused: false,
+        }
+    }
+
+    /// Whether to keep trying. `is_election_due` says that a local replica still lacks a controller.
+    pub fn is_viable(&self, context: &Context, is_election_due: bool) -> bool {
+        let elapsed = context.get_elapsed(self.phase_started_at);
+        !self.is_refused
+            && match self.phase {
+                Phase::PreVote { .. } => {
+                    is_election_due || (self.handover_from.is_some() && elapsed < HANDOVER_TIMEOUT)
+                }
+                Phase::Prepare { .. } => elapsed < PREPARE_TIMEOUT,
+            }
+    }
+
+    /// Sends the current phase's request, under the same epoch, to the members that still owe a reply.
+    pub fn retransmit(&mut self, context: &mut Context) {
+        context.needs_fast_tick |= context.get_elapsed(self.phase_started_at) < LEASE_INTERVAL;
+        let (request, max_interval) = match self.phase {
+            Phase::PreVote { .. } => {
+                (ReplicaRequest::PreVote { handover_from: self.handover_from }, LEASE_INTERVAL)
+            }
+            Phase::Prepare { .. } => (ReplicaRequest::Prepare, RETRANSMIT_INTERVAL),
+        };
+        if self.is_refused || !self.backoff.try_attempt(context.now, max_interval) {
+            return;
+        }
+        for member in self.config.get_members().filter(|member| self.get_promise(*member).is_none())
+        {
+            context.send_to_replica(self.config.volume, self.epoch, member, request.clone());
+        }
+    }
+
+    fn get_promise(&self, member: Member) -> Option<&Promise> {
+        let Phase::Prepare { promises, .. } = &self.phase else { return None };
+        promises.get(&member.replica).map(|(_, promise)| promise)
+    }
+
+    /// `witnessed` holds what this node has seen of the disk of `from`.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        address: ReplicaAddress,
+        reply: ReplicaReply,
+        witnessed: &[DiskPosition],
+    ) -> Option<Takeover> {
+        match (reply, &mut self.phase) {
+            (
+                ReplicaReply::PreVote { is_granted, promised, config },
+                Phase::PreVote { granted_at },
+            ) => {
+                self.highest_number = self.highest_number.max(promised.number);
+                if is_granted {
+                    granted_at.insert(address.replica, context.now);
+                } else {
+                    granted_at.remove(&address.replica);
+                }
+                self.adopt_config(config);
+                self.start_prepare_if_granted(context);
+            }
+            (ReplicaReply::Promise(promise), Phase::Prepare { promises, .. }) => {
+                if witnessed
+                    .iter()
+                    .any(|position| promise.disk_history.is_contradicted_by(position))
+                {
+                    send_evidence(context, from, witnessed.to_vec());
+                    return None;
+                }
+                let config = promise.config.clone();
+                promises.insert(address.replica, (from, *promise));
+                self.adopt_config(config);
+                self.drop_contradicted_promises(context);
+                self.resolve_divergence(context);
+                if let Some(takeover) = self.build_takeover(context) {
+                    return Some(takeover);
+                }
+            }
+            (ReplicaReply::Refused { .. }, Phase::Prepare { .. }) => self.is_refused = true,
+            _ => {}
+        }
+        self.retransmit(context);
+        None
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    fn adopt_config(&mut self, config: Arc<VolumeConfig>) {
+        if config.volume == self.config.volume && config.version >= self.config.version {
+            // Only a higher version hurries the next request, or replies could feed a loop.
+            if config.version > self.config.version
+                && config.get_members().any(|member| !self.config.has_member(member.replica))
+            {
+                self.backoff.reset();
+            }
+            self.config = config;
+        }
+    }
+
+    fn start_prepare_if_granted(&mut self, context: &mut Context) {
+        let Phase::PreVote { granted_at } = &self.phase else { return };
+        if self.config.has_quorum(|member| {
+            granted_at
+                .get(&member.replica)
+                .is_some_and(|at| context.get_elapsed(*at) < GRANT_LIFETIME)
+        }) {
+            self.epoch = context.allocate_epoch(self.highest_number);
+            self.phase = Phase::Prepare { promises: Promises::new(), diverged: Promises::new() };
+            self.phase_started_at = context.now;
+            self.backoff.reset();
+        }
+    }
+
+    /// Drops each promise that comes from a disk which another member saw in a later state.
+    fn drop_contradicted_promises(&mut self, context: &mut Context) {
+        let Phase::Prepare { promises, .. } = &mut self.phase else { return };
+        let witnessed: Vec<(NodeId, DiskPosition)> =
+            promises.values().flat_map(|(_, promise)| promise.witnessed.iter().copied()).collect();
+        promises.retain(|_, (node, promise)| {
+            let evidence: Vec<DiskPosition> = witnessed
+                .iter()
+                .filter(|(subject, at)| {
+                    subject == node && promise.disk_history.is_contradicted_by(at)
+                })
+                .map(|(_, position)| *position)
+                .collect();
+            let is_valid = evidence.is_empty();
+            if !is_valid {
+                send_evidence(context, *node, evidence);
+            }
+            is_valid
+        });
+    }
+
+    /// Excludes each promise whose commits are not in the config's history. If those promises are a
+    /// quorum of a history of their own, that history continues instead.
+    fn resolve_divergence(&mut self, context: &mut Context) {
+        let Phase::Prepare { promises, diverged } = &mut self.phase else { return };
+        let is_diverged = |promise: &Promise, config: &VolumeConfig| {
+            promise.config.is_diverged_from(config, promise.commit_index)
+        };
+        for (replica, (node, promise)) in
+            promises.extract_if(.., |_, (_, promise)| is_diverged(promise, &self.config))
+        {
+            // Its status then says why the volume may be waiting.
+            let config = self.config.clone();
+            let location = Location { config, is_committed: false, has_controller: false };
+            context.send(node, Message::Location(location));
+            diverged.insert(replica, (node, promise));
+        }
+        let configs = diverged.values().map(|(_, promise)| &promise.config);
+        let Some(config) = configs.max_by_key(|config| config.version).cloned() else { return };
+        diverged.retain(|_, (_, promise)| !is_diverged(promise, &config));
+        if config.has_quorum(|member| diverged.contains_key(&member.replica)) {
+            *promises = std::mem::take(diverged);
+            self.config = config;
+        }
+    }
+
+    /// Returns `None` until a quorum has promised.
+    fn build_takeover(&self, context: &mut Context) -> Option<Takeover> {
+        let Phase::Prepare { promises: promises_by_replica, .. } = &self.phase else { return None };
+        let promises = || promises_by_replica.values().map(|(_, promise)| promise);
+        let commit_index = promises().map(|promise| promise.commit_index).max()?;
+        let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
+        let mut valid: BTreeMap<LogIndex, &Entry> = promises()
+            .flat_map(|promise| &promise.tail)
+            .filter(|entry| is_valid(entry) && entry.operation.is_well_formed())
+            .map(|entry| (entry.index, entry))
+            .collect();
+        // An unreadable entry may have been acknowledged, so its holder counts only beside a copy.
+        let is_known = |entry: &Entry| {
+            !is_valid(entry) || entry.index <= commit_index || valid.contains_key(&entry.index)
+        };
+        let is_usable = |member| {
+            self.get_promise(member).is_some_and(|promise| promise.tail.iter().all(is_known))
+        };
+        if !self.config.has_quorum(is_usable) {
+            return None;
+        }
+        // Commits are in index order, so nothing past the first hole was acknowledged.
+        let recovered: Vec<Entry> =
+            (commit_index + 1..).map_while(|index| valid.remove(&index).cloned()).collect();
+        let cut = commit_index + recovered.len() as u64;
+
+        // A promise is sent after a sync, so the completeness that it reports is durable.
+        let is_quorum_complete = |index: &LogIndex| {
+            self.config.has_quorum(|member| {
+                self.get_promise(member).is_some_and(|promise| promise.complete_index >= *index)
+            })
+        };
+        let complete_index =
+            promises().map(|promise| promise.complete_index).filter(is_quorum_complete).max();
+        let (epoch, version) = (self.epoch, self.config.version);
+        if !check_invariant!(
+            context,
+            self.config.volume,
+            epoch > version.epoch,
+            "{epoch:?} would take over from the config {version:?}, which is not older"
+        ) {
+            return None;
+        }
+        let mut config = VolumeConfig::clone(&self.config);
+        config.epoch_history.start_epoch(self.epoch, cut);
+        config.prune_history(complete_index.unwrap_or(0), |replica| {
+            Some(promises_by_replica.get(&replica)?.1.commit_index)
+        });
+
+        let previous_epoch = std::mem::replace(&mut config.version.epoch, self.epoch);
+        config.version.generation += 1;
+        let is_recent = config.events.last().is_some_and(|event| {
+            context.unix_time.abs_diff(event.unix_time) < FAILOVER_STREAK_SECONDS
+        });
+        if !is_recent {
+            config.failover_streak = 0;
+        }
+        let reason = if previous_epoch == Epoch::default() {
+            "first controller"
+        } else if self.handover_from.is_some() {
+            "handover"
+        } else {
+            config.failover_streak = config.failover_streak.saturating_add(1);
+            "failover"
+        };
+        let host = context.directory.get_host_name(context.id);
+        config.record_event(context.unix_time, format!("controller on {host} ({reason})"));
+        Some(Takeover { config, previous_epoch, commit_index, recovered })
+    }
+}
+
+/// Lets `node` check `positions` itself, since it may not reach the host that witnessed them.
+fn send_evidence(context: &mut Context, node: NodeId, positions: Vec<DiskPosition>) {
+    context.send(node, Message::WitnessReport { incarnation: None, positions });
+}

@@ -1,0 +1,384 @@
+//! Decides who holds the writer role. Each decision is one config change, which the controller commits.
+//!
+//! Timers only decide when a writer is displaced. Fences and connection numbers make that safe at any time.
+
+mod numbering;
+mod presence;
+mod successor;
+
+use std::time::Duration;
+
+pub(super) use self::successor::Successor;
+use self::{numbering::Numbering, presence::Presence};
+use crate::{
+    AttachmentId, AttachmentReport, Claim, ClientId, Departure, DiskId, Epoch, MAX_CLIENT_COUNT,
+    MAX_FENCE_COUNT, NodeId, VolumeConfig, Writer, context::Context, timing::Backoff,
+};
+
+/// How long `handover --to` reserves the role. If the target is absent nobody writes meanwhile, so
+/// this, `writer_timeout` and a takeover must fit in the 10 s of a recovery.
+const RESERVATION_DURATION: Duration = Duration::from_secs(2);
+/// The longest intervals between checks for dead clients. A dead writer delays others; a fence does not.
+const WRITER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// The next config, under the version of the current one.
+#[derive(Clone, Debug)]
+pub(super) struct RoleChange {
+    draft: VolumeConfig,
+    pub description: Option<String>,
+}
+
+impl RoleChange {
+    fn new(config: &VolumeConfig) -> Self {
+        let writer_generation = config.writer_generation + 1;
+        Self { draft: VolumeConfig { writer_generation, ..config.clone() }, description: None }
+    }
+
+    /// Returns the description, which an operator's change always has.
+    pub fn apply_to(self, config: &mut VolumeConfig) -> Option<String> {
+        *config = VolumeConfig { version: config.version, ..self.draft };
+        self.description
+    }
+}
+
+/// A claim, and where it comes from.
+struct Claimant<'a> {
+    client: &'a ClientId,
+    attachment: AttachmentId,
+    disk: DiskId,
+}
+
+impl Claimant<'_> {
+    /// Whether `member`, one of the clients of `writer`, keeps the role when this one gets it.
+    fn may_share_with(&self, writer: &Writer, member: &ClientId) -> bool {
+        let Self { client, attachment, disk } = *self;
+        // A machine that joins under a dead host's name is another frontend. 0.1.0 recorded no disk.
+        let is_same_frontend = writer.attachment.frontend == attachment.frontend
+            && [disk, DiskId::default()].contains(&writer.disk);
+        member.may_be(client)
+            || (is_same_frontend
+                && !(client.has_id() || member.has_id() || is_other_boot(member, client)))
+    }
+}
+
+/// Every method that returns a [`RoleChange`] expects it to be proposed at once.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct WriterRole {
+    pub numbering: Numbering,
+    pub presence: Presence,
+    /// The only frontend whose claims are granted, and until when.
+    reservation: Option<(NodeId, Duration)>,
+    check_backoff: Backoff,
+    has_logged_refusal: bool,
+}
+
+impl WriterRole {
+    pub fn new(epoch: Epoch, now: Duration) -> Self {
+        Self {
+            numbering: Numbering::new(epoch),
+            presence: Presence::new(now, None),
+            reservation: None,
+            check_backoff: Backoff::default(),
+            has_logged_refusal: false,
+        }
+    }
+
+    pub fn find_reservation(&self, now: Duration) -> Option<NodeId> {
+        self.reservation.filter(|(_, expiry)| now <= *expiry).map(|(frontend, _)| frontend)
+    }
+
+    fn reset_for_new_writer(&mut self, now: Duration, attachment: Option<AttachmentId>) {
+        self.presence = Presence::new(now, attachment);
+        (self.reservation, self.has_logged_refusal) = (None, false);
+        self.check_backoff.reset();
+    }
+
+    /// Applies the departures and claims of a `report` that was made under `config`. Nothing is
+    /// remembered of a claim that cannot be granted now. The frontend repeats it for as long as its
+    /// client is connected, so a closed connection never takes the role.
+    pub fn plan_requests(
+        &mut self,
+        context: &Context,
+        config: &VolumeConfig,
+        attachment: AttachmentId,
+        report: &AttachmentReport,
+    ) -> Option<RoleChange> {
+        if report.departures.is_empty() && report.claims.is_empty() {
+            return None;
+        }
+        let mut change = RoleChange::new(config);
+        let mut is_changed = false;
+        for departure in &report.departures {
+            is_changed |= self.apply_departure(&mut change.draft, attachment, departure);
+        }
+        for claim in &report.claims {
+            is_changed |= self.apply_claim(context, &mut change, attachment, report.disk, claim);
+        }
+        is_changed.then_some(change)
+    }
+
+    fn apply_departure(
+        &self,
+        draft: &mut VolumeConfig,
+        attachment: AttachmentId,
+        departure: &Departure,
+    ) -> bool {
+        if departure.connection > self.numbering.get_last_number()
+            || !departure.has_effect(attachment, draft)
+        {
+            return false;
+        }
+        if draft.writer.as_ref().is_some_and(|writer| departure.ends_role(attachment, writer)) {
+            draft.release_clients(|client| client.may_be(&departure.client));
+        }
+        draft.fenced_clients.retain(|fence| !departure.ends_fence(attachment, fence));
+        draft.connection_floor = draft.connection_floor.max(departure.connection);
+        true
+    }
+
+    fn apply_claim(
+        &mut self,
+        context: &Context,
+        change: &mut RoleChange,
+        attachment: AttachmentId,
+        disk: DiskId,
+        &Claim { ref client, connection }: &Claim,
+    ) -> bool {
+        let (draft, last_number) = (&mut change.draft, self.numbering.get_last_number());
+        if (client.has_id() && connection <= draft.connection_floor)
+            || connection > last_number
+            || draft.is_fenced(client)
+            || self.find_reservation(context.now).is_some_and(|to| to != attachment.frontend)
+        {
+            return false;
+        }
+        let mut new = Writer {
+            attachment,
+            clients: Vec::new(),
+            disk,
+            connection,
+            grant: draft.writer_generation,
+        };
+        if let Some(old) = draft.writer.clone() {
+            let claimant = Claimant { client, attachment, disk };
+            let is_kept = |member: &ClientId| claimant.may_share_with(&old, member);
+            let kept_count = old.clients.iter().filter(|member| is_kept(member)).count();
+            let displaced_count = old.clients.len() - kept_count;
+            let is_member = old.has_client(client);
+            let is_joining =
+                !client.has_id() && displaced_count == 0 && old.attachment == attachment;
+            let is_continuing = match is_member {
+                true => client.has_id() || old.attachment.frontend == attachment.frontend,
+                false => displaced_count == 0,
+            };
+            let reason = self.find_displacement_reason(context, &old, &claimant);
+            if (is_joining && is_member)
+                || (!is_continuing && reason.is_none())
+                || (!is_member && kept_count >= MAX_CLIENT_COUNT)
+            {
+                return false;
+            }
+            if let Err(error) = check_fence_room(draft, displaced_count) {
+                if !std::mem::replace(&mut self.has_logged_refusal, true) {
+                    tracing::error!(volume = draft.name, %client, "refusing a writer: {error}");
+                }
+                return false;
+            }
+            if is_joining {
+                new.grant = old.grant;
+            } else if displaced_count > 0 {
+                let frontend = context.directory.get_host_name(attachment.frontend);
+                let reason = reason.unwrap_or("the clients that shared its role");
+                change.description = Some(format!("a client on {frontend} displaced {reason}"));
+            }
+            new.clients = draft.displace_writer(last_number, is_kept);
+        }
+        if !new.has_client(client) {
+            new.clients.push(client.clone());
+        }
+        draft.writer = Some(new);
+        draft.connection_floor = draft.connection_floor.max(connection);
+        self.reset_for_new_writer(context.now, Some(attachment));
+        true
+    }
+
+    /// Says why `claimant` may take the role from `writer` now, if it may.
+    fn find_displacement_reason(
+        &self,
+        context: &Context,
+        writer: &Writer,
+        &Claimant { client, attachment, .. }: &Claimant<'_>,
+    ) -> Option<&'static str> {
+        let is_same_frontend = writer.attachment.frontend == attachment.frontend;
+        let is_migration_source = |member: &ClientId| {
+            member.shares_id_with(client)
+                && !(is_same_frontend && member.is_on_same_machine(client))
+        };
+        if self.presence.is_silent(context) {
+            Some("a silent writer")
+        } else if self.presence.is_idle() && writer.clients.iter().all(is_migration_source) {
+            Some("an idle writer with the same ID")
+        } else if is_same_frontend
+            && writer.clients.iter().all(|member| is_other_boot(member, client))
+            && self.presence.find_frontend(context).is_none()
+        {
+            // After a power loss, `writer_timeout` would delay every guest's first write.
+            Some("a writer from before the host's reboot")
+        } else {
+            None
+        }
+    }
+
+    /// Makes [`Self::list_due_checks`] return its clients at once.
+    pub fn expedite_checks(&mut self) {
+        self.check_backoff.reset();
+    }
+
+    /// Returns the recorded clients that may be dead, if it is time to ask, each with the attachment
+    /// through which it wrote.
+    pub fn list_due_checks<'a>(
+        &mut self,
+        context: &Context,
+        config: &'a VolumeConfig,
+    ) -> Vec<(&'a ClientId, Option<AttachmentId>)> {
+        let writer = config.writer.as_ref().filter(|writer| {
+            self.presence.find_frontend(context).is_none()
+                || writer.clients.len() >= MAX_CLIENT_COUNT
+        });
+        let interval = if writer.is_some() { WRITER_CHECK_INTERVAL } else { FENCE_CHECK_INTERVAL };
+        if (writer.is_none() && config.fenced_clients.is_empty())
+            || !self.check_backoff.try_attempt(context.now, interval)
+        {
+            return Vec::new();
+        }
+        let members = writer.into_iter().flat_map(|writer| {
+            writer.clients.iter().map(|client| (client, Some(writer.attachment)))
+        });
+        let fenced = config.fenced_clients.iter().map(|fence| (&fence.client, fence.attachment));
+        members.chain(fenced).filter(|(client, _)| client.get_process().is_some()).collect()
+    }
+
+    /// Ends the role and the fences of the clients that `frontend` has proven dead. `has_claim` holds
+    /// if one of its own clients waits for the role.
+    pub fn plan_deaths(
+        &self,
+        context: &Context,
+        config: &VolumeConfig,
+        frontend: NodeId,
+        has_claim: bool,
+        dead_clients: &[ClientId],
+    ) -> Option<RoleChange> {
+        let mut change = RoleChange::new(config);
+        let draft = &mut change.draft;
+        // The kernel's NBD client keeps the socket of a process that has exited, and only the
+        // writer's own frontend sees that socket. Another's proof must not end a sole writer's role.
+        let own_frontend = config.writer.as_ref().map(|writer| writer.attachment.frontend);
+        let is_decisive = match self.presence.find_frontend(context) {
+            Some(connected) => connected == frontend,
+            None => has_claim || own_frontend == Some(frontend),
+        };
+        if is_decisive {
+            draft.release_clients(|client| dead_clients.contains(client));
+        }
+        self.remove_fences(draft, dead_clients);
+        (draft.writer != config.writer || draft.fenced_clients != config.fenced_clients)
+            .then_some(change)
+    }
+
+    /// Ends the fences of `dead_clients` on an operator's word.
+    pub fn plan_unfence(
+        &self,
+        config: &VolumeConfig,
+        dead_clients: &[ClientId],
+    ) -> Result<RoleChange, String> {
+        let find_fenced = |client: &ClientId| {
+            let mut fenced = config.fenced_clients.iter().map(|fence| &fence.client);
+            let recorded = fenced.find(|fenced| fenced.may_be(client)).cloned();
+            recorded.ok_or_else(|| format!("client {client} is not fenced"))
+        };
+        let dead_clients = dead_clients.iter().map(find_fenced).collect::<Result<Vec<_>, _>>()?;
+        let mut change = RoleChange::new(config);
+        self.remove_fences(&mut change.draft, &dead_clients);
+        change.description = Some(format!("unfenced clients: {}", dead_clients.len()));
+        Ok(change)
+    }
+
+    fn remove_fences(&self, draft: &mut VolumeConfig, dead_clients: &[ClientId]) {
+        draft.fenced_clients.retain(|fence| !dead_clients.contains(&fence.client));
+        // A dead client's write may still be on its way.
+        if dead_clients.iter().any(ClientId::has_id) {
+            draft.connection_floor = self.numbering.get_last_number();
+        }
+    }
+
+    /// Fences the writer, and gives the role to `successor`.
+    pub fn plan_handover(
+        &mut self,
+        context: &Context,
+        config: &VolumeConfig,
+        successor: Successor<'_>,
+    ) -> Result<RoleChange, String> {
+        let mut change = RoleChange::new(config);
+        let draft = &mut change.draft;
+        let is_successor = |other: &ClientId| matches!(successor, Successor::Client { client, .. } if client.may_be(other));
+        let target = match successor {
+            Successor::Writer => {
+                change.description = Some("handed over to the current writer".to_owned());
+                return Ok(change);
+            }
+            Successor::Anyone => "the next writer".to_owned(),
+            Successor::Frontend(to) => context.directory.get_host_name(to),
+            Successor::Client { client, .. } => format!("client {client}"),
+        };
+        draft.fenced_clients.retain(|fence| !is_successor(&fence.client));
+        let displaced = config.list_writing_clients().iter().filter(|member| !is_successor(member));
+        check_fence_room(draft, displaced.count())?;
+        draft.displace_writer(self.numbering.get_last_number(), is_successor);
+        self.reset_for_new_writer(context.now, None);
+        if let Successor::Frontend(to) = successor {
+            self.reservation = Some((to, context.now + RESERVATION_DURATION));
+        } else if let Successor::Client { client, attachment, disk } = successor {
+            // A write that the client sent while it was fenced may still be on its way.
+            let connection = self.numbering.issue_number();
+            let (clients, grant) = (vec![client.clone()], draft.writer_generation);
+            draft.writer = Some(Writer { attachment, clients, disk, connection, grant });
+            draft.connection_floor = connection;
+        }
+        change.description = Some(format!("handed over to {target}"));
+        Ok(change)
+    }
+}
+
+/// Whether two clients on Unix sockets belong to different machines, or to different boots of one.
+fn is_other_boot(first: &ClientId, second: &ClientId) -> bool {
+    !first.is_remote() && !second.is_remote() && !first.is_on_same_machine(second)
+}
+
+fn check_fence_room(config: &VolumeConfig, added_count: usize) -> Result<(), String> {
+    let (name, fence_count) = (&config.name, config.fenced_clients.len());
+    if added_count == 0 || fence_count + added_count <= MAX_FENCE_COUNT {
+        return Ok(());
+    }
+    Err(format!(
+        "the writer cannot be fenced, because {fence_count} of at most {MAX_FENCE_COUNT} clients \
+         already are; `qvol volume show {name}` lists them, and `qvol volume unfence {name} \
+         CLIENT...` removes those that no longer run"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_clients_that_0_1_0_recorded_still_share_the_role() {
+        let [first, second]: [ClientId; 2] =
+            ["boot/process,inode=1", "192.0.2.1"].map(|text| text.parse().unwrap());
+        let claimant = Claimant { client: &first, attachment: Default::default(), disk: DiskId(1) };
+        assert!(claimant.may_share_with(&Writer::default(), &second));
+        assert!(
+            !claimant.may_share_with(&Writer { disk: DiskId(2), ..Writer::default() }, &second)
+        );
+    }
+}

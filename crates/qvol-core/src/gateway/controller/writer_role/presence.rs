@@ -1,0 +1,138 @@
+//! Follows whether the writer is connected, silent or idle, from the frontends' reports.
+
+use std::time::Duration;
+
+use crate::{
+    AttachmentId, AttachmentReport, NodeId, Writer,
+    context::Context,
+    timing::{LEASE_INTERVAL, from_millis},
+};
+
+/// The source of a post-copy migration yields after this long without a write. A busy guest keeps the
+/// role against a second start with the same options.
+const IDLE_DELAY: Duration = from_millis(500);
+/// A writer counts as connected until two reports are missing.
+const CONNECTED_TIMEOUT: Duration = LEASE_INTERVAL.saturating_mul(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum State {
+    Connected(AttachmentId),
+    Absent,
+    /// Its kernel has answered nothing for `writer_timeout`.
+    Silent,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(in crate::gateway::controller) struct Presence {
+    state: State,
+    /// The writer's silence counts from here.
+    alive_at: Duration,
+    /// Where and when the writer was last seen on another frontend than that of `state`. After a
+    /// reconnection two frontends report it, and the old connection's silence proves nothing.
+    other_sighting: Option<(AttachmentId, Duration)>,
+    written_at: Duration,
+    /// The last report from a frontend that would have passed the writer's requests on.
+    reported_at: Duration,
+}
+
+impl Presence {
+    /// For a new writer, or a new controller. `attachment` is where the writer is known to be connected.
+    pub(super) fn new(now: Duration, attachment: Option<AttachmentId>) -> Self {
+        let state = attachment.map_or(State::Absent, State::Connected);
+        Self { state, alive_at: now, other_sighting: None, written_at: now, reported_at: now }
+    }
+
+    /// Call this while the volume is unavailable: the writer could not have been heard.
+    pub fn restart_timers(&mut self, now: Duration) {
+        (self.alive_at, self.written_at) = (now, now);
+        if let Some((_, seen_at)) = &mut self.other_sighting {
+            *seen_at = now;
+        }
+    }
+
+    pub fn record_write(&mut self, now: Duration) {
+        self.written_at = now;
+    }
+
+    pub fn record_report(
+        &mut self,
+        now: Duration,
+        writer: &Writer,
+        attachment: AttachmentId,
+        report: &AttachmentReport,
+    ) {
+        // Without an ID, the same identity on another frontend is a rival for the role.
+        let is_own_frontend = attachment.frontend == writer.attachment.frontend;
+        let is_silent = (report.clients.iter())
+            .filter(|other| {
+                (other.client.has_id() || is_own_frontend) && writer.has_client(&other.client)
+            })
+            .map(|other| other.is_silent)
+            .min();
+        let source = match self.state {
+            State::Connected(source) => source,
+            _ => writer.attachment,
+        };
+        match is_silent {
+            Some(false) => {
+                if self.state == State::Connected(source) && source.frontend != attachment.frontend
+                {
+                    self.other_sighting = Some((source, self.alive_at));
+                }
+                (self.state, self.alive_at) = (State::Connected(attachment), now);
+            }
+            _ if source.frontend != attachment.frontend => {}
+            Some(true) => match self.other_sighting.take() {
+                Some((other, at)) => (self.state, self.alive_at) = (State::Connected(other), at),
+                None => self.state = State::Silent,
+            },
+            None if self.state == State::Silent => {}
+            None => self.state = State::Absent,
+        }
+        if is_silent == Some(false) || source == attachment {
+            self.reported_at = now;
+        }
+    }
+
+    /// Returns the frontend to which the writer is known to be connected.
+    pub(super) fn find_frontend(&self, context: &Context) -> Option<NodeId> {
+        let State::Connected(attachment) = self.state else { return None };
+        (context.get_elapsed(self.alive_at) < CONNECTED_TIMEOUT).then_some(attachment.frontend)
+    }
+
+    pub(super) fn is_silent(&self, context: &Context) -> bool {
+        self.state == State::Silent
+            || context.get_elapsed(self.alive_at) > context.settings.writer_timeout
+    }
+
+    /// Whether the writer has chosen not to write, as opposed to being cut off with its frontend.
+    pub(super) fn is_idle(&self) -> bool {
+        self.reported_at >= self.written_at + IDLE_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientId, ConnectedClient};
+
+    #[test]
+    fn outage_does_not_count_as_silence_of_a_reconnected_writer() {
+        let [old, new] =
+            [1, 2].map(|id| AttachmentId { frontend: NodeId(id), ..Default::default() });
+        let client =
+            ClientId::Remote { address: [127, 0, 0, 1].into(), label: Some("guest".into()) };
+        let writer =
+            Writer { attachment: new, clients: vec![client.clone()], ..Default::default() };
+        let build_report = |is_silent| AttachmentReport {
+            clients: vec![ConnectedClient { client: client.clone(), is_silent }],
+            ..Default::default()
+        };
+        let (start, end) = (Duration::ZERO, Duration::from_secs(60));
+        let mut presence = Presence::new(start, Some(new));
+        presence.record_report(start, &writer, old, &build_report(false));
+        presence.restart_timers(end);
+        presence.record_report(end, &writer, old, &build_report(true));
+        assert_eq!((presence.state, presence.alive_at), (State::Connected(new), end));
+    }
+}

@@ -1,0 +1,353 @@
+//! One frontend's use of one volume: its connections, its requests and its route to the controller.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    connections::{Connections, LINGER_TIME, RoleView},
+    queue::RequestQueue,
+};
+use crate::{
+    AttachmentId, AttachmentReport, AttachmentStatus, ClientId, CloseKind, ConnectionId,
+    ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Location, Message, NodeId,
+    SessionAddress, SessionStatus, VolumeConfig, VolumeLocation,
+    context::Context,
+    timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
+};
+
+/// A controller that misses one status by this margin is looked for among the members.
+const STATUS_TIMEOUT: Duration = from_millis(400);
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Attachment {
+    id: AttachmentId,
+    /// From the controller's last status, or from a member until there is one.
+    config: Arc<VolumeConfig>,
+    /// The deletion is committed. A member's `config.is_deleted` may never be.
+    is_deleted: bool,
+    pub(super) connections: Connections,
+    closed_at: Duration,
+    queue: RequestQueue,
+    /// Requests of fenced clients, with their cookies. They wait for one more status, which may
+    /// bring a handover that has already returned.
+    fenced_requests: Vec<(ConnectionId, u64, IoRequest)>,
+
+    /// The controller that requests go to.
+    epoch: Option<Epoch>,
+    /// The member that relays, while the controller cannot be reached directly.
+    relay: Option<NodeId>,
+    /// The last status under `epoch`. Nothing is sent to a controller before its first.
+    status_at: Option<Duration>,
+    /// When the current path to the controller was chosen, or last carried a status.
+    path_at: Duration,
+    /// `None` if a report must be sent at once.
+    last_report: Option<Arc<AttachmentReport>>,
+    report_backoff: Backoff,
+    needs_retransmit: bool,
+}
+
+impl Attachment {
+    pub fn new(context: &mut Context, config: Arc<VolumeConfig>) -> Self {
+        Self {
+            id: AttachmentId {
+                frontend: context.id,
+                incarnation: context.incarnation,
+                counter: context.allocate_token(),
+            },
+            config,
+            is_deleted: false,
+            connections: Connections::default(),
+            closed_at: context.now,
+            queue: RequestQueue::default(),
+            fenced_requests: Vec::new(),
+            epoch: None,
+            relay: None,
+            status_at: None,
+            path_at: context.now,
+            last_report: None,
+            report_backoff: Backoff::default(),
+            needs_retransmit: false,
+        }
+    }
+
+    pub fn add_connection(&mut self, context: &Context, id: ConnectionId, client: ClientId) {
+        self.connections.add(context.now, id, client);
+        self.last_report = None;
+    }
+
+    pub fn remove_connection(&mut self, context: &Context, id: ConnectionId, kind: CloseKind) {
+        self.connections.remove(context.now, id, kind, self.queue.has_writes(id));
+        self.queue.remove_connection(id);
+        self.fenced_requests.retain(|(other, ..)| *other != id);
+        self.closed_at = context.now;
+    }
+
+    pub fn submit(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        cookie: u64,
+        request: IoRequest,
+    ) {
+        if self.connections.is_fenced(id, request.is_write()) && !self.is_deleted {
+            self.fenced_requests.push((id, cookie, request));
+            self.last_report = None;
+        } else {
+            self.admit_request(context, id, cookie, request);
+        }
+    }
+
+    fn admit_fenced_requests(&mut self, context: &mut Context) {
+        for (id, cookie, request) in std::mem::take(&mut self.fenced_requests) {
+            self.admit_request(context, id, cookie, request);
+        }
+    }
+
+    fn admit_request(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        cookie: u64,
+        request: IoRequest,
+    ) {
+        match self.connections.admit_request(context, &mut self.queue, id, request.is_write()) {
+            Ok(true) => self.queue.submit(context, id, cookie, request, self.config.size_bytes),
+            Ok(false) => {}
+            Err(error) => context.events.push_back(Event::Completed {
+                connection: id,
+                cookie,
+                result: Err(error),
+            }),
+        }
+    }
+
+    pub fn is_finished(&self, context: &Context) -> bool {
+        self.connections.get_count() == 0
+            && (self.is_deleted
+                || (!self.connections.has_departures()
+                    && context.get_elapsed(self.closed_at) > LINGER_TIME))
+    }
+
+    /// Fails the open connections, and returns those whose handshake must look the name up again.
+    pub fn handle_deletion(&mut self, context: &mut Context) -> Vec<ConnectionId> {
+        self.is_deleted = true;
+        let opening = self.connections.handle_deletion(context, &mut self.queue);
+        self.admit_fenced_requests(context);
+        opening
+    }
+
+    /// Takes a message from the controller. `preferred` is the node that should run the controller.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        address: SessionAddress,
+        message: ControllerMessage,
+        preferred: Option<NodeId>,
+    ) {
+        if address.attachment != self.id || Some(address.epoch) != self.epoch {
+            return;
+        }
+        match message {
+            ControllerMessage::Reply { number, result } => {
+                self.queue.handle_reply(context, number, result)
+            }
+            ControllerMessage::NotPending { number } => {
+                self.queue.mark_lost(number);
+                self.needs_retransmit = true;
+            }
+            ControllerMessage::Numbered { token, number } => {
+                self.connections.set_number(ConnectionId(token), number);
+            }
+            ControllerMessage::CheckClients(_) => {}
+            // The delete may have fenced the writer too, whose requests must not fail with EPERM.
+            ControllerMessage::Status(SessionStatus { config, .. }) if config.is_deleted => {
+                let location = Location { config, is_committed: true, has_controller: false };
+                context.send(context.id, Message::Location(location));
+            }
+            ControllerMessage::Status(status) => {
+                if from == address.epoch.node && self.relay.take().is_some() {
+                    self.restart_requests();
+                }
+                if status.is_invitation
+                    && let Some(node) = self.choose_controller(context, preferred)
+                {
+                    context.send(node, Message::TakeOver(status.config.clone()));
+                }
+                self.handle_status(context, status);
+            }
+        }
+    }
+
+    fn handle_status(&mut self, context: &mut Context, status: SessionStatus) {
+        if self.status_at.is_some() && status.config.version < self.config.version {
+            return;
+        }
+        let writer_timeout = context.settings.writer_timeout;
+        let is_after_outage =
+            self.status_at.is_none_or(|at| context.get_elapsed(at) > writer_timeout);
+        self.status_at = Some(context.now);
+        self.path_at = context.now;
+        let old_config = std::mem::replace(&mut self.config, status.config);
+        if old_config.writer_generation != self.config.writer_generation {
+            self.last_report.take_if(|report| report.has_requests());
+            // The controller has dropped the reads that a client fenced here might have sent.
+            if self.config.has_fence_on(self.id) {
+                self.queue.mark_unsent();
+                self.needs_retransmit = true;
+            }
+        }
+        let view = RoleView { attachment: self.id, config: &self.config };
+        self.connections.apply_config(context, &mut self.queue, &view);
+        self.connections.expire_writes(context, &mut self.queue, &self.config, is_after_outage);
+        self.admit_fenced_requests(context);
+    }
+
+    /// What was in flight to or from `node` may be lost.
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        if self.get_next_hop() == Some(node) {
+            self.restart_requests();
+        }
+    }
+
+    fn restart_requests(&mut self) {
+        self.queue.mark_unsent();
+        self.last_report = None;
+    }
+
+    fn get_next_hop(&self) -> Option<NodeId> {
+        self.relay.or(self.epoch.map(|epoch| epoch.node))
+    }
+
+    /// A standalone frontend that needs a relay wants the controller there.
+    fn choose_controller(&self, context: &Context, preferred: Option<NodeId>) -> Option<NodeId> {
+        if preferred == Some(context.id) { preferred } else { self.relay.or(preferred) }
+    }
+
+    /// A relay that has never answered may have been cut off together with this frontend.
+    fn get_path_timeout(&self, context: &Context, next_relay: Option<NodeId>) -> Duration {
+        let is_unproven = self.relay.is_some() && self.status_at < Some(self.path_at);
+        context.settings.failure_timeout
+            / if is_unproven && next_relay != self.relay { 2 } else { 1 }
+    }
+
+    /// Follows the route to a newer controller, and relays if the direct path stays silent.
+    fn update_path(&mut self, context: &mut Context) {
+        let Some(route) = context.routes.get(self.config.volume) else { return };
+        if route.controller > self.epoch {
+            self.epoch = route.controller;
+            self.relay = None;
+            self.status_at = None;
+        } else if context.get_elapsed(self.path_at) > self.get_path_timeout(context, route.relay)
+            && route.confirmed_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT)
+            && route.relay.is_some_and(|relay| relay != context.id)
+        {
+            self.relay = route.relay;
+        } else {
+            return;
+        }
+        self.path_at = context.now;
+        self.needs_retransmit = true;
+        self.restart_requests();
+    }
+
+    /// Sends whatever the inputs since the last call have made possible. Nothing is sent from
+    /// elsewhere, so a connection that was closed in the same poll starts nothing.
+    pub fn flush(&mut self, context: &mut Context, preferred: Option<NodeId>) {
+        if self.is_deleted {
+            return;
+        }
+        self.update_path(context);
+        let view = RoleView { attachment: self.id, config: &self.config };
+        if let Some(status_at) = self.status_at {
+            self.connections.finish_handshakes(context, &mut self.queue, &view, status_at);
+        }
+        let Some((epoch, next_hop)) = self.epoch.zip(self.get_next_hop()) else { return };
+        if self.status_at.is_some() {
+            let address = self.build_address(epoch);
+            let now = context.now;
+            let mut send =
+                |message| context.send(next_hop, Message::ToController(address, message));
+            if std::mem::take(&mut self.needs_retransmit) {
+                self.queue.retransmit(now, RETRANSMIT_INTERVAL, &mut send);
+            }
+            self.queue.start_reads(now, &mut send);
+            if self.connections.is_writer() {
+                self.queue.start_writes(now, |id| self.connections.may_write(id), &mut send);
+            }
+        }
+        if !self.connections.take_change() && self.last_report.is_some() {
+            return;
+        }
+        self.connections.start_probes(context, &self.queue, &view);
+        let report = AttachmentReport {
+            preferred_controller: self.choose_controller(context, preferred),
+            disk: context.disk,
+            ..self.connections.build_report(&self.queue, &view)
+        };
+        if self.last_report.as_deref() != Some(&report) {
+            self.report_backoff.reset();
+            self.report_backoff.try_attempt(context.now, LEASE_INTERVAL);
+            self.send_report(context, Arc::new(report));
+        }
+    }
+
+    fn build_address(&self, epoch: Epoch) -> SessionAddress {
+        let VolumeConfig { volume, writer_generation, .. } = *self.config;
+        SessionAddress { volume, epoch, attachment: self.id, writer_generation }
+    }
+
+    fn send_report(&mut self, context: &mut Context, report: Arc<AttachmentReport>) {
+        let Some(epoch) = self.epoch else { return };
+        let address = self.build_address(epoch);
+        // The direct copy finds out when the relay is no longer needed.
+        for node in [Some(epoch.node), self.relay].into_iter().flatten() {
+            context.send(
+                node,
+                Message::ToController(address, FrontendMessage::Report(report.clone())),
+            );
+        }
+        self.last_report = Some(report);
+    }
+
+    /// `is_report_due` is set for all attachments at once, so that their reports share packets.
+    pub fn tick(&mut self, context: &mut Context, preferred: Option<NodeId>, is_report_due: bool) {
+        if self.is_deleted {
+            return;
+        }
+        let has_status = self.status_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT);
+        if !has_status {
+            context.routes.add_hint(&VolumeLocation::from(&*self.config), context.now);
+            // The volume may have moved off every member that this attachment knows.
+            let listed = context.directory.get_catalog().volumes.get(&self.config.name);
+            if let Some(hint) = listed.filter(|hint| hint.volume == self.config.volume) {
+                context.routes.add_hint(hint, context.now);
+            }
+            context.locate_volume(self.config.volume);
+        }
+        self.needs_retransmit |= has_status;
+        let view = RoleView { attachment: self.id, config: &self.config };
+        self.connections.expire_departures(context.now, &view, has_status);
+        self.flush(context, preferred);
+        let Some(report) = self.last_report.clone() else { return };
+        let is_urgent = report.has_requests() || self.status_at.is_none();
+        if is_report_due
+            || (is_urgent && self.report_backoff.try_attempt(context.now, LEASE_INTERVAL))
+        {
+            self.send_report(context, report);
+        }
+    }
+
+    pub fn build_status(&self, context: &Context) -> AttachmentStatus {
+        AttachmentStatus {
+            volume: self.config.volume,
+            name: self.config.name.clone(),
+            connection_count: self.connections.get_count() as u32,
+            is_writer: self.connections.is_writer(),
+            is_displaced: self.connections.is_displaced(),
+            oldest_request_age: self
+                .queue
+                .get_oldest_submission()
+                .map(|at| context.get_elapsed(at)),
+        }
+    }
+}

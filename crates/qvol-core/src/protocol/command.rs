@@ -1,0 +1,123 @@
+//! Commands that destroy data or change who may write. Each is a compare-and-swap on the state that
+//! its caller read, so a request that arrives late does nothing.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClientId, CommandId, ConfigVersion, Epoch, Incarnation, LogIndex, NodeId, ReplicaId,
+    VolumeConfig, VolumeId,
+};
+
+/// Takes effect only as the config that directly follows `expected_version`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Command {
+    pub id: CommandId,
+    /// From [`crate::VolumeCall::GetStatus`].
+    pub expected_version: ConfigVersion,
+    pub action: CommandAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CommandAction {
+    Delete(DeleteCondition),
+    /// The first half of a forced delete.
+    FenceWriter,
+    /// Fences the writer, and gives the role to `client`, whose fence ends. Without `client`, that is
+    /// the sole fenced client connected to the frontend `to`. If there is none, the writer stays if it
+    /// is there, and otherwise the role is reserved for `to` for a while.
+    Handover {
+        to: Option<NodeId>,
+        client: Option<ClientId>,
+    },
+    /// Ends the fences of clients that the operator knows to be dead.
+    Unfence(Vec<ClientId>),
+    /// Commits a config that changes nothing. The outcome is that of the command with the same id.
+    Cancel,
+}
+
+/// Each keeps a delete from destroying a write that was issued after its caller gave up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DeleteCondition {
+    /// No writer is recorded, and no frontend has the volume open.
+    Unused,
+    /// No writer is recorded.
+    NoWriter,
+    /// No write has a higher index. For a delete whose caller could not reach a majority.
+    NoWriteAfter(LogIndex),
+}
+
+/// What became of a command. A call that times out has no outcome: it may still take effect.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CommandOutcome {
+    Done,
+    /// The state had changed. The command was never applied, and never will be.
+    Failed,
+    /// As [`Self::Failed`], because the expected state does not allow the command, for this reason.
+    Refused(String),
+    /// The command may have been applied, but will not be from now on.
+    Superseded,
+}
+
+/// The last command that a config includes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommandRecord {
+    pub id: CommandId,
+    #[serde(rename = "expected_stamp")]
+    pub expected_version: ConfigVersion,
+}
+
+impl Command {
+    /// Returns the outcome if `committed_config` is late enough to decide it.
+    pub(crate) fn find_outcome(&self, committed_config: &VolumeConfig) -> Option<CommandOutcome> {
+        (committed_config.version > self.expected_version).then(|| {
+            match committed_config.last_command {
+                Some(last)
+                    if last.id == self.id && last.expected_version == self.expected_version =>
+                {
+                    CommandOutcome::Done
+                }
+                Some(last) if last.expected_version > self.expected_version => {
+                    CommandOutcome::Superseded
+                }
+                _ => CommandOutcome::Failed,
+            }
+        })
+    }
+}
+
+/// What a [`ReplicaCommand`] compares. It changes with each write, promise and config.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaVersion {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    pub promised: Epoch,
+    #[serde(rename = "stamp")]
+    pub config_version: ConfigVersion,
+    /// The highest index that is committed or in the tail.
+    pub last_index: LogIndex,
+    /// Only a caller that saw this set may recover the replica while a majority serves.
+    pub is_diverged: bool,
+    /// The host's process. No command outlives it, since the disk may forget any refusal.
+    pub incarnation: Incarnation,
+    /// Each refusal raises it, so that a copy of a refused command is refused too.
+    pub refusal_count: u64,
+}
+
+/// A command to one replica of a volume that has no majority. The replica's host checks that itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaCommand {
+    /// From [`crate::ReplicaStatus::version`].
+    pub expected: ReplicaVersion,
+    pub action: ReplicaAction,
+    /// Refuses the command instead, unless it is done. Either way the caller learns its outcome.
+    pub is_cancelled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaAction {
+    /// Makes the replica the only voter of `new_volume`, under the same name. Its controller then
+    /// adds replicas. The old volume keeps its other replicas.
+    Recover { new_volume: VolumeId },
+    /// Deletes the replica. It leaves no tombstone, which would delete the other replicas too.
+    Discard,
+}

@@ -1,0 +1,154 @@
+//! A volume's membership and epoch history, as its replicas hold them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BLOCK_SIZE, ConfigVersion, ConnectionNumber, EpochArchive, EpochHistory, Fence, LogIndex,
+    NodeId, ReplicaId, VolumeId, Writer,
+};
+
+/// The number of voters that a volume has, and returns to after `qvol volume recover`.
+pub const REPLICA_COUNT: usize = 3;
+/// Leaves room below the 16 TiB that ext4 allows a file.
+pub const MAX_VOLUME_BYTES: u64 = 8 << 40;
+pub const MAX_NAME_LENGTH: usize = 63;
+
+/// Checks that `name` is usable for a volume or host in URIs, paths, keys and certificates.
+pub fn validate_name(name: &str) -> Result<(), String> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.chars().all(|next| next.is_ascii_alphanumeric() || "-_.".contains(next));
+    is_valid.then_some(()).ok_or_else(|| {
+        format!(
+            "invalid name {name:.80?}: use 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '_' \
+             or '.', starting with a letter or digit"
+        )
+    })
+}
+
+/// Checks that `size_bytes` is a whole number of sectors within [`MAX_VOLUME_BYTES`].
+pub fn validate_size(size_bytes: u64) -> Result<(), String> {
+    let is_valid = (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(512);
+    is_valid.then_some(()).ok_or_else(|| {
+        format!(
+            "invalid size of {size_bytes} bytes: use a multiple of 512 bytes, from 512 B to 8 TiB"
+        )
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub replica: ReplicaId,
+    pub node: NodeId,
+}
+
+/// A former voter that keeps its data, because its successor has copied a corrupt block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RetainedReplica {
+    pub member: Member,
+    /// Every later write is on a majority of the voters that remained.
+    pub commit_index: LogIndex,
+}
+
+/// A change to a volume, kept for `qvol volume show`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ConfigEvent {
+    /// Seconds since 1970 on the controller's clock. For display only.
+    pub unix_time: u64,
+    pub epoch: u64,
+    pub generation: u64,
+    pub description: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeConfig {
+    pub volume: VolumeId,
+    #[serde(rename = "stamp")]
+    pub version: ConfigVersion,
+    pub name: String,
+    pub size_bytes: u64,
+    pub voters: Vec<Member>,
+    /// Not empty only during the joint step of a membership change.
+    pub next_voters: Vec<Member>,
+    pub learners: Vec<Member>,
+    /// The voter that the learner replaces, so that a successor finishes the change.
+    pub outgoing_voter: Option<ReplicaId>,
+    /// These are not members: they have no vote and get no writes.
+    pub retained: Vec<RetainedReplica>,
+    pub writer: Option<Writer>,
+    /// Counts changes of `writer` and `fenced_clients`; frontends compare and swap on it.
+    pub writer_generation: u64,
+    #[serde(deserialize_with = "crate::protocol::writer::deserialize_fences")]
+    pub fenced_clients: Vec<Fence>,
+    /// No connection at or below this number writes, except the writer's.
+    #[serde(default)]
+    pub connection_floor: ConnectionNumber,
+    pub epoch_history: EpochHistory,
+    #[serde(default)]
+    pub epoch_archives: Vec<EpochArchive>,
+    /// The most recent takeovers and membership changes, oldest first.
+    pub events: Vec<ConfigEvent>,
+    /// Takeovers after a failure, in close succession. Each doubles the wait before the controller
+    /// returns to its preferred node, so that a flapping link causes no takeover loop.
+    pub failover_streak: u32,
+    pub is_deleted: bool,
+    /// The volume that `qvol volume recover` made this one from.
+    pub recovered_from: Option<VolumeId>,
+    /// The other members of `recovered_from`. They keep their data, and may regain a majority.
+    #[serde(default)]
+    pub former_members: Vec<Member>,
+    #[serde(default)]
+    pub last_command: Option<crate::CommandRecord>,
+}
+
+impl VolumeConfig {
+    /// Returns the first config of a new volume.
+    pub fn new(volume: VolumeId, name: String, size_bytes: u64, voters: Vec<Member>) -> Self {
+        Self { volume, name, size_bytes, voters, ..Self::default() }
+    }
+
+    pub fn get_block_count(&self) -> u64 {
+        self.size_bytes.div_ceil(BLOCK_SIZE as u64)
+    }
+
+    /// Appends to `events`, under the current version.
+    pub(crate) fn record_event(&mut self, unix_time: u64, description: String) {
+        const MAX_EVENT_COUNT: usize = 12;
+        tracing::info!(volume = self.name, epoch = self.version.epoch.number, "{description}");
+        let ConfigVersion { epoch, generation } = self.version;
+        self.events.push(ConfigEvent { unix_time, epoch: epoch.number, generation, description });
+        self.events.drain(..self.events.len().saturating_sub(MAX_EVENT_COUNT));
+    }
+
+    pub fn is_joint(&self) -> bool {
+        !self.next_voters.is_empty()
+    }
+
+    /// Returns each voter, next voter and learner once.
+    pub fn get_members(&self) -> impl Iterator<Item = Member> + '_ {
+        let incoming = self.next_voters.iter().filter(|member| !self.voters.contains(member));
+        self.voters.iter().chain(incoming).chain(&self.learners).copied()
+    }
+
+    pub fn has_member(&self, replica: ReplicaId) -> bool {
+        self.get_members().any(|member| member.replica == replica)
+    }
+
+    pub fn has_voter(&self, replica: ReplicaId) -> bool {
+        self.voters.iter().chain(&self.next_voters).any(|member| member.replica == replica)
+    }
+
+    pub fn get_retained(&self, replica: ReplicaId) -> Option<&RetainedReplica> {
+        self.retained.iter().find(|retained| retained.member.replica == replica)
+    }
+
+    /// Whether `predicate` holds for a majority of the voters and, while joint, of the next voters.
+    pub fn has_quorum(&self, predicate: impl Fn(Member) -> bool) -> bool {
+        has_majority(&self.voters, &predicate)
+            && (!self.is_joint() || has_majority(&self.next_voters, &predicate))
+    }
+}
+
+pub(crate) fn has_majority(members: &[Member], predicate: impl Fn(Member) -> bool) -> bool {
+    members.iter().filter(|member| predicate(**member)).count() * 2 > members.len()
+}

@@ -1,0 +1,525 @@
+//! Messages between nodes. Any may be lost, duplicated, delayed or reordered.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogCopy, Claim, ClientId,
+    ConfigVersion, ConnectionNumber, Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch,
+    HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId, Operation, Patch,
+    Query, QueryResult, ReplicaId, Reply, SearchResult, SearchTarget, Segment, StoredName,
+    VersionList, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
+};
+
+/// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Channel {
+    Control,
+    Data,
+    Resync,
+}
+
+/// No valid message is larger than this when encoded.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    ToReplica(ReplicaAddress, ReplicaRequest),
+    FromReplica(ReplicaAddress, ReplicaReply),
+    /// A node other than `epoch.node` relays it there.
+    ToController(SessionAddress, FrontendMessage),
+    /// A node other than `attachment.frontend` relays it there.
+    ToFrontend(SessionAddress, ControllerMessage),
+    /// Asks the receiver to take the volume over from the live controller of `config.version.epoch`.
+    TakeOver(Arc<VolumeConfig>),
+
+    Heartbeat(Box<Heartbeat>),
+    /// The receiver's disk positions as the sender saw them. It answers a heartbeat of `incarnation`.
+    WitnessReport {
+        incarnation: Option<Incarnation>,
+        positions: Vec<DiskPosition>,
+    },
+
+    /// Asks for the parts of the catalog whose digest differs. `None` asks for no volumes.
+    GetCatalog {
+        host_digest: u64,
+        volume_digest: Option<u64>,
+    },
+    Catalog(CatalogCopy),
+    Locate(VolumeId),
+    Location(Location),
+    /// Asks a host for its volumes of this name. `token` ties the answer to one lookup.
+    FindName {
+        name: String,
+        token: u64,
+    },
+    NameFound(NameAnswer),
+    /// Asks a host to read the name from the store.
+    FindStoredName {
+        name: String,
+        token: u64,
+    },
+    StoredNameFound {
+        name: String,
+        token: u64,
+        stored: StoredName,
+    },
+    /// The receiver answers those that are new to it, and passes them on.
+    Broadcasts(BroadcastBatch),
+    /// A standalone frontend asks a host to broadcast for it, and to pass the results on.
+    StartSearch(Vec<SearchTarget>),
+    SearchResult(Box<SearchResult>),
+
+    /// A controller asks for a pending replica, to add it as a learner.
+    AllocateReplica {
+        volume: VolumeId,
+        token: u64,
+        required_bytes: u64,
+    },
+    ReplicaAllocated {
+        volume: VolumeId,
+        token: u64,
+        result: Result<ReplicaId, String>,
+    },
+
+    CallHost {
+        token: u64,
+        call: HostCall,
+    },
+    CallVolume {
+        token: u64,
+        volume: VolumeId,
+        call: VolumeCall,
+    },
+    CallReply {
+        token: u64,
+        result: CallResult,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub incarnation: Incarnation,
+    pub disk_position: Option<DiskPosition>,
+    /// Present until the sender has checked the receiver's [`Message::WitnessReport`], and asks for it.
+    pub introduction: Option<HostInfo>,
+    pub host_digest: u64,
+    pub free_bytes: u64,
+    /// The sender shares a volume with the receiver, and takes it for down without its heartbeats.
+    pub is_to_peer: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NameAnswer {
+    pub name: String,
+    pub token: u64,
+    /// Each volume of this name that the sender holds or controls.
+    pub locations: Vec<Location>,
+    /// Those of which it has a replica that votes.
+    pub intact_volumes: Vec<VolumeId>,
+    /// The other volumes of this name that the sender has heard of, if it has `locations`.
+    pub rivals: Vec<VolumeLocation>,
+    /// The sender is searching for more of them, and is to be asked again after this long.
+    pub search_duration: Duration,
+    /// How many hosts the sender knows.
+    pub host_count: usize,
+}
+
+/// The newest that one node knows of a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub config: Arc<VolumeConfig>,
+    /// `config` is known to be on a quorum, so a replica that it omits may delete its data.
+    pub is_committed: bool,
+    /// The controller of `config.version.epoch` has recently reported progress.
+    pub has_controller: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaAddress {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    /// The epoch of the request. A reply repeats it.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaRequest {
+    /// Asks whether a prepare would be welcome. `handover_from` names a controller that consents.
+    PreVote {
+        handover_from: Option<Epoch>,
+    },
+    Prepare,
+    Configure(Arc<VolumeConfig>),
+    Append {
+        entry: Entry,
+        commit_index: LogIndex,
+    },
+    /// The controller's repeated state. Answered by [`ReplicaReply::Report`].
+    Lease(Box<Lease>),
+    /// Asks whether the epoch is still the promised one, on behalf of reads.
+    Confirm {
+        round: u64,
+    },
+    /// Reads after applying the tail through `commit_index`.
+    Query {
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+    },
+    /// A resync target's [`Query::Changes`], which the source admits by `complete_copies`.
+    Scan {
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+        complete_copies: u8,
+    },
+    /// Another member's scrubber asks for the versions of a non-empty prefix of `blocks`.
+    ListVersions {
+        token: u64,
+        blocks: Range<u64>,
+    },
+    Repair(Vec<BlockRun>),
+    /// Reads a replica that is retained or in doubt, under any epoch: it holds only committed blocks,
+    /// and gets no more. The reply counts toward no quorum.
+    ReadRetained {
+        token: u64,
+        blocks: Range<u64>,
+        /// These two tell a replica in doubt, which adopts no config, which of its tail is committed.
+        config: Arc<VolumeConfig>,
+        commit_index: LogIndex,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lease {
+    /// The controller hears a quorum, and commits if anything is pending.
+    pub has_progress: bool,
+    /// The next lease comes up to two seconds later, unless [`ReplicaReply::NeedsLease`] asks for it.
+    pub is_idle: bool,
+    pub commit_index: LogIndex,
+    pub resync: Option<ResyncOrder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResyncOrder {
+    pub sources: Vec<Member>,
+    /// The sources form a quorum with the target. Otherwise each is complete, and one suffices.
+    pub is_quorum: bool,
+    /// Volumes with fewer complete copies go first.
+    pub complete_copies: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaReply {
+    PreVote {
+        is_granted: bool,
+        promised: Epoch,
+        config: Arc<VolumeConfig>,
+    },
+    Promise(Box<Promise>),
+    /// The config `version` and the entries at `indexes` are durable.
+    Ack {
+        version: ConfigVersion,
+        indexes: Vec<Range<LogIndex>>,
+        disk_position: DiskPosition,
+    },
+    Report(ReplicaReport),
+    /// The replica has cut an idle lease to the usual length.
+    NeedsLease,
+    Confirmed {
+        round: u64,
+    },
+    /// `is_complete` holds through the request's `commit_index`, from before the read started.
+    QueryResult {
+        token: u64,
+        is_complete: bool,
+        result: QueryResult,
+    },
+    ScanRefused {
+        token: u64,
+    },
+    /// These blocks fail their checksum here.
+    Corrupt(Range<u64>),
+    Versions {
+        token: u64,
+        versions: VersionList,
+    },
+    /// This replica or `peer` claims to be complete, and has older versions of `blocks` than the other.
+    Outdated {
+        blocks: Range<u64>,
+        peer: Member,
+    },
+    /// The request's epoch is below `promised`.
+    Refused {
+        promised: Epoch,
+        config: Arc<VolumeConfig>,
+    },
+    /// The replica has not adopted a config of the request's epoch.
+    NeedsConfig,
+    /// The host has no such replica, or one that is in doubt, or whose commits are not in the
+    /// epoch's history. For the epoch, this is final.
+    Lost,
+    /// Answers [`ReplicaRequest::ReadRetained`]: the replica is gone, or has diverged.
+    NoCopy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    pub config: Arc<VolumeConfig>,
+    pub commit_index: LogIndex,
+    pub complete_index: LogIndex,
+    pub tail: Vec<Entry>,
+    pub disk_history: DiskHistory,
+    /// What the promising host has seen of the other members' disks.
+    pub witnessed: Vec<(NodeId, DiskPosition)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub commit_index: LogIndex,
+    pub complete_index: LogIndex,
+    /// Kept current only during a membership change, because it costs a sync.
+    pub durable_complete_index: LogIndex,
+    pub allocated_bytes: u64,
+    pub is_full: bool,
+    /// The disk is not keeping up, or has just refused an entry.
+    pub is_stalled: bool,
+    /// The replica knows of a corrupt block, and no repair or overwrite of it is known to be durable.
+    pub has_corrupt_blocks: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SessionAddress {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub attachment: AttachmentId,
+    /// Of the newest config that the sender has. A claim takes effect only under this one.
+    pub writer_generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FrontendMessage {
+    /// The attachment's repeated state. Answered by [`ControllerMessage::Status`].
+    Report(Arc<AttachmentReport>),
+    /// Answers [`ControllerMessage::CheckClients`].
+    DeadClients(Vec<ClientId>),
+    Read {
+        number: u64,
+        kind: ReadKind,
+        offset: u64,
+        length: u64,
+        is_retry: bool,
+    },
+    /// `watermark` is the lowest unanswered write number.
+    Write {
+        number: u64,
+        watermark: u64,
+        write: Write,
+    },
+    /// Asks about a request that has had no answer. A repetition would add its data to the queue in
+    /// which the request or its reply may be waiting. See `journal/overload.md`.
+    Check {
+        number: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReadKind {
+    Data,
+    Extents,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Write {
+    Blocks(Operation),
+    Patch(Patch),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttachmentReport {
+    pub preferred_controller: Option<NodeId>,
+    /// Tells a host that has restarted from another machine that has joined under its name.
+    pub disk: DiskId,
+    /// Empty once the attachment is closed.
+    pub clients: Vec<ConnectedClient>,
+    /// A token for each handshake that waits for [`ControllerMessage::Numbered`].
+    pub unnumbered_connections: Vec<u64>,
+    pub departures: Vec<Departure>,
+    pub claims: Vec<Claim>,
+}
+
+impl AttachmentReport {
+    pub(crate) fn has_requests(&self) -> bool {
+        !(self.unnumbered_connections.is_empty()
+            && self.departures.is_empty()
+            && self.claims.is_empty())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ConnectedClient {
+    pub client: ClientId,
+    /// Its kernel has answered on none of its connections for `writer_timeout`.
+    pub is_silent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ControllerMessage {
+    Status(SessionStatus),
+    Numbered {
+        token: u64,
+        number: ConnectionNumber,
+    },
+    /// Asks which of these clients are dead. The attachment need not exist any more.
+    CheckClients(Arc<[ClientId]>),
+    Reply {
+        number: u64,
+        result: Result<IoReply, IoError>,
+    },
+    /// Answers [`FrontendMessage::Check`]. It follows any reply on the same link, so a request that
+    /// is still unanswered when this arrives was lost.
+    NotPending {
+        number: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SessionStatus {
+    /// The committed config.
+    pub config: Arc<VolumeConfig>,
+    /// The frontend's preferred node may take over.
+    pub is_invitation: bool,
+}
+
+impl Message {
+    pub(crate) fn for_member(
+        volume: VolumeId,
+        epoch: Epoch,
+        member: Member,
+        request: ReplicaRequest,
+    ) -> Self {
+        Self::ToReplica(ReplicaAddress { volume, replica: member.replica, epoch }, request)
+    }
+
+    pub fn get_channel(&self) -> Channel {
+        use {ReplicaReply as Reply, ReplicaRequest as Request};
+        match self {
+            Self::ToReplica(_, Request::Scan { .. } | Request::ListVersions { .. })
+            | Self::FromReplica(
+                _,
+                Reply::ScanRefused { .. }
+                | Reply::Versions { .. }
+                | Reply::QueryResult { result: QueryResult::Changes { .. }, .. },
+            ) => Channel::Resync,
+            Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
+            | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_) | Reply::NeedsLease)
+            | Self::ToController(_, FrontendMessage::Report(_) | FrontendMessage::DeadClients(_))
+            | Self::ToFrontend(
+                _,
+                ControllerMessage::Status(_)
+                | ControllerMessage::Numbered { .. }
+                | ControllerMessage::CheckClients(_),
+            ) => Channel::Control,
+            Self::ToReplica(..)
+            | Self::FromReplica(..)
+            | Self::ToController(..)
+            | Self::ToFrontend(..) => Channel::Data,
+            _ => Channel::Control,
+        }
+    }
+
+    /// Returns the approximate encoded size, for queue limits and simulated links.
+    pub fn estimate_bytes(&self) -> usize {
+        const HEADER_BYTES: usize = 64;
+        const CONFIG_BYTES: usize = 512;
+        let measure_runs = |runs: &[BlockRun]| -> usize {
+            runs.iter().map(|run| 16 + run.get_payload_bytes()).sum()
+        };
+        let measure_entry = |entry: &Entry| 32 + entry.operation.get_payload_bytes();
+        let body_bytes = match self {
+            Self::ToReplica(_, ReplicaRequest::Append { entry, .. }) => measure_entry(entry),
+            Self::ToReplica(_, ReplicaRequest::Repair(runs)) => measure_runs(runs),
+            Self::FromReplica(_, ReplicaReply::Versions { versions, .. }) => {
+                versions.estimate_bytes()
+            }
+            Self::FromReplica(_, ReplicaReply::Promise(promise)) => {
+                CONFIG_BYTES + promise.tail.iter().map(measure_entry).sum::<usize>()
+            }
+            Self::FromReplica(
+                _,
+                ReplicaReply::QueryResult {
+                    result: QueryResult::Blocks(runs) | QueryResult::Changes { runs, .. },
+                    ..
+                },
+            ) => measure_runs(runs),
+            Self::ToController(_, FrontendMessage::Write { write, .. }) => {
+                write.get_payload_bytes()
+            }
+            Self::ToFrontend(
+                _,
+                ControllerMessage::Reply { result: Ok(IoReply::Data(segments)), .. },
+            ) => segments
+                .iter()
+                .map(|segment| if let Segment::Data(bytes) = segment { bytes.len() } else { 8 })
+                .sum(),
+            Self::Broadcasts(batch) => batch
+                .iter()
+                .map(|(it, _)| 20 + 9 * it.targets.len() + 128 * usize::from(it.host.is_some()))
+                .sum(),
+            Self::Catalog(catalog) => 128 * catalog.hosts.len() + 64 * catalog.volumes.len(),
+            Self::CallReply { result: Ok(Reply::Host(status)), .. } => {
+                CONFIG_BYTES * (status.volumes.len() + status.replicas.len())
+            }
+            Self::ToReplica(_, ReplicaRequest::Configure(_))
+            | Self::ToFrontend(_, ControllerMessage::Status(_))
+            | Self::Location(_)
+            | Self::TakeOver(_) => CONFIG_BYTES,
+            _ => 0,
+        };
+        HEADER_BYTES + body_bytes
+    }
+
+    /// Whether a standalone frontend may send this message. The others need a node's certificate.
+    pub fn is_allowed_from_frontend(&self) -> bool {
+        matches!(
+            self,
+            Self::ToController(..)
+                | Self::TakeOver(_)
+                | Self::GetCatalog { .. }
+                | Self::Locate(_)
+                | Self::FindName { .. }
+                | Self::FindStoredName { .. }
+                | Self::StartSearch(_)
+        )
+    }
+}
+
+impl ReplicaRequest {
+    /// Whether the request comes from a resync target or a scrubber, and not from the epoch's own node.
+    pub fn is_scan(&self) -> bool {
+        matches!(self, Self::Scan { .. } | Self::ListVersions { .. })
+    }
+}
+
+impl Write {
+    pub fn get_blocks(&self) -> Range<u64> {
+        match self {
+            Self::Blocks(operation) => operation.get_blocks(),
+            Self::Patch(patch) => patch.get_blocks(),
+        }
+    }
+
+    pub fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Blocks(operation) => operation.get_payload_bytes(),
+            Self::Patch(patch) => patch.get_payload_bytes(),
+        }
+    }
+
+    /// Whether the write needs disk space, which a discard does not.
+    pub fn is_allocating(&self) -> bool {
+        self.get_payload_bytes() > 0
+    }
+}

@@ -1,0 +1,95 @@
+//! Checks the counters in a peer's message once, so that no role's arithmetic on them overflows.
+
+use crate::{
+    AttachmentReport, ClientId, ControllerMessage, FrontendMessage, HostCall, MAX_CLIENT_COUNT,
+    MAX_COUNTER, Message, NameAnswer, ReplicaReply, ReplicaRequest, VolumeConfig,
+};
+
+impl Message {
+    /// Whether every index, epoch number, boot number and generation that a node may adopt is plausible.
+    pub(crate) fn has_valid_counters(&self) -> bool {
+        let max_counter = match self {
+            Self::ToReplica(address, request) => {
+                address.epoch.number.max(get_max_request_counter(request))
+            }
+            Self::FromReplica(_, reply) => get_max_reply_counter(reply),
+            Self::ToFrontend(_, ControllerMessage::Status(status)) => {
+                get_max_config_counter(&status.config)
+            }
+            Self::ToController(_, FrontendMessage::Report(report)) => return is_bounded(report),
+            Self::ToController(_, FrontendMessage::DeadClients(clients)) => {
+                return clients.len() <= MAX_CLIENT_COUNT;
+            }
+            Self::WitnessReport { positions, .. } => {
+                positions.iter().map(|position| position.boot_number).fold(0, u64::max)
+            }
+            Self::TakeOver(config) => get_max_config_counter(config),
+            Self::NameFound(NameAnswer { locations, .. }) => locations
+                .iter()
+                .map(|location| get_max_config_counter(&location.config))
+                .fold(0, u64::max),
+            Self::Location(location) => get_max_config_counter(&location.config),
+            Self::CallHost { call: HostCall::ActivateVolume(config), .. } => {
+                get_max_config_counter(config)
+            }
+            _ => 0,
+        };
+        max_counter <= MAX_COUNTER
+    }
+}
+
+/// A report's clients can enter the config, which every member stores.
+fn is_bounded(report: &AttachmentReport) -> bool {
+    const MAX_TEXT_BYTES: usize = 128;
+    let is_short = |client: &ClientId| {
+        let boot_id = match client {
+            ClientId::Process { boot_id, .. } | ClientId::Labeled { boot_id, .. } => boot_id,
+            ClientId::Local { process, .. } => &process.boot_id,
+            ClientId::Remote { .. } => "",
+        };
+        boot_id.len().max(client.get_label().map_or(0, str::len)) <= MAX_TEXT_BYTES
+    };
+    let AttachmentReport { clients, unnumbered_connections, departures, claims, .. } = report;
+    let lengths = [clients.len(), unnumbered_connections.len(), departures.len(), claims.len()];
+    lengths.iter().all(|length| *length <= MAX_CLIENT_COUNT)
+        && clients.iter().all(|connected| is_short(&connected.client))
+        && claims.iter().all(|claim| is_short(&claim.client))
+}
+
+fn get_max_config_counter(config: &VolumeConfig) -> u64 {
+    let history = config.epoch_history.0.iter().map(|(epoch, index)| epoch.number.max(*index));
+    let counters =
+        [config.version.epoch.number, config.version.generation, config.writer_generation];
+    let retained = config.retained.iter().map(|retained| retained.commit_index);
+    let archived = config.epoch_archives.iter().map(|archive| archive.get_last_index());
+    history.chain(counters).chain(retained).chain(archived).fold(0, u64::max)
+}
+
+fn get_max_request_counter(request: &ReplicaRequest) -> u64 {
+    match request {
+        ReplicaRequest::Configure(config) => get_max_config_counter(config),
+        ReplicaRequest::Append { entry, commit_index } => entry.index.max(*commit_index),
+        ReplicaRequest::Lease(lease) => lease.commit_index,
+        ReplicaRequest::Query { commit_index, .. } | ReplicaRequest::Scan { commit_index, .. } => {
+            *commit_index
+        }
+        _ => 0,
+    }
+}
+
+fn get_max_reply_counter(reply: &ReplicaReply) -> u64 {
+    match reply {
+        ReplicaReply::PreVote { promised, config, .. }
+        | ReplicaReply::Refused { promised, config } => {
+            promised.number.max(get_max_config_counter(config))
+        }
+        ReplicaReply::Promise(promise) => {
+            let indexes = [promise.commit_index, promise.complete_index];
+            indexes.into_iter().fold(get_max_config_counter(&promise.config), u64::max)
+        }
+        ReplicaReply::Report(report) => {
+            report.commit_index.max(report.complete_index).max(report.durable_complete_index)
+        }
+        _ => 0,
+    }
+}

@@ -1,0 +1,8 @@
+//! What the nodes exchange: messages and the config.
+
+pub(crate) mod command;
+pub(crate) mod config;
+pub(crate) mod history;
+pub(crate) mod message;
+mod message_bounds;
+pub(crate) mod writer;

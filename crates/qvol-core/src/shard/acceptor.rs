@@ -1,0 +1,570 @@
+//! One replica: it accepts or rejects requests by epoch.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use super::{
+    disk::{AfterSync, Disk, QueryOwner},
+    lifecycle::ORPHAN_DELAY,
+    records::{ReplicaRecord, save_record},
+    resync::Resync,
+    retention::RepairState,
+    serial_writes::SerialWrites,
+};
+use crate::{
+    BlockContent, BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId,
+    Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
+    ReplicaReport, ReplicaRequest, SearchTarget, Storage, VolumeConfig, context::Context,
+    discovery::resolution::RIVAL_TIMEOUT, incident::check_invariant, is_valid_range,
+    timing::from_millis,
+};
+
+/// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
+const RANK_DELAY: Duration = from_millis(150);
+const MAX_ELECTION_JITTER: Duration = from_millis(50);
+/// How long after its lease a replica on a slow disk still favors a controller that it hears. That disk
+/// may be why commits are late, and a successor would only wait for it again.
+const SLOW_VOTE_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Replica {
+    pub id: ReplicaId,
+    pub record: ReplicaRecord,
+    /// Until then, pre-votes are refused in favor of the promised epoch.
+    pub lease_expiry: Duration,
+    /// Until then, the promised epoch's controller counts as running, with or without progress.
+    pub contact_expiry: Duration,
+    /// The controller of the adopted config has reported progress since the last promise.
+    pub has_served: bool,
+    /// How long after `lease_expiry` this replica's node becomes a candidate.
+    pub election_delay: Duration,
+    pub is_promise_pending: bool,
+    /// This process created the replica, so no rollback of the disk has affected it.
+    pub is_new: bool,
+    /// The promise that this process recovered, until the replica is complete under a later epoch.
+    pub recovered_promise: Option<Epoch>,
+    /// Until then, the search that followed an outage may still find another volume of this name.
+    pub name_search_deadline: Duration,
+    /// The storage has lost some of the replica's mutations.
+    pub is_damaged: bool,
+    /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
+    pub is_contradicted: bool,
+    pub durable_complete_index: LogIndex,
+    /// See [`crate::ReplicaVersion::refusal_count`].
+    pub refusal_count: u64,
+    pub resync: Option<Resync>,
+    pub repair: RepairState,
+    reported_commit_index: LogIndex,
+    /// Tail entries whose data the start could not read. A copy that arrives replaces one.
+    unreadable_indexes: Vec<LogIndex>,
+    /// Entries accepted in this poll. They share one sync and one acknowledgement.
+    unacknowledged: Vec<Range<LogIndex>>,
+    serial_writes: SerialWrites,
+}
+
+impl Replica {
+    pub fn new(id: ReplicaId, record: ReplicaRecord, now: Duration) -> Self {
+        Self {
+            id,
+            record,
+            lease_expiry: now,
+            contact_expiry: now,
+            has_served: false,
+            election_delay: Duration::ZERO,
+            is_promise_pending: false,
+            is_new: false,
+            recovered_promise: None,
+            name_search_deadline: Duration::ZERO,
+            is_damaged: false,
+            is_contradicted: false,
+            durable_complete_index: 0,
+            refusal_count: 0,
+            resync: None,
+            repair: RepairState::default(),
+            reported_commit_index: 0,
+            unreadable_indexes: Vec::new(),
+            unacknowledged: Vec::new(),
+            serial_writes: SerialWrites::default(),
+        }
+    }
+
+    pub fn save(&self, disk: &mut Disk<impl Storage>) {
+        save_record(&mut disk.storage, RecordKey::Replica(self.id), &self.record);
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.record.condition == ReplicaCondition::Intact
+    }
+
+    /// Whether the replica is intact, or the operator can still declare it so.
+    pub fn may_vote_again(&self) -> bool {
+        self.is_intact() || self.record.condition == ReplicaCondition::Copied
+    }
+
+    /// Returns the replica's own host if its disk was copied or moved here. No request names it here,
+    /// and it stays as it is, so that a wrong host name or a swapped disk can be put right.
+    pub fn get_foreign_node(&self, context: &Context) -> Option<NodeId> {
+        let mut members = self.record.config.as_ref()?.get_members();
+        members
+            .find(|member| member.replica == self.id && member.node != context.id)
+            .map(|member| member.node)
+    }
+
+    pub fn has_lease(&self, now: Duration) -> bool {
+        self.is_promise_pending || now < self.lease_expiry
+    }
+
+    /// Whether the replica neither votes nor starts a candidacy. See [`SLOW_VOTE_DELAY`].
+    pub fn is_deferring_votes(&self, context: &Context, disk: &Disk<impl Storage>) -> bool {
+        disk.is_slow(context)
+            && context.now < self.contact_expiry.min(self.lease_expiry + SLOW_VOTE_DELAY)
+    }
+
+    pub fn has_controller(&self, now: Duration) -> bool {
+        self.is_intact() && self.has_served && now < self.lease_expiry
+    }
+
+    pub fn get_address(&self) -> ReplicaAddress {
+        ReplicaAddress { volume: self.record.volume, replica: self.id, epoch: self.record.promised }
+    }
+
+    /// Ends the replica's votes and answers.
+    pub fn set_condition(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        condition: ReplicaCondition,
+    ) {
+        // `Diverged` overrides every other condition, because it keeps the data.
+        let may_change = self.may_vote_again() || condition == ReplicaCondition::Diverged;
+        if !may_change || self.record.condition == condition {
+            return;
+        }
+        let volume = self.record.config.as_ref().map(|config| config.name.as_str());
+        tracing::error!(volume, replica = %self.id, ?condition, "the replica stops voting");
+        context.counters.replicas_lost += 1;
+        self.record.condition = condition;
+        self.resync = None;
+        self.unacknowledged.clear();
+        self.save(disk);
+        disk.storage.request_sync();
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        from: NodeId,
+        address: ReplicaAddress,
+        request: ReplicaRequest,
+    ) -> Option<ReplicaReply> {
+        let (epoch, promised) = (address.epoch, self.record.promised);
+        if let Some(config) = &self.record.config {
+            if let ReplicaRequest::PreVote { handover_from } = request {
+                let is_free = !self.has_lease(context.now) || handover_from == Some(promised);
+                let is_granted = is_free && !self.is_deferring_votes(context, disk);
+                return Some(ReplicaReply::PreVote {
+                    is_granted,
+                    promised,
+                    config: config.clone(),
+                });
+            }
+            if epoch < promised && !matches!(request, ReplicaRequest::ReadRetained { .. }) {
+                let is_entry = matches!(request, ReplicaRequest::Append { .. });
+                context.counters.stale_entries_rejected += u64::from(is_entry);
+                return Some(ReplicaReply::Refused { promised, config: config.clone() });
+            }
+        }
+        let is_adopted = self.record.config.as_ref().is_some_and(|own| own.version.epoch == epoch);
+        if is_adopted && matches!(request, ReplicaRequest::Lease(_)) {
+            self.contact_expiry = context.now + context.settings.failure_timeout;
+        }
+        match request {
+            // A pending replica has no vote.
+            ReplicaRequest::PreVote { .. } => {}
+            ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
+            // The controller does without this replica, and replaces it if it has a majority.
+            ReplicaRequest::Configure(config) if self.is_diverged_from(disk, &config) => {
+                self.is_contradicted = true;
+                return Some(ReplicaReply::Lost);
+            }
+            ReplicaRequest::Configure(config) => {
+                self.handle_config(context, disk, address, config);
+                // Ahead of the acknowledgement, or the new controller would append entries that
+                // this disk refuses, and force another takeover.
+                let is_full = disk.storage.get_space().is_full;
+                return is_full.then(|| ReplicaReply::Report(self.build_report(context, disk)));
+            }
+            ReplicaRequest::ReadRetained { token, blocks, .. } => {
+                let commit_index = self.get_retention()?.commit_index;
+                self.start_query(
+                    context,
+                    disk,
+                    (from, address),
+                    token,
+                    commit_index,
+                    Query::Blocks(blocks),
+                );
+            }
+            _ if !is_adopted => return Some(ReplicaReply::NeedsConfig),
+            ReplicaRequest::Append { entry, commit_index } => {
+                return self.handle_append(context, disk, entry, commit_index);
+            }
+            ReplicaRequest::Lease(lease) => return self.handle_lease(context, disk, *lease),
+            ReplicaRequest::Confirm { round } => return Some(ReplicaReply::Confirmed { round }),
+            ReplicaRequest::Query { token, commit_index, query }
+            | ReplicaRequest::Scan { token, commit_index, query, .. } => {
+                self.start_query(context, disk, (from, address), token, commit_index, query);
+            }
+            ReplicaRequest::ListVersions { token, blocks } => {
+                self.start_version_query(context, disk, from, address, token, blocks);
+            }
+            ReplicaRequest::Repair(runs) => {
+                let block_count: u64 = runs.iter().map(|run| run.block_count).sum();
+                if runs.iter().all(BlockRun::is_well_formed)
+                    && disk.storage.repair_blocks(self.id, runs).is_ok()
+                {
+                    context.counters.blocks_repaired += block_count;
+                    disk.storage.request_sync();
+                }
+            }
+        }
+        None
+    }
+
+    /// Queues the acknowledgement of the entries accepted since the last call.
+    pub fn flush_acks(&mut self, context: &Context, disk: &mut Disk<impl Storage>) {
+        if !self.unacknowledged.is_empty() {
+            self.queue_ack(context, disk);
+        }
+    }
+
+    fn queue_ack(&mut self, context: &Context, disk: &mut Disk<impl Storage>) {
+        let Some(config) = &self.record.config else { return };
+        let indexes = std::mem::take(&mut self.unacknowledged);
+        let address = self.get_address();
+        disk.run_after_sync(context, AfterSync::Ack { address, version: config.version, indexes });
+    }
+
+    fn raise_promise(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        epoch: Epoch,
+    ) {
+        // The accepted entries belong to the old epoch, and must be acknowledged under it.
+        self.flush_acks(context, disk);
+        disk.entry_queue.drop_entries(self.id, LogIndex::MAX);
+        self.record.promised = epoch;
+        self.has_served = false;
+        self.resync = None;
+        self.extend_lease(context);
+    }
+
+    pub fn extend_lease(&mut self, context: &Context) {
+        self.lease_expiry = context.now + context.settings.failure_timeout;
+    }
+
+    /// A restart of the controller's own host is left out, because every majority has another member.
+    fn may_have_lost_majority(&self, context: &Context) -> bool {
+        let promised = self.record.promised;
+        let is_unclaimed = self.recovered_promise == Some(promised) && !self.has_served;
+        (is_unclaimed && promised.node != context.id)
+            || context.get_elapsed(self.lease_expiry) > ORPHAN_DELAY
+    }
+
+    fn handle_prepare(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        from: NodeId,
+        address: ReplicaAddress,
+    ) {
+        let Some(config) = self.record.config.clone() else { return };
+        let is_fresh = address.epoch > self.record.promised;
+        if is_fresh {
+            if self.may_have_lost_majority(context) {
+                // The name may have gone to another volume meanwhile.
+                context.searches.request_target(SearchTarget::from_name(&config.name), context.now);
+                self.name_search_deadline = context.now + RIVAL_TIMEOUT;
+            }
+            self.raise_promise(context, disk, address.epoch);
+            self.save(disk);
+        } else if self.is_promise_pending {
+            return;
+        }
+        let (commit_index, complete_index) = disk.get_indexes(self.id);
+        let witnessed = config
+            .get_members()
+            .flat_map(|member| {
+                disk.witnesses.get(member.node).iter().map(move |at| (member.node, *at))
+            })
+            .collect();
+        let promise = Promise {
+            config,
+            commit_index,
+            complete_index,
+            tail: disk.storage.get_tail(self.id),
+            disk_history: disk.record.history.get_suffix(self.record.boot_number),
+            witnessed,
+        };
+        let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));
+        // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
+        if is_fresh {
+            let action = AfterSync::Promise { replica: self.id, to: from, message };
+            self.is_promise_pending = disk.run_after_sync(context, action);
+        } else {
+            disk.run_after_sync(context, AfterSync::Send { to: from, message });
+        }
+    }
+
+    /// Whether the replica has committed an entry that the history of the newer `config` lacks.
+    pub fn is_diverged_from(&self, disk: &Disk<impl Storage>, config: &VolumeConfig) -> bool {
+        let (commit_index, _) = disk.get_indexes(self.id);
+        // A gap may have taken a later config, and left the commits that followed it.
+        !disk.storage.has_mutation_gap(self.id)
+            && self.record.config.as_ref().is_some_and(|own| {
+                own.volume == config.volume
+                    && own.version < config.version
+                    && own.is_diverged_from(config, commit_index)
+            })
+    }
+
+    pub fn handle_config(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        address: ReplicaAddress,
+        config: Arc<VolumeConfig>,
+    ) {
+        if config.version.epoch != address.epoch || config.volume != address.volume {
+            return;
+        }
+        let version = config.version;
+        let is_unique =
+            self.record.config.as_ref().is_none_or(|own| own.version != version || *own == config);
+        if !check_invariant!(
+            context,
+            config.volume,
+            is_unique,
+            "two configs have the version {version:?}"
+        ) {
+            return;
+        }
+        if self.record.config.as_ref().is_none_or(|own| own.version < config.version) {
+            if address.epoch > self.record.promised {
+                self.raise_promise(context, disk, address.epoch);
+            }
+            self.adopt_config(context, disk, config);
+        }
+        self.queue_ack(context, disk);
+    }
+
+    pub fn adopt_config(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        config: Arc<VolumeConfig>,
+    ) {
+        let (version, promised) = (config.version, self.record.promised);
+        let old_version = self.record.config.as_ref().map(|own| own.version);
+        if !check_invariant!(
+            context,
+            config.volume,
+            old_version < Some(version) && version.epoch <= promised,
+            "the config {version:?} would follow {old_version:?} under the promise {promised:?}"
+        ) {
+            return;
+        }
+        self.record.config = Some(config);
+        self.is_contradicted = false;
+        self.save(disk);
+        self.restore_invariants(context, disk);
+    }
+
+    /// Derives what follows from the config. Also run at start, since a crash may have come between
+    /// saving the config and dropping the entries that it invalidates.
+    pub fn restore_invariants(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
+        let Some(config) = self.record.config.clone() else { return };
+        self.unreadable_indexes.clear();
+        self.complete_recovery(disk);
+        for entry in disk.storage.get_tail(self.id) {
+            if config.find_epoch(entry.index) != Some(entry.epoch) {
+                disk.storage.drop_entry(self.id, entry.index);
+            } else if !entry.operation.is_well_formed() {
+                // If it is committed already, no copy arrives, and its blocks need a repair.
+                self.unreadable_indexes.push(entry.index);
+                let run = BlockRun { content: BlockContent::Corrupt, ..entry.into() };
+                self.record_corrupt_blocks(disk, &[run]);
+            }
+        }
+        // The controller removes an archive once this config is acknowledged.
+        for archive in &config.epoch_archives {
+            disk.storage.commit_entries(self.id, archive.get_last_index());
+        }
+        // A member on the controller's node is likely to fail with it, so it takes no rank.
+        let rank = config
+            .get_members()
+            .take_while(|member| member.replica != self.id)
+            .filter(|member| member.node != config.version.epoch.node)
+            .count();
+        self.election_delay = RANK_DELAY * rank as u32;
+        if config.version.epoch != Epoch::default() {
+            self.election_delay += context.draw_jitter(MAX_ELECTION_JITTER);
+        }
+    }
+
+    pub fn holds_entry(&self, disk: &Disk<impl Storage>, entry: &Entry) -> bool {
+        disk.storage.get_progress(self.id).is_some_and(|progress| {
+            entry.index <= progress.commit_index && progress.applied.contains(&entry.index)
+        }) || (disk.storage.get_tail_epoch(self.id, entry.index) == Some(entry.epoch)
+            && !self.unreadable_indexes.contains(&entry.index))
+    }
+
+    fn handle_append(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        entry: Entry,
+        commit_index: LogIndex,
+    ) -> Option<ReplicaReply> {
+        let index = entry.index;
+        let VolumeConfig { version, epoch_history: history, .. } =
+            &**self.record.config.as_ref()?;
+        if !history.is_valid(entry.epoch, index) || !entry.operation.is_well_formed() {
+            return None;
+        }
+        let (epoch, promised) = (entry.epoch, self.record.promised);
+        let stored_epoch = disk.storage.get_tail_epoch(self.id, index);
+        if !check_invariant!(
+            context,
+            self.record.volume,
+            version.epoch == promised && epoch <= promised,
+            "entry {index} of {epoch:?} would be stored under the config {version:?} and the promise {promised:?}"
+        ) || !check_invariant!(
+            context,
+            self.record.volume,
+            stored_epoch.is_none_or(|stored| stored == epoch),
+            "index {index} has valid entries of {stored_epoch:?} and of {epoch:?}"
+        ) {
+            return None;
+        }
+        if !self.holds_entry(disk, &entry) {
+            let result = if entry.epoch == self.record.promised {
+                disk.storage.append_entry(self.id, entry)
+            } else {
+                disk.storage.append_recovered_entry(self.id, entry)
+            };
+            if result.is_err() {
+                let report = ReplicaReport { is_stalled: true, ..self.build_report(context, disk) };
+                return Some(ReplicaReply::Report(report));
+            }
+            self.unreadable_indexes.retain(|other| *other != index);
+            context.counters.entries_stored += 1;
+            let is_alone = commit_index.checked_add(1) == Some(index);
+            if let Some(deadline) = self.serial_writes.record_write(context.now, is_alone) {
+                context.poll_until = deadline;
+            }
+        }
+        disk.storage.commit_entries(self.id, commit_index);
+        match self.unacknowledged.last_mut() {
+            Some(indexes) if indexes.end == index => indexes.end += 1,
+            _ => self.unacknowledged.push(index..index + 1),
+        }
+        None
+    }
+
+    fn handle_lease(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        lease: Lease,
+    ) -> Option<ReplicaReply> {
+        if lease.has_progress {
+            self.has_served = true;
+            self.is_contradicted = false;
+            self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
+        } else if disk.entry_queue.contains(self.id, lease.commit_index + 1) {
+            // The controller waits for this disk, and a successor would only start that wait again.
+            self.extend_lease(context);
+        }
+        // The controller no longer waits for these.
+        disk.entry_queue.drop_entries(self.id, lease.commit_index);
+        disk.storage.commit_entries(self.id, lease.commit_index);
+        let (commit_index, complete_index) = disk.get_indexes(self.id);
+        let min_index = lease.commit_index.max(complete_index).max(self.reported_commit_index);
+        if !check_invariant!(
+            context,
+            self.record.volume,
+            commit_index >= min_index,
+            "the commit index has fallen from {min_index} to {commit_index}"
+        ) {
+            return None;
+        }
+        self.reported_commit_index = commit_index;
+        if lease.has_progress
+            && complete_index >= lease.commit_index
+            && self.recovered_promise.take_if(|epoch| *epoch < self.record.promised).is_some()
+        {
+            self.record.continued_boot_number = disk.record.history.get_boot_number();
+            self.save(disk);
+        }
+        self.follow_resync_order(context, disk, lease);
+        let report = self.build_report(context, disk);
+        if self.record.config.as_ref().is_some_and(|config| config.is_joint())
+            && report.complete_index > self.durable_complete_index
+        {
+            let index = report.complete_index;
+            disk.run_after_sync(
+                context,
+                AfterSync::MarkDurablyComplete { replica: self.id, index },
+            );
+        }
+        Some(ReplicaReply::Report(report))
+    }
+
+    pub fn build_report(&self, context: &Context, disk: &Disk<impl Storage>) -> ReplicaReport {
+        let (commit_index, complete_index) = disk.get_indexes(self.id);
+        ReplicaReport {
+            commit_index,
+            complete_index,
+            durable_complete_index: self.durable_complete_index,
+            allocated_bytes: disk.storage.get_allocated_bytes(self.id),
+            is_full: disk.storage.get_space().is_full,
+            is_stalled: disk.is_stalled(context),
+            has_corrupt_blocks: self.has_corrupt_blocks(disk),
+        }
+    }
+
+    fn start_query(
+        &self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        (node, address): (NodeId, ReplicaAddress),
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+    ) {
+        let (Query::Blocks(blocks) | Query::Extents(blocks) | Query::Changes { blocks, .. }) =
+            &query;
+        if !is_valid_range(blocks)
+            || (matches!(query, Query::Blocks(_)) && blocks.end - blocks.start > MAX_ENTRY_BLOCKS)
+        {
+            return;
+        }
+        disk.storage.commit_entries(self.id, commit_index);
+        let is_complete = disk.get_indexes(self.id).1 >= commit_index;
+        let scan_bytes =
+            if let Query::Changes { max_bytes, .. } = query { Some(max_bytes) } else { None };
+        let owner = QueryOwner::Peer { node, address, token, is_complete, scan_bytes };
+        disk.start_query(context, self.id, query, owner);
+    }
+
+    /// Asks the controller to repair the corrupt blocks among `runs`.
+    pub fn report_corrupt_blocks(&self, context: &mut Context, runs: &[BlockRun]) {
+        let address = self.get_address();
+        for run in runs.iter().filter(|run| run.is_corrupt()) {
+            let reply = ReplicaReply::Corrupt(run.get_blocks());
+            context.send(address.epoch.node, Message::FromReplica(address, reply));
+        }
+    }
+}

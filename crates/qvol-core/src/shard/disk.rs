@@ -1,0 +1,236 @@
+//! The storage that a host's replicas share, with the replies that wait for it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use super::{
+    entry_queue::EntryQueue,
+    records::{NodeRecord, save_record},
+};
+use crate::{
+    BlockRun, ConfigVersion, DiskPosition, LogIndex, Message, NodeId, Query, RecordKey,
+    ReplicaAddress, ReplicaId, Storage, VolumeConfig, WalPosition, context::Context,
+    timing::from_millis, witness::Witnesses,
+};
+
+/// Beyond these, a request goes unanswered, and its sender retries or asks another replica.
+const MAX_SYNC_WAITERS: usize = 1 << 16;
+const MAX_QUERY_COUNT: usize = 4096;
+/// A disk that has not finished a sync, or has kept an entry queued, for this long gets no resync, and
+/// only the entries that a quorum needs.
+const STALL_TIMEOUT: Duration = from_millis(500);
+/// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`.
+const SLOW_DURATION: Duration = Duration::from_secs(1);
+/// How long a slow disk stays idle after a step of a takeover. The next step then joins the next sync,
+/// instead of arriving just after its start and waiting for two. See `journal/stalls.md`.
+const NEXT_STEP_WAIT: Duration = from_millis(50);
+
+/// What to do once every earlier mutation is durable.
+#[derive(Clone, Debug, Hash)]
+pub(super) enum AfterSync {
+    Ack {
+        address: ReplicaAddress,
+        version: ConfigVersion,
+        indexes: Vec<Range<LogIndex>>,
+    },
+    /// Sends a promise, and starts its grace period.
+    Promise {
+        replica: ReplicaId,
+        to: NodeId,
+        message: Message,
+    },
+    MarkDurablyComplete {
+        replica: ReplicaId,
+        index: LogIndex,
+    },
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Only publishes the position.
+    Publish,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct SyncWaiter {
+    position: WalPosition,
+    started_at: Duration,
+    action: AfterSync,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) enum QueryOwner {
+    /// `scan_bytes` is the size limit of a resync's chunk, and `None` for a read.
+    Peer {
+        node: NodeId,
+        address: ReplicaAddress,
+        token: u64,
+        is_complete: bool,
+        scan_bytes: Option<u32>,
+    },
+    /// A controller reads a replica in doubt, as the last source for corrupt blocks.
+    Repair {
+        node: NodeId,
+        address: ReplicaAddress,
+        token: u64,
+        config: Arc<VolumeConfig>,
+        tail_runs: Vec<BlockRun>,
+    },
+    /// Another replica's scrubber compares its versions, from `first_block` on.
+    Comparison {
+        node: NodeId,
+        address: ReplicaAddress,
+        token: u64,
+        first_block: u64,
+        complete_index: LogIndex,
+    },
+    Scrubber,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Disk<S> {
+    pub storage: S,
+    pub record: NodeRecord,
+    pub witnesses: Witnesses,
+    pub queries: BTreeMap<u64, QueryOwner>,
+    pub entry_queue: EntryQueue,
+    /// The last durable position that the protocol relies on. Saving witnesses does not advance
+    /// it, or idle peers would keep each other's disks busy for ever.
+    published_position: Option<WalPosition>,
+    sync_waiters: VecDeque<SyncWaiter>,
+    slow_until: Duration,
+    /// No I/O starts before this time.
+    pub resume_at: Option<Duration>,
+}
+
+impl<S: Storage> Disk<S> {
+    pub fn new(storage: S, record: NodeRecord, witnesses: Witnesses) -> Self {
+        Self {
+            storage,
+            record,
+            witnesses,
+            queries: BTreeMap::new(),
+            entry_queue: EntryQueue::default(),
+            published_position: None,
+            sync_waiters: VecDeque::new(),
+            slow_until: Duration::ZERO,
+            resume_at: None,
+        }
+    }
+
+    /// Adds this incarnation to the disk's history. The next sync waiter publishes it.
+    pub fn record_boot(&mut self, context: &Context, min_number: u64) {
+        let recovered = self.storage.get_durable_position();
+        self.record.history.record_boot(min_number, context.incarnation, recovered);
+        self.published_position = None;
+        self.save_node_record();
+    }
+
+    /// Forgets the replies that wait for a sync, because what they would acknowledge is in doubt.
+    pub fn cancel_sync_waiters(&mut self) {
+        self.sync_waiters.clear();
+    }
+
+    pub fn save_node_record(&mut self) {
+        save_record(&mut self.storage, RecordKey::Node, &self.record);
+    }
+
+    pub fn save_witnesses(&mut self) {
+        for node in self.witnesses.take_unsaved() {
+            save_record(&mut self.storage, RecordKey::Witness(node), &self.witnesses.get(node));
+            self.storage.request_sync();
+        }
+    }
+
+    pub fn get_published_position(&self) -> Option<DiskPosition> {
+        self.record.history.get_position(self.published_position?)
+    }
+
+    /// Returns false, and drops `action`, if too many are waiting.
+    pub fn run_after_sync(&mut self, context: &Context, action: AfterSync) -> bool {
+        let position = self.storage.request_sync();
+        let has_room = self.sync_waiters.len() < MAX_SYNC_WAITERS;
+        if has_room {
+            self.sync_waiters.push_back(SyncWaiter { position, started_at: context.now, action });
+        }
+        has_room
+    }
+
+    /// Returns the next action whose sync has finished, with the time at which it was requested.
+    pub fn pop_synced(&mut self, context: &Context) -> Option<(AfterSync, Duration)> {
+        let durable_position = self.storage.get_durable_position();
+        let waiter =
+            self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
+        self.published_position = Some(waiter.position);
+        if context.get_elapsed(waiter.started_at) > STALL_TIMEOUT {
+            self.slow_until = context.now + SLOW_DURATION;
+        }
+        Some((waiter.action, waiter.started_at))
+    }
+
+    /// Follows a durable promise or config that was requested at `started_at`.
+    pub fn wait_for_next_step(&mut self, context: &Context, started_at: Duration) {
+        if context.get_elapsed(started_at) > STALL_TIMEOUT {
+            self.resume_at.get_or_insert(context.now + NEXT_STEP_WAIT);
+        }
+    }
+
+    pub fn submit_io(&mut self, context: &Context) {
+        self.resume_at.take_if(|resume_at| *resume_at <= context.now);
+        if self.resume_at.is_none() {
+            self.storage.submit();
+        }
+    }
+
+    /// Lets the running sync finish without a wake-up if it serves only acknowledgements that
+    /// `can_wait`, given their address and first index.
+    pub fn suppress_wakeup(&mut self, can_wait: impl Fn(&ReplicaAddress, LogIndex) -> bool) {
+        let is_urgent = |waiter: &SyncWaiter| match &waiter.action {
+            AfterSync::Ack { address, indexes, .. } => {
+                indexes.first().is_none_or(|indexes| !can_wait(address, indexes.start))
+            }
+            _ => true,
+        };
+        if !self.sync_waiters.is_empty() && !self.sync_waiters.iter().any(is_urgent) {
+            self.storage.suppress_sync_wakeup();
+        }
+    }
+
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        let sync_started_at = self.sync_waiters.front().map(|waiter| waiter.started_at);
+        let mut start_times =
+            sync_started_at.into_iter().chain(self.entry_queue.list_start_times());
+        start_times.any(|start_time| context.get_elapsed(start_time) > STALL_TIMEOUT)
+    }
+
+    pub fn is_slow(&self, context: &Context) -> bool {
+        context.now < self.slow_until || self.is_stalled(context)
+    }
+
+    /// Returns false, and starts nothing, if too many queries are running.
+    pub fn start_query(
+        &mut self,
+        context: &mut Context,
+        replica: ReplicaId,
+        query: Query,
+        owner: QueryOwner,
+    ) -> bool {
+        let has_room = self.queries.len() < MAX_QUERY_COUNT;
+        if has_room {
+            let token = context.allocate_token();
+            self.queries.insert(token, owner);
+            self.storage.start_query(token, replica, query);
+        }
+        has_room
+    }
+
+    /// Returns the commit index and the complete index of `replica`.
+    pub fn get_indexes(&self, replica: ReplicaId) -> (LogIndex, LogIndex) {
+        let progress = self.storage.get_progress(replica);
+        progress.map_or((0, 0), |progress| (progress.commit_index, progress.get_complete_index()))
+    }
+}

@@ -1,0 +1,182 @@
+//! A replica that has copied a corrupt block says so until the block is repaired. For that long the
+//! volume retains the voter that it replaced, which may hold the only intact copy.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use super::{
+    ReplicaSet,
+    acceptor::Replica,
+    disk::{Disk, QueryOwner},
+};
+use crate::{
+    BlockContent, BlockRun, MAX_ENTRY_BLOCKS, NodeId, Query, ReplicaAddress, ReplicaCondition,
+    ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition,
+    context::Context, is_overlapping, is_valid_range, timing::Backoff,
+};
+
+/// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
+const MAX_RANGE_COUNT: usize = 512;
+const MAX_RECHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct RepairState {
+    /// Counts the copies of corrupt blocks, so that a scan from before one clears nothing.
+    pub copy_count: u64,
+    /// Covers the repairs that the scrub has seen.
+    repaired_position: WalPosition,
+    backoff: Backoff,
+}
+
+impl Replica {
+    pub fn get_retention(&self) -> Option<&RetainedReplica> {
+        self.record.config.as_ref()?.get_retained(self.id)
+    }
+
+    /// Adopts the committed `config`, which retains this replica, to learn which of its tail is valid.
+    pub fn adopt_retention(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        config: &Arc<VolumeConfig>,
+    ) {
+        // A tombstone of version 0.1.0 has no history, and would invalidate the whole tail.
+        if self.is_intact()
+            && !self.is_contradicted
+            && self.get_retention().is_none()
+            && !config.epoch_history.0.is_empty()
+        {
+            let address = ReplicaAddress { epoch: config.version.epoch, ..self.get_address() };
+            self.handle_config(context, disk, address, config.clone());
+        }
+    }
+
+    /// Refuses everything but [`ReplicaRequest::ReadRetained`], and changes nothing. Each block that
+    /// the replica still has is committed, with its version and checksum, whatever else it has lost.
+    pub fn handle_request_in_doubt(
+        &self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        node: NodeId,
+        address: ReplicaAddress,
+        request: ReplicaRequest,
+    ) -> Option<ReplicaReply> {
+        let ReplicaRequest::ReadRetained { token, blocks, config, commit_index } = request else {
+            return Some(ReplicaReply::Lost);
+        };
+        if self.record.condition == ReplicaCondition::Diverged
+            || self.is_diverged_from(disk, &config)
+            || disk.storage.get_progress(self.id).is_none()
+        {
+            return Some(ReplicaReply::NoCopy);
+        }
+        if is_valid_range(&blocks) && blocks.end - blocks.start <= MAX_ENTRY_BLOCKS {
+            let tail = disk.storage.get_tail(self.id).into_iter().filter(|entry| {
+                entry.index <= commit_index
+                    && config.find_epoch(entry.index) == Some(entry.epoch)
+                    && entry.operation.is_well_formed()
+                    && is_overlapping(&entry.operation.get_blocks(), &blocks)
+            });
+            let tail_runs = tail.map(BlockRun::from).collect();
+            let owner = QueryOwner::Repair { node, address, token, config, tail_runs };
+            disk.start_query(context, self.id, Query::Blocks(blocks), owner);
+        }
+        None
+    }
+
+    /// Replaces each run that is not in the history of `config` with unwritten blocks, which lose any
+    /// merge. The commit index does not show them all: after damage, it can be below the blocks' versions.
+    pub fn mask_diverged_runs(&self, config: &VolumeConfig, runs: &mut [BlockRun]) {
+        let Some(own) = &self.record.config else { return };
+        for run in runs.iter_mut().filter(|run| own.is_diverged_from(config, run.version)) {
+            (run.version, run.content) = (0, BlockContent::Zero);
+        }
+    }
+
+    pub fn has_corrupt_blocks(&self, disk: &Disk<impl Storage>) -> bool {
+        !self.record.corrupt_blocks.is_empty()
+            || disk.storage.get_durable_position() < self.repair.repaired_position
+    }
+
+    /// Must be called before `runs` are stored.
+    pub fn record_corrupt_blocks(&mut self, disk: &mut Disk<impl Storage>, runs: &[BlockRun]) {
+        if list_corrupt_blocks(runs).next().is_some() {
+            self.repair.copy_count += 1;
+            self.repair.backoff.reset();
+            self.replace_corrupt_blocks(disk, 0..0, runs);
+        }
+    }
+
+    /// Takes the result of a scrub of `scanned`. Its corrupt blocks are rechecked until they are repaired.
+    pub fn record_repairs(
+        &mut self,
+        disk: &mut Disk<impl Storage>,
+        scanned: Range<u64>,
+        runs: &[BlockRun],
+    ) {
+        let has_corrupt_block = list_corrupt_blocks(runs).next().is_some();
+        if has_corrupt_block && self.record.corrupt_blocks.is_empty() {
+            self.repair.backoff.reset();
+        }
+        if has_corrupt_block
+            || (!scanned.is_empty() && self.record.corrupt_blocks.overlaps(&scanned))
+        {
+            self.replace_corrupt_blocks(disk, scanned, runs);
+            self.repair.repaired_position = disk.storage.request_sync();
+        }
+    }
+
+    /// Removes `old` from the record, and adds the corrupt blocks among `runs`.
+    fn replace_corrupt_blocks(
+        &mut self,
+        disk: &mut Disk<impl Storage>,
+        old: Range<u64>,
+        runs: &[BlockRun],
+    ) {
+        let mut blocks = self.record.corrupt_blocks.clone();
+        if !old.is_empty() {
+            blocks.remove(old);
+        }
+        blocks.extend(list_corrupt_blocks(runs));
+        if blocks.len() > MAX_RANGE_COUNT {
+            let neighbors = blocks.iter().zip(blocks.iter().skip(1));
+            let mut gaps: Vec<_> = neighbors.map(|(left, right)| left.end..right.start).collect();
+            gaps.sort_by_key(|gap| gap.end - gap.start);
+            gaps.truncate(blocks.len() - MAX_RANGE_COUNT);
+            blocks.extend(gaps);
+        }
+        if blocks != self.record.corrupt_blocks {
+            self.record.corrupt_blocks = blocks;
+            self.save(disk);
+        }
+    }
+}
+
+/// Returns each block of `stored`, or its version in `tail_runs` if that is no lower.
+pub(super) fn overlay_runs(stored: &[BlockRun], tail_runs: &[BlockRun]) -> Vec<BlockRun> {
+    let find_newest = |block: u64| {
+        let runs = stored.iter().chain(tail_runs).filter(|run| run.get_blocks().contains(&block));
+        Some(runs.max_by_key(|run| run.version)?.slice(block..block + 1))
+    };
+    stored.iter().flat_map(BlockRun::get_blocks).filter_map(find_newest).collect()
+}
+
+fn list_corrupt_blocks(runs: &[BlockRun]) -> impl Iterator<Item = Range<u64>> {
+    runs.iter().filter(|run| run.is_corrupt() && run.is_well_formed()).map(BlockRun::get_blocks)
+}
+
+impl<S: Storage> ReplicaSet<S> {
+    /// Scrubs the blocks that are known to be corrupt, which asks the controller to repair them.
+    pub(super) fn recheck_corrupt_blocks(&mut self, context: &Context) {
+        for replica in self.replicas.values_mut() {
+            if !replica.record.corrupt_blocks.is_empty()
+                && replica.has_controller(context.now)
+                && !self.scrubber.has_requested_job(replica.id)
+                && replica.repair.backoff.try_attempt(context.now, MAX_RECHECK_INTERVAL)
+            {
+                for blocks in replica.record.corrupt_blocks.iter() {
+                    self.scrubber.request_blocks(replica.id, blocks.clone());
+                }
+            }
+        }
+    }
+}

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BLOCK_SIZE, ConfigVersion, ConnectionNumber, EpochArchive, EpochHistory, Fence, LogIndex,
-    NodeId, ReplicaId, VolumeId, Writer,
+    NodeId, ReplicaId, VolumeId, VolumeLimits, Writer,
 };
 
 /// The number of voters that a volume has, and returns to after `qvol volume recover`.
@@ -67,6 +67,8 @@ pub struct VolumeConfig {
     pub version: ConfigVersion,
     pub name: String,
     pub size_bytes: u64,
+    #[serde(default)]
+    pub limits: VolumeLimits,
     pub voters: Vec<Member>,
     /// Not empty only during the joint step of a membership change.
     pub next_voters: Vec<Member>,

@@ -3,6 +3,7 @@
 pub(crate) mod command;
 pub(crate) mod config;
 pub(crate) mod history;
+pub(crate) mod limits;
 pub(crate) mod message;
 mod message_bounds;
 pub(crate) mod writer;

@@ -48,6 +48,7 @@ pub use patch::Patch;
 pub use placement::*;
 pub use protocol::command::*;
 pub use protocol::config::*;
+pub use protocol::endpoint::{Endpoint, Part, Slot};
 pub use protocol::history::{EpochArchive, EpochHistory};
 pub use protocol::limits::{VolumeLimits, Weight};
 pub use protocol::message::*;

@@ -17,7 +17,10 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockRun, Entry, Epoch, Extent, LogIndex, NodeId, ReplicaId, VolumeId};
+use crate::{
+    BLOCK_BYTES, BlockData, BlockRun, Entry, Epoch, Extent, LogIndex, NodeId, Operation, ReplicaId,
+    VolumeId,
+};
 
 /// Grows with the mutations of one disk, and never goes back across restarts: right after opening,
 /// the durable position is at least every durable position returned before, and it is below every
@@ -126,6 +129,22 @@ pub struct DiskSpace {
     pub is_full: bool,
 }
 
+/// Who waits for an entry, a repair or a query.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// A guest with few and small requests outstanding. The device's queue is kept short for it.
+    Light,
+    /// Any other guest.
+    #[default]
+    Bulk,
+    /// Resync and scrub.
+    Background,
+}
+
+/// A *cost* is device time, in the bytes that the device would transfer in that time. This is the
+/// cost of one request beyond its bytes.
+pub const REQUEST_COST: u64 = 32 << 10;
+
 /// One node's replicas and records. See the module documentation for the crash contract.
 ///
 /// A method given an unknown replica does nothing or returns [`StorageError::Unavailable`].
@@ -148,9 +167,39 @@ pub trait Storage {
         false
     }
 
-    /// Whether the disk should get another entry now. One that cannot keep up has credit only at the
-    /// rate that it sustains, and [`Self::repair_blocks`] is then busy unless entries leave enough.
+    /// Sets the priority of the entries, repairs, staged data and queries that follow.
+    fn set_priority(&mut self, _priority: Priority) {}
+    /// Returns the cost of `operation`, its deferred work included. See [`REQUEST_COST`].
+    fn estimate_cost(&self, _replica: ReplicaId, operation: &Operation) -> u64 {
+        REQUEST_COST + operation.get_payload_bytes() as u64
+    }
+    /// Returns the cost of `query`. See [`REQUEST_COST`].
+    fn estimate_query_cost(&self, _replica: ReplicaId, query: &Query) -> u64 {
+        REQUEST_COST
+            + match query {
+                Query::Blocks(blocks) => {
+                    blocks.end.saturating_sub(blocks.start).saturating_mul(BLOCK_BYTES).min(1 << 30)
+                }
+                Query::Extents(_) => 0,
+                Query::Changes { max_bytes, .. } => u64::from(*max_bytes),
+            }
+    }
+    /// Returns how many bytes of entries and repairs of `priority` the deferred work has room for.
+    /// While it is above zero, one more of any size is not refused as busy. It rises with the
+    /// progress of that work, in [`Self::complete`], and always leaves room for records.
+    fn get_capacity(&self, _priority: Priority) -> u64 {
+        u64::MAX
+    }
+    /// Whether the disk should get another entry of a busy guest now.
     fn has_credit(&self) -> bool {
+        self.get_capacity(Priority::Bulk) > 0
+    }
+    /// Starts writing a large payload to unused space, ahead of the mutation that names it, so that
+    /// the mutations after that one do not wait for the payload. This is no mutation, and it may be
+    /// repeated or left unused. The payload is identified by the address of its bytes.
+    ///
+    /// Returns false while the write runs; ask again after [`Self::complete`].
+    fn stage_data(&mut self, _replica: ReplicaId, _first_block: u64, _data: &BlockData) -> bool {
         true
     }
     /// Puts `entry` in the tail, replacing any entry at its index, which may be below the commit index.

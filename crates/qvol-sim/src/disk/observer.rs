@@ -9,9 +9,9 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BlockRun, DiskSpace, Entry, Epoch, LogIndex, Progress, Query, QueryResult, RecordKey,
-    ReplicaCondition, ReplicaId, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
-    WalPosition,
+    BlockData, BlockRun, DiskSpace, Entry, Epoch, LogIndex, Operation, Priority, Progress, Query,
+    QueryResult, RecordKey, ReplicaCondition, ReplicaId, Storage, StorageError, StorageEvent,
+    VolumeConfig, VolumeId, WalPosition,
 };
 
 use super::Backend;
@@ -162,6 +162,26 @@ impl Storage for ObservedStorage {
 
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.backend.has_mutation_gap(replica)
+    }
+
+    fn set_priority(&mut self, priority: Priority) {
+        self.backend.set_priority(priority);
+    }
+
+    fn estimate_cost(&self, replica: ReplicaId, operation: &Operation) -> u64 {
+        self.backend.estimate_cost(replica, operation)
+    }
+
+    fn estimate_query_cost(&self, replica: ReplicaId, query: &Query) -> u64 {
+        self.backend.estimate_query_cost(replica, query)
+    }
+
+    fn get_capacity(&self, priority: Priority) -> u64 {
+        self.backend.get_capacity(priority)
+    }
+
+    fn stage_data(&mut self, replica: ReplicaId, first_block: u64, data: &BlockData) -> bool {
+        self.backend.stage_data(replica, first_block, data)
     }
 
     fn has_credit(&self) -> bool {

@@ -25,8 +25,8 @@ use std::{
 use bytes::Bytes;
 use qvol_core::{
     BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockRun, DiskSpace, Entry, Epoch, LogIndex,
-    MAX_ENTRY_BLOCKS, Progress, Query, RecordKey, ReplicaId, Storage, StorageError, StorageEvent,
-    WalPosition,
+    MAX_ENTRY_BLOCKS, Priority, Progress, Query, RecordKey, ReplicaId, Storage, StorageError,
+    StorageEvent, WalPosition,
 };
 use slab::Slab;
 
@@ -346,8 +346,8 @@ impl<D: Disk> Storage for Engine<D> {
         self.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }
 
-    fn has_credit(&self) -> bool {
-        self.has_credit_for(1)
+    fn get_capacity(&self, _priority: Priority) -> u64 {
+        if self.has_credit_for(1) { self.wal.get_full_batch_weight() } else { 0 }
     }
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {

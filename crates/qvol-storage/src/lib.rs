@@ -27,7 +27,7 @@ pub use disk::*;
 pub use engine::{Engine, EngineOptions, MIN_WAL_BYTES};
 pub use file_disk::{Backend, FileDisk, FileDiskOptions};
 #[cfg(feature = "simulation")]
-pub use simulated_disk::{SectorDefect, SimulatedDisk, SimulatedDiskOptions};
+pub use simulated_disk::{DeviceCosts, SectorDefect, SimulatedDisk, SimulatedDiskOptions};
 
 /// The version of every on-disk format in a data directory. Version 1 is migrated at start.
 pub const FORMAT_VERSION: u32 = 2;

@@ -108,12 +108,13 @@ impl Backend for Engine<SimulatedDisk> {
     }
 
     fn set_conditions(&mut self, conditions: DiskConditions) {
-        let DiskConditions { latency, sync_delay, operation_time, is_stalled, is_full } =
+        let DiskConditions { latency, sync_delay, operation_time, costs, is_stalled, is_full } =
             conditions;
         let disk = self.get_disk_mut();
         disk.set_latency(latency, latency * 2);
         disk.set_sync_delay(sync_delay);
         disk.set_operation_time(operation_time);
+        disk.set_costs(costs);
         disk.stall_until(if is_stalled { Duration::MAX } else { Duration::ZERO });
         disk.set_capacity(match is_full {
             true => disk.get_used_bytes(),

@@ -8,7 +8,7 @@ use std::{any::Any, time::Duration};
 
 pub(crate) use observer::{Observation, ObservedStorage, ReplicaRecord};
 use qvol_core::{ReplicaId, Storage};
-use qvol_storage::{EngineOptions, SimulatedDisk};
+use qvol_storage::{DeviceCosts, EngineOptions, SimulatedDisk};
 
 use crate::from_micros;
 
@@ -37,6 +37,8 @@ pub struct DiskConditions {
     pub sync_delay: Duration,
     /// The inverse of a limit on operations a second. Only [`StorageKind::Engine`] has one.
     pub operation_time: Duration,
+    /// Only [`StorageKind::Engine`] pays them.
+    pub costs: DeviceCosts,
     /// No operation completes.
     pub is_stalled: bool,
     pub is_full: bool,
@@ -48,6 +50,7 @@ impl Default for DiskConditions {
             latency: from_micros(100),
             sync_delay: Duration::ZERO,
             operation_time: Duration::ZERO,
+            costs: DeviceCosts::default(),
             is_stalled: false,
             is_full: false,
         }

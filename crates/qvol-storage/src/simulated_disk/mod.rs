@@ -1,5 +1,6 @@
 //! A deterministic in-memory [`Disk`] with injectable faults.
 
+mod costs;
 mod damage;
 
 use std::{
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
 
-pub use self::damage::SectorDefect;
+pub use self::{costs::DeviceCosts, damage::SectorDefect};
 use crate::{
     Disk, DiskError, DiskResult, FileId, Request, Response, SECTOR_SIZE, frame::peek_salt,
 };
@@ -136,6 +137,9 @@ pub struct SimulatedDisk {
     operation_time: Duration,
     /// When the operations in the device's queue are done.
     queue_end: Duration,
+    costs: DeviceCosts,
+    /// When the device has paid the `costs` of all requests so far.
+    busy_end: Duration,
     is_wakeup_suppressed: bool,
     /// By deadline, then in order of submission.
     pending: BTreeMap<(Duration, u64), (usize, PendingRequest)>,
@@ -176,6 +180,8 @@ impl SimulatedDisk {
             sync_delay: Duration::ZERO,
             operation_time: Duration::ZERO,
             queue_end: Duration::ZERO,
+            costs: DeviceCosts::default(),
+            busy_end: Duration::ZERO,
             is_wakeup_suppressed: false,
             pending: BTreeMap::new(),
             completions: VecDeque::new(),
@@ -208,6 +214,10 @@ impl SimulatedDisk {
     /// Makes later requests pass one queue, in which each operation takes `operation_time`.
     pub fn set_operation_time(&mut self, operation_time: Duration) {
         self.operation_time = operation_time;
+    }
+
+    pub fn set_costs(&mut self, costs: DeviceCosts) {
+        self.costs = costs;
     }
 
     /// Completes no request before `time`.
@@ -444,6 +454,11 @@ impl Disk for SimulatedDisk {
             }
             _ => self.queue_operations(1),
         };
+        let busy_time = self.costs.get_time(&request);
+        if !busy_time.is_zero() {
+            self.busy_end = self.busy_end.max(self.now) + busy_time;
+            latency += self.busy_end - self.now;
+        }
         self.started_count += 1;
         let pending =
             if matches!(request, Request::Read { .. }) && self.started_count.is_multiple_of(2) {

@@ -14,6 +14,9 @@ pub const SECTOR_SIZE: usize = 512;
 /// Leaves room for the byte that each write-back adds to a block file.
 pub const MAX_FILE_BYTES: u64 = MAX_VOLUME_BYTES + (16 << 30);
 
+/// 3.75 TiB, which every supported file system allows. No group of the allocator spans two files.
+pub const DATA_FILE_BLOCKS: u64 = 15 << 26;
+
 /// One of the two files in which a replica's block can be, at the same offset in either.
 ///
 /// A large write goes to the side that does not hold the old data, so it needs no copy in the WAL.
@@ -42,13 +45,22 @@ pub enum FileId {
     /// The version and checksum of each block of a replica.
     Table(ReplicaId),
     Blocks(ReplicaId, Side),
+    /// [`DATA_FILE_BLOCKS`] addresses of the mapped layout, which hold blocks and map pages.
+    Data(u8),
+    /// Which of those addresses are in use.
+    Space,
 }
 
 impl FileId {
+    /// Returns the data file that holds `address`, and the index of the block in it.
+    pub fn locate_address(address: u64) -> (Self, u64) {
+        (Self::Data((address / DATA_FILE_BLOCKS) as u8), address % DATA_FILE_BLOCKS)
+    }
+
     pub fn get_replica(self) -> Option<ReplicaId> {
         match self {
             Self::Table(replica) | Self::Blocks(replica, _) => Some(replica),
-            Self::Wal | Self::Checkpoint(_) | Self::Reserve => None,
+            Self::Wal | Self::Checkpoint(_) | Self::Reserve | Self::Data(_) | Self::Space => None,
         }
     }
 
@@ -63,6 +75,8 @@ impl fmt::Display for FileId {
             Self::Wal => write!(formatter, "wal"),
             Self::Checkpoint(copy) => write!(formatter, "checkpoint-{copy}"),
             Self::Reserve => write!(formatter, "ballast"),
+            Self::Data(index) => write!(formatter, "data-{index}"),
+            Self::Space => write!(formatter, "space"),
             Self::Table(replica) => write!(formatter, "{replica}.table"),
             Self::Blocks(replica, Side::A) => write!(formatter, "{replica}.blocks-a"),
             Self::Blocks(replica, Side::B) => write!(formatter, "{replica}.blocks-b"),
@@ -75,8 +89,9 @@ impl FromStr for FileId {
 
     fn from_str(name: &str) -> Result<Self, ()> {
         let replica = name.split_once('.').and_then(|(stem, _)| stem.parse().ok());
-        [Self::Wal, Self::Checkpoint(0), Self::Checkpoint(1), Self::Reserve]
+        [Self::Wal, Self::Checkpoint(0), Self::Checkpoint(1), Self::Reserve, Self::Space]
             .into_iter()
+            .chain(name.strip_prefix("data-").and_then(|index| index.parse().ok()).map(Self::Data))
             .chain(replica.into_iter().flat_map(Self::list_replica_files))
             .find(|file| file.to_string() == name)
             .ok_or(())
@@ -101,6 +116,9 @@ pub enum Request {
     Punch { file: FileId, offset: u64, length: u64 },
     /// Creates the file and reserves `length` bytes for it.
     Allocate { file: FileId, length: u64 },
+    /// Creates the file if it is missing, and durably allocates `bytes`, so that writes to them need
+    /// no more space. It changes no content, and extends the file unless `keeps_length` is set.
+    Preallocate { file: FileId, bytes: Range<u64>, keeps_length: bool },
     /// Asks for these byte ranges to be allocated compactly, because they are about to be written.
     /// It may create the files, changes no content, and leaves errors to the writes.
     AllocateRanges { ranges: Vec<(FileId, Range<u64>)> },
@@ -151,8 +169,10 @@ pub trait Disk {
     fn run_blocking(&mut self, request: Request) -> DiskResult;
     /// Blocks until a started request may have completed, and collects it as [`Disk::poll`] does.
     fn wait_for_completion(&mut self);
-    /// Durably marks the disk as of [`FORMAT_VERSION`], so that earlier versions refuse it.
-    fn record_format(&mut self) -> Result<(), DiskError>;
+    /// Returns the disk's format version, unless its mark is unreadable.
+    fn read_format(&mut self) -> Option<u32>;
+    /// Durably marks the disk as of format `version`, so that versions that lack it refuse the disk.
+    fn record_format(&mut self, version: u32) -> Result<(), DiskError>;
     /// Returns each file with its length in bytes.
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError>;
     /// Returns a number that guests cannot predict.

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use crate::{
     buffer::Arena,
     frame::{DecodeError, Frame, VerifiedFrame, peek_salt},
+    replica::Replica,
     wal::{self, Ring, WalPoint, replay::Replay},
 };
 
@@ -54,7 +55,11 @@ impl From<BatchHeader> for wal::BatchHeader {
 
 /// Replays the ring's content `bytes`. A defect is damage only if a later frame says that the batch
 /// had been durable.
-pub fn replay_ring(bytes: &[u8], ring: Ring, replay: &mut Replay) -> Result<(), DecodeError> {
+pub fn replay_ring(
+    bytes: &[u8],
+    ring: Ring,
+    replay: &mut Replay<Replica>,
+) -> Result<(), DecodeError> {
     let (mut frames, mut arena) = (BTreeMap::new(), Arena::for_wal(ring.capacity));
     for offset in (0..bytes.len()).step_by(BLOCK_SIZE) {
         if peek_salt(&bytes[offset..]) == Some(ring.salt)
@@ -71,7 +76,7 @@ pub fn replay_ring(bytes: &[u8], ring: Ring, replay: &mut Replay) -> Result<(), 
         }
     }
     let proven_sequence = frames.values().map(|frame| frame.header.durable_sequence).max();
-    let is_proven = |replay: &Replay| Some(replay.get_head().sequence) < proven_sequence;
+    let is_proven = |replay: &Replay<Replica>| Some(replay.get_head().sequence) < proven_sequence;
     for (sequence, frame) in frames {
         if sequence != replay.get_head().sequence && is_proven(replay) {
             replay.skip_to(&frame);

@@ -9,9 +9,9 @@ use zerocopy::{
 };
 
 use crate::{
-    Buffer, FORMAT_VERSION, FileId, OpenError, Side,
+    Buffer, FORMAT_VERSION, FileId, OpenError,
     buffer::Arena,
-    mutation::{Change, Mutation},
+    mutation::{Change, Mutation, Placement},
 };
 
 const MAGIC: [u8; 4] = *b"qvol";
@@ -60,8 +60,8 @@ fn seal_metadata(metadata: &mut Vec<u8>, format_version: u32, salt: u64, alignme
 #[derive(Default)]
 pub struct FrameBuilder {
     encoded_mutations: Vec<u8>,
-    /// For each payload, the block file that holds it instead of the frame.
-    sides: Vec<Option<Side>>,
+    /// For each payload, where it is, unless it is in the frame.
+    placements: Vec<Option<Placement>>,
     payloads: Vec<Bytes>,
 }
 
@@ -71,15 +71,15 @@ impl FrameBuilder {
         let old_length = self.encoded_mutations.len();
         append_value(&mut self.encoded_mutations, mutation);
         if let Some(payload) = mutation.get_change().and_then(Change::get_payload) {
-            self.sides.push(payload.side);
+            self.placements.push(payload.placement);
             self.payloads.push(payload.bytes.clone());
         }
         self.encoded_mutations.len() - old_length
     }
 
-    /// Makes the frame hold all payloads, even those that were meant for block files.
+    /// Makes the frame hold all payloads, even those that were placed elsewhere.
     pub fn embed_payloads(&mut self) {
-        self.sides.fill(None);
+        self.placements.fill(None);
     }
 
     /// Replaces `metadata` with that of the frame. The payloads follow at a multiple of `alignment`.
@@ -91,7 +91,7 @@ impl FrameBuilder {
         metadata: &mut Vec<u8>,
     ) {
         metadata.resize(PREFIX_BYTES, 0);
-        append_value(metadata, &(header, &self.sides));
+        append_value(metadata, &(header, &self.placements));
         metadata.extend_from_slice(&self.encoded_mutations);
         seal_metadata(metadata, FORMAT_VERSION, salt, alignment);
     }
@@ -105,8 +105,8 @@ impl FrameBuilder {
     }
 
     pub fn list_embedded_payloads(&self) -> impl Iterator<Item = &Bytes> {
-        let payloads = self.payloads.iter().zip(&self.sides);
-        payloads.filter_map(|(bytes, side)| side.is_none().then_some(bytes))
+        let payloads = self.payloads.iter().zip(&self.placements);
+        payloads.filter_map(|(bytes, placement)| placement.is_none().then_some(bytes))
     }
 }
 
@@ -118,8 +118,8 @@ pub enum DecodeError {
     Version(u32),
     #[error("{0}")]
     Encoding(#[from] postcard::Error),
-    #[error("it has more payloads than sides")]
-    MissingSide,
+    #[error("it has more payloads than placements")]
+    MissingPlacement,
     #[error("a counter in its header is out of range")]
     Counter,
 }
@@ -179,16 +179,16 @@ impl<'a> VerifiedFrame<'a> {
         if self.format_version != format_version {
             return Err(DecodeError::Version(self.format_version));
         }
-        let ((header, sides), mut remainder): ((H, Vec<Option<Side>>), _) =
+        let ((header, placements), mut remainder): ((H, Vec<Option<Placement>>), _) =
             postcard::take_from_bytes(&self.metadata[PREFIX_BYTES..])?;
-        let (mut sides, mut data) = (sides.into_iter(), self.data);
+        let (mut placements, mut data) = (placements.into_iter(), self.data);
         let mut frame = Frame { header, mutations: Vec::new(), length: self.data_offset };
         while !remainder.is_empty() {
             let mut mutation: Mutation;
             (mutation, remainder) = postcard::take_from_bytes(remainder)?;
             if let Some(payload) = mutation.get_payload_mut() {
-                payload.side = sides.next().ok_or(DecodeError::MissingSide)?;
-                if payload.side.is_none() {
+                payload.placement = placements.next().ok_or(DecodeError::MissingPlacement)?;
+                if payload.placement.is_none() {
                     let mut buffer = arena.allocate(payload.get_length());
                     let (present, missing) =
                         buffer.split_at_mut(payload.get_length().min(data.len()));

@@ -7,14 +7,17 @@
 mod blocking;
 mod buffer;
 mod cache;
+mod checkpoint_copies;
 mod disk;
 mod engine;
 mod file_disk;
 mod format_1;
 mod frame;
+mod io;
 mod mutation;
 mod overlay;
 mod replica;
+mod replica_log;
 mod scan;
 #[cfg(feature = "simulation")]
 mod simulated_disk;
@@ -31,3 +34,5 @@ pub use simulated_disk::{DeviceCosts, SectorDefect, SimulatedDisk, SimulatedDisk
 
 /// The version of every on-disk format in a data directory. Version 1 is migrated at start.
 pub const FORMAT_VERSION: u32 = 2;
+/// The version of a data directory, and of its checkpoints, in the mapped layout.
+pub const MAPPED_FORMAT_VERSION: u32 = 3;

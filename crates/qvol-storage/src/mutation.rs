@@ -11,28 +11,58 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Side,
+    FileId, Side,
     table::{Summary, SyncedFiles},
 };
 
 pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 
-/// The data of a [`Change`]. A frame stores `bytes` and `side` apart from the mutation.
+/// Where a payload was written instead of the WAL. The order of the variants is part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    SideA,
+    SideB,
+    /// The address of its first block in the data files of the mapped layout.
+    Address(u64),
+}
+
+impl Placement {
+    /// Returns the file, and the block in it, of a payload for `first_block` of `replica`.
+    pub fn locate(self, replica: ReplicaId, first_block: u64) -> (FileId, u64) {
+        match self {
+            Self::SideA => (FileId::Blocks(replica, Side::A), first_block),
+            Self::SideB => (FileId::Blocks(replica, Side::B), first_block),
+            Self::Address(address) => FileId::locate_address(address),
+        }
+    }
+}
+
+impl From<Side> for Placement {
+    fn from(side: Side) -> Self {
+        [Self::SideA, Self::SideB][side as usize]
+    }
+}
+
+/// The data of a [`Change`]. A frame stores `bytes` and `placement` apart from the mutation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Payload {
     pub checksums: Checksums,
-    /// Empty only if `side` is set and the data has not been read since a restart, or is bad.
+    /// Empty only if `placement` is set and the data has not been read since a restart, or is bad.
     #[serde(skip)]
     pub bytes: Bytes,
-    /// Set if the data was written straight to this block file, bypassing the WAL.
+    /// Set if the data was written straight to a file, bypassing the WAL.
     #[serde(skip)]
-    pub side: Option<Side>,
+    pub placement: Option<Placement>,
     /// Some of `bytes` failed their checksums when they were read from a frame.
     #[serde(skip)]
     pub is_damaged: bool,
 }
 
 impl Payload {
+    pub fn get_side(&self) -> Option<Side> {
+        Side::BOTH.into_iter().find(|&side| self.placement == Some(side.into()))
+    }
+
     pub fn get_length(&self) -> usize {
         self.checksums.len() * BLOCK_SIZE
     }
@@ -77,6 +107,10 @@ impl Change {
         }
     }
 
+    pub fn get_placement(&self) -> Option<Placement> {
+        self.get_payload()?.placement
+    }
+
     pub fn get_payload_mut(&mut self) -> Option<&mut Payload> {
         match &mut self.content {
             ChangeContent::Data(payload) => Some(payload),
@@ -101,7 +135,7 @@ impl Change {
 
 impl From<BlockData> for ChangeContent {
     fn from(BlockData { bytes, checksums }: BlockData) -> Self {
-        Self::Data(Payload { checksums, bytes, side: None, is_damaged: false })
+        Self::Data(Payload { checksums, bytes, placement: None, is_damaged: false })
     }
 }
 
@@ -134,6 +168,8 @@ pub enum Mutation {
     PutRecord(RecordKey, Bytes),
     DeleteRecord(RecordKey),
     Replica(ReplicaId, ReplicaMutation),
+    /// Only in a checkpoint of the mapped layout, which decodes it.
+    RestoreLayout(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -85,7 +85,7 @@ impl Overlay {
                     let content = if payload.is_damaged && compute_checksum(&bytes) != checksum {
                         Content::Corrupt
                     } else {
-                        Content::Data { checksum, side: payload.side, bytes }
+                        Content::Data { checksum, side: payload.get_side(), bytes }
                     };
                     self.insert_block(index, Block { version, content, position });
                 }

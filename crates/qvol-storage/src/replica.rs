@@ -1,20 +1,18 @@
 //! One replica in memory: its tail, and its blocks as overlays on top of the table.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::{Deref, DerefMut, Range};
 
-use qvol_core::{Epoch, LogIndex, Progress, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, LogIndex, ReplicaId, WalPosition};
 use rangemap::RangeSet;
 
 use crate::{
     Side,
     cache::PageCache,
-    mutation::{Change, ReplicaMutation},
+    mutation::{Change, Payload, ReplicaMutation},
     overlay::{Block, Overlay, find_leading_version},
+    replica_log::{Generation, ReplicaLog, ReplicaState},
     table::{EXTENT_PAGES, PAGE_BLOCKS, Summary, SyncedFiles, TablePage, get_pages},
 };
-
-/// Numbers the stretches of mutations between two state images. Each is written back and checkpointed whole.
-pub type Generation = u64;
 
 /// The table page that has to be read before a lookup can succeed.
 pub struct MissingPage(pub u64);
@@ -32,16 +30,11 @@ pub enum Span {
 #[derive(Default)]
 pub struct Replica {
     pub id: ReplicaId,
-    pub progress: Progress,
-    pub tail: BTreeMap<LogIndex, (Epoch, Change)>,
+    pub log: ReplicaLog,
     pub summary: Summary,
     pub synced_files: SyncedFiles,
     /// Oldest first, and only for generations that changed the replica.
     pub overlays: Vec<(Generation, Overlay)>,
-    pub damage: Option<String>,
-    pub has_mutation_gap: bool,
-    /// A deleted replica is written back like any other until its deletion is durable.
-    pub deletion_position: Option<WalPosition>,
     /// By side: false if there is certainly no block file, and so nothing to punch.
     pub may_have_block_file: [bool; 2],
     /// By side: blocks that are still to be punched. Whatever writes to one removes it first.
@@ -50,27 +43,32 @@ pub struct Replica {
     pub has_failed_bypass: bool,
 }
 
-impl Replica {
-    pub fn apply(
-        &mut self,
-        mutation: ReplicaMutation,
-        generation: Generation,
-        position: WalPosition,
-        mut report_bypass: impl FnMut(Range<u64>),
-    ) {
-        let mut insert_change = |replica: &mut Self, change: &Change| {
-            replica.get_overlay_mut(generation).insert_change(change, position);
-            if change.get_payload().is_some_and(|payload| payload.side.is_some()) {
-                report_bypass(change.get_blocks());
-            }
-        };
+impl Deref for Replica {
+    type Target = ReplicaLog;
+
+    fn deref(&self) -> &ReplicaLog {
+        &self.log
+    }
+}
+
+impl DerefMut for Replica {
+    fn deref_mut(&mut self) -> &mut ReplicaLog {
+        &mut self.log
+    }
+}
+
+impl ReplicaState for Replica {
+    fn new(id: ReplicaId) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    fn insert_change(&mut self, change: &Change, generation: Generation, position: WalPosition) {
+        self.get_overlay_mut(generation).insert_change(change, position);
+    }
+
+    fn apply_to_layout(&mut self, mutation: ReplicaMutation) {
         match mutation {
-            // `State` handles these.
-            ReplicaMutation::Create | ReplicaMutation::Delete => {}
-            ReplicaMutation::MarkDamaged(reason) => _ = self.damage.get_or_insert(reason),
-            ReplicaMutation::RestoreMutationGap => self.has_mutation_gap = true,
             ReplicaMutation::ClearDamage => {
-                (self.damage, self.has_mutation_gap) = (None, false);
                 self.synced_files = SyncedFiles::default();
                 self.summary.has_block_file = [false; 2];
                 for extent in self.summary.extents.values_mut() {
@@ -82,40 +80,29 @@ impl Replica {
                     extent.max_version = extent.max_version.max(version);
                 }
             }
-            ReplicaMutation::Append(epoch, change) => {
-                self.reserve_side(&change, generation);
-                self.tail.insert(change.version, (epoch, change));
-            }
-            ReplicaMutation::DropEntry(index) => _ = self.tail.remove(&index),
-            ReplicaMutation::Commit(index) => self.commit_entries(index, insert_change),
-            ReplicaMutation::Repair(change) => {
-                self.reserve_side(&change, generation);
-                insert_change(self, &change);
-            }
-            ReplicaMutation::MarkComplete(index) => {
-                self.progress.insert_applied(1..index.saturating_add(1));
-            }
-            ReplicaMutation::RestoreProgress(progress) => self.progress = *progress,
             ReplicaMutation::RestoreSummary(summary) => self.summary = *summary,
             ReplicaMutation::RestoreUnusedBlocks(blocks) => self.unused_blocks = *blocks,
             ReplicaMutation::RestoreSyncedFiles(files) => self.synced_files = files,
+            _ => {}
         }
     }
 
-    /// Returns the mutations that rebuild everything but the blocks, and carries the tail's
-    /// reservations into `next_generation`.
-    pub fn take_state_image(&mut self, next_generation: Generation) -> Vec<ReplicaMutation> {
-        let progress = ReplicaMutation::RestoreProgress(Box::new(self.progress.clone()));
-        let mut mutations = vec![ReplicaMutation::Create, progress];
-        mutations.extend(self.damage.clone().map(ReplicaMutation::MarkDamaged));
-        mutations.extend(self.has_mutation_gap.then_some(ReplicaMutation::RestoreMutationGap));
-        for (epoch, change) in self.tail.values().cloned().collect::<Vec<_>>() {
-            self.reserve_side(&change, next_generation);
-            mutations.push(ReplicaMutation::Append(epoch, change));
+    fn reserve_placement(&mut self, change: &Change, generation: Generation) {
+        if let Some(side) = change.get_payload().and_then(Payload::get_side) {
+            self.use_blocks(side, change.get_blocks());
+            self.get_overlay_mut(generation).reservations.insert(change.get_blocks(), side);
         }
-        mutations
     }
 
+    /// A shorter block file is truncated.
+    fn require_placed_data(&mut self, change: &Change) {
+        if let Some(side) = change.get_payload().and_then(Payload::get_side) {
+            self.synced_files.require_length(side, change.get_blocks().end * BLOCK_BYTES);
+        }
+    }
+}
+
+impl Replica {
     /// Merges the overlays through `generation` into one, and returns it.
     pub fn merge_overlays(&mut self, generation: Generation) -> Option<&Overlay> {
         let count = self.overlays.partition_point(|(other, _)| *other <= generation);
@@ -220,28 +207,6 @@ impl Replica {
         table_cache: &'a mut PageCache<()>,
     ) -> Result<&'a TablePage, MissingPage> {
         table_cache.get((self.id, page), ()).map(TablePage::view).ok_or(MissingPage(page))
-    }
-
-    fn commit_entries(
-        &mut self,
-        index: LogIndex,
-        mut insert_change: impl FnMut(&mut Self, &Change),
-    ) {
-        self.progress.commit_index = self.progress.commit_index.max(index);
-        while let Some(entry) = self.tail.first_entry()
-            && *entry.key() <= self.progress.commit_index
-        {
-            let (_, change) = entry.remove();
-            insert_change(self, &change);
-            self.progress.insert_applied(change.version..change.version.saturating_add(1));
-        }
-    }
-
-    fn reserve_side(&mut self, change: &Change, generation: Generation) {
-        if let Some(side) = change.get_payload().and_then(|payload| payload.side) {
-            self.use_blocks(side, change.get_blocks());
-            self.get_overlay_mut(generation).reservations.insert(change.get_blocks(), side);
-        }
     }
 
     fn get_overlay_mut(&mut self, generation: Generation) -> &mut Overlay {

@@ -10,26 +10,40 @@ use qvol_core::{RecordKey, ReplicaId, WalPosition};
 
 use crate::{
     mutation::{Mutation, ReplicaMutation},
-    replica::{Generation, Replica},
+    replica::Replica,
+    replica_log::{Generation, ReplicaState},
 };
 
-#[derive(Default)]
-pub struct State {
+pub struct State<R = Replica> {
     pub records: BTreeMap<RecordKey, Bytes>,
-    pub replicas: BTreeMap<ReplicaId, Replica>,
+    pub replicas: BTreeMap<ReplicaId, R>,
     /// The generation that receives mutations.
     pub generation: Generation,
     /// Deleted replicas that are still in `replicas`, in order of deletion.
     deletions: VecDeque<(WalPosition, ReplicaId)>,
 }
 
+impl<R> Default for State<R> {
+    fn default() -> Self {
+        let (records, replicas, deletions) = Default::default();
+        Self { records, replicas, generation: 0, deletions }
+    }
+}
+
 impl State {
+    pub fn has_dirty_changes(&self) -> bool {
+        let mut overlays = self.replicas.values().flat_map(|replica| &replica.overlays);
+        overlays.any(|(_, overlay)| overlay.get_change_count() > 0)
+    }
+}
+
+impl<R: ReplicaState> State<R> {
     /// Returns the replica unless it is unknown or deleted.
-    pub fn get_replica(&self, id: ReplicaId) -> Option<&Replica> {
+    pub fn get_replica(&self, id: ReplicaId) -> Option<&R> {
         self.replicas.get(&id).filter(|replica| replica.deletion_position.is_none())
     }
 
-    pub fn get_healthy_replica(&self, id: ReplicaId) -> Option<&Replica> {
+    pub fn get_healthy_replica(&self, id: ReplicaId) -> Option<&R> {
         self.get_replica(id).filter(|replica| replica.damage.is_none())
     }
 
@@ -40,11 +54,6 @@ impl State {
 
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
         self.replicas.keys().copied().filter(|&id| self.get_replica(id).is_some()).collect()
-    }
-
-    pub fn has_dirty_changes(&self) -> bool {
-        let mut overlays = self.replicas.values().flat_map(|replica| &replica.overlays);
-        overlays.any(|(_, overlay)| overlay.get_change_count() > 0)
     }
 
     /// Applies `mutation`, which is durable once `position` is.
@@ -63,8 +72,9 @@ impl State {
         match mutation {
             Mutation::PutRecord(key, value) => _ = self.records.insert(key, value),
             Mutation::DeleteRecord(key) => _ = self.records.remove(&key),
+            Mutation::RestoreLayout(_) => {}
             Mutation::Replica(id, ReplicaMutation::Create) => {
-                self.replicas.entry(id).or_insert_with(|| Replica { id, ..Replica::default() });
+                self.replicas.entry(id).or_insert_with(|| R::new(id));
             }
             Mutation::Replica(id, mutation) => {
                 let Some(replica) = self.replicas.get_mut(&id) else { return };
@@ -87,9 +97,16 @@ impl State {
 
     /// Removes a replica whose deletion is at or below `durable_position`, and returns its id.
     pub fn pop_deleted_replica(&mut self, durable_position: WalPosition) -> Option<ReplicaId> {
+        self.take_deleted_replica(durable_position).map(|(id, _)| id)
+    }
+
+    /// As [`Self::pop_deleted_replica`], but also returns the replica, if its deletion is the first.
+    pub fn take_deleted_replica(
+        &mut self,
+        durable_position: WalPosition,
+    ) -> Option<(ReplicaId, Option<R>)> {
         let (_, id) = self.deletions.pop_front_if(|(position, _)| *position <= durable_position)?;
-        self.replicas.remove(&id);
-        Some(id)
+        Some((id, self.replicas.remove(&id)))
     }
 
     /// Starts the next generation. Returns the mutations that rebuild everything but the blocks.

@@ -18,8 +18,8 @@ fn get_file_kind(file: FileId) -> u32 {
     match file {
         FileId::Wal => 0,
         FileId::Checkpoint(_) | FileId::Reserve => 1,
-        FileId::Table(_) => 2,
-        FileId::Blocks(..) => 3,
+        FileId::Table(_) | FileId::Space => 2,
+        FileId::Blocks(..) | FileId::Data(_) => 3,
     }
 }
 

@@ -12,14 +12,15 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
-use serde::{Deserialize, Serialize};
 
-use super::{Engine, Purpose, io::FailureStreak, write_back::WriteBack};
+use super::{Engine, Purpose, write_back::WriteBack};
 use crate::{
     Disk, DiskResult, FileId, Request,
+    checkpoint_copies::CheckpointHeader,
     frame::FrameBuilder,
+    io::FailureStreak,
     mutation::{Mutation, ReplicaMutation},
-    replica::Generation,
+    replica_log::Generation,
     table::WriteBackId,
     wal::WalPoint,
 };
@@ -30,16 +31,6 @@ const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Each attempt at a failed checkpoint repeats its whole write-back.
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct CheckpointHeader {
-    /// Of two valid copies, the one with the higher number counts.
-    pub number: u64,
-    /// Zero while the WAL is being created.
-    pub wal_bytes: u64,
-    /// Where replay starts.
-    pub wal_point: WalPoint,
-}
 
 struct ClosedGeneration {
     generation: Generation,
@@ -220,7 +211,7 @@ impl<D: Disk> Engine<D> {
                 && !payload.bytes.is_empty()
                 && replica.is_some_and(|replica| replica.has_failed_bypass)
             {
-                payload.side = None;
+                payload.placement = None;
             }
             builder.push(&mutation);
             let Mutation::Replica(id, ReplicaMutation::Create) = mutation else { continue };

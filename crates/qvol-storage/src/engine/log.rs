@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use qvol_core::{ReplicaId, StorageError};
 
-use super::{Engine, Purpose, io::FailureStreak};
+use super::{Engine, Purpose};
 use crate::{
     Disk, DiskError, DiskResult, FileId,
-    mutation::{Change, ChangeContent, Mutation},
+    io::FailureStreak,
+    mutation::{Change, ChangeContent, Mutation, Placement},
     replica::MissingPage,
     wal::WalWrite,
 };
@@ -54,7 +55,7 @@ impl<D: Disk> Engine<D> {
             match state.find_free_side(blocks.clone(), writing_back, &mut self.table_cache) {
                 Ok(Some(side))
                     if self.reclaimer.conflicts_with(FileId::Blocks(replica, side), blocks) => {}
-                Ok(side) => payload.side = side,
+                Ok(side) => payload.placement = side.map(Placement::from),
                 Err(MissingPage(page)) => self.prefetch_table(replica, page),
             }
             self.reclaimer.record_bypass(self.now);
@@ -126,10 +127,12 @@ impl<D: Disk> Engine<D> {
                 self.wal.fail_frame(sequence, self.now);
                 self.handle_log_failure(error);
             }
-            (WalWrite::Bypass { sequence, replica }, result) => {
+            (WalWrite::Bypass { sequence, file }, result) => {
                 self.wal.finish_bypass(sequence, result.is_ok());
                 let Err(error) = result else { return };
-                if let Some(replica) = self.state.replicas.get_mut(&replica) {
+                if let Some(replica) =
+                    file.get_replica().and_then(|id| self.state.replicas.get_mut(&id))
+                {
                     replica.has_failed_bypass = true;
                 }
                 // The error may belong to an unsynced write of the running write-back.

@@ -1,10 +1,8 @@
 //! The engine: applies mutations in memory, logs them, and moves them to the files in the background.
 
 mod checkpoint;
-mod checkpoint_copies;
 mod congestion;
 mod file_check;
-mod io;
 mod log;
 mod memory;
 mod query;
@@ -33,7 +31,6 @@ use slab::Slab;
 use self::{
     checkpoint::Checkpointer,
     congestion::Congestion,
-    io::{FailureStreak, Io},
     memory::get_table_page_limit,
     query::{PendingQuery, QueryRead},
     reclaim::Reclaimer,
@@ -44,6 +41,7 @@ use crate::{
     Disk, DiskResult, FileId, Request,
     buffer::{Arena, get_chunk_bytes},
     cache::PageCache,
+    io::{FailureStreak, Io, ReadSubject, RequestPurpose},
     mutation::{Mutation, ReplicaMutation},
     state::State,
     wal::{Wal, WalWrite},
@@ -112,10 +110,20 @@ enum Purpose {
     Timer,
 }
 
+impl RequestPurpose for Purpose {
+    fn get_read_subject(&self, file: FileId) -> ReadSubject {
+        ReadSubject {
+            replica: file.get_replica(),
+            is_metadata: matches!(file, FileId::Table(_)),
+            is_write_back: matches!(self, Self::WriteBack { .. }),
+        }
+    }
+}
+
 /// All replicas and records of one disk.
 pub struct Engine<D> {
     options: EngineOptions,
-    io: Io<D>,
+    io: Io<D, Purpose>,
     now: Duration,
     state: State,
     wal: Wal,
@@ -376,7 +384,7 @@ impl<D: Disk> Storage for Engine<D> {
     fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex) {
         let Some(state) = self.state.get_replica(replica) else { return };
         let old_index = state.progress.commit_index;
-        let applies_entry = state.tail.range(..=commit_index.max(old_index)).next().is_some();
+        let applies_entry = state.has_committable_entry(commit_index);
         if applies_entry {
             self.checkpointer.record_change(self.now, 0);
         }
@@ -423,9 +431,7 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn get_tail(&self, replica: ReplicaId) -> Vec<Entry> {
-        let tail =
-            self.state.get_replica(replica).into_iter().flat_map(|state| state.tail.values());
-        tail.map(|(epoch, change)| change.to_entry(*epoch)).collect()
+        self.state.get_replica(replica).map_or_else(Vec::new, |state| state.list_tail_entries())
     }
 
     fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch> {

@@ -1,6 +1,6 @@
 //! Opening a disk: load the checkpoint, replay the WAL into overlays, and find damage.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, ReplicaId, StorageEvent};
@@ -8,18 +8,22 @@ use rangemap::RangeSet;
 
 use super::{
     Engine, EngineOptions, MIN_WAL_BYTES,
-    checkpoint::{CheckpointHeader, RETRY_DELAY},
-    checkpoint_copies::StoredCheckpoint,
+    checkpoint::RETRY_DELAY,
     file_check::{adopt_file_lengths, find_file_defects},
 };
 use crate::{
-    Buffer, Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request, Response,
+    Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request,
     blocking::{read_sectors, run_with_retries, sync_file, write_durably},
-    buffer::Arena,
+    checkpoint_copies::{CheckpointHeader, StoredCheckpoint},
     format_1,
     mutation::{Mutation, ReplicaMutation},
+    replica::Replica,
     state::State,
-    wal::{Ring, Wal, WalPoint, replay::Replay, scan::RingScan, stamp::build_filler},
+    wal::{
+        Ring, Wal, WalPoint,
+        file::{choose_wal_bytes, read_ring, replay_wal, write_filler},
+        replay::Replay,
+    },
 };
 
 /// The length of each file in bytes.
@@ -102,7 +106,7 @@ impl<D: Disk> Engine<D> {
         engine.load_tails()?;
 
         // Everything has decoded. Nothing was written before this point.
-        engine.io.disk.record_format()?;
+        engine.io.disk.record_format(FORMAT_VERSION)?;
         engine.initialize_space(get_length(FileId::Reserve));
         engine.record_defects(checkpoint, defects)?;
         engine.report_replayed_damage();
@@ -169,7 +173,7 @@ impl<D: Disk> Engine<D> {
             for (index, (_, change)) in &mut replica.tail {
                 let offset = change.first_block.saturating_mul(BLOCK_BYTES);
                 let Some(payload) = change.get_payload_mut() else { continue };
-                let Some(side) = payload.side else {
+                let Some(side) = payload.get_side() else {
                     payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
                     continue;
                 };
@@ -239,65 +243,10 @@ impl<D: Disk> Engine<D> {
     }
 }
 
-/// Returns `configured_bytes`, or `old_bytes` if there is no room to change the WAL's size.
-fn choose_wal_bytes(
-    disk: &mut impl Disk,
-    configured_bytes: u64,
-    old_bytes: u64,
-) -> Result<u64, OpenError> {
-    if configured_bytes == old_bytes {
-        return Ok(old_bytes);
-    }
-    // The WAL, the reserve file and the reserve.
-    let required_bytes = 3 * configured_bytes;
-    let free_bytes = match run_with_retries(disk, || Request::MeasureSpace)? {
-        Response::Space { free_bytes, .. } => free_bytes + old_bytes,
-        _ => 0,
-    };
-    if free_bytes >= required_bytes {
-        Ok(configured_bytes)
-    } else if old_bytes >= MIN_WAL_BYTES {
-        Ok(old_bytes - old_bytes % BLOCK_BYTES)
-    } else {
-        Err(OpenError::NotEnoughSpace { free_bytes, required_bytes })
-    }
-}
-
-/// Passes the ring to `consume` through one small buffer. Returns the unreadable byte ranges.
-fn read_ring(
-    disk: &mut impl Disk,
-    ring: Ring,
-    mut consume: impl FnMut(&[u8]) -> Result<(), OpenError>,
-) -> Result<RangeSet<u64>, OpenError> {
-    let step = (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
-    let (mut window, mut unreadable_ranges) = (Buffer::new(step as usize), RangeSet::new());
-    for offset in (0..ring.capacity).step_by(step as usize) {
-        let buffer = window.split_to(step.min(ring.capacity - offset) as usize);
-        let parts;
-        (window, parts) = read_sectors(disk, FileId::Wal, offset, buffer)?;
-        unreadable_ranges
-            .extend(parts.iter().map(|part| offset + part.start as u64..offset + part.end as u64));
-        consume(&window)?;
-    }
-    Ok(unreadable_ranges)
-}
-
-/// Returns the free ranges of the file that have to be stamped again.
-fn replay_wal(
-    disk: &mut impl Disk,
-    ring: Ring,
-    replay: &mut Replay,
-) -> Result<RangeSet<u64>, OpenError> {
-    let mut scan = RingScan::new(ring, replay.get_head());
-    read_ring(disk, ring, |pages| scan.append(pages).map_err(|error| error.for_file(FileId::Wal)))?;
-    scan.replay(replay);
-    Ok(scan.list_defective_ranges(replay.get_head()))
-}
-
 fn replay_unstamped_wal(
     disk: &mut impl Disk,
     ring: Ring,
-    replay: &mut Replay,
+    replay: &mut Replay<Replica>,
 ) -> Result<(), OpenError> {
     let mut bytes = Vec::with_capacity(ring.capacity as usize);
     let unreadable_ranges = read_ring(disk, ring, |pages| {
@@ -309,34 +258,6 @@ fn replay_unstamped_wal(
     if next_ranges.any(|range| unreadable_ranges.overlaps(&range)) {
         // Without stamps, nothing shows that the sectors were not part of the last batch.
         replay.record_final_loss("sectors of the WAL are unreadable");
-    }
-    Ok(())
-}
-
-/// Stamps `ranges` of the WAL's file as free. That also allocates them, so that a later durable
-/// write changes no file system metadata.
-fn write_filler(
-    disk: &mut impl Disk,
-    ring: Ring,
-    ranges: impl IntoIterator<Item = Range<u64>>,
-) -> Result<(), DiskError> {
-    /// Other users of the disk wait behind each write. See `journal/stall-tails.md`.
-    const MAX_WRITE_BYTES: u64 = 256 << 10;
-    let (file, step) =
-        (FileId::Wal, (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(MAX_WRITE_BYTES));
-    let mut arena = Arena::new(step as usize);
-    for range in ranges {
-        // Repeating only a failed sync would not restore the writes that it lost.
-        let mut write_range = || {
-            for offset in range.clone().step_by(step as usize) {
-                let filler =
-                    build_filler(offset..range.end.min(offset + step), ring.salt, &mut arena);
-                let buffers = vec![filler.freeze()];
-                disk.run_blocking(Request::Write { file, offset, buffers, is_durable: false })?;
-            }
-            disk.run_blocking(Request::Sync { file })
-        };
-        write_range().or_else(|_| write_range())?;
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Side,
-    replica::Generation,
+    replica_log::Generation,
     state::State,
     table::{EXTENT_BLOCKS, ExtentSummary, WriteBackId},
 };

@@ -47,7 +47,7 @@ impl Directory {
         directory.check_file_system()?;
         if !is_formatted {
             directory
-                .record_format()
+                .record_format(FORMAT_VERSION)
                 .map_err(|cause| directory.build_error("formatting", cause))?;
         }
         // A killed process may have left unsynced directory entries.
@@ -102,11 +102,15 @@ impl Directory {
         Ok(())
     }
 
+    pub fn read_format(&self) -> Option<u32> {
+        let text = fs::read_to_string(self.path.join(FORMAT_FILE)).ok()?;
+        text.strip_prefix(FORMAT_PREFIX)?.trim().parse().ok()
+    }
+
     /// Returns whether the directory is formatted, or an error if it must not be used.
     fn check_format(&self, may_format: bool) -> Result<bool, OpenError> {
-        let text = fs::read_to_string(self.path.join(FORMAT_FILE)).unwrap_or_default();
         let path = self.path.clone();
-        match text.strip_prefix(FORMAT_PREFIX).and_then(|version| version.trim().parse().ok()) {
+        match self.read_format() {
             Some(1..=FORMAT_VERSION) => return Ok(true),
             Some(version) => return Err(OpenError::UnsupportedFormat { path, version }),
             None => {}
@@ -129,9 +133,8 @@ impl Directory {
 
     /// Overwrites the format file's only sector in place. If a crash could leave the file empty, an
     /// earlier version would take it for damaged, and use the directory.
-    pub fn record_format(&self) -> io::Result<()> {
-        let (path, text) =
-            (self.path.join(FORMAT_FILE), format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n"));
+    pub fn record_format(&self, version: u32) -> io::Result<()> {
+        let (path, text) = (self.path.join(FORMAT_FILE), format!("{FORMAT_PREFIX}{version}\n"));
         let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
         if !fs::read(&path).is_ok_and(|old_text| old_text == text.as_bytes()) {
             file.write_all(text.as_bytes())?;

@@ -68,6 +68,13 @@ impl OpenFile {
         Ok(length)
     }
 
+    fn preallocate(&self, bytes: Range<u64>, keeps_length: bool) -> io::Result<()> {
+        let (flags, length) = (FallocateFlags::KEEP_SIZE, bytes.end - bytes.start);
+        retry_on_intr(|| fallocate(&self.handle, flags, bytes.start, length))?;
+        self.grow(if keeps_length { 0 } else { bytes.end })?;
+        self.handle.sync_all()
+    }
+
     fn truncate(&self, length: u64) -> io::Result<()> {
         let _guard = lock(&self.growth_lock);
         self.handle.set_len(length)?;
@@ -122,8 +129,12 @@ impl Files {
         lock(&self.open_files).get(&file).cloned()
     }
 
-    pub fn record_format(&self) -> io::Result<()> {
-        self.directory.record_format()
+    pub fn read_format(&self) -> Option<u32> {
+        self.directory.read_format()
+    }
+
+    pub fn record_format(&self, version: u32) -> io::Result<()> {
+        self.directory.record_format(version)
     }
 
     pub fn list_files(&self) -> io::Result<Vec<(FileId, Metadata)>> {
@@ -159,6 +170,9 @@ impl Files {
                 (file, self.run_if_present(file, |handle| punch_hole(handle, offset, length)))
             }
             Request::Allocate { file, length } => (file, self.allocate(file, length)),
+            Request::Preallocate { file, bytes, keeps_length } => {
+                (file, self.open(file, true).and_then(|open| open.preallocate(bytes, keeps_length)))
+            }
             Request::AllocateRanges { ranges } => {
                 _ = self.allocate_ranges(&ranges);
                 return Ok(Response::Done);

@@ -131,8 +131,12 @@ impl Disk for FileDisk {
         self.poll(Duration::ZERO);
     }
 
-    fn record_format(&mut self) -> Result<(), DiskError> {
-        self.files.record_format().map_err(|error| convert_error("the format file", error))
+    fn read_format(&mut self) -> Option<u32> {
+        self.files.read_format()
+    }
+
+    fn record_format(&mut self, version: u32) -> Result<(), DiskError> {
+        self.files.record_format(version).map_err(|error| convert_error("the format file", error))
     }
 
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {

@@ -130,6 +130,7 @@ enum PendingRequest {
 pub struct SimulatedDisk {
     options: SimulatedDiskOptions,
     rng: Rng,
+    format_version: Option<u32>,
     files: BTreeMap<FileId, SimulatedFile>,
     now: Duration,
     stall_end: Duration,
@@ -174,6 +175,7 @@ impl SimulatedDisk {
         Self {
             options,
             rng: Rng::with_seed(seed),
+            format_version: None,
             files: BTreeMap::new(),
             now: Duration::ZERO,
             stall_end: Duration::ZERO,
@@ -359,6 +361,9 @@ impl SimulatedDisk {
                 let file = self.files.entry(file).or_default();
                 (file.length, file.reserved_bytes) = (length, length);
             }
+            Request::Preallocate { file, bytes, keeps_length } => {
+                self.preallocate(file, bytes, keeps_length)?
+            }
             Request::AllocateRanges { ranges } => self.allocate_ranges(ranges),
             Request::Truncate { file, length } => self.truncate_file(file, length),
             Request::Remove { file } => _ = self.files.remove(&file),
@@ -369,6 +374,24 @@ impl SimulatedDisk {
             Request::Sleep { .. } => {}
         }
         Ok(Response::Done)
+    }
+
+    fn preallocate(
+        &mut self,
+        id: FileId,
+        bytes: Range<u64>,
+        keeps_length: bool,
+    ) -> Result<(), DiskError> {
+        let (pages, free_bytes) =
+            (bytes.start / BLOCK_BYTES..bytes.end / BLOCK_BYTES, self.get_free_bytes());
+        let file = self.files.entry(id).or_default();
+        let allocated_bytes = file.pages.range(pages.clone()).count() as u64 * BLOCK_BYTES;
+        if bytes.end - bytes.start - allocated_bytes > free_bytes {
+            return Err(DiskError::NoSpace);
+        }
+        pages.for_each(|index| _ = file.pages.entry(index).or_default());
+        file.length = file.length.max(if keeps_length { 0 } else { bytes.end });
+        Ok(())
     }
 
     fn allocate_ranges(&mut self, ranges: Vec<(FileId, Range<u64>)>) {
@@ -494,7 +517,12 @@ impl Disk for SimulatedDisk {
         self.complete_next_request();
     }
 
-    fn record_format(&mut self) -> Result<(), DiskError> {
+    fn read_format(&mut self) -> Option<u32> {
+        self.format_version
+    }
+
+    fn record_format(&mut self, version: u32) -> Result<(), DiskError> {
+        self.format_version = Some(version);
         Ok(())
     }
 

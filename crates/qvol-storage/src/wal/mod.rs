@@ -1,5 +1,6 @@
 //! The write-ahead log: a ring of frames, each holding one batch of mutations.
 
+pub mod file;
 pub mod replay;
 pub mod scan;
 pub mod stamp;
@@ -25,7 +26,7 @@ const MAX_STARTED_BATCH_COUNT: usize = 4;
 /// beside one other batch, and at [`MAX_BATCH_BYTES`] beside several.
 const MIN_OVERLAPPING_BATCH_BYTES: u64 = 32 << 10;
 const MAX_BATCH_BYTES: u64 = 1 << 20;
-/// Bounds the frame's share of each mutation's side and replica id.
+/// Bounds the frame's share of each mutation's placement and replica id.
 const MUTATION_OVERHEAD_BYTES: u64 = 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -98,7 +99,7 @@ pub enum WalWrite {
     /// Large payloads go to block files, and are durable before the frame that refers to them.
     Bypass {
         sequence: u64,
-        replica: ReplicaId,
+        file: FileId,
     },
     Frame {
         sequence: u64,
@@ -226,10 +227,10 @@ impl Wal {
         if let Some((change, replica)) = mutation.get_change().zip(replica) {
             let payload = change.get_payload();
             weight += payload.map_or(BLOCK_BYTES, |payload| payload.bytes.len() as u64);
-            match payload.map(|payload| (&payload.bytes, payload.side)) {
-                Some((bytes, Some(side))) => {
-                    let file = FileId::Blocks(replica, side);
-                    batch.bypasses.push((file, change.first_block, bytes.clone()));
+            match payload.map(|payload| (&payload.bytes, payload.placement)) {
+                Some((bytes, Some(placement))) => {
+                    let (file, first_block) = placement.locate(replica, change.first_block);
+                    batch.bypasses.push((file, first_block, bytes.clone()));
                 }
                 Some((bytes, None)) => {
                     weight += (bytes.len() / BODY_SIZE * (SECTOR_SIZE - BODY_SIZE)) as u64;
@@ -326,10 +327,9 @@ impl Wal {
             left.0 == right.0 && left.1 + left.2.len() as u64 / BLOCK_BYTES == right.1
         }) {
             let (file, offset) = (run[0].0, run[0].1 * BLOCK_BYTES);
-            let replica = file.get_replica().expect("a block file belongs to a replica");
             let buffers = run.iter().map(|(_, _, bytes)| bytes.clone()).collect();
             let request = Request::Write { file, offset, buffers, is_durable: true };
-            start_write(WalWrite::Bypass { sequence, replica }, request);
+            start_write(WalWrite::Bypass { sequence, file }, request);
             write_count += 1;
         }
         batch.stage = Stage::Bypassing(write_count);

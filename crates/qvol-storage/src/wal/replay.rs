@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qvol_core::{BLOCK_BYTES, Epoch, LogIndex, ReplicaId};
+use qvol_core::{Epoch, LogIndex, ReplicaId};
 
 use super::{BatchHeader, WalPoint};
 use crate::{
     frame::Frame,
     mutation::{Change, Mutation, ReplicaMutation},
+    replica_log::ReplicaState,
     state::State,
 };
 
-pub struct Replay {
-    state: State,
+pub struct Replay<R> {
+    state: State<R>,
     capacity: u64,
     head: WalPoint,
     /// Those that the batch before `head` changed.
@@ -30,17 +31,17 @@ pub struct Replay {
 }
 
 /// The result of a [`Replay`].
-pub struct ReplayedWal {
-    pub state: State,
+pub struct ReplayedWal<R> {
+    pub state: State<R>,
     pub head: WalPoint,
     pub last_replicas: Vec<ReplicaId>,
     /// Only the ring shows the loss, so no batch may be written until a checkpoint records it.
     pub has_loss: bool,
 }
 
-impl Replay {
+impl<R: ReplicaState> Replay<R> {
     /// `state` is that of the checkpoint at `checkpointed`, in a ring of `capacity` bytes.
-    pub fn new(state: State, capacity: u64, checkpointed: WalPoint) -> Self {
+    pub fn new(state: State<R>, capacity: u64, checkpointed: WalPoint) -> Self {
         Self {
             state,
             capacity,
@@ -80,22 +81,15 @@ impl Replay {
             {
                 continue;
             }
-            self.require_bypassed_data(&mutation);
+            if let Some((change, id)) = mutation.get_change().zip(mutation.get_replica())
+                && let Some(replica) = self.state.replicas.get_mut(&id)
+            {
+                replica.require_placed_data(change);
+            }
             self.state.apply(mutation, position);
         }
         self.head =
             WalPoint { sequence: sequence + 1, offset: offset + length, position, start_id };
-    }
-
-    /// Data that bypassed the WAL was durable before its batch, so a shorter block file is truncated.
-    fn require_bypassed_data(&mut self, mutation: &Mutation) {
-        if let Some(change) = mutation.get_change()
-            && let Some(side) = change.get_payload().and_then(|payload| payload.side)
-            && let Some(replica) =
-                mutation.get_replica().and_then(|id| self.state.replicas.get_mut(&id))
-        {
-            replica.synced_files.require_length(side, change.get_blocks().end * BLOCK_BYTES);
-        }
     }
 
     /// Records the loss of the batches from the head up to `next`.
@@ -137,7 +131,7 @@ impl Replay {
         }
     }
 
-    pub fn finish(mut self) -> ReplayedWal {
+    pub fn finish(mut self) -> ReplayedWal<R> {
         // They may be the last copies, which `qvol volume recover` can still use.
         for ((id, index), entry) in self.withheld_entries {
             if let Some(replica) = self.state.replicas.get_mut(&id)

@@ -14,6 +14,7 @@ use crate::{
     FORMAT_VERSION,
     buffer::Arena,
     frame::{DecodeError, Frame, VerifiedFrame, peek_salt},
+    replica_log::ReplicaState,
 };
 
 /// What one location holds of the batch that is expected next. A later variant outranks an earlier.
@@ -118,7 +119,7 @@ impl RingScan {
     }
 
     /// Applies each batch that may have been acknowledged, and records those that are lost.
-    pub fn replay(&mut self, replay: &mut Replay) {
+    pub fn replay(&mut self, replay: &mut Replay<impl ReplicaState>) {
         if self.is_older_than_checkpoint() {
             return replay.record_final_loss("the WAL is older than the checkpoint");
         }

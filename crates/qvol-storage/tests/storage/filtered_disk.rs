@@ -48,8 +48,12 @@ impl<F: FnMut(&Request) -> Result<(), DiskError>> Disk for FilteredDisk<'_, F> {
         self.disk.wait_for_completion();
     }
 
-    fn record_format(&mut self) -> Result<(), DiskError> {
-        self.disk.record_format()
+    fn read_format(&mut self) -> Option<u32> {
+        self.disk.read_format()
+    }
+
+    fn record_format(&mut self, version: u32) -> Result<(), DiskError> {
+        self.disk.record_format(version)
     }
 
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, mem};
 
 use qvol_core::BLOCK_SIZE;
+use serde::{Deserialize, Serialize};
 
-use super::checkpoint::CheckpointHeader;
 use crate::{
     Buffer, Disk, DiskError, FORMAT_VERSION, FileId, OpenError,
     blocking::{read_sectors, sync_file, write_durably},
@@ -12,8 +12,20 @@ use crate::{
     format_1,
     frame::{Frame, VerifiedFrame},
     mutation::Mutation,
+    replica_log::ReplicaState,
     state::State,
+    wal::WalPoint,
 };
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointHeader {
+    /// Of two valid copies, the one with the higher number counts.
+    pub number: u64,
+    /// Zero while the WAL is being created.
+    pub wal_bytes: u64,
+    /// Where replay starts.
+    pub wal_point: WalPoint,
+}
 
 /// The copy of the checkpoint that a start uses.
 pub struct StoredCheckpoint {
@@ -85,7 +97,7 @@ impl StoredCheckpoint {
         self.frame.header
     }
 
-    pub fn take_state(&mut self) -> State {
+    pub fn take_state<R: ReplicaState>(&mut self) -> State<R> {
         let mut state = State::default();
         mem::take(&mut self.frame.mutations)
             .into_iter()

@@ -5,7 +5,6 @@ use std::{ops::ControlFlow, time::Duration};
 use qvol_core::{BLOCK_SIZE, ReplicaId};
 use slab::Slab;
 
-use super::Purpose;
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Response,
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
@@ -48,7 +47,22 @@ enum ReadStage {
     },
 }
 
+/// Decides for how long a read that fails is repeated.
+#[derive(Clone, Copy)]
+pub struct ReadSubject {
+    /// A read that no replica depends on is not repeated.
+    pub replica: Option<ReplicaId>,
+    pub is_metadata: bool,
+    pub is_write_back: bool,
+}
+
+/// Why an engine started a request.
+pub trait RequestPurpose {
+    fn get_read_subject(&self, file: FileId) -> ReadSubject;
+}
+
 struct Read {
+    subject: ReadSubject,
     file: FileId,
     offset: u64,
     length: usize,
@@ -80,7 +94,7 @@ impl Read {
             (ReadStage::Reading, Err(DiskError::Failed(reason))) => {
                 tracing::warn!(reason, offset, "a read failed");
                 if let Some(duration) =
-                    self.get_retry_delay().filter(|_| file.get_replica().is_some_and(may_retry))
+                    self.get_retry_delay().filter(|_| self.subject.replica.is_some_and(may_retry))
                 {
                     self.failure_count += 1;
                     return ControlFlow::Continue(self.start_retry_delay(duration));
@@ -123,18 +137,17 @@ impl Read {
 
     /// A peer repairs an unreadable block, but an unreadable table costs the whole replica.
     fn get_retry_delay(&self) -> Option<Duration> {
-        let long_delays =
-            if matches!(self.file, FileId::Table(_)) { LONG_RETRY_DELAYS } else { &[] };
+        let long_delays = if self.subject.is_metadata { LONG_RETRY_DELAYS } else { &[] };
         SHORT_RETRY_DELAYS.iter().chain(long_delays).nth(self.failure_count as usize).copied()
     }
 }
 
-pub(super) struct Io<D> {
+pub struct Io<D, P> {
     pub disk: D,
-    requests: Slab<(Purpose, Option<Read>)>,
+    requests: Slab<(P, Option<Read>)>,
 }
 
-impl<D: Disk> Io<D> {
+impl<D: Disk, P: RequestPurpose> Io<D, P> {
     pub fn new(disk: D) -> Self {
         Self { disk, requests: Slab::new() }
     }
@@ -143,11 +156,20 @@ impl<D: Disk> Io<D> {
         self.requests.len()
     }
 
-    pub fn start(&mut self, purpose: Purpose, request: Request) {
+    pub fn start(&mut self, purpose: P, request: Request) {
         let read = match &request {
             &Request::Read { file, offset, ref buffer } => {
                 let (length, stage) = (buffer.len(), ReadStage::Reading);
-                Some(Read { file, offset, length, failure_count: 0, probe_count: 0, stage })
+                let subject = purpose.get_read_subject(file);
+                Some(Read {
+                    subject,
+                    file,
+                    offset,
+                    length,
+                    failure_count: 0,
+                    probe_count: 0,
+                    stage,
+                })
             }
             _ => None,
         };
@@ -160,13 +182,12 @@ impl<D: Disk> Io<D> {
         &mut self,
         may_retry: impl Fn(ReplicaId) -> bool,
         is_write_back_blocking: bool,
-    ) -> Option<(Purpose, DiskResult)> {
+    ) -> Option<(P, DiskResult)> {
         loop {
             let (tag, result) = self.disk.pop_completion()?;
             let step = match &mut self.requests[tag] {
-                (purpose, Some(read)) => {
-                    let is_blocking =
-                        is_write_back_blocking && matches!(purpose, Purpose::WriteBack { .. });
+                (_, Some(read)) => {
+                    let is_blocking = is_write_back_blocking && read.subject.is_write_back;
                     read.advance(result, &may_retry, is_blocking)
                 }
                 (_, None) => ControlFlow::Break(result),

@@ -1,0 +1,115 @@
+//! The part of a replica that does not depend on the layout of its blocks: tail, progress and damage.
+
+use std::{
+    collections::BTreeMap,
+    ops::{DerefMut, Range},
+};
+
+use qvol_core::{Entry, Epoch, LogIndex, Progress, ReplicaId, WalPosition};
+
+use crate::mutation::{Change, ReplicaMutation};
+
+/// Numbers the stretches of mutations between two state images. Each is written back and
+/// checkpointed whole.
+pub type Generation = u64;
+
+#[derive(Default)]
+pub struct ReplicaLog {
+    pub progress: Progress,
+    pub tail: BTreeMap<LogIndex, (Epoch, Change)>,
+    pub damage: Option<String>,
+    pub has_mutation_gap: bool,
+    /// A deleted replica is written back like any other until its deletion is durable.
+    pub deletion_position: Option<WalPosition>,
+}
+
+impl ReplicaLog {
+    pub fn list_tail_entries(&self) -> Vec<Entry> {
+        self.tail.values().map(|(epoch, change)| change.to_entry(*epoch)).collect()
+    }
+
+    /// Whether committing through `commit_index` moves an entry into the blocks.
+    pub fn has_committable_entry(&self, commit_index: LogIndex) -> bool {
+        self.tail.range(..=commit_index.max(self.progress.commit_index)).next().is_some()
+    }
+
+    fn pop_committed_change(&mut self) -> Option<Change> {
+        let entry = self.tail.first_entry().filter(|e| *e.key() <= self.progress.commit_index)?;
+        let (_, change) = entry.remove();
+        self.progress.insert_applied(change.version..change.version.saturating_add(1));
+        Some(change)
+    }
+}
+
+/// A [`ReplicaLog`] with the blocks of one layout.
+pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
+    fn new(id: ReplicaId) -> Self;
+    /// Applies a committed entry or a repair to the blocks.
+    fn insert_change(&mut self, change: &Change, generation: Generation, position: WalPosition);
+    /// Applies a mutation that only the layout knows, or its part of `ClearDamage`.
+    fn apply_to_layout(&mut self, mutation: ReplicaMutation);
+    /// Notes that a restart within `generation` may need the data of `change` where it is placed.
+    fn reserve_placement(&mut self, _change: &Change, _generation: Generation) {}
+    /// Notes that the placed data of `change`, which is being replayed, was durable.
+    fn require_placed_data(&mut self, _change: &Change) {}
+
+    /// Calls `report_bypass` with each range that enters the blocks and whose data bypassed the WAL.
+    fn apply(
+        &mut self,
+        mutation: ReplicaMutation,
+        generation: Generation,
+        position: WalPosition,
+        mut report_bypass: impl FnMut(Range<u64>),
+    ) {
+        let mut insert_change = |replica: &mut Self, change: &Change| {
+            replica.insert_change(change, generation, position);
+            if change.get_placement().is_some() {
+                report_bypass(change.get_blocks());
+            }
+        };
+        match mutation {
+            // `State` handles these.
+            ReplicaMutation::Create | ReplicaMutation::Delete => {}
+            ReplicaMutation::MarkDamaged(reason) => _ = self.damage.get_or_insert(reason),
+            ReplicaMutation::RestoreMutationGap => self.has_mutation_gap = true,
+            ReplicaMutation::ClearDamage => {
+                (self.damage, self.has_mutation_gap) = (None, false);
+                self.apply_to_layout(mutation);
+            }
+            ReplicaMutation::Append(epoch, change) => {
+                self.reserve_placement(&change, generation);
+                self.tail.insert(change.version, (epoch, change));
+            }
+            ReplicaMutation::DropEntry(index) => _ = self.tail.remove(&index),
+            ReplicaMutation::Commit(index) => {
+                self.progress.commit_index = self.progress.commit_index.max(index);
+                while let Some(change) = self.pop_committed_change() {
+                    insert_change(self, &change);
+                }
+            }
+            ReplicaMutation::Repair(change) => {
+                self.reserve_placement(&change, generation);
+                insert_change(self, &change);
+            }
+            ReplicaMutation::MarkComplete(index) => {
+                self.progress.insert_applied(1..index.saturating_add(1));
+            }
+            ReplicaMutation::RestoreProgress(progress) => self.progress = *progress,
+            mutation => self.apply_to_layout(mutation),
+        }
+    }
+
+    /// Returns the mutations that rebuild everything but the blocks, and carries the tail's
+    /// reservations into `next_generation`.
+    fn take_state_image(&mut self, next_generation: Generation) -> Vec<ReplicaMutation> {
+        let progress = ReplicaMutation::RestoreProgress(Box::new(self.progress.clone()));
+        let mut mutations = vec![ReplicaMutation::Create, progress];
+        mutations.extend(self.damage.clone().map(ReplicaMutation::MarkDamaged));
+        mutations.extend(self.has_mutation_gap.then_some(ReplicaMutation::RestoreMutationGap));
+        for (epoch, change) in self.tail.values().cloned().collect::<Vec<_>>() {
+            self.reserve_placement(&change, next_generation);
+            mutations.push(ReplicaMutation::Append(epoch, change));
+        }
+        mutations
+    }
+}

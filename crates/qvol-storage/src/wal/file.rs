@@ -1,0 +1,97 @@
+//! The blocking work of a start on the WAL's file: sizing, reading and stamping it.
+
+use std::ops::Range;
+
+use qvol_core::BLOCK_BYTES;
+use rangemap::RangeSet;
+
+use super::{Ring, replay::Replay, scan::RingScan, stamp::build_filler};
+use crate::{
+    Buffer, Disk, DiskError, FileId, MIN_WAL_BYTES, OpenError, Request, Response,
+    blocking::{read_sectors, run_with_retries},
+    buffer::Arena,
+    replica_log::ReplicaState,
+};
+
+/// Returns `configured_bytes`, or `old_bytes` if there is no room to change the WAL's size.
+pub fn choose_wal_bytes(
+    disk: &mut impl Disk,
+    configured_bytes: u64,
+    old_bytes: u64,
+) -> Result<u64, OpenError> {
+    if configured_bytes == old_bytes {
+        return Ok(old_bytes);
+    }
+    // The WAL, the reserve file and the reserve.
+    let required_bytes = 3 * configured_bytes;
+    let free_bytes = match run_with_retries(disk, || Request::MeasureSpace)? {
+        Response::Space { free_bytes, .. } => free_bytes + old_bytes,
+        _ => 0,
+    };
+    if free_bytes >= required_bytes {
+        Ok(configured_bytes)
+    } else if old_bytes >= MIN_WAL_BYTES {
+        Ok(old_bytes - old_bytes % BLOCK_BYTES)
+    } else {
+        Err(OpenError::NotEnoughSpace { free_bytes, required_bytes })
+    }
+}
+
+/// Passes the ring to `consume` through one small buffer. Returns the unreadable byte ranges.
+pub fn read_ring(
+    disk: &mut impl Disk,
+    ring: Ring,
+    mut consume: impl FnMut(&[u8]) -> Result<(), OpenError>,
+) -> Result<RangeSet<u64>, OpenError> {
+    let step = (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
+    let (mut window, mut unreadable_ranges) = (Buffer::new(step as usize), RangeSet::new());
+    for offset in (0..ring.capacity).step_by(step as usize) {
+        let buffer = window.split_to(step.min(ring.capacity - offset) as usize);
+        let parts;
+        (window, parts) = read_sectors(disk, FileId::Wal, offset, buffer)?;
+        unreadable_ranges
+            .extend(parts.iter().map(|part| offset + part.start as u64..offset + part.end as u64));
+        consume(&window)?;
+    }
+    Ok(unreadable_ranges)
+}
+
+/// Returns the free ranges of the file that have to be stamped again.
+pub fn replay_wal(
+    disk: &mut impl Disk,
+    ring: Ring,
+    replay: &mut Replay<impl ReplicaState>,
+) -> Result<RangeSet<u64>, OpenError> {
+    let mut scan = RingScan::new(ring, replay.get_head());
+    read_ring(disk, ring, |pages| scan.append(pages).map_err(|error| error.for_file(FileId::Wal)))?;
+    scan.replay(replay);
+    Ok(scan.list_defective_ranges(replay.get_head()))
+}
+
+/// Stamps `ranges` of the WAL's file as free. That also allocates them, so that a later durable
+/// write changes no file system metadata.
+pub fn write_filler(
+    disk: &mut impl Disk,
+    ring: Ring,
+    ranges: impl IntoIterator<Item = Range<u64>>,
+) -> Result<(), DiskError> {
+    /// Other users of the disk wait behind each write. See `journal/stall-tails.md`.
+    const MAX_WRITE_BYTES: u64 = 256 << 10;
+    let (file, step) =
+        (FileId::Wal, (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(MAX_WRITE_BYTES));
+    let mut arena = Arena::new(step as usize);
+    for range in ranges {
+        // Repeating only a failed sync would not restore the writes that it lost.
+        let mut write_range = || {
+            for offset in range.clone().step_by(step as usize) {
+                let filler =
+                    build_filler(offset..range.end.min(offset + step), ring.salt, &mut arena);
+                let buffers = vec![filler.freeze()];
+                disk.run_blocking(Request::Write { file, offset, buffers, is_durable: false })?;
+            }
+            disk.run_blocking(Request::Sync { file })
+        };
+        write_range().or_else(|_| write_range())?;
+    }
+    Ok(())
+}

@@ -87,12 +87,14 @@ impl<S: Storage> EventLoop<S> {
         let fallback = Some(FallbackFrontend::prepare(&options)?);
         let (credentials, settings) = (options.links.credentials.clone(), &options.node.settings);
         let clients = Clients::new(options.nbd, credentials, settings.writer_timeout, registry)?;
-        let mut links = Links::new(options.links, registry, LINK_TOKENS)?;
+        let links = Links::new(options.links, registry, LINK_TOKENS)?;
         if let Some(path) = &options.catalog_cache {
-            links.open_address_file(path.with_file_name("addresses"));
+            let path = path.with_file_name("addresses");
+            let text = std::fs::read_to_string(&path).unwrap_or_default();
+            links.get_router().open_address_file(path, &text);
         }
         if let Some(time) = options.node.evidence.wal_identity.and_then(|wal| wal.birth_time) {
-            links.set_disk_birth_time(time);
+            links.get_router().set_birth_time(time);
         }
         let node = Node::new(options.node, storage).map_err(io::Error::other)?;
         if node.get_id() != links.get_id() {
@@ -142,7 +144,8 @@ impl<S: Storage> EventLoop<S> {
                 }
                 result => result?,
             }
-            if let Some(fallback) = self.fallback.take_if(|_| self.links.was_refused_as_duplicate())
+            if let Some(fallback) =
+                self.fallback.take_if(|_| self.links.get_router().was_refused_as_duplicate())
             {
                 tracing::error!(
                     "a newer process has this name, so the NBD clients reconnect to a frontend with \
@@ -194,9 +197,9 @@ impl<S: Storage> EventLoop<S> {
         }
         self.clients.receive(&mut self.node, now);
         self.links.receive(instant, |event| match event {
-            LinkEvent::Message { from, message } => self.node.handle_message(from, message),
-            LinkEvent::Up { peer, channel } => self.node.handle_link_up(peer, channel),
-            LinkEvent::Down { peer, channel } => self.node.handle_link_down(peer, channel),
+            LinkEvent::Message { from, message } => self.node.handle_message(from.node, message),
+            LinkEvent::Up { peer, channel } => self.node.handle_link_up(peer.node, channel),
+            LinkEvent::Down { peer, channel } => self.node.handle_link_down(peer.node, channel),
         });
         if event_count == MAX_EVENT_COUNT || instant.elapsed() > MAX_EVENT_AGE {
             self.clients.probe_hangups(&mut self.node);
@@ -302,7 +305,8 @@ impl<S: Storage> EventLoop<S> {
         if now >= self.next_housekeeping_time {
             self.next_housekeeping_time = now + HOUSEKEEPING_INTERVAL;
             self.clients.run_housekeeping(&mut self.node);
-            self.node.set_duplicate_peers(self.links.list_duplicate_peers());
+            self.node
+                .set_duplicate_peers(self.links.get_router().list_duplicate_peers(Instant::now()));
         }
         self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
         if let Some(writer) = &mut self.catalog_writer {

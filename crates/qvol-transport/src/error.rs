@@ -1,6 +1,6 @@
 use std::{io, time::Duration};
 
-use qvol_core::{MAX_MESSAGE_BYTES, NodeId};
+use qvol_core::{MAX_MESSAGE_BYTES, NodeId, Part};
 
 use crate::frame::WIRE_VERSION;
 
@@ -27,6 +27,8 @@ pub enum ConnectionError {
     Identity(String),
     #[error("the address now belongs to node {0}")]
     WrongPeer(NodeId),
+    #[error("the peer dialed {0:?}, which is not running here")]
+    UnknownPart(Part),
     #[error("the peer speaks wire version {0}, but this process speaks {WIRE_VERSION}")]
     Version(u32),
     #[error("a frame of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
@@ -42,7 +44,12 @@ impl ConnectionError {
     pub fn is_outage(&self) -> bool {
         matches!(
             self,
-            Self::Io(_) | Self::Closed | Self::Silent | Self::HandshakeTimeout(_) | Self::Evicted
+            Self::Io(_)
+                | Self::Closed
+                | Self::Silent
+                | Self::HandshakeTimeout(_)
+                | Self::Evicted
+                | Self::UnknownPart(_)
         )
     }
 

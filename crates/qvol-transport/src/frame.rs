@@ -1,9 +1,9 @@
 //! The wire format inside TLS. A frame is a little-endian `u32` length and that many bytes of
-//! postcard. Each side's first frame is a [`Hello`], and all others are `qvol_core::Message`s.
+//! postcard. Each side's first frame is a [`Hello`], and all others are [`Envelope`]s.
 
 use std::io::Write;
 
-use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES};
+use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES, Message, Part};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::error::ConnectionError;
@@ -18,6 +18,8 @@ const HEADER_BYTES: usize = 4;
 pub struct Hello {
     /// The first field in every version.
     pub version: u32,
+    pub from: Part,
+    pub to: Part,
     pub channel: Channel,
     /// Tells a restarted peer, whose earlier connections are dead, from a second connection.
     pub incarnation: Incarnation,
@@ -28,6 +30,14 @@ pub struct Hello {
     pub instance: Option<String>,
     /// The acceptor closes the connection, because a newer process has the dialer's id.
     pub is_refusal: bool,
+}
+
+/// Names both ends of a message, which need not be those of the connection that carries it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: Part,
+    pub to: Part,
+    pub message: Message,
 }
 
 impl Hello {
@@ -102,7 +112,6 @@ fn get_required_bytes(prefix: &[u8]) -> Result<usize, ConnectionError> {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
-    use qvol_core::Message;
 
     use super::*;
 

@@ -1,7 +1,7 @@
 //! Certificates, TLS and the connections between nodes.
 //!
 //! From the bottom up: `handshake` and `record` are TLS 1.3, `frame` is the wire format, `stream`
-//! puts them on one socket, and [`Links`] keeps the streams to all peers.
+//! puts them on one socket, and [`Links`] keeps one thread's streams to all peers.
 #![forbid(unsafe_code)]
 
 pub mod credentials;
@@ -11,11 +11,12 @@ pub mod frame;
 mod handshake;
 mod keepalive;
 mod links;
+mod mailbox;
 mod pending;
 mod record;
 mod stream;
 
 pub use error::ConnectionError;
 pub use keepalive::set_silence_timeout;
-pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links};
+pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links, Router};
 pub use pending::PendingConnections;

@@ -11,14 +11,13 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
-use qvol_core::Message;
 use rustls::pki_types::CertificateDer;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{
     credentials::Identity,
     error::ConnectionError,
-    frame::{FrameDecoder, Hello, decode_payload, write_frame},
+    frame::{Envelope, FrameDecoder, Hello, decode_payload, write_frame},
     handshake::{Handshake, PeerConfigs},
     record::{Record, RecordLayer, find_record},
 };
@@ -35,7 +34,7 @@ pub enum Input {
     /// The TLS handshake authenticated the peer, with these certificates.
     Authenticated(Identity, Vec<CertificateDer<'static>>),
     Hello(Hello),
-    Message(Message),
+    Message(Envelope),
     /// The peer closes an idle connection.
     CloseNotify,
 }
@@ -93,6 +92,10 @@ impl Stream {
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
     }
 
     /// Returns whether [`Stream::read`] has anything to do after `event`.
@@ -170,7 +173,7 @@ impl Stream {
     /// Returns its size in bytes.
     pub fn write_messages(
         &mut self,
-        mut messages: impl Iterator<Item = Message>,
+        mut messages: impl Iterator<Item = Envelope>,
         buffer: &mut Vec<u8>,
     ) -> Result<usize, ConnectionError> {
         buffer.clear();

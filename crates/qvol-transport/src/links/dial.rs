@@ -23,6 +23,10 @@ pub struct Backoff {
 }
 
 impl Backoff {
+    pub fn is_active(&self) -> bool {
+        self.attempt_count > 0
+    }
+
     fn start_attempt(&mut self, now: Instant, random: &mut fastrand::Rng) {
         let ceiling = (MIN_BACKOFF * (1 << self.attempt_count.min(16))).min(MAX_BACKOFF);
         self.next_attempt = Some(now + ceiling.mul_f64(0.5 + random.f64() / 2.0));
@@ -62,7 +66,7 @@ impl Seed {
 impl Links {
     /// Dials a link that has messages and no connection, or arranges to. Returns whether it dialed.
     pub(super) fn dial_link(&mut self, key: LinkKey) -> bool {
-        let Some(address) = self.peers.get_or_insert(key.peer).address.clone() else {
+        let Some(address) = self.router.get_address(key.peer.node) else {
             self.peers.clear_queue(key);
             return false;
         };
@@ -117,8 +121,8 @@ impl Links {
 
     /// Abandons the dials to the old address of `peer`, and lets its queues use the new one.
     pub(super) fn redial_moved_peer(&mut self, peer: NodeId) {
-        for channel in CHANNELS {
-            if let Some(index) = self.peers.get_or_insert_link(LinkKey { peer, channel }).dialed
+        for key in self.peers.list_links(peer) {
+            if let Some(index) = self.peers.get_or_insert_link(key).dialed
                 && self.connections[index].identity.is_none()
             {
                 self.close_connection(index, None);
@@ -128,8 +132,7 @@ impl Links {
     }
 
     pub(super) fn reset_backoff(&mut self, peer: NodeId) {
-        for channel in CHANNELS {
-            let key = LinkKey { peer, channel };
+        for key in self.peers.list_links(peer) {
             self.peers.get_or_insert_link(key).backoff.reset(self.now);
             self.mark_link_ready(key);
         }
@@ -153,7 +156,8 @@ impl Links {
             self.schedule_maintenance(time + delay);
             return Poll::Pending;
         }
-        let Poll::Ready(resolved) = self.resolver.resolve(address, backoff.attempt_count, self.now)
+        let Poll::Ready(resolved) =
+            self.router.resolve_name(address, backoff.attempt_count, self.now)
         else {
             self.schedule_maintenance(self.now);
             return Poll::Pending;

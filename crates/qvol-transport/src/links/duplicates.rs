@@ -1,7 +1,11 @@
 //! Tells a peer that has restarted from two live processes that share its id.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -10,83 +14,110 @@ use qvol_core::{Incarnation, NodeId};
 /// A refused process redials well within this time, for as long as it runs.
 const REPORT_DURATION: Duration = Duration::from_secs(30);
 
+/// Held by each connection to one process, on whichever thread.
+#[derive(Clone, Default)]
+pub struct Admission {
+    is_replaced: Arc<AtomicBool>,
+}
+
+impl Admission {
+    /// Whether another process has connected under the same id since.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Relaxed)
+    }
+
+    fn is_connected(&self) -> bool {
+        Arc::strong_count(&self.is_replaced) > 1
+    }
+}
+
 /// The processes that have connected under one id.
 #[derive(Default)]
-pub struct PeerProcesses {
+struct Succession {
     /// With its birth time.
     current: Option<(Duration, Incarnation)>,
+    admission: Admission,
     replaced: Option<Incarnation>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Arrival {
-    Known,
-    /// The earlier connections are of another process.
-    Replacement,
-    Duplicate,
-}
-
-impl PeerProcesses {
-    /// A process that returns after it was replaced is alive. All peers then choose the one with the
-    /// later `birth_time`, for as long as it `is_connected`, or the two would take turns for ever.
-    pub fn record_hello(
-        &mut self,
-        incarnation: Incarnation,
-        birth_time: Duration,
-        is_connected: bool,
-    ) -> Arrival {
-        let process = (birth_time, incarnation);
-        let is_outranked = self.replaced == Some(incarnation) && Some(process) < self.current;
-        if Some(process) == self.current {
-            Arrival::Known
-        } else if is_outranked && is_connected {
-            Arrival::Duplicate
-        } else {
-            self.replaced = self.current.replace(process).map(|(_, incarnation)| incarnation);
-            Arrival::Replacement
-        }
-    }
-}
-
-/// The ids under which a process was refused lately.
 #[derive(Default)]
-pub struct DuplicatePeers {
+pub struct PeerProcesses {
+    successions: HashMap<NodeId, Succession>,
     refused_at: BTreeMap<NodeId, Instant>,
 }
 
-impl DuplicatePeers {
-    pub fn record_refusal(&mut self, peer: NodeId, now: Instant) {
-        self.refused_at.insert(peer, now);
+impl PeerProcesses {
+    /// Returns `None` for a duplicate. A process that returns after it was replaced is alive. All
+    /// peers then choose the one with the later `birth_time`, for as long as it is connected, or the
+    /// two would take turns for ever.
+    pub fn record_hello(
+        &mut self,
+        node: NodeId,
+        incarnation: Incarnation,
+        birth_time: Duration,
+        now: Instant,
+    ) -> Option<Admission> {
+        let Succession { current, admission, replaced } = self.successions.entry(node).or_default();
+        let process = Some((birth_time, incarnation));
+        if *replaced == Some(incarnation) && process < *current && admission.is_connected() {
+            self.refused_at.insert(node, now);
+            return None;
+        }
+        if process != *current {
+            *replaced = std::mem::replace(current, process).map(|(_, incarnation)| incarnation);
+            std::mem::take(admission).is_replaced.store(true, Ordering::Relaxed);
+        }
+        Some(admission.clone())
     }
 
-    pub fn list_recent(&mut self, now: Instant) -> Vec<NodeId> {
+    /// Returns the ids under which a process was refused lately.
+    pub fn list_recent_duplicates(&mut self, now: Instant) -> Vec<NodeId> {
         self.refused_at.retain(|_, refused_at| now < *refused_at + REPORT_DURATION);
         self.refused_at.keys().copied().collect()
+    }
+
+    /// Forgets the frontends that have left, since each can choose any number of ids.
+    pub fn remove_disconnected(&mut self, is_host: impl Fn(NodeId) -> bool) {
+        self.successions.retain(|node, it| it.admission.is_connected() || is_host(*node));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{Arrival::*, *};
+    use super::*;
+
+    #[derive(Debug, PartialEq)]
+    enum Arrival {
+        Known,
+        Replacement,
+        Duplicate,
+    }
 
     #[test]
     fn the_older_of_two_live_processes_is_refused_while_the_newer_is_connected() {
+        use Arrival::*;
         for hellos in [
             [(2, Replacement), (1, Replacement), (2, Replacement), (1, Duplicate), (2, Known)],
             [(1, Replacement), (2, Replacement), (1, Duplicate), (1, Duplicate), (2, Known)],
         ] {
             let mut processes = PeerProcesses::default();
-            let mut record_hello = |number, is_connected| {
-                processes.record_hello(
-                    Incarnation(number),
-                    Duration::from_secs(number),
-                    is_connected,
-                )
+            let mut record_hello = |number| {
+                let birth_time = Duration::from_secs(number);
+                processes.record_hello(NodeId(1), Incarnation(number), birth_time, Instant::now())
             };
-            for (number, expected) in hellos {
-                assert_eq!(record_hello(number, true), expected, "{hellos:?}");
+            let mut connection: Option<Admission> = None;
+            for (number, expected) in &hellos {
+                let admission = record_hello(*number);
+                let arrival = match &admission {
+                    None => Duplicate,
+                    _ if connection.as_ref().is_none_or(Admission::is_replaced) => Replacement,
+                    _ => Known,
+                };
+                assert_eq!(arrival, *expected, "{hellos:?}");
+                connection = admission.or(connection);
             }
-            assert_eq!(record_hello(1, false), Replacement);
+            drop(connection);
+            assert!(record_hello(1).is_some());
         }
     }
 }

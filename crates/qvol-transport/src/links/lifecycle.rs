@@ -1,13 +1,17 @@
 //! Admits connections, ties them to the link of the peer that they prove to reach, and closes them.
 
-use super::{duplicates::Arrival, *};
-use crate::frame::{Hello, WIRE_VERSION};
+use super::*;
+use crate::frame::Hello;
 
 const ACCEPTS_PER_ITERATION: usize = 32;
 
 impl Connection {
     pub(super) fn is_established(&self) -> bool {
         matches!(self.state, ConnectionState::Established(_))
+    }
+
+    fn is_replaced(&self) -> bool {
+        self.admission.as_ref().is_some_and(Admission::is_replaced)
     }
 }
 
@@ -32,16 +36,11 @@ impl Links {
 
     pub(super) fn insert_connection(
         &mut self,
-        mut stream: Stream,
+        stream: Stream,
         address: SocketAddr,
         is_dialed: bool,
     ) -> Result<usize, ConnectionError> {
-        let token = self.tokens.start + 1 + self.connections.vacant_key();
-        if !self.tokens.contains(&token) {
-            return Err(ConnectionError::Protocol("the limit on connections is reached"));
-        }
-        stream.register(&self.registry, Token(token))?;
-        let index = self.connections.insert(Connection {
+        let index = self.register_connection(Connection {
             stream,
             address,
             is_dialed,
@@ -49,6 +48,7 @@ impl Links {
             link: None,
             identity: None,
             certificate: None,
+            admission: None,
             rotation_count: self.credentials.get_rotation_count(),
             state: ConnectionState::Opening,
             deadline: self.now + HANDSHAKE_TIMEOUT,
@@ -56,11 +56,23 @@ impl Links {
             received_at: self.now,
             is_readable: false,
             is_writable: false,
-        });
+        })?;
         if let Some(oldest) = self.pending[usize::from(is_dialed)].insert(index) {
             self.close_connection(oldest, Some(ConnectionError::Evicted));
         }
         Ok(index)
+    }
+
+    fn register_connection(
+        &mut self,
+        mut connection: Connection,
+    ) -> Result<usize, ConnectionError> {
+        let token = self.tokens.start + FIRST_CONNECTION_TOKEN + self.connections.vacant_key();
+        if !self.tokens.contains(&token) {
+            return Err(ConnectionError::Protocol("the limit on connections is reached"));
+        }
+        connection.stream.register(&self.registry, Token(token))?;
+        Ok(self.connections.insert(connection))
     }
 
     /// A dialer learns here whom it reached. It says hello only if it has no other connection to
@@ -84,11 +96,11 @@ impl Links {
         }
         let expected_key = connection.link;
         let key =
-            LinkKey { peer, channel: expected_key.map_or(Channel::Control, |key| key.channel) };
+            expected_key.map_or(LinkKey { peer: peer.into(), channel: Channel::Control }, |key| {
+                LinkKey { peer: Endpoint { node: peer, ..key.peer }, ..key }
+            });
         if expected_key == Some(key) {
-            if let Some(name) = &self.peers.get_or_insert(peer).address {
-                self.resolver.record_success(name, connection.address);
-            }
+            self.router.confirm_address(peer, connection.address);
         } else {
             if let Some(expected_key) = connection.link.take() {
                 let address = connection.address;
@@ -109,7 +121,7 @@ impl Links {
             self.peers.get_or_insert_link(key).dialed = Some(index);
             self.connections[index].link = Some(key);
         }
-        self.write_hello(index, key.channel, false)
+        self.write_hello(index, key)
     }
 
     pub(super) fn handle_hello(
@@ -121,7 +133,7 @@ impl Links {
         let identity = connection.identity.as_ref().ok_or(rustls::Error::HandshakeNotComplete)?;
         let id =
             identity.get_node_id(hello.instance.as_deref()).map_err(ConnectionError::Identity)?;
-        let key = LinkKey { peer: id, channel: hello.channel };
+        let key = LinkKey { peer: Endpoint { node: id, part: hello.from }, channel: hello.channel };
         let is_dialed = connection.is_dialed;
         if id == self.id || (is_dialed && connection.link != Some(key)) {
             return Err(ConnectionError::Protocol("the hello names the wrong node or channel"));
@@ -129,22 +141,58 @@ impl Links {
         connection.stream.disable_keepalive()?;
         // Only an answer counts, since only a host is dialed.
         if is_dialed && hello.is_refusal {
-            self.was_refused_as_duplicate = true;
+            self.router.record_own_refusal();
             return Err(ConnectionError::Duplicate);
         }
-        let admission = self.close_replaced_connections(key, &hello, is_dialed);
-        if !is_dialed {
-            self.write_hello(index, key.channel, admission.is_err())?;
+        let admission = self.router.admit_process(id, &hello, self.now);
+        if !is_dialed && admission.is_err() {
+            let hello = self.router.build_hello(hello.to, hello.from, hello.channel);
+            self.connections[index].stream.write_hello(&Hello { is_refusal: true, ..hello })?;
         }
-        admission?;
+        self.connections[index].admission = Some(admission?);
+        self.pending[usize::from(is_dialed)].remove_if(|pending| *pending == index);
+        self.announce_peer_change(id, PeerChange::Connected);
+        if is_dialed || hello.to == self.part {
+            return self.establish_connection(index, key);
+        }
+        self.router.get_mailbox(hello.to).ok_or(ConnectionError::UnknownPart(hello.to))?;
+        self.connections[index].stream.deregister(&self.registry)?;
+        let connection = Box::new(self.connections.remove(index));
+        self.post_mail(hello.to, Mail::Connection(key, connection));
+        Ok(())
+    }
+
+    /// Takes over a connection that the gateway has accepted for this shard.
+    pub(super) fn adopt_connection(&mut self, key: LinkKey, mut connection: Connection) {
+        if connection.is_replaced() {
+            return;
+        }
+        // The registration reports what is ready.
+        (connection.is_readable, connection.is_writable) = (false, false);
+        match self.register_connection(connection) {
+            Ok(index) => {
+                if let Err(error) = self.establish_connection(index, key) {
+                    self.close_connection(index, Some(error));
+                }
+            }
+            Err(error) => self.record_failure(&key.peer, &error),
+        }
+    }
+
+    /// Ties the admitted connection `index` to its link.
+    fn establish_connection(&mut self, index: usize, key: LinkKey) -> Result<(), ConnectionError> {
+        let (id, is_dialed) = (key.peer.node, self.connections[index].is_dialed);
         if !is_dialed {
+            if let Some(previous) = self.peers.get_or_insert_link(key).accepted {
+                self.close_connection(previous, Some(ConnectionError::Replaced));
+            }
+            self.write_hello(index, key)?;
             self.handle_redial(key, index);
         }
 
         let connection = &mut self.connections[index];
         connection.link = Some(key);
         connection.state = ConnectionState::Established(id);
-        self.pending[usize::from(is_dialed)].remove_if(|pending| *pending == index);
         connection.deadline = self.now + IDLE_TIMEOUT;
         let link = self.peers.get_or_insert_link(key);
         if !is_dialed {
@@ -156,7 +204,6 @@ impl Links {
         if is_dialed || id < self.id || !link.dialed.is_some_and(has_sent_hello) {
             self.ensure_sender(key, index);
         }
-        self.reset_backoff(id);
         Ok(())
     }
 
@@ -165,56 +212,26 @@ impl Links {
         let link = self.peers.get_or_insert_link(key);
         if link.sender.is_none() {
             link.sender = Some(index);
-            self.events.push(LinkEvent::Up { peer: key.peer, channel: key.channel });
+            self.report_link_change(key, true);
             self.mark_link_ready(key);
         }
     }
 
-    fn write_hello(
-        &mut self,
-        index: usize,
-        channel: Channel,
-        is_refusal: bool,
-    ) -> Result<(), ConnectionError> {
-        let (incarnation, instance) = (self.incarnation, self.instance.clone());
-        let hello = Hello {
-            version: WIRE_VERSION,
-            channel,
-            incarnation,
-            birth_time: self.birth_time,
-            instance,
-            is_refusal,
-        };
+    fn write_hello(&mut self, index: usize, key: LinkKey) -> Result<(), ConnectionError> {
+        let hello = self.router.build_hello(self.part, key.peer.part, key.channel);
         self.connections[index].stream.write_hello(&hello)
     }
 
-    /// Closes the connections that a new one proves dead, although no FIN or RST has arrived.
-    fn close_replaced_connections(
-        &mut self,
-        key: LinkKey,
-        hello: &Hello,
-        is_dialed: bool,
-    ) -> Result<(), ConnectionError> {
-        let peer = self.peers.get_or_insert(key.peer);
-        let is_established = |index: &usize| self.connections[*index].is_established();
-        let indexes = peer.links.iter().flat_map(|link| [link.dialed, link.accepted]).flatten();
-        let mut replaced: Vec<usize> = indexes.filter(is_established).collect();
-        match peer.processes.record_hello(hello.incarnation, hello.birth_time, !replaced.is_empty())
-        {
-            Arrival::Replacement => {}
-            Arrival::Known => {
-                let accepted = peer.links[key.channel as usize].accepted.filter(|_| !is_dialed);
-                replaced.retain(|index| Some(*index) == accepted);
-            }
-            Arrival::Duplicate => {
-                self.duplicates.record_refusal(key.peer, self.now);
-                return Err(ConnectionError::Duplicate);
+    /// Closes the connections to earlier processes of `node`, although no FIN or RST has arrived.
+    pub(super) fn close_replaced_connections(&mut self, node: NodeId) {
+        for key in self.peers.list_links(node) {
+            let link = self.peers.get_or_insert_link(key);
+            for index in [link.dialed, link.accepted].into_iter().flatten() {
+                if self.connections[index].is_replaced() {
+                    self.close_connection(index, Some(ConnectionError::Replaced));
+                }
             }
         }
-        for index in replaced {
-            self.close_connection(index, Some(ConnectionError::Replaced));
-        }
-        Ok(())
     }
 
     /// `error` is `None` if the connection is merely not needed.
@@ -229,7 +246,8 @@ impl Links {
             self.detach_connection(index, key, error.is_some());
             if connection.is_established() && error.as_ref().is_some_and(|error| error.is_timeout())
             {
-                self.close_silent_connections(key.peer, connection.is_dialed);
+                let is_dialed = connection.is_dialed;
+                self.announce_peer_change(key.peer.node, PeerChange::Silent { is_dialed });
             }
         }
         if let Some(error) = error {
@@ -263,7 +281,7 @@ impl Links {
 
     /// The queue of a broken connection waits for one redial, but that of a failed dial is dropped.
     pub(super) fn report_link_down(&mut self, key: LinkKey, has_dial_failed: bool) {
-        self.events.push(LinkEvent::Down { peer: key.peer, channel: key.channel });
+        self.report_link_change(key, false);
         if !has_dial_failed {
             return;
         }

@@ -1,9 +1,11 @@
-//! The connections of one process to its peers.
+//! The connections of one thread, a gateway or a shard, to its peers.
 //!
-//! A *link* is one channel to one peer. It has a send queue and at most two *connections*, one
+//! A *link* is one channel to one endpoint. It has a send queue and at most two *connections*, one
 //! dialed by each side. Both are read, but a side writes only to one, which keeps its messages in
 //! order: the one that was established first, or the lower id's if the two hellos crossed.
 //! It changes only after a failure or a silence.
+//!
+//! The gateway has the listener. It passes a connection to the shard that the dialer's hello names.
 
 mod certificates;
 mod dial;
@@ -13,6 +15,8 @@ mod log;
 mod one_way;
 mod peer;
 mod resolver;
+mod router;
+mod routing;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -23,20 +27,29 @@ use std::{
     io, mem,
     net::{SocketAddr, TcpListener},
     ops::Range,
-    path::PathBuf,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use mio::{Interest, Registry, Token, event::Event};
-use qvol_core::{Channel, Incarnation, Message, NodeId};
+use qvol_core::{Channel, Endpoint, Message, NodeId, Part, Slot};
 use rustls::pki_types::CertificateDer;
 use slab::Slab;
 
-use self::{dial::Seed, log::FailureLog, peer::*, resolver::Resolver};
+pub use self::router::Router;
+use self::{
+    dial::Seed,
+    duplicates::Admission,
+    log::FailureLog,
+    peer::*,
+    routing::{Mail, PeerChange},
+};
 use crate::{
     credentials::{Credentials, Identity, PeerCertificate},
     error::ConnectionError,
+    frame::Envelope,
     handshake::PeerConfigs,
+    mailbox::Mailbox,
     pending::{MAX_PENDING_COUNT, PendingConnections},
     stream::{Input, Stream},
 };
@@ -53,6 +66,11 @@ const LISTEN_BACKLOG: i32 = 4096;
 const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
 const BACKLOG_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// A running thread empties its mailbox in each iteration, so only one that is stuck reaches this.
+const MAX_MAILBOX_BYTES: usize = 64 << 20;
+/// Offsets in `Links::tokens`. The listener has the first.
+const MAILBOX_TOKEN: usize = 1;
+const FIRST_CONNECTION_TOKEN: usize = 2;
 
 pub struct LinkOptions {
     pub credentials: Credentials,
@@ -68,16 +86,16 @@ pub struct LinkOptions {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LinkEvent {
     Up {
-        peer: NodeId,
+        peer: Endpoint,
         channel: Channel,
     },
     /// The connection broke or a dial failed. Closing an idle connection is not reported.
     Down {
-        peer: NodeId,
+        peer: Endpoint,
         channel: Channel,
     },
     Message {
-        from: NodeId,
+        from: Endpoint,
         message: Message,
     },
 }
@@ -97,18 +115,18 @@ pub struct LinkMetrics {
 
 /// One iteration of the caller's loop is: [`Links::handle_event`] for each event in the token
 /// range, [`Links::receive`], any number of [`Links::send`], then [`Links::flush`]. The caller then
-/// polls until [`Links::get_deadline`].
+/// polls until [`Links::get_deadline`], if [`Links::prepare_sleep`] allows it.
 pub struct Links {
     id: NodeId,
-    incarnation: Incarnation,
-    birth_time: Duration,
-    duplicates: duplicates::DuplicatePeers,
-    was_refused_as_duplicate: bool,
-    instance: Option<String>,
+    part: Part,
+    router: Arc<Router>,
+    mailbox: Arc<Mailbox<Mail>>,
+    /// The other threads' mailboxes that have got mail since the last flush.
+    unwoken_mailboxes: Vec<Arc<Mailbox<Mail>>>,
+    mails: Vec<Mail>,
     credentials: Credentials,
     configs: PeerConfigs,
     registry: Registry,
-    /// The first is the listener's. Connection `index` has the token `index + 1` after it.
     tokens: Range<usize>,
     listener: Option<mio::net::TcpListener>,
     is_listener_ready: bool,
@@ -117,7 +135,6 @@ pub struct Links {
     pending: [PendingConnections<usize>; 2],
     peers: Peers,
     seeds: Vec<Seed>,
-    resolver: Resolver,
     /// Connections whose socket has work, in order of arrival.
     ready_connections: VecDeque<usize>,
     /// Links that have queued messages and may be able to write or dial.
@@ -135,7 +152,7 @@ pub struct Links {
     metrics: LinkMetrics,
 }
 
-struct Connection {
+pub struct Connection {
     stream: Stream,
     address: SocketAddr,
     is_dialed: bool,
@@ -145,6 +162,8 @@ struct Connection {
     link: Option<LinkKey>,
     identity: Option<Identity>,
     certificate: Option<PeerCertificate>,
+    /// Present from the peer's hello.
+    admission: Option<Admission>,
     /// That of our own credentials when the connection was opened.
     rotation_count: u64,
     state: ConnectionState,
@@ -167,15 +186,13 @@ enum ConnectionState {
 }
 
 impl Links {
-    /// `tokens` are reserved for the links: one for the listener and one for each connection.
+    /// Returns the links of a process's gateway. `tokens` are reserved for them.
     pub fn new(
         options: LinkOptions,
         registry: &Registry,
         tokens: Range<usize>,
     ) -> io::Result<Self> {
         let LinkOptions { credentials, instance, listener, seeds } = options;
-        let id = credentials.get_identity().get_node_id(instance.as_deref());
-        let id = id.map_err(io::Error::other)?;
         let listener = listener.map(|listener| {
             listener.set_nonblocking(true)?;
             socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
@@ -183,26 +200,52 @@ impl Links {
             registry.register(&mut listener, Token(tokens.start), Interest::READABLE)?;
             io::Result::Ok(listener)
         });
-        let now = Instant::now();
-        let mut random = fastrand::Rng::with_seed(RandomState::new().hash_one(id));
+        let router = Arc::new(Router::new(credentials, instance)?);
+        let mut links = Self::for_part(router, Part::Gateway, registry, tokens)?;
+        links.listener = listener.transpose()?;
+        links.seeds = seeds.into_iter().map(Seed::new).collect();
+        Ok(links)
+    }
+
+    /// Returns the links of a shard beside the gateway of `router`. From now on its messages and
+    /// connections wait for its first [`Links::receive`], and they are refused once it is dropped.
+    pub fn for_shard(
+        router: Arc<Router>,
+        slot: Slot,
+        registry: &Registry,
+        tokens: Range<usize>,
+    ) -> io::Result<Self> {
+        Self::for_part(router, Part::Shard(slot), registry, tokens)
+    }
+
+    fn for_part(
+        router: Arc<Router>,
+        part: Part,
+        registry: &Registry,
+        tokens: Range<usize>,
+    ) -> io::Result<Self> {
+        let (id, credentials) = (router.get_id(), router.get_credentials().clone());
+        let (registry, now) = (registry.try_clone()?, Instant::now());
+        let token = Token(tokens.start + MAILBOX_TOKEN);
+        let mailbox = Arc::new(Mailbox::new(MAX_MAILBOX_BYTES, &registry, token)?);
+        router.insert_mailbox(part, mailbox.clone())?;
         Ok(Self {
             id,
-            incarnation: Incarnation(random.u64(..)),
-            birth_time: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
-            duplicates: duplicates::DuplicatePeers::default(),
-            was_refused_as_duplicate: false,
-            instance,
+            part,
+            router,
+            mailbox,
+            unwoken_mailboxes: Vec::new(),
+            mails: Vec::new(),
             configs: PeerConfigs::new(&credentials),
             credentials,
-            registry: registry.try_clone()?,
-            listener: listener.transpose()?,
+            registry,
+            listener: None,
             is_listener_ready: false,
             tokens,
             connections: Slab::new(),
             pending: [MAX_PENDING_COUNT; 2].map(PendingConnections::new),
             peers: Peers::default(),
-            seeds: seeds.into_iter().map(Seed::new).collect(),
-            resolver: Resolver::default(),
+            seeds: Vec::new(),
             ready_connections: VecDeque::new(),
             ready_links: Vec::new(),
             events: Vec::new(),
@@ -212,53 +255,36 @@ impl Links {
             start_time: now,
             now,
             next_maintenance_time: now,
-            random,
+            random: fastrand::Rng::with_seed(RandomState::new().hash_one(id)),
             log: FailureLog::default(),
             metrics: LinkMetrics::default(),
         })
-    }
-
-    /// Makes a replacement machine outrank its predecessor, whichever of them starts first. Call
-    /// this before the first connection.
-    pub fn set_disk_birth_time(&mut self, birth_time: Duration) {
-        self.birth_time = birth_time;
-    }
-
-    /// Returns the ids that two live processes have lately been found to share.
-    pub fn list_duplicate_peers(&mut self) -> Vec<NodeId> {
-        self.duplicates.list_recent(self.now)
-    }
-
-    /// Whether a host has ever refused this process, in favor of a newer one with its id.
-    pub fn was_refused_as_duplicate(&self) -> bool {
-        self.was_refused_as_duplicate
     }
 
     pub fn get_id(&self) -> NodeId {
         self.id
     }
 
-    /// Keeps the addresses of host names in `path`, so that a start needs no DNS.
-    pub fn open_address_file(&mut self, path: PathBuf) {
-        self.resolver.open_file(path);
+    pub fn get_router(&self) -> &Arc<Router> {
+        &self.router
     }
 
     /// Adds or updates the `HOST:PORT` addresses of hosts.
     pub fn set_addresses<'a>(&mut self, addresses: impl IntoIterator<Item = (NodeId, &'a str)>) {
         for (id, address) in addresses {
-            let peer = self.peers.get_or_insert(id);
-            if peer.address.as_deref() != Some(address) {
-                peer.address = Some(address.to_owned());
-                self.resolver.add_name(address);
-                self.redial_moved_peer(id);
+            // No thread has dialed a host that had no address.
+            let is_known = self.router.get_address(id).is_some();
+            if self.router.set_address(id, address) && is_known {
+                self.announce_peer_change(id, PeerChange::Moved);
             }
         }
     }
 
     /// Only records readiness; [`Links::receive`] does the I/O.
     pub fn handle_event(&mut self, event: &Event) {
-        let Some(index) = event.token().0.checked_sub(self.tokens.start + 1) else {
-            self.is_listener_ready = true;
+        let offset = event.token().0 - self.tokens.start;
+        let Some(index) = offset.checked_sub(FIRST_CONNECTION_TOKEN) else {
+            self.is_listener_ready |= offset != MAILBOX_TOKEN;
             return;
         };
         let Some(connection) = self.connections.get_mut(index) else { return };
@@ -273,6 +299,7 @@ impl Links {
     /// Does a bounded amount of work on each ready connection, and reports what happened.
     pub fn receive(&mut self, now: Instant, mut handle_event: impl FnMut(LinkEvent)) {
         self.now = now;
+        self.receive_mail();
         self.events.drain(..).for_each(&mut handle_event);
         if self.is_listener_ready {
             self.accept_connections();
@@ -295,18 +322,6 @@ impl Links {
         }
     }
 
-    /// Queues `message` for the next [`Links::flush`], which dials if need be. It is dropped if the
-    /// queue is full or the dial fails.
-    pub fn send(&mut self, to: NodeId, message: Message) {
-        self.send_on_channel(to, message.get_channel(), message);
-    }
-
-    fn send_on_channel(&mut self, to: NodeId, channel: Channel, message: Message) {
-        if let Some(key) = self.peers.push_message(to, channel, message) {
-            self.mark_link_ready(key);
-        }
-    }
-
     /// Writes the queued messages, with one system call for each link unless they are many.
     pub fn flush(&mut self, now: Instant) {
         self.now = now;
@@ -325,7 +340,9 @@ impl Links {
                 (Some(index), _) => self.write_link(key, index),
                 (None, Some(_)) => {}
                 (None, None)
-                    if has_backlog && key.channel == Channel::Control && key.peer < self.id =>
+                    if has_backlog
+                        && key.channel == Channel::Control
+                        && key.peer.node < self.id =>
                 {
                     self.schedule_maintenance(self.now + BACKLOG_MAINTENANCE_INTERVAL);
                 }
@@ -334,6 +351,18 @@ impl Links {
             }
         }
         self.ready_links.drain(..ready_count);
+        // Last, because the answers of other hosts take longer.
+        self.unwoken_mailboxes.drain(..).for_each(|mailbox| mailbox.wake_receiver());
+    }
+
+    /// Whether another thread has passed this one something for [`Links::receive`].
+    pub fn has_mail(&self) -> bool {
+        self.mailbox.get_queued_bytes() > 0
+    }
+
+    /// Returns whether the caller may sleep. Until the next [`Links::receive`], mail then wakes it.
+    pub fn prepare_sleep(&self) -> bool {
+        self.mailbox.prepare_sleep()
     }
 
     /// Not in the future if work is left over.
@@ -341,7 +370,9 @@ impl Links {
         let is_idle = self.ready_connections.is_empty()
             && self.ready_links.is_empty()
             && self.events.is_empty()
-            && !self.is_listener_ready;
+            && self.unwoken_mailboxes.is_empty()
+            && !self.is_listener_ready
+            && !self.has_mail();
         if is_idle { self.next_maintenance_time } else { self.now }
     }
 
@@ -349,7 +380,7 @@ impl Links {
         LinkMetrics {
             connection_count: self.connections.len() as u64,
             queued_bytes: self.peers.get_queued_bytes() as u64,
-            dropped_messages: self.peers.get_dropped_messages(),
+            dropped_messages: self.metrics.dropped_messages + self.peers.get_dropped_messages(),
             ..self.metrics
         }
     }
@@ -377,9 +408,17 @@ impl Links {
         self.close_expired_connections();
         self.request_overdue_dial_backs();
         self.dial_seeds();
-        self.resolver.run_maintenance(self.now);
+        if self.part == Part::Gateway {
+            self.router.run_maintenance(self.now);
+        }
         for key in self.peers.list_waiting_links() {
             self.mark_link_ready(key);
         }
+    }
+}
+
+impl Drop for Links {
+    fn drop(&mut self) {
+        self.router.remove_mailbox(self.part);
     }
 }

@@ -20,8 +20,8 @@ impl Connection {
 impl Links {
     /// Closes the silent connections to `peer` that the same side dialed as one that is dead.
     pub(super) fn close_silent_connections(&mut self, peer: NodeId, is_dialed: bool) {
-        for channel in CHANNELS {
-            if let Some(index) = self.find_silent_connection(LinkKey { peer, channel }, is_dialed) {
+        for key in self.peers.list_links(peer) {
+            if let Some(index) = self.find_silent_connection(key, is_dialed) {
                 self.close_connection(index, Some(ConnectionError::Silent));
             }
         }
@@ -33,7 +33,7 @@ impl Links {
         let accepted_at = self.connections[index].opened_at;
         let dialed = self.peers.get_or_insert_link(key).dialed;
         if dialed.is_some_and(|dialed| self.connections[dialed].is_silent(accepted_at)) {
-            self.close_silent_connections(key.peer, true);
+            self.announce_peer_change(key.peer.node, PeerChange::Silent { is_dialed: true });
         }
     }
 
@@ -74,24 +74,23 @@ impl Links {
         }
     }
 
-    /// Sends the first message of link `key` on another channel, which makes the peer dial that link.
+    /// Sends the first message of link `key` over another link, which makes the peer dial that link.
     pub(super) fn request_dial_back(&mut self, key: LinkKey) {
-        let links = &self.peers.get_or_insert(key.peer).links;
-        let has_sender = |channel: &Channel| links[*channel as usize].sender.is_some();
-        if !has_sender(&key.channel)
-            && let Some(channel) = CHANNELS.into_iter().find(has_sender)
-            && let Some(message) = { self.peers.drain_queue(key).next() }
+        let node = key.peer.node;
+        if self.peers.get_or_insert_link(key).sender.is_none()
+            && (self.part != Part::Gateway || self.peers.find_working_link(node).is_some())
+            && let Some(envelope) = { self.peers.drain_queue(key).next() }
         {
-            self.send_on_channel(key.peer, channel, message);
+            self.send_over_any_link(node, envelope);
         }
     }
 
-    /// Handles a message of link `key` that came on another channel, so the peer has no connection on
+    /// Handles a message of link `key` that came over another, so the peer has no connection on
     /// that link. One that is not silent may be newer than the message.
     pub(super) fn dial_back(&mut self, key: LinkKey) {
         for is_dialed in [false, true] {
             if self.find_silent_connection(key, is_dialed).is_some() {
-                self.close_silent_connections(key.peer, is_dialed);
+                self.announce_peer_change(key.peer.node, PeerChange::Silent { is_dialed });
             }
         }
         if self.peers.get_or_insert_link(key).dialed.is_none() {

@@ -1,10 +1,11 @@
-//! What is known of each peer, and the bounded send queues.
+//! The links of one thread, and their bounded send queues.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
-use qvol_core::{Channel, MAX_MESSAGE_BYTES, Message, NodeId};
+use qvol_core::{Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId};
 
-use super::{dial::Backoff, duplicates::PeerProcesses};
+use super::dial::Backoff;
+use crate::frame::Envelope;
 
 /// Holds the full send windows of several volumes, whose data the controller keeps anyway.
 pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
@@ -14,11 +15,9 @@ pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
 /// How many queued control messages a new one is compared with while its link is not up.
 const DUPLICATE_WINDOW: usize = 16;
 
-pub const CHANNELS: [Channel; 3] = [Channel::Control, Channel::Data, Channel::Resync];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkKey {
-    pub peer: NodeId,
+    pub peer: Endpoint,
     pub channel: Channel,
 }
 
@@ -35,7 +34,7 @@ pub struct Link {
     pub is_ready: bool,
     /// Messages with their sizes. They are encoded only when the socket has room, so the queues of
     /// a volume's replicas share one copy of its data.
-    queue: VecDeque<(Message, usize)>,
+    queue: VecDeque<(Envelope, usize)>,
     queued_bytes: usize,
     /// `Peers::push_count` when the queue was last empty or written from.
     last_progress: u64,
@@ -48,17 +47,8 @@ impl Link {
 }
 
 #[derive(Default)]
-pub struct Peer {
-    /// Always `None` for a frontend.
-    pub address: Option<String>,
-    pub processes: PeerProcesses,
-    /// Indexed by channel.
-    pub links: [Link; 3],
-}
-
-#[derive(Default)]
 pub struct Peers {
-    peers: HashMap<NodeId, Peer>,
+    links: BTreeMap<LinkKey, Link>,
     queued_bytes: usize,
     dropped_messages: u64,
     /// A logical clock.
@@ -66,16 +56,21 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn get_or_insert(&mut self, id: NodeId) -> &mut Peer {
-        self.peers.entry(id).or_default()
-    }
-
     pub fn get_or_insert_link(&mut self, key: LinkKey) -> &mut Link {
-        &mut self.get_or_insert(key.peer).links[key.channel as usize]
+        self.links.entry(key).or_default()
     }
 
     pub fn get_link(&mut self, key: LinkKey) -> Option<&mut Link> {
-        Some(&mut self.peers.get_mut(&key.peer)?.links[key.channel as usize])
+        self.links.get_mut(&key)
+    }
+
+    pub fn list_links(&self, node: NodeId) -> Vec<LinkKey> {
+        self.iterate_links(node).map(|(key, _)| *key).collect()
+    }
+
+    /// Prefers the links to the gateway of `node`, which no disk can stall.
+    pub fn find_working_link(&self, node: NodeId) -> Option<LinkKey> {
+        self.iterate_links(node).find(|(_, link)| link.sender.is_some()).map(|(key, _)| *key)
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -86,52 +81,30 @@ impl Peers {
         self.dropped_messages
     }
 
-    /// Returns the link that queued `message`, or `None` if it was dropped.
-    pub fn push_message(
-        &mut self,
-        to: NodeId,
-        channel: Channel,
-        message: Message,
-    ) -> Option<LinkKey> {
-        let key = self.try_push_message(to, channel, message);
-        self.dropped_messages += u64::from(key.is_none());
+    /// Drops `message` if the link's queue is full.
+    pub fn push_message(&mut self, key: LinkKey, message: Envelope) {
+        self.dropped_messages += u64::from(!self.try_push_message(key, message));
         while self.queued_bytes > MAX_TOTAL_QUEUE_BYTES
-            && let Some((stalled, _)) = self
-                .iterate_links()
+            && let Some((stalled, _)) = (self.links.iter())
                 .filter(|(_, link)| link.has_messages())
                 .min_by_key(|(_, link)| link.last_progress)
         {
-            self.clear_queue(stalled);
+            self.clear_queue(*stalled);
         }
-        key
     }
 
-    fn try_push_message(
-        &mut self,
-        to: NodeId,
-        channel: Channel,
-        message: Message,
-    ) -> Option<LinkKey> {
-        let peer = self.peers.get_mut(&to)?;
-        // A peer that cannot be dialed is reached over any connection that it made.
-        let channel = match peer.address {
-            Some(_) => channel,
-            None => [channel]
-                .into_iter()
-                .chain(CHANNELS)
-                .find(|channel| peer.links[*channel as usize].sender.is_some())?,
-        };
-        let link = &mut peer.links[channel as usize];
-        let size = message.estimate_bytes().max(size_of::<Message>());
+    fn try_push_message(&mut self, key: LinkKey, message: Envelope) -> bool {
+        let link = self.links.entry(key).or_default();
+        let size = message.message.estimate_bytes().max(size_of::<Envelope>());
         if size > MAX_MESSAGE_BYTES || link.queued_bytes + size > MAX_LINK_QUEUE_BYTES {
-            return None;
+            return false;
         }
         // Retransmissions would pile up behind a slow handshake, and each would get an answer.
         if link.sender.is_none()
-            && channel == Channel::Control
+            && key.channel == Channel::Control
             && link.queue.iter().rev().take(DUPLICATE_WINDOW).any(|(queued, _)| *queued == message)
         {
-            return Some(LinkKey { peer: to, channel });
+            return true;
         }
         self.push_count += 1;
         if !link.has_messages() {
@@ -140,12 +113,12 @@ impl Peers {
         link.queue.push_back((message, size));
         link.queued_bytes += size;
         self.queued_bytes += size;
-        Some(LinkKey { peer: to, channel })
+        true
     }
 
     /// Removes the link's messages as far as the iterator is advanced.
-    pub fn drain_queue(&mut self, key: LinkKey) -> impl Iterator<Item = Message> {
-        let link = &mut self.peers.entry(key.peer).or_default().links[key.channel as usize];
+    pub fn drain_queue(&mut self, key: LinkKey) -> impl Iterator<Item = Envelope> {
+        let link = self.links.entry(key).or_default();
         link.last_progress = self.push_count;
         let total_bytes = &mut self.queued_bytes;
         std::iter::from_fn(move || {
@@ -161,27 +134,24 @@ impl Peers {
     }
 
     /// Returns the links that have messages and no connection. Also frees the memory of empty
-    /// queues, and forgets the peers that have no address and no connection.
+    /// queues, and forgets the links that are unused.
     pub fn list_waiting_links(&mut self) -> Vec<LinkKey> {
-        self.peers.retain(|_, peer| {
-            let mut is_needed = peer.address.is_some();
-            for link in &mut peer.links {
-                is_needed |= link.has_messages() || link.dialed.or(link.accepted).is_some();
-                if !link.has_messages() {
-                    link.queue.shrink_to_fit();
-                }
+        self.links.retain(|_, link| {
+            if !link.has_messages() {
+                link.queue.shrink_to_fit();
             }
-            is_needed
+            link.has_messages()
+                || link.dialed.or(link.accepted).is_some()
+                || link.backoff.is_active()
         });
-        self.iterate_links()
+        (self.links.iter())
             .filter(|(_, link)| link.has_messages() && link.sender.or(link.dialed).is_none())
-            .map(|(key, _)| key)
+            .map(|(key, _)| *key)
             .collect()
     }
 
-    fn iterate_links(&self) -> impl Iterator<Item = (LinkKey, &Link)> {
-        self.peers.iter().flat_map(|(&id, peer)| {
-            CHANNELS.map(|channel| (LinkKey { peer: id, channel }, &peer.links[channel as usize]))
-        })
+    fn iterate_links(&self, node: NodeId) -> impl Iterator<Item = (&LinkKey, &Link)> {
+        let first = LinkKey { peer: Endpoint::gateway(node), channel: Channel::Control };
+        self.links.range(first..).take_while(move |(key, _)| key.peer.node == node)
     }
 }

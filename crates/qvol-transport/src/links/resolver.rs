@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    io,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
     sync::{Arc, OnceLock},
@@ -101,13 +101,12 @@ pub struct Resolver {
 }
 
 impl Resolver {
-    /// Loads the addresses in `path`, and saves later ones there. DNS makes up for a damaged file.
-    pub fn open_file(&mut self, path: PathBuf) {
-        let text = fs::read_to_string(&path).unwrap_or_default();
+    /// Loads the addresses in `text`, and saves them in `path`. DNS makes up for a damaged file.
+    pub fn open_file(&mut self, path: PathBuf, text: &str) {
         for (name, address) in text.lines().filter_map(|line| line.split_once(' ')) {
             self.entries.entry(name.to_owned()).or_default().preferred = address.parse().ok();
         }
-        self.file = Some(AddressFile { path, text, thread: None, retry_time: None });
+        self.file = Some(AddressFile { path, text: String::new(), thread: None, retry_time: None });
     }
 
     /// Has `name` resolved in the background, in case its first dial comes while DNS is down.
@@ -174,6 +173,8 @@ fn start_lookup(name: String, thread_counter: Arc<()>) -> io::Result<Lookup> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     /// Its lookup fails without a query, because it has no port.
@@ -213,7 +214,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (path, working) = (directory.path().join("addresses"), "127.0.0.9:1".parse().unwrap());
         let mut resolver = Resolver::default();
-        resolver.open_file(path.clone());
+        resolver.open_file(path.clone(), "");
         [UNRESOLVABLE_NAME, LOCAL_NAME].into_iter().for_each(|name| resolver.add_name(name));
         resolver.record_success(UNRESOLVABLE_NAME, working);
         maintain_until(&mut resolver, |_| {
@@ -221,7 +222,7 @@ mod tests {
         });
 
         let mut restarted = Resolver::default();
-        restarted.open_file(path);
+        restarted.open_file(path.clone(), &fs::read_to_string(&path).unwrap());
         assert_eq!(resolve_now(&mut restarted, UNRESOLVABLE_NAME, 0), Some(working));
         assert!(resolve_now(&mut restarted, LOCAL_NAME, 0).is_some_and(|it| it.ip().is_loopback()));
     }

@@ -45,7 +45,7 @@ impl Links {
                     self.handle_identity(index, identity, &chain)?
                 }
                 Input::Hello(hello) => self.handle_hello(index, hello)?,
-                Input::Message(message) => self.handle_message(index, message)?,
+                Input::Message(envelope) => self.handle_envelope(index, envelope)?,
                 Input::CloseNotify => self.close_connection(index, None),
             }
             if !self.connections.contains(index) {
@@ -54,27 +54,6 @@ impl Links {
         }
         self.inputs = inputs;
         self.metrics.received_bytes += result?.0 as u64;
-        Ok(())
-    }
-
-    fn handle_message(&mut self, index: usize, message: Message) -> Result<(), ConnectionError> {
-        let (ConnectionState::Established(from) | ConnectionState::Closing(from)) =
-            self.connections[index].state
-        else {
-            return Err(ConnectionError::Protocol("a message came before the hello"));
-        };
-        if from.is_frontend() && !message.is_allowed_from_frontend() {
-            return Err(ConnectionError::Protocol(
-                "a frontend sent a message that only a host may",
-            ));
-        }
-        // A message on another channel than its own means that the peer cannot dial that one.
-        let key = LinkKey { peer: from, channel: message.get_channel() };
-        if self.connections[index].link.is_some_and(|link| link != key) {
-            self.dial_back(key);
-        }
-        self.metrics.received_messages += 1;
-        self.events.push(LinkEvent::Message { from, message });
         Ok(())
     }
 

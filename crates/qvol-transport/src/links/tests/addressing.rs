@@ -43,7 +43,7 @@ fn peer_dials_back_for_a_message_that_needs_no_answer() {
 
     a.links.set_addresses([(b.id, "no-port")]);
     a.links.send(b.id, build_data_message(2, 10));
-    let link_up = LinkEvent::Up { peer: b.id, channel: Channel::Data };
+    let link_up = LinkEvent::Up { peer: b.id.into(), channel: Channel::Data };
     run_until([&mut a, &mut b], |[a, _]| a.events.contains(&link_up));
     a.links.send(b.id, build_data_message(3, 10));
     run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 3));
@@ -67,7 +67,7 @@ fn redial_closes_a_silent_connection_but_a_slow_crossed_dial_does_not() {
             a.links.accept_connections();
         }
         a.clock_offset += HANDSHAKE_TIMEOUT / 2;
-        let key = LinkKey { peer: b.id, channel: Channel::Data };
+        let key = LinkKey { peer: b.id.into(), channel: Channel::Data };
         run_until([&mut a, &mut b], |[a, _]| {
             a.links.peers.get_or_insert_link(key).accepted.is_some()
         });
@@ -91,8 +91,8 @@ fn lower_id_uses_the_accepted_connection_if_its_crossed_dial_fails() {
     let unanswered_connection = higher.links.connections.remove(0);
 
     // A dial back carries no message that would make the lower id choose its connection.
-    higher.links.dial_back(LinkKey { peer: lower.id, channel: Channel::Data });
-    let key = LinkKey { peer: higher.id, channel: Channel::Data };
+    higher.links.dial_back(LinkKey { peer: lower.id.into(), channel: Channel::Data });
+    let key = LinkKey { peer: higher.id.into(), channel: Channel::Data };
     run_until([&mut higher, &mut lower], |[_, lower]| {
         lower.links.peers.get_or_insert_link(key).accepted.is_some()
     });
@@ -142,7 +142,7 @@ fn seeds_are_released_when_idle_and_dialed_again_when_isolated() {
     run_until([&mut a, &mut seed], |[a, seed]| {
         a.has_link_up(seed.id) && seed.has_link_up(a.id) && a.get_connection_count() == 1
     });
-    assert_eq!(a.events, [LinkEvent::Up { peer: seed.id, channel: Channel::Control }]);
+    assert_eq!(a.events, [LinkEvent::Up { peer: seed.id.into(), channel: Channel::Control }]);
 
     a.clock_offset += IDLE_TIMEOUT * 2;
     run_until([&mut a, &mut seed], |[a, _]| a.get_connection_count() == 0);

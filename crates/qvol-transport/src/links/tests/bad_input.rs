@@ -18,10 +18,16 @@ fn encode_frame(value: &impl serde::Serialize) -> Vec<u8> {
     frame
 }
 
+fn encode_message(message: Message) -> Vec<u8> {
+    encode_frame(&Envelope { from: Part::Gateway, to: Part::Gateway, message })
+}
+
 fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
     let instance = instance.map(str::to_owned);
     encode_frame(&Hello {
         version,
+        from: Part::Gateway,
+        to: Part::Gateway,
         channel: Channel::Data,
         incarnation: Incarnation(1),
         birth_time: Duration::ZERO,
@@ -65,8 +71,13 @@ fn bad_frames_and_identities_close_only_their_connection() {
 
     let (host_hello, frontend_hello) =
         (encode_hello(WIRE_VERSION, None), encode_hello(WIRE_VERSION, Some("x")));
-    let message = encode_frame(&build_control_message(1));
-    let host_only = encode_frame(&Message::Catalog(CatalogCopy::default()));
+    let message = encode_message(build_control_message(1));
+    let host_only = encode_message(Message::Catalog(CatalogCopy::default()));
+    let from_shard = Envelope {
+        from: Part::Shard(Slot(0)),
+        to: Part::Gateway,
+        message: build_control_message(1),
+    };
     let oversized = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes().to_vec();
     let cases = [
         (Role::Host, [encode_hello(WIRE_VERSION + 1, None), vec![]]),
@@ -74,9 +85,16 @@ fn bad_frames_and_identities_close_only_their_connection() {
         (Role::Host, [host_hello.clone(), oversized]),
         (Role::Host, [host_hello.clone(), vec![1, 0, 0, 0, 127]]),
         (Role::Host, [host_hello.clone(), vec![0, 0, 0, 0]]),
-        (Role::Host, [host_hello.clone(), encode_frame(&(build_control_message(1), 0u8))]),
+        (
+            Role::Host,
+            [
+                host_hello.clone(),
+                encode_frame(&(Part::Gateway, Part::Gateway, build_control_message(1), 0u8)),
+            ],
+        ),
         (Role::Host, [frontend_hello.clone(), host_only.clone()]),
         (Role::Frontend, [frontend_hello.clone(), host_only]),
+        (Role::Frontend, [frontend_hello.clone(), encode_frame(&from_shard)]),
         (Role::Frontend, [host_hello.clone(), vec![]]),
         (Role::Admin, [frontend_hello.clone(), vec![]]),
     ];
@@ -119,7 +137,7 @@ fn stock_rustls_follows_records_key_updates_and_close() {
     let mut client = connect_client(&cluster.issue(Role::Host, "client"), &host);
     let client_id = NodeId::from_name("client");
     let messages = Vec::from_iter((0..20).map(|number| build_data_message(number, 100_000)));
-    let frames = Vec::from_iter(messages.iter().flat_map(encode_frame));
+    let frames = Vec::from_iter(messages.iter().cloned().flat_map(encode_message));
     let sent_frames = frames.clone();
     let client = thread::spawn(move || {
         client.write_all(&encode_hello(WIRE_VERSION, None)).unwrap();

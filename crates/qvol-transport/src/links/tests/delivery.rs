@@ -34,7 +34,11 @@ fn simultaneous_dials_agree_on_one_connection() {
     b.links.send(a.id, build_data_message(1, 10));
     run_until([&mut a, &mut b], |[a, b]| a.has_message(b.id, 1) && b.has_message(a.id, 1));
     let is_sender_dialed = |node: &mut TestNode, peer| {
-        let link = node.links.peers.get_link(LinkKey { peer, channel: Channel::Data }).unwrap();
+        let link = node
+            .links
+            .peers
+            .get_link(LinkKey { peer: Endpoint::gateway(peer), channel: Channel::Data })
+            .unwrap();
         link.sender == link.dialed
     };
     let (a_id, b_id) = (a.id, b.id);
@@ -61,7 +65,9 @@ fn messages_of_one_iteration_share_one_record() {
     a.learn_address(&b);
     (0..100).for_each(|number| a.links.send(b.id, build_control_message(number)));
     run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 99));
-    let frame_bytes = 4 + postcard::to_stdvec(&build_control_message(0)).unwrap().len() as u64;
+    let envelope =
+        Envelope { from: Part::Gateway, to: Part::Gateway, message: build_control_message(0) };
+    let frame_bytes = 4 + postcard::to_stdvec(&envelope).unwrap().len() as u64;
     assert_eq!(a.links.get_metrics().sent_bytes, 100 * frame_bytes + 22);
 }
 

@@ -4,6 +4,7 @@ mod addressing;
 mod bad_input;
 mod delivery;
 mod network_faults;
+mod shards;
 mod startup;
 
 use std::{path::PathBuf, thread};
@@ -107,16 +108,20 @@ impl TestNode {
     fn has_message(&self, from: NodeId, number: u64) -> bool {
         self.events.iter().any(|event| {
             matches!(event, LinkEvent::Message { from: sender, message }
-                if *sender == from && get_number(message) == number)
+                if sender.node == from && get_number(message) == number)
         })
     }
 
     fn has_link_up(&self, id: NodeId) -> bool {
-        self.events.iter().any(|event| matches!(event, LinkEvent::Up { peer, .. } if *peer == id))
+        self.events
+            .iter()
+            .any(|event| matches!(event, LinkEvent::Up { peer, .. } if peer.node == id))
     }
 
     fn has_link_down(&self, id: NodeId) -> bool {
-        self.events.iter().any(|event| matches!(event, LinkEvent::Down { peer, .. } if *peer == id))
+        self.events
+            .iter()
+            .any(|event| matches!(event, LinkEvent::Down { peer, .. } if peer.node == id))
     }
 
     fn get_connection_count(&self) -> u64 {

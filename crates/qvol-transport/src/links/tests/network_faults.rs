@@ -149,12 +149,41 @@ fn one_way_firewall_costs_one_timeout_after_simultaneous_dials() {
         })
     });
     // Timing decides which connection a side writes to. Here both use the one that is cut.
-    let link = a.links.peers.get_or_insert_link(LinkKey { peer: b.id, channel: Channel::Data });
+    let link =
+        a.links.peers.get_or_insert_link(LinkKey { peer: b.id.into(), channel: Channel::Data });
     link.sender = link.dialed;
-    let link = b.links.peers.get_or_insert_link(LinkKey { peer: a.id, channel: Channel::Data });
+    let link =
+        b.links.peers.get_or_insert_link(LinkKey { peer: a.id.into(), channel: Channel::Data });
     link.sender = link.accepted;
     block_dials_to(&b);
     let delay = time_request(&mut a, &mut b, build_small_data_message);
+    assert!(delay < FIREWALL_RECOVERY_LIMIT, "{delay:?}");
+}
+
+#[test]
+fn one_way_firewall_costs_one_timeout_for_the_links_of_all_threads() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let (mut a, mut b) = start_host_pair();
+    let (mut a0, mut b0) = (a.start_shard(0), b.start_shard(0));
+    time_request(&mut a, &mut b, build_control_message);
+    let mut time_exchange = |b: &mut TestNode, number| {
+        let (start, message) = (Instant::now(), build_small_data_message(number));
+        run_until([&mut a, &mut a0, b, &mut b0], |[a, a0, b, b0]| {
+            thread::sleep(Duration::from_millis(5));
+            // The shards' connection carries nothing until the gateways have recovered.
+            b.links.send(a.id, build_control_message(number));
+            if a.has_message(b.id, number) {
+                a0.links.send(b0.get_endpoint(), message.clone());
+            }
+            b0.has_message_of(a0, message.clone())
+        });
+        start.elapsed()
+    };
+    time_exchange(&mut b, 1);
+    block_dials_to(&b);
+    let delay = time_exchange(&mut b, 2);
     assert!(delay < FIREWALL_RECOVERY_LIMIT, "{delay:?}");
 }
 

@@ -1,0 +1,184 @@
+//! What the [`super::Links`] of one process share. No lock here is held during disk or network I/O.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    hash::{BuildHasher, RandomState},
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock},
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+use qvol_core::{Channel, Incarnation, NodeId, Part};
+
+use super::{
+    duplicates::{Admission, PeerProcesses},
+    resolver::Resolver,
+    routing::Mail,
+};
+use crate::{
+    credentials::Credentials,
+    error::ConnectionError,
+    frame::{Hello, WIRE_VERSION},
+    mailbox::Mailbox,
+};
+
+/// A process's identity, what it knows of its peers, and the mailbox of each of its threads.
+pub struct Router {
+    id: NodeId,
+    credentials: Credentials,
+    incarnation: Incarnation,
+    instance: Option<String>,
+    state: Mutex<State>,
+    mailboxes: RwLock<BTreeMap<Part, Arc<Mailbox<Mail>>>>,
+}
+
+#[derive(Default)]
+struct State {
+    birth_time: Duration,
+    /// `HOST:PORT`. A frontend has none.
+    addresses: HashMap<NodeId, String>,
+    resolver: Resolver,
+    processes: PeerProcesses,
+    was_refused_as_duplicate: bool,
+}
+
+impl Router {
+    pub(super) fn new(credentials: Credentials, instance: Option<String>) -> io::Result<Self> {
+        let id = credentials.get_identity().get_node_id(instance.as_deref());
+        let id = id.map_err(io::Error::other)?;
+        let birth_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Ok(Self {
+            id,
+            credentials,
+            incarnation: Incarnation(RandomState::new().hash_one(id)),
+            instance,
+            state: Mutex::new(State { birth_time, ..State::default() }),
+            mailboxes: RwLock::default(),
+        })
+    }
+
+    pub fn get_id(&self) -> NodeId {
+        self.id
+    }
+
+    /// Makes a replacement machine outrank its predecessor, whichever of them starts first. Call
+    /// this before the first connection.
+    pub fn set_birth_time(&self, birth_time: Duration) {
+        self.lock_state().birth_time = birth_time;
+    }
+
+    /// Keeps the addresses of host names in `path`, so that a start needs no DNS. `text` is what
+    /// that file held.
+    pub fn open_address_file(&self, path: PathBuf, text: &str) {
+        self.lock_state().resolver.open_file(path, text);
+    }
+
+    /// Returns the ids that two live processes have lately been found to share.
+    pub fn list_duplicate_peers(&self, now: Instant) -> Vec<NodeId> {
+        self.lock_state().processes.list_recent_duplicates(now)
+    }
+
+    /// Whether a host has ever refused this process, in favor of a newer one with its id.
+    pub fn was_refused_as_duplicate(&self) -> bool {
+        self.lock_state().was_refused_as_duplicate
+    }
+
+    pub(super) fn get_credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    pub(super) fn build_hello(&self, from: Part, to: Part, channel: Channel) -> Hello {
+        Hello {
+            version: WIRE_VERSION,
+            from,
+            to,
+            channel,
+            incarnation: self.incarnation,
+            birth_time: self.lock_state().birth_time,
+            instance: self.instance.clone(),
+            is_refusal: false,
+        }
+    }
+
+    /// Fails if `hello` is from the older of two live processes with the id `node`.
+    pub(super) fn admit_process(
+        &self,
+        node: NodeId,
+        hello: &Hello,
+        now: Instant,
+    ) -> Result<Admission, ConnectionError> {
+        let processes = &mut self.lock_state().processes;
+        let admission = processes.record_hello(node, hello.incarnation, hello.birth_time, now);
+        admission.ok_or(ConnectionError::Duplicate)
+    }
+
+    pub(super) fn record_own_refusal(&self) {
+        self.lock_state().was_refused_as_duplicate = true;
+    }
+
+    pub(super) fn get_address(&self, node: NodeId) -> Option<String> {
+        self.lock_state().addresses.get(&node).cloned()
+    }
+
+    /// Returns whether that changed the address.
+    pub(super) fn set_address(&self, node: NodeId, address: &str) -> bool {
+        let mut state = self.lock_state();
+        let is_new = state.addresses.get(&node).is_none_or(|known| known != address);
+        if is_new {
+            state.addresses.insert(node, address.to_owned());
+            state.resolver.add_name(address);
+        }
+        is_new
+    }
+
+    pub(super) fn resolve_name(
+        &self,
+        name: &str,
+        attempt: u32,
+        now: Instant,
+    ) -> Poll<io::Result<SocketAddr>> {
+        self.lock_state().resolver.resolve(name, attempt, now)
+    }
+
+    /// `node` was authenticated at `address`.
+    pub(super) fn confirm_address(&self, node: NodeId, address: SocketAddr) {
+        let State { addresses, resolver, .. } = &mut *self.lock_state();
+        if let Some(name) = addresses.get(&node) {
+            resolver.record_success(name, address);
+        }
+    }
+
+    pub(super) fn run_maintenance(&self, now: Instant) {
+        let State { addresses, resolver, processes, .. } = &mut *self.lock_state();
+        resolver.run_maintenance(now);
+        processes.remove_disconnected(|node| addresses.contains_key(&node));
+    }
+
+    pub(super) fn insert_mailbox(&self, part: Part, mailbox: Arc<Mailbox<Mail>>) -> io::Result<()> {
+        let mut mailboxes = self.mailboxes.write().unwrap_or_else(PoisonError::into_inner);
+        if mailboxes.contains_key(&part) {
+            return Err(io::Error::other(format!("{part:?} is already running")));
+        }
+        mailboxes.insert(part, mailbox);
+        Ok(())
+    }
+
+    pub(super) fn remove_mailbox(&self, part: Part) {
+        self.mailboxes.write().unwrap_or_else(PoisonError::into_inner).remove(&part);
+    }
+
+    pub(super) fn get_mailbox(&self, part: Part) -> Option<Arc<Mailbox<Mail>>> {
+        self.mailboxes.read().unwrap_or_else(PoisonError::into_inner).get(&part).cloned()
+    }
+
+    pub(super) fn list_parts(&self) -> Vec<Part> {
+        self.mailboxes.read().unwrap_or_else(PoisonError::into_inner).keys().copied().collect()
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

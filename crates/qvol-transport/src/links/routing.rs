@@ -1,0 +1,199 @@
+//! Chooses the link of each message, and passes messages and connections between threads.
+//!
+//! Data and resync messages take a link between their two endpoints. Control messages all take the
+//! link between the two gateways. Any link can stand in for one that cannot be dialed.
+
+use super::*;
+
+/// What a queued connection counts for in a mailbox, so that a hung shard holds 256 descriptors at most.
+const CONNECTION_BYTES: usize = MAX_MAILBOX_BYTES / 256;
+
+/// What one thread passes to another.
+pub enum Mail {
+    Event(LinkEvent),
+    /// A shard's message for the gateway to send to this node, over any link if need be.
+    Outgoing(NodeId, Envelope),
+    /// An accepted and admitted connection of this link, whose hello is not answered yet.
+    Connection(LinkKey, Box<Connection>),
+    /// The peer cannot dial this link.
+    DialBack(LinkKey),
+    PeerChange(NodeId, PeerChange),
+}
+
+/// What one thread has learned about a peer, which concerns the links of all threads.
+#[derive(Clone, Copy)]
+pub enum PeerChange {
+    Moved,
+    /// It is reachable, and may have restarted.
+    Connected,
+    /// A connection has died that this side dialed, or else accepted.
+    Silent {
+        is_dialed: bool,
+    },
+}
+
+impl Mail {
+    fn estimate_bytes(&self) -> usize {
+        match self {
+            Self::Event(LinkEvent::Message { message, .. })
+            | Self::Outgoing(_, Envelope { message, .. }) => message.estimate_bytes(),
+            Self::Connection(..) => CONNECTION_BYTES,
+            _ => 0,
+        }
+    }
+}
+
+/// Returns the local owner and the key of the link for messages between `local` and `peer`.
+fn find_link(local: Part, peer: Endpoint, channel: Channel) -> (Part, LinkKey) {
+    match channel {
+        Channel::Control => (Part::Gateway, LinkKey { peer: peer.node.into(), channel }),
+        _ => (local, LinkKey { peer, channel }),
+    }
+}
+
+impl Links {
+    /// Queues `message` for the next [`Links::flush`], which dials if need be. It is dropped if a
+    /// queue is full, if the dial fails, or if `to` is not running.
+    pub fn send(&mut self, to: impl Into<Endpoint>, message: Message) {
+        let to = to.into();
+        if to.node == self.id {
+            let from = Endpoint { node: self.id, part: self.part };
+            self.deliver_message(from, to.part, message);
+        } else {
+            self.send_envelope(to.node, Envelope { from: self.part, to: to.part, message });
+        }
+    }
+
+    fn send_envelope(&mut self, node: NodeId, envelope: Envelope) {
+        let peer = Endpoint { node, part: envelope.to };
+        let (owner, key) = find_link(envelope.from, peer, envelope.message.get_channel());
+        let is_up = |link: &mut Link| link.sender.is_some();
+        if owner == self.part
+            && (self.peers.get_link(key).is_some_and(is_up)
+                || self.router.get_address(node).is_some())
+        {
+            self.push_envelope(key, envelope);
+        } else if owner != self.part && owner == Part::Gateway {
+            self.post_mail(Part::Gateway, Mail::Outgoing(node, envelope));
+        } else {
+            self.send_over_any_link(node, envelope);
+        }
+    }
+
+    /// Sends `envelope` over a link to `node` that is up. If this is a shard that has none, the
+    /// gateway tries its own.
+    pub(super) fn send_over_any_link(&mut self, node: NodeId, envelope: Envelope) {
+        match self.peers.find_working_link(node) {
+            Some(key) => self.push_envelope(key, envelope),
+            None if self.part == Part::Gateway => self.metrics.dropped_messages += 1,
+            None => self.post_mail(Part::Gateway, Mail::Outgoing(node, envelope)),
+        }
+    }
+
+    fn push_envelope(&mut self, key: LinkKey, envelope: Envelope) {
+        self.peers.push_message(key, envelope);
+        self.mark_link_ready(key);
+    }
+
+    /// Handles a message that came on connection `index`.
+    pub(super) fn handle_envelope(
+        &mut self,
+        index: usize,
+        Envelope { from, to, message }: Envelope,
+    ) -> Result<(), ConnectionError> {
+        let (ConnectionState::Established(node) | ConnectionState::Closing(node)) =
+            self.connections[index].state
+        else {
+            return Err(ConnectionError::Protocol("a message came before the hello"));
+        };
+        if node.is_frontend() && !(from == Part::Gateway && message.is_allowed_from_frontend()) {
+            return Err(ConnectionError::Protocol(
+                "a frontend sent a message that only a host may",
+            ));
+        }
+        // A message on another link than its own means that the peer cannot dial that one.
+        let from = Endpoint { node, part: from };
+        let (owner, key) = find_link(to, from, message.get_channel());
+        if owner != self.part {
+            self.post_mail(owner, Mail::DialBack(key));
+        } else if self.connections[index].link.is_some_and(|link| link != key) {
+            self.dial_back(key);
+        }
+        self.metrics.received_messages += 1;
+        self.deliver_message(from, to, message);
+        Ok(())
+    }
+
+    fn deliver_message(&mut self, from: Endpoint, to: Part, message: Message) {
+        let event = LinkEvent::Message { from, message };
+        if to == self.part {
+            self.events.push(event);
+        } else {
+            self.post_mail(to, Mail::Event(event));
+        }
+    }
+
+    /// Reports that link `key` is up or down. The shards share the control link, so they hear of it too.
+    pub(super) fn report_link_change(&mut self, LinkKey { peer, channel }: LinkKey, is_up: bool) {
+        let event = match is_up {
+            true => LinkEvent::Up { peer, channel },
+            false => LinkEvent::Down { peer, channel },
+        };
+        if channel == Channel::Control {
+            self.broadcast_mail(|| Mail::Event(event.clone()));
+        }
+        self.events.push(event);
+    }
+
+    /// Applies `change` to the links of every thread.
+    pub(super) fn announce_peer_change(&mut self, node: NodeId, change: PeerChange) {
+        self.broadcast_mail(|| Mail::PeerChange(node, change));
+        self.apply_peer_change(node, change);
+    }
+
+    fn apply_peer_change(&mut self, node: NodeId, change: PeerChange) {
+        match change {
+            PeerChange::Moved => self.redial_moved_peer(node),
+            PeerChange::Connected => {
+                self.close_replaced_connections(node);
+                self.reset_backoff(node);
+            }
+            PeerChange::Silent { is_dialed } => self.close_silent_connections(node, is_dialed),
+        }
+    }
+
+    fn broadcast_mail(&mut self, build_mail: impl Fn() -> Mail) {
+        for part in self.router.list_parts() {
+            if part != self.part {
+                self.post_mail(part, build_mail());
+            }
+        }
+    }
+
+    /// The receiver is woken by the next [`Links::flush`], once for all its mail.
+    pub(super) fn post_mail(&mut self, to: Part, mail: Mail) {
+        let bytes = mail.estimate_bytes();
+        let Some(mailbox) = self.router.get_mailbox(to).filter(|it| it.push(mail, bytes)) else {
+            self.metrics.dropped_messages += 1;
+            return;
+        };
+        if !self.unwoken_mailboxes.iter().any(|other| Arc::ptr_eq(other, &mailbox)) {
+            self.unwoken_mailboxes.push(mailbox);
+        }
+    }
+
+    pub(super) fn receive_mail(&mut self) {
+        let mut mails = mem::take(&mut self.mails);
+        self.mailbox.take_items(&mut mails);
+        for mail in mails.drain(..) {
+            match mail {
+                Mail::Event(event) => self.events.push(event),
+                Mail::Outgoing(node, envelope) => self.send_envelope(node, envelope),
+                Mail::Connection(key, connection) => self.adopt_connection(key, *connection),
+                Mail::DialBack(key) => self.dial_back(key),
+                Mail::PeerChange(node, change) => self.apply_peer_change(node, change),
+            }
+        }
+        self.mails = mails;
+    }
+}

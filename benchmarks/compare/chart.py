@@ -3,8 +3,8 @@
 from html import escape
 from statistics import median
 
-from report import format_number
 from results import Results
+from tables import format_number
 
 #: By role, for the systems after the first.
 COLORS = {"qvol": "#9cc2fa", "peer": "#8a94a0", "reference": "#d5d9de"}

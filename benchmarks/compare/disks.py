@@ -74,4 +74,6 @@ def describe_file_system(directory: Path) -> str:
     if description == "ext4":
         has_journal = any(Path("/proc/fs/jbd2").glob(f"{device}-*"))
         description += " with a journal" if has_journal else " without a journal"
+    if "discard" in mount["options"].split(","):
+        description += ", mounted with discard"
     return description + (" on a loop device" if device.startswith("loop") else "")

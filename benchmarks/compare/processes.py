@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
 
 MIB = 1 << 20
 POLL_SECONDS = 0.25
@@ -98,6 +99,14 @@ def wait_until(description: str, is_met: Callable[[], bool]) -> None:
             last_error = f": {error}"
         time.sleep(0.1)
     raise BenchmarkError(f"timeout while waiting until {description}{last_error}")
+
+
+def fetch_url(url: str) -> str:
+    try:
+        with build_opener(ProxyHandler({})).open(url, timeout=30) as response:
+            return str(response.read().decode())
+    except OSError as error:
+        raise BenchmarkError(f"cannot fetch {url}: {error}") from error
 
 
 def find_free_port() -> int:

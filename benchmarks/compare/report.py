@@ -4,13 +4,10 @@ from collections import Counter
 from statistics import median
 
 from results import Results
+from tables import format_number, format_table
 from targets import MIN_WORKING_SET_FACTOR, MIN_WRAP_COUNT, TARGETS
 from wal_monitor import MAX_FLAT_GROWTH_PERCENT
 from workloads import WORKLOADS
-
-
-def format_number(value: float) -> str:
-    return f"{value / 1000:.1f}k" if value >= 10_000 else f"{value:,.0f}"
 
 
 def format_range(values: list[float], format_spec: str) -> str:
@@ -20,11 +17,6 @@ def format_range(values: list[float], format_spec: str) -> str:
 
 def format_verdict(is_met: bool) -> str:
     return "yes" if is_met else "**no**"
-
-
-def format_table(header: list[str], rows: list[list[str]]) -> str:
-    lines = [header, ["---"] * len(header), *rows] if rows else []
-    return "".join(f"| {' | '.join(cells)} |\n" for cells in lines)
 
 
 def format_figures(results: Results) -> str:

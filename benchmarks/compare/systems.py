@@ -14,13 +14,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import quote
-from urllib.request import ProxyHandler, build_opener
 
 from data_directory import HEAD_RESOLUTION_BYTES, compare_replicas, read_wal_state
 from disks import prepare_device_file
 from processes import (
     MIB,
     BenchmarkError,
+    fetch_url,
     find_free_port,
     run_command,
     run_server,
@@ -167,12 +167,7 @@ class Qvol(System):
     def count_resynced_bytes(self) -> int:
         total_bytes = 0
         for address in self.status_addresses:
-            opener = build_opener(ProxyHandler({}))
-            try:
-                with opener.open(f"http://{address}/metrics", timeout=30) as response:
-                    metrics = response.read().decode()
-            except OSError as error:
-                raise BenchmarkError(f"no metrics at {address}: {error}") from error
+            metrics = fetch_url(f"http://{address}/metrics")
             pattern = r"^qvol_resync_received_bytes_total\S* (\d+)"
             [value] = re.findall(pattern, metrics, re.MULTILINE)
             total_bytes += int(value)

@@ -1,0 +1,141 @@
+"""A row's figures, and the table that judges them against the targets."""
+
+from dataclasses import dataclass
+from statistics import mean
+from typing import Any
+
+from processes import MIB
+from summarize import Report
+from tables import format_number, format_table
+
+MAX_WAIT_MS = 100
+MAX_SHARE_DEVIATION = 0.2
+MAX_MEMORY_MIB = 1024
+#: Load alone must cause none of these.
+EVENT_COUNTERS = (
+    "qvol_takeovers_total",
+    "qvol_members_skipped_total",
+    "qvol_resyncs_completed_total",
+)
+
+
+@dataclass(frozen=True)
+class Figures:
+    """On separate machines, each latency is that of the worst machine."""
+
+    quiet_p99_ms: float
+    p50_ms: float
+    p99_ms: float
+    longest_wait_ms: float
+    heavy_mib_per_second: float
+    heavy_requests_per_second: float
+    heavy_longest_wait_ms: float
+    #: Each heavy volume's requests, over their mean.
+    shares: list[float]
+    #: In the order of EVENT_COUNTERS.
+    event_counts: list[int]
+    peak_mib: dict[str, float]
+
+    def list_missed_targets(self, has_failed_host: bool) -> list[str]:
+        outcomes = {
+            "p99": self.p99_ms <= 2 * self.quiet_p99_ms + 2,
+            "wait": self.longest_wait_ms < MAX_WAIT_MS,
+            "shares": all(abs(one - 1) <= MAX_SHARE_DEVIATION for one in self.shares),
+            "events": has_failed_host or not any(self.event_counts),
+            "memory": max(self.peak_mib.values()) <= MAX_MEMORY_MIB,
+        }
+        return [name for name, is_met in outcomes.items() if not is_met]
+
+
+def compute_figures(
+    machines: list[dict[str, Any]], work_counter: str | None
+) -> Figures:
+    """Combine what `measure_row` recorded on each machine."""
+
+    def list_reports(kind: str) -> list[Report]:
+        return [report for machine in machines for report in machine[kind]]
+
+    def get_latency(kind: str, key: str) -> float:
+        return float(max(one["write_latency"][key] for one in list_reports(kind)))
+
+    nodes = {
+        name: one for machine in machines for name, one in machine["nodes"].items()
+    }
+    heavy = list_reports("heavy")
+    bytes_per_second = sum(report["bytes_per_second"] for report in heavy)
+    if work_counter:
+        work_bytes = sum(node[work_counter] for node in nodes.values())
+        bytes_per_second = work_bytes / machines[0]["seconds"]
+    request_counts: dict[str, int] = {}
+    for volume in (volume for report in heavy for volume in report["volumes"]):
+        count = volume["read_count"] + volume["write_count"]
+        request_counts[volume["uri"]] = request_counts.get(volume["uri"], 0) + count
+    return Figures(
+        get_latency("quiet", "p99_ms"),
+        get_latency("light", "p50_ms"),
+        get_latency("light", "p99_ms"),
+        get_latency("light", "max_ms"),
+        bytes_per_second / MIB,
+        sum(one["reads_per_second"] + one["writes_per_second"] for one in heavy),
+        max((report["longest_stall_ms"] for report in heavy), default=0),
+        [count / mean(request_counts.values()) for count in request_counts.values()],
+        [int(sum(node[name] for node in nodes.values())) for name in EVENT_COUNTERS],
+        {name: node["peak_mib"] for name, node in sorted(nodes.items())},
+    )
+
+
+@dataclass(frozen=True)
+class Result:
+    title: str
+    has_failed_host: bool
+    #: None if a request failed, or data was wrong.
+    figures: Figures | None
+    error: str | None = None
+
+
+HEADER = [
+    "Beside",
+    "Quiet p99, ms",
+    "p50",
+    "p99",
+    "Longest",
+    "Heavy MiB/s",
+    "Requests/s",
+    "Their longest, ms",
+    "Shares",
+    "Takeovers, skips, resyncs",
+    "Peak MiB",
+    "Missed targets",
+]
+
+
+def format_cells(result: Result) -> list[str]:
+    figures = result.figures
+    if figures is None:
+        return [result.title, *[""] * (len(HEADER) - 2), "**FAILED**"]
+    latencies = (figures.quiet_p99_ms, figures.p50_ms, figures.p99_ms)
+    heavy_figures = (
+        figures.heavy_mib_per_second,
+        figures.heavy_requests_per_second,
+        figures.heavy_longest_wait_ms,
+    )
+    shares = figures.shares
+    return [
+        result.title,
+        *(f"{value:,.1f}" for value in latencies),
+        f"{figures.longest_wait_ms:,.0f}",
+        *(format_number(value) if value else "" for value in heavy_figures),
+        f"{min(shares):.2f} to {max(shares):.2f}" if len(shares) > 1 else "",
+        ", ".join(map(str, figures.event_counts)),
+        ", ".join(f"{value:.0f}" for value in figures.peak_mib.values()),
+        ", ".join(figures.list_missed_targets(result.has_failed_host)) or "none",
+    ]
+
+
+def format_results(results: list[Result]) -> str:
+    failures = [
+        f"\nFAILED: {result.title}: {result.error.strip().splitlines()[-1]}\n"
+        for result in results
+        if result.error
+    ]
+    return format_table(HEADER, list(map(format_cells, results))) + "".join(failures)

@@ -22,6 +22,9 @@ pub(crate) const STARTUP_GRACE: Duration = Duration::from_secs(10);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
 
+/// A reply is late after this many times the latency of the last.
+pub(crate) const HEDGE_FACTOR: u32 = 3;
+
 /// Retries at once, then at doubling intervals up to a cap.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Backoff {

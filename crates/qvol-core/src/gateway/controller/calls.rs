@@ -1,19 +1,30 @@
-//! Administrative calls to a controller, and the status that answers them.
+//! Administrative calls to a controller.
 
 use std::time::Duration;
 
-use super::{Controller, commands::PendingCommand};
+use super::{
+    commands::PendingCommand, confirmations::Confirmations, membership::Membership,
+    replication::Replication, sessions::Sessions, writer_role::WriterRole,
+};
 use crate::{
-    CallError, CallResult, MemberState, MemberStatus, Message, NodeId, Reply, VolumeCall,
-    VolumeState, VolumeStatus, context::Context,
+    CallError, CallResult, Message, NodeId, Reply, VolumeCall, VolumeStatus, context::Context,
 };
 
 const MAX_CALL_COUNT: usize = 64;
 /// A caller repeats its call twice a second, so after this long it has given up.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The parts of the controller that calls act on.
+pub(super) struct CallTarget<'a> {
+    pub replication: &'a mut Replication,
+    pub membership: &'a mut Membership,
+    pub role: &'a mut WriterRole,
+    pub sessions: &'a Sessions,
+    pub build_status: &'a dyn Fn(&Context, &Replication) -> Option<VolumeStatus>,
+}
+
 #[derive(Clone, Debug, Hash)]
-pub(super) struct PendingCall {
+struct PendingCall {
     from: NodeId,
     token: u64,
     call: VolumeCall,
@@ -24,22 +35,38 @@ pub(super) struct PendingCall {
     command: Option<PendingCommand>,
 }
 
-impl Controller {
-    pub fn handle_call(&mut self, context: &Context, from: NodeId, token: u64, call: VolumeCall) {
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Calls {
+    pending: Vec<PendingCall>,
+}
+
+impl Calls {
+    pub fn get_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn add_call(
+        &mut self,
+        context: &Context,
+        confirmations: &mut Confirmations,
+        from: NodeId,
+        token: u64,
+        call: VolumeCall,
+    ) {
         let heard_at = context.now;
         if let Some(pending) =
-            self.calls.iter_mut().find(|pending| (pending.from, pending.token) == (from, token))
+            self.pending.iter_mut().find(|it| (it.from, it.token) == (from, token))
         {
             pending.heard_at = heard_at;
-        } else if self.calls.len() < MAX_CALL_COUNT {
+        } else if self.pending.len() < MAX_CALL_COUNT {
             let command = match &call {
                 VolumeCall::Command(command) => Some(PendingCommand::new(command.clone())),
                 _ => None,
             };
             let needs_round = command.is_some() || call == VolumeCall::GetStatus;
-            let round = if needs_round { self.confirmations.request_round() } else { 0 };
+            let round = if needs_round { confirmations.request_round() } else { 0 };
             let is_started = false;
-            self.calls.push(PendingCall {
+            self.pending.push(PendingCall {
                 from,
                 token,
                 call,
@@ -51,120 +78,78 @@ impl Controller {
         }
     }
 
-    pub(super) fn advance_calls(&mut self, context: &mut Context) {
-        for mut pending in std::mem::take(&mut self.calls) {
-            if context.get_elapsed(pending.heard_at) > CALL_TIMEOUT {
-                continue;
-            }
-            let can_run = self.is_config_settled()
-                && self.has_progress(context)
-                && self.confirmations.is_confirmed(pending.round);
-            match can_run.then(|| self.advance_call(context, &mut pending)).flatten() {
-                Some(result) => {
-                    context.send(pending.from, Message::CallReply { token: pending.token, result })
-                }
-                None => self.calls.push(pending),
-            }
-        }
-    }
-
-    /// Returns the result once there is one. The config is settled.
-    fn advance_call(
+    /// Advances each call, and answers those that are done.
+    pub fn advance(
         &mut self,
         context: &mut Context,
-        pending: &mut PendingCall,
+        confirmations: &Confirmations,
+        target: &mut CallTarget<'_>,
+    ) {
+        self.pending.retain_mut(|pending| {
+            if context.get_elapsed(pending.heard_at) > CALL_TIMEOUT {
+                return false;
+            }
+            let can_run = target.replication.get_group().is_settled()
+                && target.replication.has_progress(context)
+                && confirmations.is_confirmed(pending.round);
+            let Some(result) = can_run.then(|| pending.advance(context, target)).flatten() else {
+                return true;
+            };
+            context.send(pending.from, Message::CallReply { token: pending.token, result });
+            false
+        });
+    }
+}
+
+impl PendingCall {
+    /// Returns the result once there is one. The config is settled.
+    fn advance(
+        &mut self,
+        context: &mut Context,
+        target: &mut CallTarget<'_>,
     ) -> Option<CallResult> {
-        let is_first = !std::mem::replace(&mut pending.is_started, true);
-        if self.config.is_deleted {
-            return Some(pending.call.get_result_after_deletion(&self.config));
+        let CallTarget { replication, membership, role, sessions, build_status } = target;
+        let is_first = !std::mem::replace(&mut self.is_started, true);
+        if replication.get_config().is_deleted {
+            return Some(self.call.get_result_after_deletion(replication.get_config()));
         }
-        let is_done = match pending.call {
+        let is_done = match self.call {
             VolumeCall::GetStatus => Ok(true),
-            VolumeCall::Resize { size_bytes } => self.advance_resize(context, size_bytes),
-            VolumeCall::Move { from, to } => self.advance_move(context, from, to, is_first),
-            VolumeCall::AbortMove => Ok(self.advance_abort(context)),
+            VolumeCall::Resize { size_bytes } => advance_resize(context, replication, size_bytes),
+            VolumeCall::Move { from, to } => {
+                membership.advance_move(context, replication, from, to, is_first)
+            }
+            VolumeCall::AbortMove => Ok(membership.advance_abort(context, replication)),
             VolumeCall::Command(_) => {
-                let outcome = pending.command.as_mut()?.advance(context, self).transpose()?;
-                return Some(outcome.map(Reply::Outcome));
+                let outcome = self.command.as_mut()?.advance(context, replication, role, sessions);
+                return Some(outcome.transpose()?.map(Reply::Outcome));
             }
         };
         match is_done {
-            Ok(true) => {
-                self.build_status(context).map(|status| Ok(Reply::Volume(Box::new(status))))
-            }
+            Ok(true) => Some(Ok(Reply::Volume(Box::new(build_status(context, replication)?)))),
             Ok(false) => None,
             Err(error) => Some(Err(error)),
         }
     }
+}
 
-    fn advance_resize(
-        &mut self,
-        context: &mut Context,
-        size_bytes: u64,
-    ) -> Result<bool, CallError> {
-        crate::validate_size(size_bytes).map_err(CallError::Refused)?;
-        let old_bytes = self.config.size_bytes;
-        if size_bytes < old_bytes {
-            let reason = format!(
-                "a volume cannot shrink: it has {old_bytes} bytes, and {size_bytes} were requested"
-            );
-            return Err(CallError::Refused(reason));
-        }
-        if size_bytes > old_bytes {
-            let description = format!("resized from {old_bytes} to {size_bytes} bytes");
-            self.propose_config(context, Some(description), |config| {
-                config.size_bytes = size_bytes
-            });
-        }
-        Ok(size_bytes == old_bytes)
+fn advance_resize(
+    context: &mut Context,
+    replication: &mut Replication,
+    size_bytes: u64,
+) -> Result<bool, CallError> {
+    crate::validate_size(size_bytes).map_err(CallError::Refused)?;
+    let old_bytes = replication.get_config().size_bytes;
+    if size_bytes < old_bytes {
+        let reason = format!(
+            "a volume cannot shrink: it has {old_bytes} bytes, and {size_bytes} were requested"
+        );
+        return Err(CallError::Refused(reason));
     }
-
-    pub(super) fn compute_state(&self, context: &Context) -> VolumeState {
-        let has_state =
-            |state| self.followers.iter().any(|follower| follower.get_state(context) == state);
-        if !self.has_progress(context) {
-            VolumeState::Unavailable
-        } else if self.is_changing_members() {
-            VolumeState::Rebuilding
-        } else if [MemberState::Unreachable, MemberState::Full, MemberState::Lost]
-            .into_iter()
-            .any(has_state)
-            || self.config.voters.len() < crate::REPLICA_COUNT
-        {
-            VolumeState::Degraded
-        } else if has_state(MemberState::Stale) {
-            VolumeState::Rebuilding
-        } else {
-            VolumeState::Healthy
-        }
+    if size_bytes > old_bytes {
+        let description = format!("resized from {old_bytes} to {size_bytes} bytes");
+        replication
+            .propose_config(context, Some(description), |config| config.size_bytes = size_bytes);
     }
-
-    pub fn build_status(&self, context: &Context) -> Option<VolumeStatus> {
-        let config = self.committed_config.clone()?;
-        let members = config
-            .get_members()
-            .filter_map(|member| self.get_follower(member))
-            .map(|follower| MemberStatus {
-                member: follower.member,
-                is_voter: config.has_voter(follower.member.replica),
-                state: follower.get_state(context),
-                complete_index: follower.get_complete_index(),
-            })
-            .collect();
-        let state = self.compute_state(context);
-        Some(VolumeStatus {
-            state,
-            state_age: if state == self.state.0 {
-                context.get_elapsed(self.state.1)
-            } else {
-                Duration::ZERO
-            },
-            commit_index: self.commit_index,
-            members,
-            frontends: self.list_frontends(),
-            connected_clients: self.list_connected_clients(),
-            failed_read_count: self.failed_read_count,
-            config,
-        })
-    }
+    Ok(size_bytes == old_bytes)
 }

@@ -1,9 +1,13 @@
 //! Runs a [`Command`] as one config change. Only a committed later config decides its outcome.
 
-use super::Controller;
+use super::{
+    replication::Replication,
+    sessions::Sessions,
+    writer_role::{RoleChange, Successor, WriterRole},
+};
 use crate::{
     CallError, ClientId, Command, CommandAction, CommandOutcome, CommandRecord, DeleteCondition,
-    VolumeConfig, context::Context,
+    NodeId, VolumeConfig, context::Context,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -23,25 +27,28 @@ impl PendingCommand {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        controller: &mut Controller,
+        replication: &mut Replication,
+        role: &mut WriterRole,
+        sessions: &Sessions,
     ) -> Result<Option<CommandOutcome>, CallError> {
         let Command { id, expected_version, ref action } = self.command;
-        if let Some(outcome) = self.command.find_outcome(&controller.config) {
+        let config = replication.get_config();
+        if let Some(outcome) = self.command.find_outcome(config) {
             return Ok(Some(self.refusal.take().map_or(outcome, CommandOutcome::Refused)));
         }
-        if expected_version != controller.config.version {
+        if expected_version != config.version {
             return Err(CallError::Refused("the volume has not had the expected version".into()));
         }
         if *action == CommandAction::Cancel {
-            controller.propose_config(context, None, |_| {});
+            replication.propose_config(context, None, |_| {});
             return Ok(None);
         }
-        let mut draft = VolumeConfig::clone(&controller.config);
-        match controller.apply_command(context, action, &mut draft) {
+        let mut draft = VolumeConfig::clone(config);
+        match apply_action(context, replication, role, sessions, action, &mut draft) {
             Ok(None) => {}
             Ok(Some(description)) => {
                 let last_command = Some(CommandRecord { id, expected_version });
-                controller.propose_config(context, Some(description), |config| {
+                replication.propose_config(context, Some(description), |config| {
                     *config = VolumeConfig { version: config.version, last_command, ..draft };
                 });
             }
@@ -52,70 +59,88 @@ impl PendingCommand {
                     matches!(action, CommandAction::Delete(DeleteCondition::NoWriteAfter(_)));
                 let description = has_waited.then(|| format!("dropped a forced delete: {reason}"));
                 self.refusal = Some(reason);
-                controller.propose_config(context, description, |_| {});
+                replication.propose_config(context, description, |_| {});
             }
         }
         Ok(None)
     }
 }
 
-impl Controller {
-    /// Edits `config` and describes the change. Returns `None` to be called again, and an error to
-    /// refuse.
-    fn apply_command(
-        &mut self,
-        context: &mut Context,
-        action: &CommandAction,
-        config: &mut VolumeConfig,
-    ) -> Result<Option<String>, String> {
-        match action {
-            CommandAction::Delete(condition) => {
-                config.is_deleted = self.may_delete(context, *condition)?;
-                // So that an idle writer gets an error when it reconnects.
-                config.fence_writer();
-                Ok(config.is_deleted.then(|| "deleted".to_owned()))
-            }
-            CommandAction::FenceWriter => {
-                config.fence_writer();
-                Ok(Some("fenced the writer for a forced delete".to_owned()))
-            }
-            CommandAction::Handover { to, client } => {
-                let change = self.plan_handover(context, *to, client.as_ref())?;
-                Ok(change.and_then(|change| change.apply_to(config)))
-            }
-            CommandAction::Unfence(clients) => {
-                Ok(self.role.plan_unfence(&self.config, clients)?.apply_to(config))
-            }
-            CommandAction::Cancel => Ok(None),
+/// Edits `draft` and describes the change. Returns `None` to be called again, and an error to refuse.
+fn apply_action(
+    context: &Context,
+    replication: &Replication,
+    role: &mut WriterRole,
+    sessions: &Sessions,
+    action: &CommandAction,
+    draft: &mut VolumeConfig,
+) -> Result<Option<String>, String> {
+    let config = replication.get_config();
+    match action {
+        CommandAction::Delete(condition) => {
+            draft.is_deleted = may_delete(context, replication, sessions, *condition)?;
+            // So that an idle writer gets an error when it reconnects.
+            draft.fence_writer();
+            Ok(draft.is_deleted.then(|| "deleted".to_owned()))
         }
+        CommandAction::FenceWriter => {
+            draft.fence_writer();
+            Ok(Some("fenced the writer for a forced delete".to_owned()))
+        }
+        CommandAction::Handover { to, client } => {
+            let change = plan_handover(context, config, role, sessions, *to, client.as_ref())?;
+            Ok(change.and_then(|change| change.apply_to(draft)))
+        }
+        CommandAction::Unfence(clients) => Ok(role.plan_unfence(config, clients)?.apply_to(draft)),
+        CommandAction::Cancel => Ok(None),
     }
+}
 
-    /// Returns false while it is too early to tell.
-    fn may_delete(&self, context: &Context, condition: DeleteCondition) -> Result<bool, String> {
-        if let DeleteCondition::NoWriteAfter(index) = condition {
-            let last_index = self.get_last_index();
-            return (last_index <= index).then_some(true).ok_or_else(|| {
-                format!("it has writes through index {last_index}, and the request knew of {index}")
-            });
+/// The caller must propose the result at once. `None` means that it is too early to tell.
+fn plan_handover(
+    context: &Context,
+    config: &VolumeConfig,
+    role: &mut WriterRole,
+    sessions: &Sessions,
+    to: Option<NodeId>,
+    client: Option<&ClientId>,
+) -> Result<Option<RoleChange>, String> {
+    match Successor::resolve(context, config, sessions.list_reports(), to, client) {
+        Err(_) if sessions.is_new(context) => Ok(None),
+        Ok(Successor::Frontend(to))
+            if sessions.is_new(context)
+                && !config.fenced_clients.is_empty()
+                && !sessions.list_frontends().contains(&to) =>
+        {
+            Ok(None)
         }
-        let is_forced = condition == DeleteCondition::NoWriter;
-        if let Some(frontend) = self.list_frontends().first().filter(|_| !is_forced) {
-            return Err(format!(
-                "it is attached on {}",
-                context.directory.get_host_name(*frontend)
-            ));
-        }
-        if self.config.has_writer() {
-            let clients =
-                Vec::from_iter(self.config.list_writing_clients().iter().map(ClientId::to_string));
-            return Err(format!(
-                "its writer has not disconnected, and may return ({})",
-                clients.join(", ")
-            ));
-        }
-        // After a takeover, the frontends need a moment to find this controller.
-        let is_new = self.previous_epoch.number > 0
-            && context.get_elapsed(self.started_at) < context.settings.failure_timeout;
-        Ok(is_forced || !is_new)
+        successor => role.plan_handover(context, config, successor?).map(Some),
     }
+}
+
+/// Returns false while it is too early to tell.
+fn may_delete(
+    context: &Context,
+    replication: &Replication,
+    sessions: &Sessions,
+    condition: DeleteCondition,
+) -> Result<bool, String> {
+    if let DeleteCondition::NoWriteAfter(index) = condition {
+        let last_index = replication.get_log().get_last_index();
+        return (last_index <= index).then_some(true).ok_or_else(|| {
+            format!("it has writes through index {last_index}, and the request knew of {index}")
+        });
+    }
+    let (config, is_forced) = (replication.get_config(), condition == DeleteCondition::NoWriter);
+    if let Some(frontend) = sessions.list_frontends().first().filter(|_| !is_forced) {
+        return Err(format!("it is attached on {}", context.directory.get_host_name(*frontend)));
+    }
+    if config.has_writer() {
+        let clients = Vec::from_iter(config.list_writing_clients().iter().map(ClientId::to_string));
+        return Err(format!(
+            "its writer has not disconnected, and may return ({})",
+            clients.join(", ")
+        ));
+    }
+    Ok(is_forced || !(sessions.has_predecessor() && sessions.is_new(context)))
 }

@@ -1,27 +1,23 @@
-//! Holds the replies to reads until a quorum has confirmed the epoch in a round that began after
-//! they arrived. That, and no clock, keeps a deposed controller from serving a stale read.
+//! Rounds in which a quorum confirms the epoch. A reply to a read waits for a round that began after
+//! the read arrived. That, and no clock, keeps a deposed controller from serving a stale read.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use super::{Controller, deferral::HEDGE_FACTOR, follower::Follower, reads::HEDGE_DELAY};
+use super::{
+    ranking::Ranking,
+    replication::{Follower, Group, Replication},
+};
 use crate::{
-    AttachmentId, ControllerMessage, IoError, IoReply, Member, ReplicaRequest,
+    Member, ReplicaRequest,
     context::Context,
-    timing::{Backoff, LEASE_INTERVAL, from_millis},
+    timing::{Backoff, HEDGE_FACTOR, LEASE_INTERVAL, from_millis},
 };
 
 /// With one, a read also waits for the round before its own. More only add packets.
 const MAX_ROUNDS_IN_FLIGHT: u64 = 2;
 /// A member confirms from memory, so a round is late long before a read from its disk would be.
 const MIN_HEDGE_DELAY: Duration = from_millis(5);
-
-#[derive(Clone, Debug, Hash)]
-struct HeldReply {
-    round: u64,
-    attachment: AttachmentId,
-    number: u64,
-    result: Result<IoReply, IoError>,
-}
+const MAX_HEDGE_DELAY: Duration = from_millis(25);
 
 /// A round serves every read that arrived since the one before was sent.
 #[derive(Clone, Debug, Default, Hash)]
@@ -29,6 +25,8 @@ pub(super) struct Confirmations {
     requested_round: u64,
     sent_round: u64,
     confirmed_round: u64,
+    /// The last round that each member has confirmed.
+    member_rounds: BTreeMap<Member, u64>,
     /// When the rounds in flight began, or last made progress.
     waiting_since: Duration,
     /// How long the last round took to make progress.
@@ -36,7 +34,6 @@ pub(super) struct Confirmations {
     is_hedged: bool,
     asked: Vec<Member>,
     backoff: Backoff,
-    held: Vec<HeldReply>,
 }
 
 impl Confirmations {
@@ -44,24 +41,6 @@ impl Confirmations {
     pub fn request_round(&mut self) -> u64 {
         self.requested_round = self.sent_round + 1;
         self.requested_round
-    }
-
-    pub fn hold_reply(
-        &mut self,
-        round: u64,
-        attachment: AttachmentId,
-        number: u64,
-        result: Result<IoReply, IoError>,
-    ) {
-        self.held.push(HeldReply { round, attachment, number, result });
-    }
-
-    pub fn has_reply(&self, attachment: AttachmentId, number: u64) -> bool {
-        self.held.iter().any(|reply| (reply.attachment, reply.number) == (attachment, number))
-    }
-
-    pub fn get_waiting_count(&self) -> usize {
-        self.held.len()
     }
 
     pub fn is_confirmed(&self, round: u64) -> bool {
@@ -72,6 +51,19 @@ impl Confirmations {
         self.confirmed_round < self.requested_round
     }
 
+    pub fn record_confirmation(&mut self, member: Member, round: u64) {
+        let last_round = self.member_rounds.entry(member).or_default();
+        *last_round = round.max(*last_round);
+    }
+
+    pub fn remove_former_members(&mut self, group: &Group) {
+        self.member_rounds.retain(|member, _| group.find_index(*member).is_some());
+    }
+
+    fn has_confirmed(&self, follower: &Follower, round: u64) -> bool {
+        self.member_rounds.get(&follower.get_member()).is_some_and(|last| *last >= round)
+    }
+
     fn restart_timer(&mut self, now: Duration) {
         self.waiting_since = now;
         self.is_hedged = false;
@@ -80,96 +72,72 @@ impl Confirmations {
 
     /// When the other members are asked too, unless that has happened or no round is in flight.
     pub fn get_hedge_time(&self) -> Option<Duration> {
-        let delay = (self.latency * HEDGE_FACTOR).clamp(MIN_HEDGE_DELAY, HEDGE_DELAY);
+        let delay = (self.latency * HEDGE_FACTOR).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
         (self.confirmed_round < self.sent_round && !self.is_hedged)
             .then_some(self.waiting_since + delay)
     }
-}
 
-impl Follower {
-    /// Whether the member has just let a round be hedged, and has not answered since.
-    pub(super) fn is_confirmation_overdue(&self, context: &Context) -> bool {
-        self.overdue_at.is_some_and(|at| context.get_elapsed(at) < context.settings.failure_timeout)
-    }
-}
-
-impl Controller {
-    pub(super) fn flush_confirmations(&mut self, context: &mut Context) {
-        let sent_round = self.confirmations.sent_round;
-        let mut rounds_in_flight = self.confirmations.confirmed_round + 1..=sent_round;
-        if let Some(round) = rounds_in_flight
-            .rfind(|round| self.has_quorum(|follower| follower.confirmed_round >= *round))
+    /// Finishes the rounds that a quorum has confirmed, and sends what is due.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        ranking: &mut Ranking,
+    ) {
+        let group = replication.get_group();
+        if let Some(round) = (self.confirmed_round + 1..=self.sent_round)
+            .rfind(|round| group.has_quorum(|follower| self.has_confirmed(follower, *round)))
         {
-            self.confirmations.confirmed_round = round;
-            self.confirmations.latency = context.get_elapsed(self.confirmations.waiting_since);
-            self.confirmations.restart_timer(context.now);
+            self.confirmed_round = round;
+            self.latency = context.get_elapsed(self.waiting_since);
+            self.restart_timer(context.now);
         }
-        let confirmed_round = self.confirmations.confirmed_round;
-        if self.confirmations.requested_round > sent_round
-            && sent_round - confirmed_round < MAX_ROUNDS_IN_FLIGHT
+        if self.requested_round > self.sent_round
+            && self.sent_round - self.confirmed_round < MAX_ROUNDS_IN_FLIGHT
         {
-            self.start_round(context);
+            self.start_round(context, replication, ranking);
         }
-        if self.confirmations.get_hedge_time().is_some_and(|time| time <= context.now) {
-            self.confirmations.is_hedged = true;
-            self.retransmit_round(context);
+        if self.get_hedge_time().is_some_and(|time| time <= context.now) {
+            self.is_hedged = true;
+            self.retransmit_round(context, group, ranking);
         }
-        let mut held = std::mem::take(&mut self.confirmations.held);
-        for HeldReply { attachment, number, result, .. } in
-            held.extract_if(.., |reply| reply.round <= confirmed_round)
-        {
-            self.send_to_frontend(context, attachment, ControllerMessage::Reply { number, result });
-        }
-        self.confirmations.held = held;
     }
 
     /// Asks only as many members as make a quorum, the most responsive first.
-    fn start_round(&mut self, context: &mut Context) {
-        let round = self.confirmations.sent_round + 1;
-        let mut asked = std::mem::take(&mut self.confirmations.asked);
-        asked.clear();
-        while !self.has_quorum(|follower| asked.contains(&follower.member))
-            && let Some(follower) = self
-                .followers
-                .iter()
-                .filter(|follower| !asked.contains(&follower.member))
-                .min_by_key(|follower| follower.get_response_rank(context))
+    fn start_round(&mut self, context: &mut Context, replication: &Replication, ranking: &Ranking) {
+        let (group, round) = (replication.get_group(), self.sent_round + 1);
+        self.asked.clear();
+        while !group.has_quorum(|follower| self.asked.contains(&follower.get_member()))
+            && let Some(follower) = (group.get_followers().iter())
+                .filter(|follower| !self.asked.contains(&follower.get_member()))
+                .min_by_key(|follower| ranking.get_rank(context, replication, follower))
         {
-            asked.push(follower.member);
-            self.send_to_member(context, follower.member, ReplicaRequest::Confirm { round });
+            self.asked.push(follower.get_member());
+            group.send_request(context, follower.get_member(), ReplicaRequest::Confirm { round });
         }
-        self.confirmations.asked = asked;
-        if self.confirmations.confirmed_round == self.confirmations.sent_round {
-            self.confirmations.restart_timer(context.now);
+        if self.confirmed_round == self.sent_round {
+            self.restart_timer(context.now);
         }
-        self.confirmations.sent_round = round;
+        self.sent_round = round;
     }
 
-    pub(super) fn tick_confirmations(&mut self, context: &mut Context) {
-        if self.confirmations.is_hedged {
-            self.retransmit_round(context);
-        }
-    }
-
-    /// Asks every member that has not confirmed the last round, unless they were asked just now.
-    fn retransmit_round(&mut self, context: &mut Context) {
-        let round = self.confirmations.sent_round;
-        if !self.confirmations.backoff.try_attempt(context.now, LEASE_INTERVAL) {
+    /// Asks every member that has not confirmed a late round, unless they were asked just now.
+    pub fn retransmit_round(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        ranking: &mut Ranking,
+    ) {
+        let round = self.sent_round;
+        if !self.is_hedged || !self.backoff.try_attempt(context.now, LEASE_INTERVAL) {
             return;
         }
-        for follower in
-            self.followers.iter_mut().filter(|follower| follower.confirmed_round < round)
-        {
-            if self.confirmations.asked.contains(&follower.member) {
-                follower.overdue_at = Some(context.now);
+        for follower in group.get_followers().iter().filter(|it| !self.has_confirmed(it, round)) {
+            let member = follower.get_member();
+            if self.asked.contains(&member) {
+                ranking.set_overdue_at(member, Some(context.now));
             }
-            let request = ReplicaRequest::Confirm { round };
-            context.send_to_replica(
-                self.config.volume,
-                self.config.version.epoch,
-                follower.member,
-                request,
-            );
+            group.send_request(context, member, ReplicaRequest::Confirm { round });
         }
     }
 }

@@ -5,56 +5,63 @@
 
 use std::time::Duration;
 
-use super::Controller;
-use crate::{MemberState, NodeId, context::Context};
+use super::replication::{Follower, Replication};
+use crate::{NodeId, context::Context};
 
 /// How long a volume has to be without work.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
 
-impl Controller {
-    /// Sends the leases of one round. `is_idle_lease_due` selects the hosts whose turn it is.
-    pub fn renew_leases(
-        &mut self,
-        context: &mut Context,
-        is_idle_lease_due: impl Fn(NodeId) -> bool,
-    ) {
-        if !self.is_settled(context) {
-            self.record_activity(context.now);
-        }
-        // Only an answer since the last activity shows that a member is still there.
-        let may_idle = context.get_elapsed(self.active_at) >= IDLE_DELAY
-            && self.followers.iter().all(|follower| follower.heard_at > Some(self.active_at));
-        for index in 0..self.followers.len() {
-            let follower = &mut self.followers[index];
-            let was_idle = std::mem::replace(&mut follower.is_idle, may_idle);
-            if !was_idle || is_idle_lease_due(follower.member.node) {
-                self.send_lease(context, index);
-            }
-        }
-    }
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Activity {
+    /// When the volume last had work, or a reason for frequent leases.
+    active_at: Duration,
+}
 
-    /// Whether the members know all that a lease could tell them, and no other node relies on them.
-    fn is_settled(&self, context: &Context) -> bool {
-        self.has_progress(context)
-            && !context.is_stopping
-            && !self.is_busy()
-            && !self.is_changing_members()
-            && !self.has_remote_session(context)
-            && self.followers.iter().all(|follower| {
-                follower.get_state(context) == MemberState::Complete
-                    && follower.get_complete_index() >= self.commit_index
-            })
-    }
-
-    /// Whether the lease rounds are the only ticks that the controller needs.
-    pub fn is_idle(&self) -> bool {
-        self.followers.iter().all(|follower| follower.is_idle)
+impl Activity {
+    pub fn new(now: Duration) -> Self {
+        Self { active_at: now }
     }
 
     /// Returns to a lease in every round.
-    pub(super) fn record_activity(&mut self, now: Duration) {
+    pub fn record(&mut self, replication: &mut Replication, now: Duration) {
         if std::mem::replace(&mut self.active_at, now) + IDLE_DELAY <= now {
-            self.followers.iter_mut().for_each(|follower| follower.end_idle(now));
+            replication.set_idle(false, now);
         }
     }
+
+    /// Sends the leases of one round. `is_in_use` holds if a request is pending or another node
+    /// relies on the leases. `is_idle_lease_due` selects the hosts whose turn it is.
+    pub fn renew_leases(
+        &mut self,
+        context: &mut Context,
+        replication: &mut Replication,
+        is_in_use: bool,
+        is_idle_lease_due: impl Fn(NodeId) -> bool,
+    ) {
+        if is_in_use || !is_settled(context, replication) {
+            self.record(replication, context.now);
+        }
+        let followers = replication.get_group().get_followers();
+        let was_idle = followers.iter().all(Follower::is_idle);
+        // Only an answer since the last activity shows that a member is still there.
+        let may_idle = context.get_elapsed(self.active_at) >= IDLE_DELAY
+            && followers.iter().all(|follower| follower.get_heard_at() > Some(self.active_at));
+        replication.set_idle(may_idle, context.now);
+        for (index, follower) in replication.get_group().get_followers().iter().enumerate() {
+            if !was_idle || is_idle_lease_due(follower.get_member().node) {
+                replication.send_lease(context, index);
+            }
+        }
+    }
+}
+
+/// Whether the members know all that a lease could tell them.
+fn is_settled(context: &Context, replication: &Replication) -> bool {
+    let (group, commit_index) = (replication.get_group(), replication.get_log().get_commit_index());
+    replication.has_progress(context)
+        && !context.is_stopping
+        && !group.is_changing_members()
+        && group.get_followers().iter().all(|follower| {
+            follower.is_complete(context) && follower.get_complete_index() >= commit_index
+        })
 }

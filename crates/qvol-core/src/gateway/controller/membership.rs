@@ -1,10 +1,10 @@
 //! Changes the voters, one at a time: add a learner, resync it, go joint, leave joint.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use super::{Controller, follower::Follower};
+use super::replication::{Follower, Group, Replication};
 use crate::{
-    CallError, Member, MemberState, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
+    CallError, Member, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
     RetainedReplica, VolumeConfig, choose_host,
     context::Context,
     protocol::config::has_majority,
@@ -17,14 +17,14 @@ const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A learner holds no vote, so it is given up sooner than a voter.
 const MAX_LEARNER_ABSENCE: Duration = Duration::from_secs(60);
-/// A member must be well for this long to end a spell of trouble, or a flapping one is never replaced.
+/// A member must be well for this long to end an unhealthy period, or a flapping one is never replaced.
 const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// Keeps a config small.
 const MAX_RETAINED_COUNT: usize = 16;
 
 /// A request to a host for a pending replica.
 #[derive(Clone, Debug, Hash)]
-struct AllocateReplica {
+struct Allocation {
     node: NodeId,
     outgoing_voter: Option<ReplicaId>,
     token: u64,
@@ -35,105 +35,127 @@ struct AllocateReplica {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Membership {
-    allocation: Option<AllocateReplica>,
+    allocation: Option<Allocation>,
     /// Hosts that did not admit a replica in this attempt, with the reason.
     refusals: Vec<(NodeId, String)>,
     retry_at: Duration,
     /// While joint: every entry above this index is committed on a majority of the next voters.
-    pub barrier: u64,
+    barrier: u64,
     is_aborting: bool,
     /// A retained replica that its host no longer has, or that has diverged.
-    pub lost_retained: Option<ReplicaId>,
+    lost_retained: Option<ReplicaId>,
+    /// The first and the latest time in each member's period of being unreachable, full or skipped.
+    unhealthy_periods: BTreeMap<Member, Range<Duration>>,
 }
 
-impl Controller {
-    pub(super) fn is_changing_members(&self) -> bool {
-        self.config.is_joint() || !self.config.learners.is_empty()
-    }
-
-    pub(super) fn track_unhealthy_period(&mut self, context: &Context) {
+impl Membership {
+    pub fn track_health(&mut self, context: &Context, group: &Group) {
         let recovery_time = MAX_RECOVERY_TIME.min(context.settings.replace_delay / 2);
-        for follower in &mut self.followers {
+        for follower in group.get_followers() {
             if !follower.is_reachable(context) || follower.is_full() || !follower.is_following() {
-                follower.unhealthy_period.get_or_insert(context.now..context.now).end = context.now;
-            } else {
-                follower
-                    .unhealthy_period
-                    .take_if(|spell| context.get_elapsed(spell.end) > recovery_time);
+                let period = self.unhealthy_periods.entry(follower.get_member());
+                period.or_insert(context.now..context.now).end = context.now;
             }
         }
+        self.unhealthy_periods.retain(|member, period| {
+            group.find_index(*member).is_some() && context.get_elapsed(period.end) <= recovery_time
+        });
+    }
+
+    /// The joint config has just been committed. For a successor the barrier is its cut.
+    pub fn enter_joint(&mut self, replication: &Replication) {
+        self.barrier = replication.get_log().get_last_index();
+    }
+
+    pub fn record_missing_copy(&mut self, replica: ReplicaId) {
+        self.lost_retained = Some(replica);
     }
 
     /// Takes the next step of the change in progress, or starts to replace a voter that needs it.
-    pub(super) fn advance_membership(&mut self, context: &mut Context) {
-        if !self.is_config_settled() || self.config.is_deleted || !self.has_progress(context) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        replication: &mut Replication,
+        has_calls: bool,
+    ) {
+        let group = replication.get_group();
+        if !group.is_settled()
+            || group.get_config().is_deleted
+            || !replication.has_progress(context)
+        {
             return;
         }
-        if let Some(replica) = self.find_obsolete_archive() {
-            self.propose_config(context, None, |config| {
+        if let Some(replica) = Self::find_obsolete_archive(group) {
+            replication.propose_config(context, None, |config| {
                 config.epoch_archives.retain(|archive| archive.replica != replica);
             });
-        } else if self.config.is_joint() {
-            self.advance_joint(context);
-        } else if let Some(learner) = self.config.learners.first().copied() {
-            self.advance_learner(context, learner);
-        } else if self.membership.allocation.is_some() {
-            self.advance_allocation(context);
-        } else if let Some(retained) = self.find_obsolete_retained() {
+        } else if group.get_config().is_joint() {
+            self.advance_joint(context, replication);
+        } else if let Some(learner) = group.get_config().learners.first().copied() {
+            self.advance_learner(context, replication, learner);
+        } else if self.allocation.is_some() {
+            self.advance_allocation(context, replication);
+        } else if let Some(retained) = self.find_obsolete_retained(group) {
             let host = context.directory.get_host_name(retained.member.node);
             let description = format!("released the retained replica on {host}");
-            self.propose_config(context, Some(description), |config| {
+            replication.propose_config(context, Some(description), |config| {
                 config.retained.retain(|other| *other != retained);
             });
         } else {
-            self.membership.is_aborting = false;
-            self.start_replacement(context);
+            self.is_aborting = false;
+            self.start_replacement(context, replication, has_calls);
         }
     }
 
     /// Returns a replica that has left, or has applied the entries that its archive covers.
-    fn find_obsolete_archive(&self) -> Option<ReplicaId> {
-        let is_obsolete = |replica: &ReplicaId| match self
-            .followers
+    fn find_obsolete_archive(group: &Group) -> Option<ReplicaId> {
+        let is_obsolete = |replica: &ReplicaId| match group
+            .get_followers()
             .iter()
-            .find(|follower| follower.member.replica == *replica)
+            .find(|follower| follower.get_member().replica == *replica)
         {
-            Some(follower) => follower.config_version.epoch == self.get_epoch(),
-            None => self.config.get_retained(*replica).is_none(),
+            Some(follower) => follower.get_config_version().epoch == group.get_epoch(),
+            None => group.get_config().get_retained(*replica).is_none(),
         };
-        self.config.epoch_archives.iter().map(|archive| archive.replica).find(is_obsolete)
+        group.get_config().epoch_archives.iter().map(|archive| archive.replica).find(is_obsolete)
     }
 
     /// Returns a retained replica that is gone, or has no intact block that a voter lacks.
-    fn find_obsolete_retained(&self) -> Option<RetainedReplica> {
+    fn find_obsolete_retained(&self, group: &Group) -> Option<RetainedReplica> {
         let is_obsolete = |retained: &RetainedReplica| {
             let is_repaired = |follower: &Follower| {
-                !follower.is_lost
-                    && follower.report.is_some_and(|report| {
+                !follower.is_lost()
+                    && follower.get_report().is_some_and(|report| {
                         !report.has_corrupt_blocks && report.complete_index >= retained.commit_index
                     })
             };
-            self.membership.lost_retained == Some(retained.member.replica)
-                || self.followers.iter().all(is_repaired)
+            self.lost_retained == Some(retained.member.replica)
+                || group.get_followers().iter().all(is_repaired)
         };
-        self.config.retained.iter().copied().find(is_obsolete)
+        group.get_config().retained.iter().copied().find(is_obsolete)
     }
 
     /// Returns `outgoing` if it may hold the only intact copy of a block that `incoming` has copied.
-    fn plan_retention(&self, outgoing: Member, incoming: Member) -> Option<RetainedReplica> {
-        let is_needed = self.get_follower(incoming)?.report?.has_corrupt_blocks
-            && self.config.retained.len() < MAX_RETAINED_COUNT;
-        is_needed
-            .then_some(RetainedReplica { member: outgoing, commit_index: self.membership.barrier })
+    fn plan_retention(
+        &self,
+        group: &Group,
+        outgoing: Member,
+        incoming: Member,
+    ) -> Option<RetainedReplica> {
+        let is_needed = group.find_follower(incoming)?.get_report()?.has_corrupt_blocks
+            && group.get_config().retained.len() < MAX_RETAINED_COUNT;
+        is_needed.then_some(RetainedReplica { member: outgoing, commit_index: self.barrier })
     }
 
-    fn is_absent(follower: &Follower, context: &Context, delay: Duration) -> bool {
-        follower.unhealthy_period.as_ref().is_some_and(|spell| spell.end - spell.start >= delay)
-            && follower.get_state(context) != MemberState::Complete
+    fn is_absent(&self, follower: &Follower, context: &Context, delay: Duration) -> bool {
+        let period = self.unhealthy_periods.get(&follower.get_member());
+        period.is_some_and(|period| period.end - period.start >= delay)
+            && !follower.is_complete(context)
     }
 
-    fn advance_joint(&mut self, context: &mut Context) {
-        let config = self.config.clone();
+    fn advance_joint(&mut self, context: &mut Context, replication: &mut Replication) {
+        let group = replication.get_group();
+        let config = group.get_config().clone();
         let Some(incoming) =
             config.next_voters.iter().find(|member| !config.voters.contains(member))
         else {
@@ -141,24 +163,29 @@ impl Controller {
         };
         let host = context.directory.get_host_name(incoming.node);
         let is_past_barrier = |member: Member| {
-            let report = self
-                .get_follower(member)
-                .filter(|follower| !follower.is_lost)
-                .and_then(|follower| follower.report);
-            report.is_some_and(|report| report.durable_complete_index >= self.membership.barrier)
+            let report = group
+                .find_follower(member)
+                .filter(|follower| !follower.is_lost())
+                .and_then(|follower| follower.get_report());
+            report.is_some_and(|report| report.durable_complete_index >= self.barrier)
         };
-        let is_incoming_absent = self.get_follower(*incoming).is_none_or(|follower| {
-            follower.is_lost
-                || Self::is_absent(follower, context, context.settings.failure_timeout * 2)
+        let is_incoming_absent = group.find_follower(*incoming).is_none_or(|follower| {
+            follower.is_lost()
+                || self.is_absent(follower, context, context.settings.failure_timeout * 2)
         });
-        if self.membership.is_aborting || is_incoming_absent {
-            self.propose_config(context, Some(format!("{host} is a learner again")), |config| {
-                config.next_voters.clear();
-                config.learners.push(*incoming);
-            });
+        if self.is_aborting || is_incoming_absent {
+            replication.propose_config(
+                context,
+                Some(format!("{host} is a learner again")),
+                |config| {
+                    config.next_voters.clear();
+                    config.learners.push(*incoming);
+                },
+            );
         } else if is_past_barrier(*incoming) && has_majority(&config.next_voters, is_past_barrier) {
             let outgoing = config.voters.iter().find(|member| !config.next_voters.contains(member));
-            let retained = outgoing.and_then(|outgoing| self.plan_retention(*outgoing, *incoming));
+            let retained =
+                outgoing.and_then(|outgoing| self.plan_retention(group, *outgoing, *incoming));
             let description = match outgoing {
                 Some(outgoing) if retained.is_some() => format!(
                     "{host} replaced {} as a voter, whose replica is retained to repair corrupt blocks",
@@ -170,7 +197,7 @@ impl Controller {
                 ),
                 None => format!("{host} became a voter"),
             };
-            self.propose_config(context, Some(description), |config| {
+            replication.propose_config(context, Some(description), |config| {
                 config.voters = std::mem::take(&mut config.next_voters);
                 config.retained.extend(retained);
                 config.outgoing_voter = None;
@@ -178,19 +205,21 @@ impl Controller {
         }
     }
 
-    fn advance_learner(&mut self, context: &mut Context, learner: Member) {
-        let Some(follower) = self.get_follower(learner) else { return };
+    fn advance_learner(
+        &mut self,
+        context: &mut Context,
+        replication: &mut Replication,
+        learner: Member,
+    ) {
+        let group = replication.get_group();
+        let Some(follower) = group.find_follower(learner) else { return };
         let max_absence =
             MAX_LEARNER_ABSENCE.min(context.settings.replace_delay.max(ALLOCATION_TIMEOUT));
-        if self.membership.is_aborting
-            || follower.is_lost
-            || Self::is_absent(follower, context, max_absence)
+        if self.is_aborting || follower.is_lost() || self.is_absent(follower, context, max_absence)
         {
             let host = context.directory.get_host_name(learner.node);
-            self.membership
-                .refusals
-                .push((learner.node, format!("the learner on {host} was removed")));
-            return self.propose_config(
+            self.refusals.push((learner.node, format!("the learner on {host} was removed")));
+            return replication.propose_config(
                 context,
                 Some(format!("removed the learner on {host}")),
                 |config| {
@@ -199,56 +228,70 @@ impl Controller {
                 },
             );
         }
-        let mut next_voters = self.config.voters.clone();
-        next_voters.retain(|member| Some(member.replica) != self.config.outgoing_voter);
+        let mut next_voters = group.get_config().voters.clone();
+        next_voters.retain(|member| Some(member.replica) != group.get_config().outgoing_voter);
         next_voters.push(learner);
         // While joint the volume needs two majorities, so it enters only when it can leave at once.
         let is_complete = |member: Member| {
-            self.get_follower(member)
-                .is_some_and(|follower| follower.get_state(context) == MemberState::Complete)
+            group.find_follower(member).is_some_and(|follower| follower.is_complete(context))
         };
         // Without a durable config the learner would have no vote after a power loss.
-        let has_config = follower.config_version.epoch == self.get_epoch();
+        let has_config = follower.get_config_version().epoch == group.get_epoch();
         if has_config && is_complete(learner) && has_majority(&next_voters, is_complete) {
-            self.propose_config(context, None, |config| {
+            replication.propose_config(context, None, |config| {
                 config.learners.clear();
                 config.next_voters = next_voters;
             });
         }
     }
 
-    fn start_replacement(&mut self, context: &mut Context) {
-        if context.now < self.membership.retry_at {
+    fn start_replacement(
+        &mut self,
+        context: &mut Context,
+        replication: &mut Replication,
+        has_calls: bool,
+    ) {
+        let group = replication.get_group();
+        if context.now < self.retry_at {
             return;
         }
-        let lost = self.followers.iter().find(|follower| follower.is_lost);
+        let lost = group.get_followers().iter().find(|follower| follower.is_lost());
         let absent = || {
             let is_due = |follower: &&Follower| {
-                Self::is_absent(follower, context, context.settings.replace_delay)
+                self.is_absent(follower, context, context.settings.replace_delay)
             };
-            self.followers.iter().find(is_due).filter(|_| !context.is_replacement_suspended())
+            group
+                .get_followers()
+                .iter()
+                .find(is_due)
+                .filter(|_| !context.is_replacement_suspended())
         };
-        let outgoing = lost.or_else(absent).map(|follower| follower.member);
-        if outgoing.is_none() && self.config.voters.len() >= REPLICA_COUNT {
+        let outgoing = lost.or_else(absent).map(|follower| follower.get_member());
+        if outgoing.is_none() && group.get_config().voters.len() >= REPLICA_COUNT {
             // A pending move needs them, or it would ask the same host for ever.
-            if self.calls.is_empty() {
-                self.membership.refusals.clear();
+            if !has_calls {
+                self.refusals.clear();
             }
             return;
         }
-        match self.choose_new_host(context, outgoing) {
-            Some(node) => self.start_allocation(context, node, outgoing),
+        match self.choose_new_host(context, group, outgoing) {
+            Some(node) => self.start_allocation(context, replication, node, outgoing),
             None => {
-                self.membership.refusals.clear();
-                self.membership.retry_at = context.now + ALLOCATION_RETRY_DELAY;
+                self.refusals.clear();
+                self.retry_at = context.now + ALLOCATION_RETRY_DELAY;
             }
         }
     }
 
-    fn choose_new_host(&self, context: &mut Context, outgoing: Option<Member>) -> Option<NodeId> {
+    fn choose_new_host(
+        &self,
+        context: &mut Context,
+        group: &Group,
+        outgoing: Option<Member>,
+    ) -> Option<NodeId> {
         let hosts = &context.directory.get_catalog().hosts;
-        let staying: Vec<NodeId> = self
-            .config
+        let staying: Vec<NodeId> = group
+            .get_config()
             .voters
             .iter()
             .filter(|member| Some(**member) != outgoing)
@@ -260,8 +303,8 @@ impl Controller {
             .map(|host| host.rack.as_str())
             .collect();
         let is_outgoing_lost = outgoing
-            .and_then(|member| self.get_follower(member))
-            .is_some_and(|follower| follower.is_lost);
+            .and_then(|member| group.find_follower(member))
+            .is_some_and(|follower| follower.is_lost());
         let mean_free_bytes = context.peers.get_mean_free_bytes().max(1 << 30);
         let candidates: Vec<PlacementCandidate<'_>> = hosts
             .iter()
@@ -271,7 +314,7 @@ impl Controller {
                 !host.is_draining
                     && !staying.contains(node)
                     && (is_outgoing || !context.peers.is_down(**node, context.now))
-                    && !self.membership.refusals.iter().any(|(refuser, _)| refuser == *node)
+                    && !self.refusals.iter().any(|(refuser, _)| refuser == *node)
             })
             .filter_map(|(node, host)| {
                 let weight = match outgoing {
@@ -285,8 +328,14 @@ impl Controller {
         choose_host(&candidates, &racks, &mut context.rng)
     }
 
-    fn start_allocation(&mut self, context: &mut Context, node: NodeId, outgoing: Option<Member>) {
-        self.membership.allocation = Some(AllocateReplica {
+    fn start_allocation(
+        &mut self,
+        context: &mut Context,
+        replication: &mut Replication,
+        node: NodeId,
+        outgoing: Option<Member>,
+    ) {
+        self.allocation = Some(Allocation {
             node,
             outgoing_voter: outgoing.map(|member| member.replica),
             token: context.allocate_token(),
@@ -294,30 +343,35 @@ impl Controller {
             backoff: Backoff::default(),
             replica: None,
         });
-        self.advance_allocation(context);
+        self.advance_allocation(context, replication);
     }
 
-    fn advance_allocation(&mut self, context: &mut Context) {
-        let Some(allocation) = &mut self.membership.allocation else { return };
+    fn advance_allocation(&mut self, context: &mut Context, replication: &mut Replication) {
+        let group = replication.get_group();
+        let Some(allocation) = &mut self.allocation else { return };
         let (node, outgoing_voter) = (allocation.node, allocation.outgoing_voter);
         let host = context.directory.get_host_name(node);
         if let Some(replica) = allocation.replica {
-            self.membership.allocation = None;
+            self.allocation = None;
             context.counters.replacements_started += 1;
-            self.propose_config(context, Some(format!("added a learner on {host}")), |config| {
-                config.learners.push(Member { replica, node });
-                config.outgoing_voter = outgoing_voter;
-            });
+            replication.propose_config(
+                context,
+                Some(format!("added a learner on {host}")),
+                |config| {
+                    config.learners.push(Member { replica, node });
+                    config.outgoing_voter = outgoing_voter;
+                },
+            );
         } else if context.get_elapsed(allocation.started_at) > ALLOCATION_TIMEOUT {
-            self.membership.allocation = None;
-            self.membership.refusals.push((node, format!("host {host} does not answer")));
+            self.allocation = None;
+            self.refusals.push((node, format!("host {host} does not answer")));
         } else if allocation.backoff.try_attempt(context.now, RETRANSMIT_INTERVAL) {
-            let reports = self.followers.iter().filter_map(|follower| follower.report);
+            let reports = group.get_followers().iter().filter_map(|follower| follower.get_report());
             let required_bytes = reports.map(|report| report.allocated_bytes).max().unwrap_or(0);
             context.send(
                 node,
                 Message::AllocateReplica {
-                    volume: self.config.volume,
+                    volume: group.get_config().volume,
                     token: allocation.token,
                     required_bytes,
                 },
@@ -325,48 +379,56 @@ impl Controller {
         }
     }
 
-    pub fn handle_replica_allocated(&mut self, token: u64, result: Result<ReplicaId, String>) {
+    pub fn handle_allocation(
+        &mut self,
+        config: &VolumeConfig,
+        token: u64,
+        result: Result<ReplicaId, String>,
+    ) {
         let Some(allocation) =
-            self.membership.allocation.as_mut().filter(|allocation| allocation.token == token)
+            self.allocation.as_mut().filter(|allocation| allocation.token == token)
         else {
             return;
         };
         match result {
-            Ok(replica) if self.config.has_member(replica) => {}
+            Ok(replica) if config.has_member(replica) => {}
             Ok(replica) => allocation.replica = Some(replica),
             Err(reason) => {
-                self.membership.refusals.push((allocation.node, reason));
-                self.membership.allocation = None;
+                self.refusals.push((allocation.node, reason));
+                self.allocation = None;
             }
         }
     }
 
     /// Advances a move call. Returns whether the move has started, or has nothing to do.
-    pub(super) fn advance_move(
+    pub fn advance_move(
         &mut self,
         context: &mut Context,
+        replication: &mut Replication,
         from: NodeId,
         to: Option<NodeId>,
         is_first: bool,
     ) -> Result<bool, CallError> {
-        let config: &VolumeConfig = &self.config;
+        let group = replication.get_group();
+        let config = group.get_config();
         let Some(outgoing) = config.voters.iter().find(|member| member.node == from).copied()
         else {
             return Ok(true);
         };
-        if self.is_changing_members() {
+        if group.is_changing_members() {
             let is_requested = config.outgoing_voter == Some(outgoing.replica)
                 && to.is_none_or(|to| config.get_members().any(|member| member.node == to));
             let reason = "another membership change is in progress; wait for it, or abort it";
             return is_requested.then_some(true).ok_or_else(|| CallError::Busy(reason.to_owned()));
         }
         if is_first {
-            self.membership = Membership::default();
+            let unhealthy_periods = std::mem::take(&mut self.unhealthy_periods);
+            *self = Self { unhealthy_periods, ..Self::default() };
         }
-        if self.membership.allocation.is_some() {
+        if self.allocation.is_some() {
             return Ok(false);
         }
-        let refusals = &self.membership.refusals;
+        let refusals = &self.refusals;
         let node = match to {
             Some(to) if config.get_members().any(|member| member.node == to) => {
                 let host = context.directory.get_host_name(to);
@@ -375,7 +437,7 @@ impl Controller {
                 )));
             }
             Some(to) => Some(to).filter(|to| !refusals.iter().any(|(refuser, _)| refuser == to)),
-            None => self.choose_new_host(context, Some(outgoing)),
+            None => self.choose_new_host(context, group, Some(outgoing)),
         };
         let Some(node) = node else {
             let reason = refusals
@@ -383,17 +445,36 @@ impl Controller {
                 .map_or("every other host is down, draining or a member", |(_, reason)| reason);
             return Err(CallError::Refused(format!("no host admits the new replica: {reason}")));
         };
-        self.start_allocation(context, node, Some(outgoing));
+        self.start_allocation(context, replication, node, Some(outgoing));
         Ok(false)
     }
 
     /// Advances an abort call. Returns whether no change is in progress any more.
-    pub(super) fn advance_abort(&mut self, context: &mut Context) -> bool {
-        self.membership.allocation = None;
-        self.membership.is_aborting = self.is_changing_members();
-        if self.membership.is_aborting {
-            self.advance_membership(context);
+    pub fn advance_abort(&mut self, context: &mut Context, replication: &mut Replication) -> bool {
+        let group = replication.get_group();
+        self.allocation = None;
+        self.is_aborting = group.is_changing_members();
+        if self.is_aborting {
+            self.advance(context, replication, true);
         }
-        !self.membership.is_aborting
+        !self.is_aborting
+    }
+
+    /// Hashes what decides a step, and not the timers.
+    #[cfg(test)]
+    pub fn hash_protocol_state(
+        &self,
+        context: &Context,
+        group: &Group,
+        hasher: &mut impl std::hash::Hasher,
+    ) {
+        use std::hash::Hash;
+        let barrier = Some(self.barrier).filter(|_| group.get_config().is_joint());
+        barrier.hash(hasher);
+        for follower in group.get_followers().iter().filter(|_| group.is_changing_members()) {
+            let durable_index = follower.get_report().map(|report| report.durable_complete_index);
+            (follower.is_complete(context), barrier.is_some() && durable_index >= barrier)
+                .hash(hasher);
+        }
     }
 }

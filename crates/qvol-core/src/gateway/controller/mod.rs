@@ -1,185 +1,151 @@
 //! The controller role: it orders one volume's writes under one epoch. It has no durable state.
+//!
+//! [`Controller`] only routes inputs to its parts. A write goes through [`Writes`], which gives it an
+//! index in [`Replication`]. A read goes through [`Reads`], and its reply waits for [`Confirmations`].
 
 mod calls;
 mod commands;
 mod confirmations;
-mod deferral;
-mod follower;
+mod health;
 mod idle;
-mod leases;
 mod membership;
-mod merge;
+mod ranking;
 mod reads;
 mod replication;
 mod sessions;
 mod writer_role;
 mod writes;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use self::{
-    calls::PendingCall, confirmations::Confirmations, deferral::Deferral, follower::Follower,
-    membership::Membership, reads::Read, replication::PendingEntry, sessions::Session,
-    writer_role::WriterRole, writes::WriteQueue,
+    calls::{CallTarget, Calls},
+    confirmations::Confirmations,
+    health::Health,
+    idle::Activity,
+    membership::Membership,
+    reads::{ClientRead, Reads},
+    replication::{Follower, Replication},
+    sessions::Sessions,
+    writer_role::{RoleChange, WriterRole},
+    writes::Writes,
 };
 use crate::{
-    AttachmentId, Channel, Epoch, Location, LogIndex, Member, MemberState, Message, NodeId,
-    ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig, VolumeState, context::Context,
+    AttachmentId, AttachmentReport, Channel, ControllerMessage, Epoch, FrontendMessage, IoReply,
+    Location, LogIndex, Member, NodeId, QueryResult, ReplicaId, ReplicaReply, SessionAddress,
+    VolumeCall, VolumeConfig, VolumeState, VolumeStatus, context::Context,
     gateway::candidate::Takeover,
 };
 
-/// A controller that has heard no quorum for this long leaves the volume to its members' nodes.
-const RESIGN_TIMEOUT: Duration = Duration::from_secs(5);
-
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Controller {
-    /// The latest proposed config.
-    config: Arc<VolumeConfig>,
-    config_proposed_at: Duration,
-    /// The latest config on a quorum. `None` until the takeover's own config is.
-    committed_config: Option<Arc<VolumeConfig>>,
-    /// The members of both configs.
-    followers: Vec<Follower>,
-
-    /// The last index of earlier epochs. Nothing is served until it is committed.
-    cut: LogIndex,
-    commit_index: LogIndex,
-    committed_at: Duration,
-    /// The entries above `commit_index`.
-    log: VecDeque<PendingEntry>,
-    log_bytes: usize,
-    deferral: Deferral,
-
-    writes: WriteQueue,
-    reads: BTreeMap<u64, Read>,
-    /// A moving average of the time in which members answer a read.
-    read_latency: Duration,
+    replication: Replication,
+    writes: Writes,
+    reads: Reads,
     confirmations: Confirmations,
-    sessions: BTreeMap<AttachmentId, Session>,
+    sessions: Sessions,
     role: WriterRole,
-    invited_at: Option<Duration>,
     membership: Membership,
-    calls: Vec<PendingCall>,
-
-    previous_epoch: Epoch,
-    started_at: Duration,
-    /// When the volume last had work, or a reason for frequent leases.
-    active_at: Duration,
-    quorum_heard_at: Duration,
-    /// The volume's state, and since when it has held.
-    state: (VolumeState, Duration),
-    failed_read_count: u64,
-    is_deposed: bool,
+    calls: Calls,
+    activity: Activity,
+    health: Health,
+    /// The controller's entry in the node's hedge timers.
+    hedge_at: Option<Duration>,
 }
 
 impl Controller {
     pub fn new(context: &mut Context, takeover: Takeover) -> Self {
         let Takeover { config, previous_epoch, commit_index, recovered } = takeover;
-        let now = context.now;
-        let mut controller = Self {
-            role: WriterRole::new(config.version.epoch, now),
-            config: Arc::new(config),
-            config_proposed_at: now,
-            committed_config: None,
-            followers: Vec::new(),
-            cut: commit_index + recovered.len() as u64,
-            commit_index,
-            committed_at: now,
-            log: VecDeque::new(),
-            log_bytes: 0,
-            deferral: Deferral::default(),
-            writes: WriteQueue::default(),
-            reads: BTreeMap::new(),
-            read_latency: Duration::ZERO,
+        Self {
+            role: WriterRole::new(config.version.epoch, context.now),
+            replication: Replication::new(context, config, commit_index, recovered),
+            writes: Writes::default(),
+            reads: Reads::default(),
             confirmations: Confirmations::default(),
-            sessions: BTreeMap::new(),
-            invited_at: None,
+            sessions: Sessions::new(previous_epoch, context.now),
             membership: Membership::default(),
-            calls: Vec::new(),
-            previous_epoch,
-            started_at: now,
-            active_at: now,
-            quorum_heard_at: now,
-            state: (VolumeState::Unavailable, now),
-            failed_read_count: 0,
-            is_deposed: false,
-        };
-        controller.send_new_config(context);
-        recovered.into_iter().for_each(|entry| controller.push_entry(context, entry, None));
-        controller
+            calls: Calls::default(),
+            activity: Activity::new(context.now),
+            health: Health::new(context.now),
+            hedge_at: None,
+        }
     }
 
     pub fn get_epoch(&self) -> Epoch {
-        self.config.version.epoch
+        self.replication.get_group().get_epoch()
     }
 
+    /// Returns the latest proposed config.
     pub fn get_config(&self) -> &Arc<VolumeConfig> {
-        &self.config
+        self.replication.get_config()
+    }
+
+    fn get_followers(&self) -> &[Follower] {
+        self.replication.get_group().get_followers()
     }
 
     pub fn get_location(&self, context: &Context) -> Option<Location> {
-        let config = self.committed_config.clone()?;
-        Some(Location { config, is_committed: true, has_controller: self.has_progress(context) })
+        let config = self.replication.get_group().get_committed_config()?.clone();
+        let has_controller = self.replication.has_progress(context);
+        Some(Location { config, is_committed: true, has_controller })
+    }
+
+    pub fn build_status(&self, context: &Context) -> Option<VolumeStatus> {
+        let failed_read_count = self.reads.get_failed_count();
+        self.health.build_status(context, &self.replication, &self.sessions, failed_read_count)
     }
 
     pub fn is_serving(&self) -> bool {
-        self.committed_config.is_some() && self.commit_index >= self.cut
+        self.replication.is_serving()
     }
 
-    fn is_config_settled(&self) -> bool {
-        self.committed_config
-            .as_ref()
-            .is_some_and(|committed| committed.version == self.config.version)
+    /// Whether the lease rounds are the only ticks that the controller needs.
+    pub fn is_idle(&self) -> bool {
+        self.get_followers().iter().all(Follower::is_idle)
+    }
+
+    /// Whether a write is queued or uncommitted.
+    fn is_writing(&self) -> bool {
+        !self.replication.get_log().is_empty() || self.writes.has_queued()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_writing()
+            || !self.reads.is_empty()
+            || self.confirmations.is_pending()
+            || !self.replication.get_group().is_settled()
     }
 
     /// Whether the controller should be dropped, with all that it holds. Only frontends retry.
     pub fn is_finished(&self, context: &Context) -> bool {
-        self.is_deposed
-            || context.incidents.is_stopped(self.config.volume)
-            || (self.config.is_deleted && self.is_config_settled())
-            || context.get_elapsed(self.quorum_heard_at) > RESIGN_TIMEOUT
+        self.replication.is_deposed()
+            || context.incidents.is_stopped(self.get_config().volume)
+            || (self.get_config().is_deleted && self.replication.get_group().is_settled())
+            || self.health.should_resign(context)
     }
 
     /// Whether a failed candidate has left a member with a higher promise, so that the member is of
     /// no use until this node takes over again above it.
     pub fn needs_new_epoch(&self, context: &Context) -> bool {
-        let is_overdue = |since| context.get_elapsed(since) > context.settings.failure_timeout;
-        self.followers.iter().any(|follower| follower.refused_since.is_some_and(is_overdue))
+        let mut refusals = self.get_followers().iter().filter_map(Follower::get_refused_since);
+        refusals.any(|since| context.get_elapsed(since) > context.settings.failure_timeout)
     }
 
     /// Returns the nodes that could take over from this one, the best first.
     pub fn list_successors(&self, context: &Context) -> Vec<NodeId> {
-        let mut followers: Vec<&Follower> = self
-            .followers
-            .iter()
-            .filter(|follower| follower.member.node != context.id && follower.is_reachable(context))
-            .collect();
-        followers.sort_by_key(|follower| follower.get_state(context) != MemberState::Complete);
-        followers.iter().map(|follower| follower.member.node).collect()
+        let is_successor =
+            |it: &&Follower| it.get_member().node != context.id && it.is_reachable(context);
+        let mut followers = Vec::from_iter(self.get_followers().iter().filter(is_successor));
+        followers.sort_by_key(|follower| !follower.is_complete(context));
+        followers.iter().map(|follower| follower.get_member().node).collect()
     }
 
-    fn get_follower(&self, member: Member) -> Option<&Follower> {
-        self.followers.iter().find(|follower| follower.member == member)
+    pub fn is_awaiting_peer(&self, context: &Context, index: LogIndex) -> bool {
+        self.replication.is_awaiting_peer(context, index)
     }
 
-    /// The quorum in force. Until a step is committed it is that of both configs, because a successor
-    /// may start from either.
-    fn has_quorum(&self, predicate: impl Fn(&Follower) -> bool) -> bool {
-        let holds = |member| self.get_follower(member).is_some_and(&predicate);
-        self.config.has_quorum(holds)
-            && (self.is_config_settled()
-                || self
-                    .committed_config
-                    .as_ref()
-                    .is_none_or(|committed| committed.has_quorum(holds)))
-    }
-
-    fn send_to_member(&self, context: &mut Context, member: Member, request: ReplicaRequest) {
-        context.send_to_replica(self.config.volume, self.get_epoch(), member, request);
+    pub fn list_pacing_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.replication.list_pacing_nodes()
     }
 
     /// Takes a reply that `from` sent under this controller's epoch.
@@ -190,61 +156,46 @@ impl Controller {
         replica: ReplicaId,
         reply: ReplicaReply,
     ) {
-        let member = Member { replica, node: from };
-        let Some(index) = self.followers.iter().position(|follower| follower.member == member)
-        else {
-            return self.handle_retained_reply(context, member, reply);
-        };
-        let follower = &mut self.followers[index];
-        match reply {
-            ReplicaReply::QueryResult { .. } if follower.is_lost => {
-                return self.handle_retained_reply(context, member, reply);
+        let Self { replication, reads, .. } = self;
+        let (group, member) = (replication.get_group(), Member { replica, node: from });
+        let index =
+            group.find_index(member).filter(|index| !group.get_followers()[*index].is_lost());
+        let Some(index) = index else { return self.handle_retained_reply(context, member, reply) };
+        match replication.handle_reply(context, index, reply) {
+            Some(ReplicaReply::Confirmed { round }) => {
+                self.confirmations.record_confirmation(member, round);
+                reads.ranking.set_overdue_at(member, None);
             }
-            _ if follower.is_lost => return,
-            ReplicaReply::Lost => {
-                follower.is_lost = true;
-                follower.rewind(self.commit_index);
-                // What it acknowledged may be gone.
-                follower.acknowledged.clear();
-                follower.config_version = crate::ConfigVersion::default();
-                return;
+            Some(ReplicaReply::QueryResult { token, is_complete, result }) => {
+                reads.handle_result(context, replication, member, token, is_complete, result);
+                self.finish_patches(context);
             }
-            ReplicaReply::Refused { promised, config } => {
-                // The next epoch must exceed this one even if the member misses the pre-vote.
-                context.observe_epoch(promised);
-                follower.refused_since.get_or_insert(context.now);
-                self.is_deposed |= config.version.epoch > self.config.version.epoch;
-                return;
+            Some(ReplicaReply::Corrupt(blocks)) => {
+                reads.start_repairs(context, replication, [member; 2], blocks)
             }
-            _ => follower.heard_at = Some(context.now),
+            Some(ReplicaReply::Outdated { blocks, peer }) => {
+                reads.start_repairs(context, replication, [member, peer], blocks)
+            }
+            Some(ReplicaReply::NeedsLease) => {
+                self.activity.record(replication, context.now);
+                replication.send_lease(context, index);
+            }
+            _ => {}
         }
+    }
+
+    fn handle_retained_reply(
+        &mut self,
+        context: &mut Context,
+        member: Member,
+        reply: ReplicaReply,
+    ) {
         match reply {
-            ReplicaReply::Ack { version, indexes, .. } => {
-                let is_first_ack = follower.config_version.epoch != version.epoch;
-                self.handle_ack(index, version, indexes);
-                if is_first_ack && self.is_serving() {
-                    self.resume_follower(context, index);
-                }
-            }
-            ReplicaReply::Report(report) => self.handle_report(context, index, report),
-            ReplicaReply::Confirmed { round } => {
-                follower.confirmed_round = follower.confirmed_round.max(round);
-                follower.overdue_at = None;
-            }
-            ReplicaReply::QueryResult { token, is_complete, result } => {
-                self.handle_query_result(context, index, token, is_complete, result);
-            }
-            ReplicaReply::Corrupt(blocks) => self.start_repairs(context, [member; 2], blocks),
-            ReplicaReply::Outdated { blocks, peer } => {
-                self.start_repairs(context, [member, peer], blocks)
-            }
-            ReplicaReply::NeedsLease => {
-                self.record_activity(context.now);
-                self.send_lease(context, index);
-            }
-            ReplicaReply::NeedsConfig => {
-                follower.rewind(self.commit_index);
-                self.retransmit_config(context);
+            _ if !Reads::is_repair_source(self.replication.get_group(), member) => {}
+            ReplicaReply::NoCopy => self.membership.record_missing_copy(member.replica),
+            ReplicaReply::QueryResult { token, result: QueryResult::Blocks(runs), .. } => {
+                self.reads.handle_retained_result(context, &self.replication, member, token, runs);
+                self.finish_patches(context);
             }
             _ => {}
         }
@@ -258,99 +209,266 @@ impl Controller {
         channel: Channel,
         is_up: bool,
     ) {
-        let indexes =
-            (0..self.followers.len()).filter(|index| self.followers[*index].member.node == node);
-        for index in indexes.collect::<Vec<_>>() {
-            if channel == Channel::Control {
-                self.record_activity(context.now);
-            }
+        for index in 0..self.get_followers().len() {
+            let member = self.get_followers()[index].get_member();
             match (channel, is_up) {
+                _ if member.node != node => {}
                 (Channel::Data, false) => {
-                    self.followers[index].rewind(self.commit_index);
-                    self.followers[index].slow_at = Some(context.now);
-                    self.skip_follower(context, index);
+                    self.reads.ranking.record_slow(member, context.now);
+                    self.replication.handle_link_down(context, index);
                 }
-                (Channel::Control, true) => self.send_lease(context, index),
+                (Channel::Control, _) => {
+                    self.activity.record(&mut self.replication, context.now);
+                    if is_up {
+                        self.replication.send_lease(context, index);
+                    }
+                }
                 _ => {}
             }
         }
     }
 
-    fn commit_config(&mut self, context: &mut Context) {
-        if self.is_grant_changing() {
-            self.reset_writes(context);
-        }
-        let was_joint =
-            self.committed_config.replace(self.config.clone()).is_some_and(|old| old.is_joint());
-        if self.config.is_joint() && !was_joint {
-            // For a successor this is its cut.
-            self.membership.barrier = self.get_last_index();
-        }
-        let location =
-            Location { config: self.config.clone(), is_committed: true, has_controller: false };
-        for follower in &self.followers {
-            if self.config.is_deleted || !self.config.has_member(follower.member.replica) {
-                context.send(follower.member.node, Message::Location(location.clone()));
+    pub fn handle_call(&mut self, context: &Context, from: NodeId, token: u64, call: VolumeCall) {
+        self.calls.add_call(context, &mut self.confirmations, from, token, call);
+    }
+
+    pub fn handle_replica_allocated(&mut self, token: u64, result: Result<ReplicaId, String>) {
+        self.membership.handle_allocation(self.replication.get_config(), token, result);
+    }
+
+    pub fn handle_frontend_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        address: SessionAddress,
+        message: FrontendMessage,
+    ) {
+        let (group, attachment) = (self.replication.get_group(), address.attachment);
+        match message {
+            FrontendMessage::DeadClients(clients) => {
+                let (config, has_claim) = (group.get_config(), self.sessions.has_claim(attachment));
+                let change = self.role.plan_deaths(
+                    context,
+                    config,
+                    attachment.frontend,
+                    has_claim,
+                    &clients,
+                );
+                self.propose_role_change(context, change.filter(|_| self.may_change_role()));
             }
-        }
-        if self.config.is_deleted {
-            context.send(context.id, Message::Location(location));
-        }
-        self.followers.retain(|follower| self.config.has_member(follower.member.replica));
-        self.send_statuses(context);
-        if self.is_serving() && self.is_changing_members() {
-            self.send_leases(context);
+            _ if !self.sessions.record_message(attachment, from, context.now) => {}
+            FrontendMessage::Report(report) => self.handle_report(context, address, &report),
+            // It may come from a client that is fenced, and the frontend does not know that yet.
+            FrontendMessage::Read { .. }
+                if group.get_committed_config().is_some_and(|config| {
+                    address.writer_generation < config.writer_generation
+                        && config.has_fence_on(attachment)
+                }) =>
+            {
+                context.counters.stale_requests_rejected += 1;
+            }
+            FrontendMessage::Read { number, is_retry: true, .. }
+                if self.reads.is_pending(attachment, number) => {}
+            FrontendMessage::Read { number, kind, offset, length, .. } => {
+                let bytes = offset..offset.saturating_add(length);
+                let read = ClientRead { attachment, number, kind, bytes };
+                self.reads.start_client_read(
+                    context,
+                    &self.replication,
+                    &mut self.confirmations,
+                    read,
+                );
+            }
+            FrontendMessage::Write { number, watermark, write } => {
+                self.writes.handle_write(context, group, address, number, watermark, write);
+                self.send_write_replies(context);
+            }
+            FrontendMessage::Check { number } => {
+                if !self.writes.is_pending(group, attachment, number)
+                    && !self.reads.is_pending(attachment, number)
+                {
+                    let message = ControllerMessage::NotPending { number };
+                    self.sessions.send_message(context, group, attachment, message);
+                }
+            }
         }
     }
 
-    /// Tells those who are waiting for a controller.
-    fn start_serving(&mut self, context: &mut Context) {
-        context.counters.takeovers += 1;
-        self.role.presence.restart_timers(context.now);
-        self.send_leases(context);
-        let Some(location) = self.get_location(context) else { return };
-        let writer = self.config.writer.as_ref().map(|writer| writer.attachment.frontend);
-        let previous =
-            Some(self.previous_epoch).filter(|epoch| epoch.number > 0).map(|epoch| epoch.node);
-        for node in [Some(context.id), writer, previous].into_iter().flatten() {
-            context.send(node, Message::Location(location.clone()));
+    fn handle_report(
+        &mut self,
+        context: &mut Context,
+        address: SessionAddress,
+        report: &Arc<AttachmentReport>,
+    ) {
+        let (config, attachment) = (self.replication.get_config(), address.attachment);
+        if self.sessions.record_report(attachment, report) {
+            self.role.expedite_checks();
+        }
+        for token in &report.unnumbered_connections {
+            let request_round = || self.confirmations.request_round();
+            self.role.numbering.add_handshake(attachment, *token, request_round);
+        }
+        if self.is_writing() {
+            self.role.presence.record_write(context.now);
+        }
+        if let Some(writer) = &config.writer {
+            self.role.presence.record_report(context.now, writer, attachment, report);
+        }
+        if address.writer_generation == config.writer_generation && self.may_change_role() {
+            let change = self.role.plan_requests(context, config, attachment, report);
+            self.propose_role_change(context, change);
+        }
+        self.check_clients(context);
+        self.send_status(context, attachment);
+    }
+
+    fn may_change_role(&self) -> bool {
+        self.replication.get_group().is_settled() && !self.get_config().is_deleted
+    }
+
+    fn propose_role_change(&mut self, context: &mut Context, change: Option<RoleChange>) {
+        if let Some(mut change) = change {
+            let description = change.description.take();
+            self.replication
+                .propose_config(context, description, |config| _ = change.apply_to(config));
+        }
+    }
+
+    fn check_clients(&mut self, context: &mut Context) {
+        if self.may_change_role() {
+            let group = self.replication.get_group();
+            let checks = self.role.list_due_checks(context, group.get_config());
+            self.sessions.send_client_checks(context, group, &checks);
+        }
+    }
+
+    fn send_status(&mut self, context: &mut Context, attachment: AttachmentId) {
+        // A successor would not know of the reservation.
+        let may_move = self.role.find_reservation(context.now).is_none();
+        self.sessions.send_status(context, &self.replication, attachment, may_move);
+    }
+
+    fn finish_patches(&mut self, context: &mut Context) {
+        self.writes.finish_patches(context, &mut self.replication, &mut self.reads);
+        self.send_write_replies(context);
+    }
+
+    /// Follows each call of [`Writes`], so that no reply is overtaken by a later message or config.
+    fn send_write_replies(&mut self, context: &mut Context) {
+        let group = self.replication.get_group();
+        let writer = group.get_committed_config().and_then(|config| config.writer.as_ref());
+        while let Some((number, result)) = self.writes.pop_reply() {
+            self.role.presence.record_write(context.now);
+            if let Some(writer) = writer {
+                let reply = ControllerMessage::Reply { number, result };
+                self.sessions.send_message(context, group, writer.attachment, reply);
+            }
         }
     }
 
     /// Resumes whatever the inputs since the last call have unblocked.
     pub fn flush(&mut self, context: &mut Context) {
-        if context.incidents.is_stopped(self.config.volume) {
+        if context.incidents.is_stopped(self.get_config().volume) {
             return;
         }
         self.advance_commit(context);
-        self.admit_writes(context);
+        self.writes.admit_writes(context, &mut self.replication, &mut self.reads);
+        self.send_write_replies(context);
         self.flush_confirmations(context);
-        self.flush_handshakes(context);
-        self.hedge_commit(context);
-        if self.is_changing_members() || !self.calls.is_empty() {
-            self.advance_membership(context);
-            self.advance_calls(context);
+        self.set_hedge_timer(context);
+        if self.replication.get_group().is_changing_members() || self.calls.get_count() > 0 {
+            self.advance_changes(context);
         }
         if self.is_busy() {
             context.needs_fast_tick = true;
-            self.record_activity(context.now);
+            self.activity.record(&mut self.replication, context.now);
         }
     }
 
-    fn is_busy(&self) -> bool {
-        !self.log.is_empty()
-            || !self.reads.is_empty()
-            || self.writes.has_queued()
-            || self.confirmations.is_pending()
-            || !self.is_config_settled()
+    /// Commits the proposed config, and then the entries, that a quorum has stored.
+    fn advance_commit(&mut self, context: &mut Context) {
+        let was_serving = self.is_serving();
+        self.commit_config(context);
+        let finish_write = |number| self.writes.finish_write(number, Ok(IoReply::Written));
+        if self.replication.commit_entries(context, finish_write) {
+            self.send_write_replies(context);
+            self.commit_config(context);
+        }
+        if !was_serving && self.is_serving() {
+            context.counters.takeovers += 1;
+            self.role.presence.restart_timers(context.now);
+            self.replication.send_leases(context);
+            if let Some(location) = self.get_location(context) {
+                self.sessions.announce_location(context, self.replication.get_group(), &location);
+            }
+        }
+    }
+
+    fn commit_config(&mut self, context: &mut Context) {
+        let Some(commit) = self.replication.commit_config(context) else { return };
+        if commit.has_new_grant {
+            self.writes.reset_writes(context, &self.replication, &mut self.reads);
+        }
+        if commit.has_entered_joint {
+            self.membership.enter_joint(&self.replication);
+        }
+        self.confirmations.remove_former_members(self.replication.get_group());
+        self.reads.ranking.remove_former_members(self.replication.get_group());
+        for attachment in Vec::from_iter(self.sessions.list_reports().map(|(id, _)| id)) {
+            self.send_status(context, attachment);
+        }
+        if self.is_serving() && self.replication.get_group().is_changing_members() {
+            self.replication.send_leases(context);
+        }
+    }
+
+    /// Answers the reads and handshakes whose round a quorum has confirmed.
+    fn flush_confirmations(&mut self, context: &mut Context) {
+        let Self { replication, confirmations, reads, sessions, role, .. } = self;
+        let group = replication.get_group();
+        confirmations.flush(context, replication, &mut reads.ranking);
+        for (attachment, reply) in reads.take_replies(confirmations) {
+            sessions.send_message(context, group, attachment, reply);
+        }
+        while let Some((attachment, token, number)) =
+            role.numbering.pop_handshake(|round| confirmations.is_confirmed(round))
+        {
+            let message = ControllerMessage::Numbered { token, number };
+            sessions.send_message(context, group, attachment, message);
+        }
+    }
+
+    fn set_hedge_timer(&mut self, context: &mut Context) {
+        let hedge_at = self.replication.hedge_commit(context);
+        let hedge_at = hedge_at.into_iter().chain(self.confirmations.get_hedge_time()).min();
+        if hedge_at != self.hedge_at {
+            let (timers, volume) = (&mut context.deferred.hedge_timers, self.get_config().volume);
+            if let Some(old_hedge_at) = std::mem::replace(&mut self.hedge_at, hedge_at) {
+                timers.remove(&(old_hedge_at, volume));
+            }
+            timers.extend(hedge_at.map(|hedge_at| (hedge_at, volume)));
+        }
+    }
+
+    /// Advances the membership change and the calls.
+    fn advance_changes(&mut self, context: &mut Context) {
+        let Self { replication, membership, role, sessions, health, reads, calls, .. } = self;
+        membership.advance(context, replication, calls.get_count() > 0);
+        let build_status = &|context: &Context, replication: &Replication| {
+            health.build_status(context, replication, sessions, reads.get_failed_count())
+        };
+        let mut target = CallTarget { replication, membership, role, sessions, build_status };
+        calls.advance(context, &self.confirmations, &mut target);
     }
 
     /// Runs the timers of pending requests. `elapsed` is the time since the last call.
     pub fn tick_fast(&mut self, context: &mut Context, elapsed: Duration, pacing_nodes: &[NodeId]) {
         if self.is_busy() {
-            self.tick_replication(context, elapsed, pacing_nodes);
-            self.tick_reads(context);
-            self.tick_confirmations(context);
+            self.replication.tick(context, elapsed, self.writes.has_queued(), pacing_nodes);
+            self.reads.tick(context, &self.replication, &self.sessions);
+            self.finish_patches(context);
+            let group = self.replication.get_group();
+            self.confirmations.retransmit_round(context, group, &mut self.reads.ranking);
             self.flush(context);
         }
     }
@@ -358,50 +476,37 @@ impl Controller {
     /// Runs the timers that matter to an idle volume too.
     pub fn tick_slow(&mut self, context: &mut Context, elapsed: Duration) {
         if !self.is_busy() {
-            self.tick_replication(context, elapsed, &[]);
+            self.replication.tick(context, elapsed, false, &[]);
         }
-        if self.has_quorum(|follower| follower.is_reachable(context)) {
-            self.quorum_heard_at = context.now;
-        }
-        let state = self.compute_state(context);
-        if state == VolumeState::Unavailable {
+        if self.health.update_state(context, &self.replication) == VolumeState::Unavailable {
             self.role.presence.restart_timers(context.now);
         }
-        if state != self.state.0 {
-            // After a handover the members refuse this controller, and serve its successor.
-            let is_superseded =
-                self.followers.iter().any(|follower| follower.refused_since.is_some());
-            match state {
-                VolumeState::Unavailable if !is_superseded => {
-                    tracing::warn!(volume = self.config.name, "requests block: no quorum commits")
-                }
-                _ => tracing::debug!(volume = self.config.name, ?state, "state changed"),
-            }
-            self.state = (state, context.now);
-        }
-        self.expire_sessions(context);
+        self.sessions.remove_expired(context, self.replication.get_group());
         self.check_clients(context);
-        self.track_unhealthy_period(context);
-        self.advance_membership(context);
-        self.advance_calls(context);
+        self.membership.track_health(context, self.replication.get_group());
+        self.advance_changes(context);
     }
-}
 
-#[cfg(test)]
-impl Controller {
+    /// Sends the leases of one round. `is_idle_lease_due` selects the hosts whose turn it is.
+    pub fn renew_leases(
+        &mut self,
+        context: &mut Context,
+        is_idle_lease_due: impl Fn(NodeId) -> bool,
+    ) {
+        let is_in_use = self.is_busy() || self.sessions.has_remote(context);
+        self.activity.renew_leases(context, &mut self.replication, is_in_use, is_idle_lease_due);
+    }
+
+    #[cfg(test)]
+    pub fn send_leases(&self, context: &mut Context) {
+        self.replication.send_leases(context);
+    }
+
     /// Hashes what decides a commit or a membership step, and not the timers and send windows.
+    #[cfg(test)]
     pub fn hash_protocol_state(&self, context: &Context, hasher: &mut impl std::hash::Hasher) {
-        use std::hash::Hash;
-        (&self.config, self.is_config_settled(), self.commit_index, &self.log).hash(hasher);
-        let barrier = Some(self.membership.barrier).filter(|_| self.config.is_joint());
-        (barrier, self.calls.len()).hash(hasher);
-        for follower in &self.followers {
-            (follower.config_version >= self.config.version, &follower.acknowledged).hash(hasher);
-            if self.is_changing_members() {
-                let durable_index = follower.report.map(|report| report.durable_complete_index);
-                (follower.get_state(context) == MemberState::Complete).hash(hasher);
-                (barrier.is_some() && durable_index >= barrier).hash(hasher);
-            }
-        }
+        self.replication.hash_protocol_state(hasher);
+        self.membership.hash_protocol_state(context, self.replication.get_group(), hasher);
+        hasher.write_usize(self.calls.get_count());
     }
 }

@@ -1,13 +1,10 @@
-//! The frontends that use the volume, their messages, and where the controller belongs.
+//! The frontends that use the volume, the messages to them, and where the controller belongs.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::{
-    Controller,
-    writer_role::{RoleChange, Successor},
-};
+use super::replication::{Group, Replication};
 use crate::{
-    AttachmentId, AttachmentReport, ClientId, ControllerMessage, FrontendMessage, Message, NodeId,
+    AttachmentId, AttachmentReport, ClientId, ControllerMessage, Epoch, Location, Message, NodeId,
     SessionAddress, SessionStatus,
     context::Context,
     timing::{STARTUP_GRACE, from_millis},
@@ -22,8 +19,7 @@ const MAX_RETURN_DELAY: Duration = Duration::from_secs(64);
 const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Hash)]
-pub(super) struct Session {
-    attachment: AttachmentId,
+struct Session {
     /// The frontend itself, or the member that relays for it.
     next_hop: NodeId,
     report: Arc<AttachmentReport>,
@@ -37,260 +33,200 @@ impl Session {
     }
 }
 
-impl Controller {
-    pub fn handle_frontend_message(
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Sessions {
+    sessions: BTreeMap<AttachmentId, Session>,
+    /// The node of the previous controller, if there was one.
+    predecessor: Option<NodeId>,
+    started_at: Duration,
+    invited_at: Option<Duration>,
+}
+
+impl Sessions {
+    pub fn new(previous_epoch: Epoch, now: Duration) -> Self {
+        let predecessor = (previous_epoch.number > 0).then_some(previous_epoch.node);
+        Self { sessions: BTreeMap::new(), predecessor, started_at: now, invited_at: None }
+    }
+
+    /// Whether frontends may not have found this controller and reported their clients yet.
+    pub fn is_new(&self, context: &Context) -> bool {
+        context.get_elapsed(self.started_at) < context.settings.failure_timeout
+    }
+
+    pub fn has_predecessor(&self) -> bool {
+        self.predecessor.is_some()
+    }
+
+    /// Returns false if there is no room for the session.
+    pub fn record_message(
         &mut self,
-        context: &mut Context,
+        attachment: AttachmentId,
         from: NodeId,
-        address: SessionAddress,
-        message: FrontendMessage,
-    ) {
-        let attachment = address.attachment;
-        if let FrontendMessage::DeadClients(clients) = &message {
-            let session = self.sessions.get(&attachment);
-            let has_claim = session.is_some_and(|session| !session.report.claims.is_empty());
-            let frontend = attachment.frontend;
-            let change = self.role.plan_deaths(context, &self.config, frontend, has_claim, clients);
-            return self.propose_role_change(context, change.filter(|_| self.may_change_role()));
+        now: Duration,
+    ) -> bool {
+        if self.sessions.len() >= MAX_SESSION_COUNT && !self.contains(attachment) {
+            return false;
         }
-        if self.sessions.len() >= MAX_SESSION_COUNT && !self.has_session(attachment) {
-            return;
-        }
-        let now = context.now;
         let session = self.sessions.entry(attachment).or_insert_with(|| Session {
-            attachment,
             next_hop: from,
             report: Arc::default(),
             opened_at: now,
             heard_at: now,
         });
-        session.heard_at = now;
-        session.next_hop = from;
-        match message {
-            FrontendMessage::Report(report) => {
-                let old = std::mem::replace(&mut session.report, report.clone());
-                if old.clients != report.clients || old.claims != report.claims {
-                    self.role.expedite_checks();
-                }
-                self.handle_attachment_report(context, address, &report);
-            }
-            FrontendMessage::DeadClients(_) => {}
-            // It may come from a client that is fenced, and the frontend does not know that yet.
-            FrontendMessage::Read { .. }
-                if self.committed_config.as_ref().is_some_and(|config| {
-                    address.writer_generation < config.writer_generation
-                        && config.has_fence_on(attachment)
-                }) =>
-            {
-                context.counters.stale_requests_rejected += 1;
-            }
-            FrontendMessage::Read { number, kind, offset, length, is_retry } => {
-                let bytes = offset..offset.saturating_add(length);
-                self.handle_read(context, attachment, number, kind, bytes, is_retry);
-            }
-            FrontendMessage::Write { number, watermark, write } => {
-                self.handle_write(context, address, number, watermark, write);
-            }
-            FrontendMessage::Check { number } => {
-                if !self.is_write_pending(attachment, number)
-                    && !self.is_read_pending(attachment, number)
-                {
-                    self.send_to_frontend(
-                        context,
-                        attachment,
-                        ControllerMessage::NotPending { number },
-                    );
-                }
-            }
-        }
+        (session.next_hop, session.heard_at) = (from, now);
+        true
     }
 
-    pub(super) fn has_session(&self, attachment: AttachmentId) -> bool {
+    /// Returns whether the clients or the claims have changed.
+    pub fn record_report(
+        &mut self,
+        attachment: AttachmentId,
+        report: &Arc<AttachmentReport>,
+    ) -> bool {
+        self.sessions.get_mut(&attachment).is_some_and(|session| {
+            let old = std::mem::replace(&mut session.report, report.clone());
+            old.clients != report.clients || old.claims != report.claims
+        })
+    }
+
+    pub fn contains(&self, attachment: AttachmentId) -> bool {
         self.sessions.contains_key(&attachment)
     }
 
-    pub(super) fn has_remote_session(&self, context: &Context) -> bool {
-        self.list_open_sessions().any(|session| session.attachment.frontend != context.id)
+    pub fn has_claim(&self, attachment: AttachmentId) -> bool {
+        self.sessions.get(&attachment).is_some_and(|session| !session.report.claims.is_empty())
     }
 
-    fn list_open_sessions(&self) -> impl Iterator<Item = &Session> {
-        self.sessions.values().filter(|session| session.is_open())
+    pub fn has_remote(&self, context: &Context) -> bool {
+        self.list_open().any(|attachment| attachment.frontend != context.id)
     }
 
-    pub(super) fn list_frontends(&self) -> Vec<NodeId> {
-        let mut frontends: Vec<NodeId> =
-            self.list_open_sessions().map(|session| session.attachment.frontend).collect();
+    fn list_open(&self) -> impl Iterator<Item = AttachmentId> {
+        self.sessions.iter().filter(|(_, session)| session.is_open()).map(|(id, _)| *id)
+    }
+
+    pub fn list_reports(&self) -> impl Iterator<Item = (AttachmentId, &AttachmentReport)> + Clone {
+        self.sessions.iter().map(|(attachment, session)| (*attachment, &*session.report))
+    }
+
+    pub fn list_frontends(&self) -> Vec<NodeId> {
+        let mut frontends = Vec::from_iter(self.list_open().map(|attachment| attachment.frontend));
         frontends.dedup();
         frontends
     }
 
-    pub(super) fn send_to_frontend(
+    pub fn list_connected_clients(&self) -> Vec<ClientId> {
+        let clients = self.list_reports().flat_map(|(_, report)| &report.clients);
+        clients.map(|connected| connected.client.clone()).collect()
+    }
+
+    pub fn send_message(
         &self,
         context: &mut Context,
+        group: &Group,
         attachment: AttachmentId,
         message: ControllerMessage,
     ) {
         let next_hop =
             self.sessions.get(&attachment).map_or(attachment.frontend, |session| session.next_hop);
+        let config = group.get_config();
         let address = SessionAddress {
-            volume: self.config.volume,
-            epoch: self.get_epoch(),
+            volume: config.volume,
+            epoch: config.version.epoch,
             attachment,
-            writer_generation: self.config.writer_generation,
+            writer_generation: config.writer_generation,
         };
         context.send(next_hop, Message::ToFrontend(address, message));
     }
 
-    pub(super) fn send_statuses(&mut self, context: &mut Context) {
-        for attachment in self.sessions.keys().copied().collect::<Vec<_>>() {
-            self.send_status(context, attachment);
+    /// Tells those who may be waiting for a controller.
+    pub fn announce_location(&self, context: &mut Context, group: &Group, location: &Location) {
+        let writer = group.get_config().writer.as_ref().map(|writer| writer.attachment.frontend);
+        for node in [Some(context.id), writer, self.predecessor].into_iter().flatten() {
+            context.send(node, Message::Location(location.clone()));
         }
     }
 
-    /// Stays silent without progress, which makes the frontend look for a successor.
-    fn send_status(&mut self, context: &mut Context, attachment: AttachmentId) {
-        let Some(config) = self.committed_config.clone().filter(|_| self.has_progress(context))
+    /// Stays silent without progress, which makes the frontend look for a successor. The controller
+    /// invites no successor unless it `may_move`.
+    pub fn send_status(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        attachment: AttachmentId,
+        may_move: bool,
+    ) {
+        let group = replication.get_group();
+        let Some(config) =
+            group.get_committed_config().filter(|_| replication.has_progress(context))
         else {
             return;
         };
-        let is_invitation = self.should_invite(context, attachment);
+        let is_invitation = may_move && self.should_invite(context, group, attachment);
         if is_invitation {
             self.invited_at = Some(context.now);
         }
-        let status = SessionStatus { config, is_invitation };
-        self.send_to_frontend(context, attachment, ControllerMessage::Status(status));
+        let status = SessionStatus { config: config.clone(), is_invitation };
+        self.send_message(context, group, attachment, ControllerMessage::Status(status));
     }
 
     /// The controller belongs on the node that the writer, or else the sole reader, prefers.
-    fn should_invite(&self, context: &Context, attachment: AttachmentId) -> bool {
+    fn should_invite(&self, context: &Context, group: &Group, attachment: AttachmentId) -> bool {
         let Some(session) = self.sessions.get(&attachment) else { return false };
-        let is_owner = match &self.config.writer {
+        let config = group.get_config();
+        let is_owner = match &config.writer {
             Some(writer) => writer.attachment == attachment,
             None => {
-                self.list_open_sessions().count() == 1
+                self.list_open().count() == 1
                     && context.get_elapsed(session.opened_at) >= READER_SETTLE_TIME
             }
         };
-        let return_delay = match self.config.failover_streak {
+        let return_delay = match config.failover_streak {
             0 => Duration::ZERO,
             streak => (RETURN_DELAY * (1 << (streak - 1).min(8))).min(MAX_RETURN_DELAY),
         };
         // The whole fleet may be starting. A second takeover would then delay the first writes.
         let is_starting = context.is_restarted && context.now < STARTUP_GRACE;
         is_owner
-            && !(is_starting && self.config.failover_streak > 0)
+            && !(is_starting && config.failover_streak > 0)
             && session.is_open()
             && session.report.preferred_controller.is_some_and(|node| node != context.id)
-            && self.is_config_settled()
-            && self.role.find_reservation(context.now).is_none()
+            && group.is_settled()
             && context.get_elapsed(self.started_at) >= return_delay
             && self.invited_at.is_none_or(|at| context.get_elapsed(at) >= INVITATION_INTERVAL)
     }
 
-    fn handle_attachment_report(
-        &mut self,
-        context: &mut Context,
-        address: SessionAddress,
-        report: &AttachmentReport,
-    ) {
-        let attachment = address.attachment;
-        for token in &report.unnumbered_connections {
-            self.role
-                .numbering
-                .add_handshake(attachment, *token, || self.confirmations.request_round());
-        }
-        if self.is_writing() {
-            self.role.presence.record_write(context.now);
-        }
-        if let Some(writer) = &self.config.writer {
-            self.role.presence.record_report(context.now, writer, attachment, report);
-        }
-        if address.writer_generation == self.config.writer_generation && self.may_change_role() {
-            let change = self.role.plan_requests(context, &self.config, attachment, report);
-            self.propose_role_change(context, change);
-        }
-        self.check_clients(context);
-        self.send_status(context, attachment);
-    }
-
-    fn may_change_role(&self) -> bool {
-        self.is_config_settled() && !self.config.is_deleted
-    }
-
-    fn propose_role_change(&mut self, context: &mut Context, change: Option<RoleChange>) {
-        if let Some(mut change) = change {
-            let description = change.description.take();
-            self.propose_config(context, description, |config| _ = change.apply_to(config));
-        }
-    }
-
-    pub(super) fn flush_handshakes(&mut self, context: &mut Context) {
-        while let Some((attachment, token, number)) =
-            self.role.numbering.pop_handshake(|round| self.confirmations.is_confirmed(round))
-        {
-            let message = ControllerMessage::Numbered { token, number };
-            self.send_to_frontend(context, attachment, message);
-        }
-    }
-
     /// Asks whether recorded clients are dead: each one's last frontend, and those with a connection.
-    pub(super) fn check_clients(&mut self, context: &mut Context) {
-        if !self.may_change_role() {
-            return;
-        }
-        let checks = self.role.list_due_checks(context, &self.config);
+    pub fn send_client_checks(
+        &self,
+        context: &mut Context,
+        group: &Group,
+        checks: &[(&ClientId, Option<AttachmentId>)],
+    ) {
         if checks.is_empty() {
             return;
         }
         let mut targets: BTreeMap<NodeId, (AttachmentId, Vec<ClientId>)> = BTreeMap::new();
-        for (client, attachment) in &checks {
+        for (client, attachment) in checks {
             if let Some(attachment) = *attachment {
                 let target = targets.entry(attachment.frontend).or_insert((attachment, Vec::new()));
                 target.1.push(ClientId::clone(client));
             }
         }
         let all_clients: Arc<[ClientId]> = checks.iter().map(|check| check.0.clone()).collect();
-        for Session { attachment, .. } in self.list_open_sessions() {
+        for attachment in self.list_open() {
             targets.remove(&attachment.frontend);
             let message = ControllerMessage::CheckClients(all_clients.clone());
-            self.send_to_frontend(context, *attachment, message);
+            self.send_message(context, group, attachment, message);
         }
         for (attachment, clients) in targets.into_values() {
             let message = ControllerMessage::CheckClients(clients.into());
-            self.send_to_frontend(context, attachment, message);
+            self.send_message(context, group, attachment, message);
         }
     }
 
-    /// The caller must propose the result at once. `None` means that it is too early to tell.
-    pub(super) fn plan_handover(
-        &mut self,
-        context: &Context,
-        to: Option<NodeId>,
-        client: Option<&ClientId>,
-    ) -> Result<Option<RoleChange>, String> {
-        // After a takeover, the frontends need a moment to report their clients.
-        let is_new = context.get_elapsed(self.started_at) < context.settings.failure_timeout;
-        let reports = self.sessions.values().map(|session| (session.attachment, &*session.report));
-        match Successor::resolve(context, &self.config, reports, to, client) {
-            Err(_) if is_new => Ok(None),
-            Ok(Successor::Frontend(to))
-                if is_new
-                    && !self.config.fenced_clients.is_empty()
-                    && !self.list_frontends().contains(&to) =>
-            {
-                Ok(None)
-            }
-            successor => self.role.plan_handover(context, &self.config, successor?).map(Some),
-        }
-    }
-
-    pub(super) fn list_connected_clients(&self) -> Vec<ClientId> {
-        let clients = self.sessions.values().flat_map(|session| &session.report.clients);
-        clients.map(|connected| connected.client.clone()).collect()
-    }
-
-    pub(super) fn expire_sessions(&mut self, context: &Context) {
-        let writer = self.config.writer.as_ref().map(|writer| writer.attachment);
+    pub fn remove_expired(&mut self, context: &Context, group: &Group) {
+        let writer = group.get_config().writer.as_ref().map(|writer| writer.attachment);
         self.sessions.retain(|attachment, session| {
             let is_needed = session.is_open() || Some(*attachment) == writer;
             let timeout =

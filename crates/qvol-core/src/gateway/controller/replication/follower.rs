@@ -4,22 +4,21 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rangemap::RangeSet;
 
+use super::log::{MAX_UNCOMMITTED_BYTES, get_entry_cost};
 use crate::{
     ConfigVersion, Entry, LogIndex, Member, MemberState, ReplicaReport,
     context::Context,
-    timing::{Backoff, IDLE_LEASE_INTERVAL, from_millis},
+    timing::{Backoff, IDLE_LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
 
 /// Twice what can be uncommitted, so only a member that lags behind the quorum fills its window.
-const WINDOW_BYTES: usize = 2 * super::replication::MAX_UNCOMMITTED_BYTES;
+const WINDOW_BYTES: usize = 2 * MAX_UNCOMMITTED_BYTES;
 /// The window of a member that has kept the quorum waiting. It absorbs a pause of a healthy member.
 const MAX_WINDOW_BYTES: usize = 3 * WINDOW_BYTES;
 /// The longest that an idle quorum waits for one member's window. See journal/backpressure.md.
 const MAX_BLOCKING_TIME: Duration = from_millis(50);
 /// A member that has acknowledged nothing for this long is not waited for at all.
 const MAX_SILENCE: Duration = from_millis(100);
-/// What an entry costs besides its data. It bounds the number of discards in a window.
-pub(super) const ENTRY_OVERHEAD_BYTES: usize = 512;
 /// A skipped member rests at least this long, so that a slow one rarely holds up a guest.
 const SKIP_DURATION: Duration = from_millis(500);
 
@@ -30,36 +29,27 @@ struct SentEntry {
 }
 
 #[derive(Clone, Debug, Hash)]
-pub(super) struct Follower {
-    pub member: Member,
+pub(crate) struct Follower {
+    member: Member,
     /// The newest config that the member has durably adopted.
-    pub config_version: ConfigVersion,
-    pub config_backoff: Backoff,
+    pub(super) config_version: ConfigVersion,
+    pub(super) config_backoff: Backoff,
     /// The last reply that accepted this epoch.
-    pub heard_at: Option<Duration>,
+    pub(super) heard_at: Option<Duration>,
     /// The member gets idle leases, and so answers less often.
-    pub is_idle: bool,
-    pub report: Option<ReplicaReport>,
-    pub is_lost: bool,
+    is_idle: bool,
+    pub(super) report: Option<ReplicaReport>,
+    is_lost: bool,
     /// Since when the member has refused this epoch for a higher promise.
-    pub refused_since: Option<Duration>,
+    pub(super) refused_since: Option<Duration>,
     /// Uncommitted indexes that are durable on the member.
-    pub acknowledged: RangeSet<LogIndex>,
+    pub(super) acknowledged: RangeSet<LogIndex>,
     /// While set, new entries are not sent unless the quorum needs them.
-    pub skipped_until: Option<Duration>,
+    pub(super) skipped_until: Option<Duration>,
     /// The member is stale until it reports being complete through this index.
-    pub missed_index: LogIndex,
+    pub(super) missed_index: LogIndex,
     /// Time that an idle quorum has recently waited for this member's window.
     blocking_time: Duration,
-    /// Its entries go in batches, because the other members are faster and make a quorum.
-    pub is_deferred: bool,
-    pub confirmed_round: u64,
-    /// When a round had to be hedged because of this member, until it confirms one.
-    pub overdue_at: Option<Duration>,
-    /// When a read last had to be hedged because of this member.
-    pub slow_at: Option<Duration>,
-    /// The first and the latest time in a spell of being unreachable, full or skipped.
-    pub unhealthy_period: Option<Range<Duration>>,
     in_flight: BTreeMap<LogIndex, SentEntry>,
     in_flight_bytes: usize,
     /// From [`WINDOW_BYTES`] to [`MAX_WINDOW_BYTES`].
@@ -71,7 +61,7 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub fn new(member: Member, commit_index: LogIndex) -> Self {
+    pub(super) fn new(member: Member, commit_index: LogIndex) -> Self {
         Self {
             member,
             config_version: ConfigVersion::default(),
@@ -85,17 +75,59 @@ impl Follower {
             skipped_until: None,
             missed_index: commit_index,
             blocking_time: Duration::ZERO,
-            is_deferred: false,
-            confirmed_round: 0,
-            overdue_at: None,
-            slow_at: None,
-            unhealthy_period: None,
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
             window_bytes: WINDOW_BYTES,
             has_acknowledged: false,
             acknowledged_at: Duration::ZERO,
         }
+    }
+
+    pub fn get_member(&self) -> Member {
+        self.member
+    }
+
+    pub fn get_config_version(&self) -> ConfigVersion {
+        self.config_version
+    }
+
+    pub fn get_heard_at(&self) -> Option<Duration> {
+        self.heard_at
+    }
+
+    pub fn get_refused_since(&self) -> Option<Duration> {
+        self.refused_since
+    }
+
+    pub fn get_report(&self) -> Option<ReplicaReport> {
+        self.report
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.report.is_some_and(|report| report.is_stalled)
+    }
+
+    pub fn is_complete(&self, context: &Context) -> bool {
+        self.get_state(context) == MemberState::Complete
+    }
+
+    pub(super) fn has_acknowledged(&self, index: LogIndex) -> bool {
+        self.acknowledged.contains(&index)
+    }
+
+    /// What the member has acknowledged may be gone.
+    pub(super) fn record_loss(&mut self, commit_index: LogIndex) {
+        self.rewind(commit_index);
+        self.acknowledged.clear();
+        (self.is_lost, self.config_version) = (true, ConfigVersion::default());
     }
 
     pub fn is_reachable(&self, context: &Context) -> bool {
@@ -106,8 +138,8 @@ impl Follower {
     }
 
     /// Does not count the time in which no answer was due as silence.
-    pub fn end_idle(&mut self, now: Duration) {
-        if std::mem::take(&mut self.is_idle) {
+    pub(super) fn set_idle(&mut self, is_idle: bool, now: Duration) {
+        if std::mem::replace(&mut self.is_idle, is_idle) && !is_idle {
             self.heard_at = self.heard_at.map(|at| now.min(at + IDLE_LEASE_INTERVAL));
         }
     }
@@ -121,7 +153,7 @@ impl Follower {
     }
 
     /// Whether the member has reported a committed write that it lacks.
-    pub fn has_hole(&self) -> bool {
+    pub(super) fn has_hole(&self) -> bool {
         self.report.is_some_and(|report| report.complete_index < report.commit_index)
     }
 
@@ -147,23 +179,23 @@ impl Follower {
         }
     }
 
-    pub fn is_window_full(&self) -> bool {
+    pub(super) fn is_window_full(&self) -> bool {
         self.in_flight_bytes >= self.window_bytes
     }
 
     /// Whether the member's acknowledgements set the volume's rate.
-    pub fn is_pacing(&self) -> bool {
+    pub(super) fn is_pacing(&self) -> bool {
         self.has_acknowledged && self.is_window_full()
     }
 
     /// Whether the member lags by its largest window, and so has to be skipped.
-    pub fn is_window_exhausted(&self) -> bool {
+    pub(super) fn is_window_exhausted(&self) -> bool {
         self.in_flight_bytes >= MAX_WINDOW_BYTES
     }
 
     /// Opens the window fully, until the next tick, if the member has kept an idle quorum waiting
     /// for too long. After that, acknowledgements shrink it again.
-    pub fn tick_window(&mut self, now: Duration, elapsed: Duration, is_quorum_idle: bool) {
+    pub(super) fn tick_window(&mut self, now: Duration, elapsed: Duration, is_quorum_idle: bool) {
         if std::mem::take(&mut self.has_acknowledged) {
             self.acknowledged_at = now;
         }
@@ -182,23 +214,26 @@ impl Follower {
         }
     }
 
-    pub fn get_sent_at(&self, index: LogIndex) -> Option<Duration> {
-        self.in_flight.get(&index).map(|sent| sent.sent_at)
+    /// Whether the member lacks entry `index`, and it is not on its way.
+    pub(super) fn needs_entry(&self, context: &Context, index: LogIndex) -> bool {
+        let timeout = RETRANSMIT_INTERVAL * (1 + u32::from(self.is_stalled()));
+        !self.has_acknowledged(index)
+            && self.in_flight.get(&index).is_none_or(|it| context.get_elapsed(it.sent_at) > timeout)
     }
 
     /// Returns the lowest index that is sent and not acknowledged, and when it was sent.
-    pub fn get_first_in_flight(&self) -> Option<(LogIndex, Duration)> {
+    pub(super) fn get_first_in_flight(&self) -> Option<(LogIndex, Duration)> {
         self.in_flight.first_key_value().map(|(index, sent)| (*index, sent.sent_at))
     }
 
-    pub fn record_sent(&mut self, entry: &Entry, now: Duration) {
-        let bytes = entry.operation.get_payload_bytes() + ENTRY_OVERHEAD_BYTES;
+    pub(super) fn record_sent(&mut self, entry: &Entry, now: Duration) {
+        let bytes = get_entry_cost(entry);
         if self.in_flight.insert(entry.index, SentEntry { bytes, sent_at: now }).is_none() {
             self.in_flight_bytes += bytes;
         }
     }
 
-    pub fn record_ack(&mut self, indexes: Range<LogIndex>) {
+    pub(super) fn record_ack(&mut self, indexes: Range<LogIndex>) {
         if !indexes.is_empty() {
             self.forget_in_flight(indexes.clone());
             self.acknowledged.insert(indexes);
@@ -207,7 +242,7 @@ impl Follower {
     }
 
     /// Stops waiting for the committed entries in flight, which a resync replaces if they are lost.
-    pub fn abandon_committed(&mut self, commit_index: LogIndex) {
+    pub(super) fn abandon_committed(&mut self, commit_index: LogIndex) {
         if self.get_first_in_flight().is_some_and(|(index, _)| index <= commit_index) {
             self.missed_index = commit_index;
             self.forget_in_flight(0..commit_index + 1);
@@ -215,7 +250,7 @@ impl Follower {
     }
 
     /// Treats everything in flight as lost, so that the uncommitted part is sent again.
-    pub fn rewind(&mut self, commit_index: LogIndex) {
+    pub(super) fn rewind(&mut self, commit_index: LogIndex) {
         self.abandon_committed(commit_index);
         self.forget_in_flight(0..LogIndex::MAX);
     }
@@ -231,7 +266,7 @@ impl Follower {
         }
     }
 
-    pub fn skip(&mut self, context: &mut Context, commit_index: LogIndex) {
+    pub(super) fn skip(&mut self, context: &mut Context, commit_index: LogIndex) {
         context.counters.members_skipped += u64::from(self.is_following());
         self.skipped_until = Some(context.now + SKIP_DURATION);
         self.blocking_time = Duration::ZERO;

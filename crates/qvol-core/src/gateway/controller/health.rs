@@ -1,0 +1,102 @@
+//! The volume's state as its controller sees it, and the status that reports it.
+
+use std::time::Duration;
+
+use super::{
+    replication::{Follower, Replication},
+    sessions::Sessions,
+};
+use crate::{MemberState, MemberStatus, VolumeState, VolumeStatus, context::Context};
+
+/// A controller that has heard no quorum for this long leaves the volume to its members' nodes.
+const RESIGN_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Health {
+    state: VolumeState,
+    changed_at: Duration,
+    quorum_heard_at: Duration,
+}
+
+fn compute_state(context: &Context, replication: &Replication) -> VolumeState {
+    let group = replication.get_group();
+    let has_state = |state| group.get_followers().iter().any(|it| it.get_state(context) == state);
+    if !replication.has_progress(context) {
+        VolumeState::Unavailable
+    } else if group.is_changing_members() {
+        VolumeState::Rebuilding
+    } else if [MemberState::Unreachable, MemberState::Full, MemberState::Lost]
+        .into_iter()
+        .any(has_state)
+        || group.get_config().voters.len() < crate::REPLICA_COUNT
+    {
+        VolumeState::Degraded
+    } else if has_state(MemberState::Stale) {
+        VolumeState::Rebuilding
+    } else {
+        VolumeState::Healthy
+    }
+}
+
+impl Health {
+    pub fn new(now: Duration) -> Self {
+        Self { state: VolumeState::Unavailable, changed_at: now, quorum_heard_at: now }
+    }
+
+    pub fn should_resign(&self, context: &Context) -> bool {
+        context.get_elapsed(self.quorum_heard_at) > RESIGN_TIMEOUT
+    }
+
+    pub fn update_state(&mut self, context: &Context, replication: &Replication) -> VolumeState {
+        let group = replication.get_group();
+        if group.has_quorum(|follower| follower.is_reachable(context)) {
+            self.quorum_heard_at = context.now;
+        }
+        let state = compute_state(context, replication);
+        if state != self.state {
+            // After a handover the members refuse this controller, and serve its successor.
+            let has_refused = |follower: &Follower| follower.get_refused_since().is_some();
+            let volume = &group.get_config().name;
+            if state == VolumeState::Unavailable && !group.get_followers().iter().any(has_refused) {
+                tracing::warn!(volume, "requests block: no quorum commits");
+            } else {
+                tracing::debug!(volume, ?state, "state changed");
+            }
+            (self.state, self.changed_at) = (state, context.now);
+        }
+        state
+    }
+
+    pub fn build_status(
+        &self,
+        context: &Context,
+        replication: &Replication,
+        sessions: &Sessions,
+        failed_read_count: u64,
+    ) -> Option<VolumeStatus> {
+        let group = replication.get_group();
+        let config = group.get_committed_config()?.clone();
+        let members = config
+            .get_members()
+            .filter_map(|member| group.find_follower(member))
+            .map(|follower| MemberStatus {
+                member: follower.get_member(),
+                is_voter: config.has_voter(follower.get_member().replica),
+                state: follower.get_state(context),
+                complete_index: follower.get_complete_index(),
+            })
+            .collect();
+        let state = compute_state(context, replication);
+        let changed_at = if state == self.state { self.changed_at } else { context.now };
+        Some(VolumeStatus {
+            state,
+            state_age: context.get_elapsed(changed_at),
+            commit_index: replication.get_log().get_commit_index(),
+            members,
+            frontends: sessions.list_frontends(),
+            connected_clients: sessions.list_connected_clients(),
+            failed_read_count,
+            config,
+        })
+    }
+}

@@ -1,0 +1,214 @@
+//! One read: whom it has asked, and whether their replies decide it.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use super::merge::{find_run, is_exact_cover, merge_runs};
+use crate::{
+    AttachmentId, BlockRun, LogIndex, Member, Patch, Query, ReplicaRequest, VolumeConfig,
+    context::Context,
+    gateway::controller::replication::{Follower, Group},
+};
+
+/// How long a read of a corrupt block waits for the retained replicas, whose hosts may never return.
+const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Hash)]
+pub(super) enum Purpose {
+    /// The reply also waits until a quorum has confirmed the epoch in `round`.
+    Client { attachment: AttachmentId, number: u64, bytes: Range<u64>, round: u64 },
+    /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
+    Patch { number: u64, patch: Patch },
+    /// Goes on until `suspects` have answered: the member that reported corruption, or two that differ.
+    Repair { suspects: [Member; 2], started_at: Duration },
+}
+
+pub(super) enum Outcome {
+    Intact(Vec<BlockRun>),
+    /// Every copy of the newest version of a block is corrupt.
+    Corrupt,
+    /// A corrupt version is above the read's commit index, so other members may have it in their tails.
+    Outdated,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct MemberReply {
+    member: Member,
+    is_complete: bool,
+    runs: Vec<BlockRun>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Read {
+    pub token: u64,
+    pub purpose: Purpose,
+    pub query: Query,
+    pub commit_index: LogIndex,
+    /// A quorum of this config held every write through `commit_index` before any member was asked.
+    pub config: Arc<VolumeConfig>,
+    pub asked: Vec<Member>,
+    pub first_asked_at: Duration,
+    pub asked_at: Duration,
+    replies: Vec<MemberReply>,
+    retained_asked_at: Option<Duration>,
+}
+
+/// Returns the replicas that have no vote, and may have the only intact copy of a block.
+pub(super) fn list_repair_sources(group: &Group) -> impl Iterator<Item = Member> {
+    let lost = group.get_followers().iter().filter(|follower| follower.is_lost());
+    let retained = group.get_config().retained.iter().map(|retained| retained.member);
+    lost.map(Follower::get_member).chain(retained)
+}
+
+impl Read {
+    pub fn new(
+        context: &mut Context,
+        config: Arc<VolumeConfig>,
+        commit_index: LogIndex,
+        query: Query,
+        purpose: Purpose,
+    ) -> Self {
+        Self {
+            token: context.allocate_token(),
+            purpose,
+            query,
+            commit_index,
+            config,
+            asked: Vec::new(),
+            first_asked_at: context.now,
+            asked_at: context.now,
+            replies: Vec::new(),
+            retained_asked_at: None,
+        }
+    }
+
+    pub fn get_blocks(&self) -> Range<u64> {
+        let (Query::Blocks(blocks) | Query::Extents(blocks) | Query::Changes { blocks, .. }) =
+            &self.query;
+        blocks.clone()
+    }
+
+    /// Returns the blocks of data that each answer carries.
+    pub fn count_data_blocks(&self) -> u64 {
+        if let Query::Blocks(blocks) = &self.query { blocks.end - blocks.start } else { 0 }
+    }
+
+    pub fn has_reply(&self, member: Member) -> bool {
+        self.replies.iter().any(|reply| reply.member == member)
+    }
+
+    /// Whether it waits for the first reply from several members.
+    pub fn is_hedged(&self) -> bool {
+        self.asked.len() > 1 && self.replies.is_empty()
+    }
+
+    pub fn ask_member(&mut self, context: &mut Context, member: Member) {
+        if !self.asked.contains(&member) {
+            self.asked.push(member);
+        }
+        self.asked_at = context.now;
+        let Self { token, commit_index, .. } = *self;
+        let request = ReplicaRequest::Query { token, commit_index, query: self.query.clone() };
+        context.send_to_replica(self.config.volume, self.config.version.epoch, member, request);
+    }
+
+    /// Returns the outcome if this reply alone decides it, as most do.
+    pub fn add_reply(
+        &mut self,
+        member: Member,
+        is_complete: bool,
+        runs: Vec<BlockRun>,
+    ) -> Option<Outcome> {
+        let is_expected =
+            matches!(&self.query, Query::Blocks(blocks) if is_exact_cover(&runs, blocks));
+        if !is_expected || self.has_reply(member) {
+            return None;
+        }
+        if is_complete
+            && self.replies.is_empty()
+            && !matches!(self.purpose, Purpose::Repair { .. })
+            && !runs.iter().any(BlockRun::is_corrupt)
+        {
+            return Some(Outcome::Intact(runs));
+        }
+        self.replies.push(MemberReply { member, is_complete, runs });
+        None
+    }
+
+    pub fn add_retained_reply(&mut self, member: Member, runs: Vec<BlockRun>) {
+        if self.retained_asked_at.is_some() {
+            self.add_reply(member, false, runs);
+        }
+    }
+
+    /// Returns the outcome if the replies suffice, and then repairs the members that need it.
+    pub fn merge_replies(&mut self, context: &mut Context, group: &Group) -> Option<Outcome> {
+        let has_all_writes = self.replies.iter().any(|reply| reply.is_complete)
+            || self.config.has_quorum(|member| self.has_reply(member));
+        let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects, .. }
+            if !suspects.iter().all(|member| self.has_reply(*member)));
+        if !has_all_writes || lacks_suspect {
+            return None;
+        }
+        let merged =
+            merge_runs(self.replies.iter().map(|reply| &reply.runs[..]), self.get_blocks());
+        let has_answered = |it: &Follower| it.is_lost() || self.has_reply(it.get_member());
+        let newest_corrupt =
+            merged.iter().filter(|run| run.is_corrupt()).map(|run| run.version).max();
+        if newest_corrupt.is_some()
+            && (!group.get_followers().iter().all(has_answered)
+                || self.ask_retained(context, group))
+        {
+            return None;
+        }
+        self.send_repairs(context, group, &merged);
+        Some(match newest_corrupt {
+            None => Outcome::Intact(merged),
+            Some(version) if version > self.commit_index => Outcome::Outdated,
+            Some(_) => Outcome::Corrupt,
+        })
+    }
+
+    /// Asks the repair sources for blocks that no member has intact. Returns whether the read waits.
+    fn ask_retained(&mut self, context: &mut Context, group: &Group) -> bool {
+        let asked_at = *self.retained_asked_at.get_or_insert(context.now);
+        let mut is_waiting = false;
+        for member in list_repair_sources(group) {
+            if !self.has_reply(member) && context.get_elapsed(asked_at) < RETAINED_TIMEOUT {
+                let request = ReplicaRequest::ReadRetained {
+                    token: self.token,
+                    blocks: self.get_blocks(),
+                    config: self.config.clone(),
+                    commit_index: self.commit_index,
+                };
+                group.send_request(context, member, request);
+                is_waiting = true;
+            }
+        }
+        is_waiting
+    }
+
+    fn send_repairs(&self, context: &mut Context, group: &Group, merged: &[BlockRun]) {
+        for reply in &self.replies {
+            // Each run of `merged` is one block.
+            let is_repair = |run: &&BlockRun| {
+                let is_defective = |stored: &BlockRun| {
+                    let is_claimed = reply.is_complete && run.version <= self.commit_index;
+                    stored.is_corrupt() || (is_claimed && stored.version < run.version)
+                };
+                !run.is_corrupt()
+                    && find_run(&reply.runs, run.first_block).is_some_and(is_defective)
+            };
+            let repairs: Vec<BlockRun> = merged.iter().filter(is_repair).cloned().collect();
+            if !repairs.is_empty() {
+                let host = context.directory.get_host_name(reply.member.node);
+                tracing::warn!(
+                    volume = self.config.name,
+                    host,
+                    blocks = ?self.get_blocks(),
+                    "repairing corrupt or outdated blocks"
+                );
+                group.send_request(context, reply.member, ReplicaRequest::Repair(repairs));
+            }
+        }
+    }
+}

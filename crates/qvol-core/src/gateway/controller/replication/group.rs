@@ -1,0 +1,192 @@
+//! The configs in force and their members: what every part of a controller decides by.
+
+use std::{sync::Arc, time::Duration};
+
+use super::follower::Follower;
+use crate::{
+    Epoch, LogIndex, Member, MemberState, ReplicaRequest, ResyncOrder, VolumeConfig,
+    context::Context,
+};
+
+/// A bit for each index in [`Group::get_followers`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct FollowerSet(u64);
+
+/// One list of voters, of which a quorum needs a majority.
+#[derive(Clone, Copy, Debug, Hash)]
+struct VoterSet {
+    followers: FollowerSet,
+    voter_count: usize,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Group {
+    /// The latest proposed config.
+    config: Arc<VolumeConfig>,
+    proposed_at: Duration,
+    /// The latest config on a quorum. `None` until the takeover's own config is.
+    committed_config: Option<Arc<VolumeConfig>>,
+    /// The members of both configs.
+    followers: Vec<Follower>,
+    /// Those of both configs: until a step is committed, a successor may start from either.
+    voter_sets: Vec<VoterSet>,
+    /// The last set that [`Self::verify_quorum`] has found to be a quorum of `config`.
+    verified_quorum: Option<FollowerSet>,
+}
+
+impl Group {
+    pub(super) fn new(config: VolumeConfig, last_index: LogIndex, now: Duration) -> Self {
+        let mut group = Self {
+            config: Arc::default(),
+            proposed_at: now,
+            committed_config: None,
+            followers: Vec::new(),
+            voter_sets: Vec::new(),
+            verified_quorum: None,
+        };
+        group.propose_config(config, last_index, now);
+        group
+    }
+
+    pub fn get_config(&self) -> &Arc<VolumeConfig> {
+        &self.config
+    }
+
+    pub fn get_committed_config(&self) -> Option<&Arc<VolumeConfig>> {
+        self.committed_config.as_ref()
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.config.version.epoch
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.get_committed_config().is_some_and(|config| config.version == self.config.version)
+    }
+
+    /// Returns how long the proposed config has waited for a quorum.
+    pub fn get_config_delay(&self, context: &Context) -> Duration {
+        if self.is_settled() { Duration::ZERO } else { context.get_elapsed(self.proposed_at) }
+    }
+
+    pub fn is_changing_members(&self) -> bool {
+        self.config.is_joint() || !self.config.learners.is_empty()
+    }
+
+    /// Whether the proposed config admits other writes than the committed one.
+    pub fn is_grant_changing(&self) -> bool {
+        self.get_committed_config().is_some_and(|old| old.get_grant() != self.config.get_grant())
+    }
+
+    pub fn get_followers(&self) -> &[Follower] {
+        &self.followers
+    }
+
+    pub(super) fn get_followers_mut(&mut self) -> &mut [Follower] {
+        &mut self.followers
+    }
+
+    pub fn find_index(&self, member: Member) -> Option<usize> {
+        self.followers.iter().position(|follower| follower.get_member() == member)
+    }
+
+    pub fn find_follower(&self, member: Member) -> Option<&Follower> {
+        self.find_index(member).map(|index| &self.followers[index])
+    }
+
+    pub(super) fn select_followers(&self, predicate: impl Fn(&Follower) -> bool) -> FollowerSet {
+        let bits = self.followers.iter().zip(0..u64::BITS);
+        FollowerSet(bits.map(|(follower, bit)| u64::from(predicate(follower)) << bit).sum())
+    }
+
+    pub(super) fn is_quorum(&self, set: FollowerSet) -> bool {
+        self.voter_sets.iter().all(|voters| {
+            (voters.followers.0 & set.0).count_ones() as usize * 2 > voters.voter_count
+        })
+    }
+
+    pub fn has_quorum(&self, predicate: impl Fn(&Follower) -> bool) -> bool {
+        self.is_quorum(self.select_followers(predicate))
+    }
+
+    /// Checks [`Self::is_quorum`] against the config itself. Successive commits mostly have the same
+    /// `set`, and then need no search.
+    pub(super) fn verify_quorum(&mut self, set: FollowerSet) -> bool {
+        let is_in_set =
+            |member| self.find_index(member).is_some_and(|index| set.0 >> index & 1 > 0);
+        let is_quorum = self.verified_quorum == Some(set) || self.config.has_quorum(is_in_set);
+        self.verified_quorum = is_quorum.then_some(set);
+        is_quorum
+    }
+
+    pub fn send_request(&self, context: &mut Context, member: Member, request: ReplicaRequest) {
+        context.send_to_replica(self.config.volume, self.get_epoch(), member, request);
+    }
+
+    /// A new member is stale through `last_index`.
+    pub(super) fn propose_config(
+        &mut self,
+        config: VolumeConfig,
+        last_index: LogIndex,
+        now: Duration,
+    ) {
+        for member in config.get_members() {
+            if self.find_index(member).is_none() {
+                self.followers.push(Follower::new(member, last_index));
+            }
+        }
+        self.followers.iter_mut().for_each(|follower| follower.config_backoff.reset());
+        (self.config, self.proposed_at) = (Arc::new(config), now);
+        self.update_voter_sets();
+    }
+
+    /// Drops the followers that the proposed config omits. Returns the previous committed config.
+    pub(super) fn commit_config(&mut self) -> Option<Arc<VolumeConfig>> {
+        let previous = self.committed_config.replace(self.config.clone());
+        self.followers.retain(|follower| self.config.has_member(follower.get_member().replica));
+        self.update_voter_sets();
+        previous
+    }
+
+    fn update_voter_sets(&mut self) {
+        let committed = self.get_committed_config().filter(|_| !self.is_settled());
+        let lists = [&self.config].into_iter().chain(committed).flat_map(|config| {
+            [&config.voters].into_iter().chain(config.is_joint().then_some(&config.next_voters))
+        });
+        self.voter_sets = Vec::from_iter(lists.map(|voters| VoterSet {
+            followers: self.select_followers(|follower| voters.contains(&follower.get_member())),
+            voter_count: voters.len(),
+        }));
+        self.verified_quorum = None;
+    }
+
+    /// Returns the sources from which `target` is to resync, if it is stale and there are enough.
+    pub(super) fn plan_resync(&self, context: &Context, target: &Follower) -> Option<ResyncOrder> {
+        if !target.is_following() || target.get_state(context) != MemberState::Stale {
+            return None;
+        }
+        let target = target.get_member();
+        let others = || {
+            let followers = self.followers.iter();
+            followers.filter(|other| other.get_member() != target && other.is_reachable(context))
+        };
+        let complete = others().filter(|other| other.is_complete(context));
+        let mut sources = Vec::from_iter(complete.map(Follower::get_member));
+        let complete_copies = sources.len() as u8;
+        if !sources.is_empty() {
+            // The controller's own replica serves the reads. The rest spreads a rebuild over the sources.
+            sources.sort_by_key(|source| {
+                (source.node == context.id, source.replica.0 ^ target.replica.0)
+            });
+            return Some(ResyncOrder { sources, is_quorum: false, complete_copies });
+        }
+        for voter in others().filter(|other| self.config.has_voter(other.get_member().replica)) {
+            sources.push(voter.get_member());
+            let is_source = |member| member == target || sources.contains(&member);
+            if self.has_quorum(|other| is_source(other.get_member())) {
+                return Some(ResyncOrder { sources, is_quorum: true, complete_copies });
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,474 @@
+//! Appends entries and configs, sends them to the members, and commits them in order.
+
+mod deferral;
+mod follower;
+mod group;
+mod log;
+#[cfg(test)]
+pub(super) mod tests;
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use self::{
+    deferral::Deferral,
+    log::{Log, PendingEntry},
+};
+pub(super) use self::{follower::Follower, group::Group};
+use crate::{
+    ConfigVersion, Entry, Lease, Location, LogIndex, Member, Message, NodeId, Operation,
+    ReplicaReply, ReplicaReport, ReplicaRequest, VolumeConfig,
+    context::{Context, LatencyKind},
+    incident::check_invariant,
+    timing::{RETRANSMIT_INTERVAL, from_millis},
+};
+
+/// The longest that an entry waits for a quorum before skipped members get it too.
+const MAX_COMMIT_DELAY: Duration = from_millis(25);
+
+/// Whether one controller may propose `new` after `old`.
+fn is_valid_step(old: &VolumeConfig, new: &VolumeConfig) -> bool {
+    new.version > old.version
+        && new.size_bytes >= old.size_bytes
+        && new.epoch_history == old.epoch_history
+        && (new.voters == old.voters || (old.is_joint() && new.voters == old.next_voters))
+}
+
+/// What [`Replication::commit_config`] has changed.
+pub(super) struct ConfigCommit {
+    pub has_new_grant: bool,
+    pub has_entered_joint: bool,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Replication {
+    group: Group,
+    log: Log,
+    /// The last index of earlier epochs. Nothing is served until it is committed.
+    cut: LogIndex,
+    deferral: Deferral,
+    /// A member has shown a config of a later epoch.
+    is_deposed: bool,
+}
+
+impl Replication {
+    /// Starts to store a takeover's `config`, and the `recovered` entries after `commit_index`.
+    pub fn new(
+        context: &mut Context,
+        config: VolumeConfig,
+        commit_index: LogIndex,
+        recovered: Vec<Entry>,
+    ) -> Self {
+        let mut replication = Self {
+            group: Group::new(config, commit_index, context.now),
+            log: Log::new(commit_index, context.now),
+            cut: commit_index + recovered.len() as u64,
+            deferral: Deferral::default(),
+            is_deposed: false,
+        };
+        replication.retransmit_config(context);
+        recovered.into_iter().for_each(|entry| replication.push_entry(context, entry, None));
+        replication
+    }
+
+    pub fn get_group(&self) -> &Group {
+        &self.group
+    }
+
+    pub fn get_config(&self) -> &Arc<VolumeConfig> {
+        self.group.get_config()
+    }
+
+    pub fn get_log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn get_deferred_member(&self) -> Option<Member> {
+        self.deferral.get_member()
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        self.is_deposed
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.group.get_committed_config().is_some() && self.log.get_commit_index() >= self.cut
+    }
+
+    /// Progress, not mere connectivity, keeps candidates away: a quorum answers, and it commits.
+    pub fn has_progress(&self, context: &Context) -> bool {
+        let delay = self.log.get_commit_delay(context).max(self.group.get_config_delay(context));
+        self.is_serving()
+            && !context.incidents.is_stopped(self.get_config().volume)
+            && self.group.has_quorum(|follower| follower.is_reachable(context))
+            && delay < context.settings.failure_timeout
+    }
+
+    /// Whether the windows have room for another entry.
+    pub fn can_append(&self) -> bool {
+        let is_blocking =
+            |follower: &Follower| follower.is_following() && follower.is_window_full();
+        self.log.has_room() && !self.group.get_followers().iter().any(is_blocking)
+    }
+
+    /// Gives the writer's request `number` the next index.
+    pub fn append_operation(&mut self, context: &mut Context, number: u64, operation: Operation) {
+        let (epoch, index) = (self.group.get_epoch(), self.log.get_last_index() + 1);
+        self.push_entry(context, Entry { epoch, index, operation }, Some(number));
+    }
+
+    fn push_entry(&mut self, context: &mut Context, entry: Entry, number: Option<u64>) {
+        self.deferral.plan_entry(context, &self.group, entry.index);
+        let is_allocating = entry.operation.get_payload_bytes() > 0;
+        for index in 0..self.group.get_followers().len() {
+            let follower = &mut self.group.get_followers_mut()[index];
+            if follower.is_following() && !(is_allocating && follower.is_full()) {
+                self.send_entry(context, index, entry.clone());
+            } else {
+                follower.missed_index = entry.index;
+            }
+        }
+        self.log.push_entry(PendingEntry { entry, appended_at: context.now, number });
+    }
+
+    fn send_entry(&mut self, context: &mut Context, follower_index: usize, entry: Entry) {
+        let (volume, epoch) = (self.get_config().volume, self.group.get_epoch());
+        let follower = &mut self.group.get_followers_mut()[follower_index];
+        follower.record_sent(&entry, context.now);
+        let member = follower.get_member();
+        let request = ReplicaRequest::Append { entry, commit_index: self.log.get_commit_index() };
+        let is_deferred = self.deferral.get_member() == Some(member);
+        let send = if is_deferred { Context::defer } else { Context::send };
+        send(context, member.node, Message::for_member(volume, epoch, member, request));
+    }
+
+    /// Sends the uncommitted entries that the member lacks and that are not on their way.
+    fn send_missing_entries(&mut self, context: &mut Context, follower_index: usize) {
+        self.deferral.stop(context);
+        for offset in 0..self.log.get_entries().len() {
+            let entry = &self.log.get_entries()[offset].entry;
+            if self.group.get_followers()[follower_index].needs_entry(context, entry.index) {
+                self.send_entry(context, follower_index, entry.clone());
+            }
+        }
+    }
+
+    /// Starts the next step. The previous one must be committed.
+    pub fn propose_config(
+        &mut self,
+        context: &mut Context,
+        description: Option<String>,
+        change: impl FnOnce(&mut VolumeConfig),
+    ) {
+        let old = self.group.get_config();
+        let (volume, version) = (old.volume, old.version);
+        let mut config = VolumeConfig::clone(old);
+        config.version.generation += 1;
+        change(&mut config);
+        if !check_invariant!(
+            context,
+            volume,
+            self.group.is_settled(),
+            "a config was proposed before {version:?} was committed"
+        ) || !check_invariant!(
+            context,
+            volume,
+            is_valid_step(old, &config),
+            "the config after {version:?} skips the joint step, shrinks the volume or rewrites its history"
+        ) {
+            return;
+        }
+        if let Some(description) = description {
+            config.record_event(context.unix_time, description);
+        }
+        self.group.propose_config(config, self.log.get_last_index(), context.now);
+        self.retransmit_config(context);
+    }
+
+    /// Sends the config to each member that lacks it and answers, or has not been asked yet.
+    fn retransmit_config(&mut self, context: &mut Context) {
+        let (is_settled, version) = (self.group.is_settled(), self.get_config().version);
+        for index in 0..self.group.get_followers().len() {
+            let follower = &mut self.group.get_followers_mut()[index];
+            if follower.get_config_version() < version
+                && !follower.is_lost()
+                && (!is_settled || follower.is_reachable(context))
+                && follower.config_backoff.try_attempt(context.now, RETRANSMIT_INTERVAL)
+            {
+                let member = follower.get_member();
+                let request = ReplicaRequest::Configure(self.get_config().clone());
+                self.group.send_request(context, member, request);
+            }
+        }
+    }
+
+    /// Takes a reply of a follower that is not lost. Returns it if another part needs it too.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        follower_index: usize,
+        reply: ReplicaReply,
+    ) -> Option<ReplicaReply> {
+        let (epoch, commit_index) = (self.group.get_epoch(), self.log.get_commit_index());
+        let follower = &mut self.group.get_followers_mut()[follower_index];
+        if !matches!(reply, ReplicaReply::Lost | ReplicaReply::Refused { .. }) {
+            follower.heard_at = Some(context.now);
+        }
+        match reply {
+            ReplicaReply::Lost => follower.record_loss(commit_index),
+            ReplicaReply::Refused { promised, config } => {
+                // The next epoch must exceed this one even if the member misses the pre-vote.
+                context.observe_epoch(promised);
+                follower.refused_since.get_or_insert(context.now);
+                self.is_deposed |= config.version.epoch > epoch;
+            }
+            ReplicaReply::Ack { version, indexes, .. } => {
+                self.handle_ack(context, follower_index, version, indexes)
+            }
+            ReplicaReply::Report(report) => self.handle_report(context, follower_index, report),
+            ReplicaReply::NeedsConfig => {
+                follower.rewind(commit_index);
+                self.retransmit_config(context);
+            }
+            reply => return Some(reply),
+        }
+        None
+    }
+
+    fn handle_ack(
+        &mut self,
+        context: &mut Context,
+        follower_index: usize,
+        version: ConfigVersion,
+        indexes: Vec<Range<LogIndex>>,
+    ) {
+        let follower = &mut self.group.get_followers_mut()[follower_index];
+        let is_first_ack = follower.config_version.epoch != version.epoch;
+        follower.config_version = follower.config_version.max(version);
+        for range in indexes {
+            follower.record_ack(range.start..range.end.min(self.log.get_last_index() + 1));
+        }
+        if is_first_ack && self.is_serving() {
+            self.resume_follower(context, follower_index);
+        }
+    }
+
+    fn handle_report(
+        &mut self,
+        context: &mut Context,
+        follower_index: usize,
+        report: ReplicaReport,
+    ) {
+        let follower = &mut self.group.get_followers_mut()[follower_index];
+        let had_hole = follower.has_hole();
+        follower.report = Some(report);
+        if report.is_stalled {
+            self.skip_follower(context, follower_index);
+        } else if follower.skipped_until.is_some_and(|until| context.now >= until) {
+            self.resume_follower(context, follower_index);
+        } else if follower.has_hole() && !had_hole {
+            self.send_lease(context, follower_index);
+        }
+    }
+
+    /// A read has found that `member` lacks a write through `index`.
+    pub fn record_incomplete(&mut self, member: Member, index: LogIndex) {
+        if let Some(follower_index) = self.group.find_index(member) {
+            let follower = &mut self.group.get_followers_mut()[follower_index];
+            follower.missed_index = follower.missed_index.max(index);
+        }
+    }
+
+    /// The follower's data link has broken, so what was in flight to it may be lost.
+    pub fn handle_link_down(&mut self, context: &mut Context, follower_index: usize) {
+        self.group.get_followers_mut()[follower_index].rewind(self.log.get_commit_index());
+        self.skip_follower(context, follower_index);
+    }
+
+    fn resume_follower(&mut self, context: &mut Context, follower_index: usize) {
+        self.group.get_followers_mut()[follower_index].skipped_until = None;
+        self.send_missing_entries(context, follower_index);
+        self.send_lease(context, follower_index);
+    }
+
+    /// Stops sending to the member, unless the quorum cannot do without it.
+    fn skip_follower(&mut self, context: &mut Context, follower_index: usize) {
+        let member = self.group.get_followers()[follower_index].get_member();
+        let is_dispensable = self.group.has_quorum(|other| {
+            other.get_member() != member && other.is_following() && other.is_reachable(context)
+        });
+        let follower = &mut self.group.get_followers_mut()[follower_index];
+        if is_dispensable {
+            follower.skip(context, self.log.get_commit_index());
+        } else {
+            follower.abandon_committed(self.log.get_commit_index());
+        }
+    }
+
+    pub fn send_leases(&self, context: &mut Context) {
+        (0..self.group.get_followers().len()).for_each(|index| self.send_lease(context, index));
+    }
+
+    /// Sends the controller's repeated state: whether it makes progress, and who resyncs from whom.
+    pub fn send_lease(&self, context: &mut Context, follower_index: usize) {
+        let follower = &self.group.get_followers()[follower_index];
+        if follower.is_lost() {
+            return;
+        }
+        // A lease can overtake entries, which would then look like holes and start a resync.
+        let last_delivered =
+            follower.get_first_in_flight().map_or(u64::MAX, |(index, _)| index - 1);
+        let lease = Lease {
+            has_progress: self.has_progress(context),
+            is_idle: follower.is_idle(),
+            commit_index: self.log.get_commit_index().min(last_delivered),
+            resync: self.group.plan_resync(context, follower).filter(|_| self.is_serving()),
+        };
+        let request = ReplicaRequest::Lease(Box::new(lease));
+        self.group.send_request(context, follower.get_member(), request);
+    }
+
+    /// Gives every follower idle leases from now on, or the usual ones.
+    pub fn set_idle(&mut self, is_idle: bool, now: Duration) {
+        let followers = self.group.get_followers_mut().iter_mut();
+        followers.for_each(|follower| follower.set_idle(is_idle, now));
+    }
+
+    /// Commits the proposed config if a quorum has stored it, and tells the members that it omits.
+    ///
+    /// A change of the writer waits for the old one's entries, which would otherwise land after the
+    /// new one has read their blocks. A successor commits them before it serves.
+    pub fn commit_config(&mut self, context: &mut Context) -> Option<ConfigCommit> {
+        if self.group.is_settled() {
+            return None;
+        }
+        let (config, has_new_grant) = (self.get_config().clone(), self.group.is_grant_changing());
+        if !self.group.has_quorum(|follower| follower.get_config_version() >= config.version)
+            || (has_new_grant && !self.log.is_empty())
+        {
+            return None;
+        }
+        let members = self.group.get_followers().iter().map(Follower::get_member);
+        let removed =
+            members.filter(|member| config.is_deleted || !config.has_member(member.replica));
+        for node in removed.map(|member| member.node).chain(config.is_deleted.then_some(context.id))
+        {
+            let config = config.clone();
+            let location = Location { config, is_committed: true, has_controller: false };
+            context.send(node, Message::Location(location));
+        }
+        let was_joint = self.group.commit_config().is_some_and(|old| old.is_joint());
+        Some(ConfigCommit { has_new_grant, has_entered_joint: config.is_joint() && !was_joint })
+    }
+
+    /// Commits the entries that a quorum has stored, and passes each one's request number to
+    /// `finish_write`. Returns whether there were any.
+    pub fn commit_entries(
+        &mut self,
+        context: &mut Context,
+        mut finish_write: impl FnMut(u64),
+    ) -> bool {
+        let old_commit_index = self.log.get_commit_index();
+        while self.is_first_entry_stored(context)
+            && let Some(pending) = self.log.commit_entry(context.now)
+        {
+            context.counters.entries_committed += 1;
+            if let Some(number) = pending.number {
+                context.record_guest_latency(LatencyKind::Commit, pending.appended_at);
+                finish_write(number);
+            }
+        }
+        let commit_index = self.log.get_commit_index();
+        if commit_index > old_commit_index {
+            self.deferral.finish_probe(context, &self.group, commit_index);
+            for follower in self.group.get_followers_mut() {
+                follower.acknowledged.remove(0..commit_index + 1);
+            }
+        }
+        commit_index > old_commit_index
+    }
+
+    /// The quorum is evaluated now, not when an acknowledgement came: the config may have changed.
+    fn is_first_entry_stored(&mut self, context: &mut Context) -> bool {
+        let Some(first) = self.log.get_entries().front() else { return false };
+        let (Entry { epoch, index, .. }, commit_index) =
+            (&first.entry, self.log.get_commit_index());
+        let holders = self.group.select_followers(|follower| follower.has_acknowledged(*index));
+        self.group.get_committed_config().is_some()
+            && self.group.is_quorum(holders)
+            && check_invariant!(
+                context,
+                self.group.get_config().volume,
+                *index == commit_index + 1
+                    && self.group.get_config().epoch_history.is_valid(*epoch, *index)
+                    && self.group.verify_quorum(holders),
+                "entry {index} of {epoch:?} would commit after index {commit_index} out of order, outside the history or without a quorum"
+            )
+    }
+
+    /// Sends the deferred entries if a commit is late, or else returns when it will be.
+    pub fn hedge_commit(&mut self, context: &mut Context) -> Option<Duration> {
+        self.deferral.hedge_commit(context, &self.log)
+    }
+
+    /// Whether entry `index` cannot commit before a peer's acknowledgement or the hedge timer, either
+    /// of which wakes this node. Until then, the local replica's acknowledgement is of no use.
+    pub fn is_awaiting_peer(&self, context: &Context, index: LogIndex) -> bool {
+        self.deferral.is_deferred(&self.log, index)
+            && !self.group.has_quorum(|follower| {
+                follower.get_member().node == context.id || follower.has_acknowledged(index)
+            })
+    }
+
+    /// Returns the hosts that set this volume's rate, if that rate keeps its quorum busy right now.
+    pub fn list_pacing_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let is_pacing = |follower: &&Follower| !self.log.is_empty() && follower.is_pacing();
+        let followers = self.group.get_followers().iter();
+        followers.filter(is_pacing).map(|follower| follower.get_member().node)
+    }
+
+    /// `pacing_nodes` has the result of [`Self::list_pacing_nodes`] for all controllers of this node.
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        elapsed: Duration,
+        has_queued_writes: bool,
+        pacing_nodes: &[NodeId],
+    ) {
+        let is_stuck = self.log.get_commit_delay(context) > MAX_COMMIT_DELAY;
+        // While entries are uncommitted, the quorum is busy too, and a skip would gain little.
+        let is_quorum_idle = self.log.is_empty() && has_queued_writes;
+        for index in 0..self.group.get_followers().len() {
+            let follower = &mut self.group.get_followers_mut()[index];
+            // Volumes that share a saturated member take turns, so each one alone looks idle.
+            let is_shared = pacing_nodes.contains(&follower.get_member().node);
+            follower.tick_window(context.now, elapsed, is_quorum_idle && !is_shared);
+            let is_overdue =
+                follower.get_first_in_flight().is_some_and(|(first_index, sent_at)| {
+                    first_index <= self.log.get_commit_index()
+                        && context.get_elapsed(sent_at) > context.settings.failure_timeout
+                });
+            if is_overdue || follower.is_window_exhausted() {
+                self.skip_follower(context, index);
+            } else if is_stuck && follower.is_reachable(context) {
+                // The quorum may need this member, even if it is skipped or full.
+                if !follower.is_stalled() {
+                    follower.skipped_until = None;
+                }
+                self.send_missing_entries(context, index);
+            }
+        }
+        self.retransmit_config(context);
+    }
+
+    /// Hashes what decides a commit, and not the timers and send windows.
+    #[cfg(test)]
+    pub fn hash_protocol_state(&self, hasher: &mut impl std::hash::Hasher) {
+        use std::hash::Hash;
+        let config = self.get_config();
+        (config, self.group.is_settled()).hash(hasher);
+        (self.log.get_commit_index(), self.log.get_entries()).hash(hasher);
+        for follower in self.group.get_followers() {
+            (follower.config_version >= config.version, &follower.acknowledged).hash(hasher);
+        }
+    }
+}

@@ -46,6 +46,36 @@ Pruning in steps of 9 epochs makes that extra config change rare.
 - Only a gap in the WAL can separate a replica's config from its commit index. Exempting all damage deleted a diverged copy.
 - A tombstone without the config's events was a second config with the same stamp. It stopped the volume on a retained replica's host.
 
+## A holder that looks merely stale
+
+The history check missed three holders, and `only_copies.rs` reproduces each: the write is only in the tail; the holder was
+replaced, and its commits are in the history or were pruned from it; the holder has lost a WAL batch itself.
+
+| Option | Verdict |
+|---|---|
+| Keep every replica that drops a tail entry, or was replaced while absent | Rejected: most controller crashes, and every dead host that returns, would keep a replica for good |
+| Set dropped entries aside | Rejected: they are no volume that `recover` could serve |
+| Compare each removed replica's blocks before deleting it | Rejected: two more full reads for each move, and it misses the tail |
+| The rolled-back host tells the holder | Rejected alone: the controller's config reaches the holder first |
+| **The config carries the evidence, and the holder decides when it is about to discard something** | Chosen. No race, no timer, and nothing is kept unless a rollback is proven |
+
+One surprise: when the stale voter had learned the commit index, the takeover itself can prove the rollback. Every committed index
+is on a quorum, in a tail or applied, so a gap in the union of a quorum's indexes is lost state.
+
+**What cannot be told apart.** Let A append entry e and lose power. In history 1, e never reached B. In history 2, B stored and
+acknowledged e, the client got its reply, and B was then restored to its state of history 1. Suppose that no host has durably recorded a later
+position of B, and that A's commit index is not durable. A's reply needed no further sync, so every disk is bit for bit the same in both histories, and any
+rule acts alike in both. History 1 is an ordinary crash of a controller under load. Keeping A there keeps a replica for each such crash, and only a second
+sync before each reply would separate the two. The same holds while the only witness is unreachable, since A cannot wait for every host.
+
+A recovery is the same case. "Cancelled, then restarted" and "done, then restored with its marker" leave the same disk, so after any restart of the
+source the outcome is *superseded*. Three scenarios expected *failed* there. They now check that the command has no effect.
+
+**A WAL gap** can take a config and leave the commits that followed it, which looks like divergence. Such a replica is now kept when it is removed.
+That needs rot in the one batch with its last config, so the false alarm is about as rare as the true one.
+
+**Bounds.** A holder without evidence of a rollback is still deleted if two more voters were replaced while absent, and its epoch was pruned meanwhile.
+
 ## Not built: a learner that takes over the blocks of a replica in doubt
 
 A replacement copies the whole replica, one volume at a time if space is short. Taking over the blocks needs three things

@@ -278,7 +278,7 @@ impl Service {
         let message = match (outcome, refusal) {
             (Outcome::Done, _) => return Ok(()),
             (Outcome::Superseded, _) => format!(
-                "the copy on {host} is gone, was recovered again, or is in doubt after a restart. The \
+                "the copy on {host} is gone or was recovered again, or its node has restarted. The \
                  command may have taken effect before that, but cannot now; see `qvol volume list`"
             ),
             (_, Some(reason)) => format!("{host} refused for good, because {reason}"),

@@ -52,6 +52,7 @@ pub use protocol::endpoint::{Endpoint, Part, Slot};
 pub use protocol::history::{EpochArchive, EpochHistory};
 pub use protocol::limits::{VolumeLimits, Weight};
 pub use protocol::message::*;
+pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::writer::*;
 pub use selector::VolumeSelector;
 pub use settings::*;

@@ -53,7 +53,7 @@ pub struct Progress {
 
 impl Progress {
     /// Bounds `applied`. Forgetting a range is safe: a resync copies its blocks again.
-    const MAX_RANGE_COUNT: usize = 256;
+    pub(crate) const MAX_RANGE_COUNT: usize = 256;
 
     /// Returns the highest index through which no write is missing.
     pub fn get_complete_index(&self) -> LogIndex {

@@ -76,6 +76,13 @@ impl DiskHistory {
         Self { disk: self.disk, first_boot_number: self.first_boot_number.max(boot_number), boots }
     }
 
+    /// Returns the last `boot_count` boots, unless there is only one, which no rollback precedes.
+    pub(crate) fn get_restarts(&self, boot_count: usize) -> Option<Self> {
+        let first_index = self.boots.len().saturating_sub(boot_count);
+        let first_number = if first_index == 0 { 0 } else { self.boots[first_index].number };
+        (self.boots.len() > 1).then(|| self.get_suffix(first_number))
+    }
+
     /// Whether this disk once reached `witnessed`, and has lost it.
     pub(crate) fn is_contradicted_by(&self, witnessed: &DiskPosition) -> bool {
         if witnessed.disk != self.disk || witnessed.boot_number < self.first_boot_number {
@@ -91,6 +98,8 @@ impl DiskHistory {
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Witnesses {
     positions: BTreeMap<NodeId, Vec<DiskPosition>>,
+    /// The positions that each peer has checked last. A config from before that check may still arrive.
+    checked: BTreeMap<NodeId, Vec<DiskPosition>>,
     unsaved: BTreeSet<NodeId>,
 }
 
@@ -105,13 +114,23 @@ impl Witnesses {
         self.positions.get(&node).map_or(&[], Vec::as_slice)
     }
 
+    /// As [`Self::get`], with the positions that `node` has checked since this process started.
+    pub fn list_all(&self, node: NodeId) -> impl Iterator<Item = DiskPosition> {
+        self.get(node).iter().chain(self.checked.get(&node).into_iter().flatten()).copied()
+    }
+
     /// Records `latest`. `is_checked` says that its incarnation has checked this node's report.
     pub fn record(&mut self, node: NodeId, latest: DiskPosition, is_checked: bool) {
         let positions = self.positions.entry(node).or_default();
         let old_count = positions.len();
         if is_checked {
-            positions
-                .retain(|old| old.disk != latest.disk || old.boot_number >= latest.boot_number);
+            let is_earlier = |old: &mut DiskPosition| {
+                old.disk == latest.disk && old.boot_number < latest.boot_number
+            };
+            let checked = Vec::from_iter(positions.extract_if(.., is_earlier));
+            if !checked.is_empty() {
+                self.checked.insert(node, checked);
+            }
         }
         let is_same_boot = |old: &&mut DiskPosition| {
             (old.disk, old.boot_number, old.incarnation)

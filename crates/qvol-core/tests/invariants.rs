@@ -177,8 +177,15 @@ fn run_takeover(
             ReplicaRequest::Prepare => {
                 let (tail, disk_history, witnessed) = Default::default();
                 let (commit_index, complete_index) = (0, 0);
-                let promise =
-                    Promise { config, commit_index, complete_index, tail, disk_history, witnessed };
+                let promise = Promise {
+                    config,
+                    commit_index,
+                    complete_index,
+                    applied_indexes: Vec::new(),
+                    tail,
+                    disk_history,
+                    witnessed,
+                };
                 ReplicaReply::Promise(Box::new(build_promise(address.epoch, promise)))
             }
             ReplicaRequest::Configure(config) => ReplicaReply::Ack {

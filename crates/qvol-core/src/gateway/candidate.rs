@@ -275,6 +275,7 @@ impl Candidate {
             return None;
         }
         let mut config = VolumeConfig::clone(&self.config);
+        config.rollbacks.record_takeover(promises_by_replica.values(), commit_index, is_valid);
         config.epoch_history.start_epoch(self.epoch, cut);
         config.prune_history(complete_index.unwrap_or(0), |replica| {
             Some(promises_by_replica.get(&replica)?.1.commit_index)

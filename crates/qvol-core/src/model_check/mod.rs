@@ -33,7 +33,7 @@ fn takeover_with_a_replica_in_doubt_keeps_acknowledged_writes() {
 }
 
 #[test]
-#[should_panic(expected = "cut off the acknowledged")]
+#[should_panic(expected = "the acknowledged Entry")]
 fn takeover_loses_a_write_if_a_rolled_back_replica_votes() {
     explore_states(Bounds {
         write_counts: &[1, 0],

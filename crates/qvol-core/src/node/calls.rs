@@ -230,6 +230,7 @@ fn remove_histories(mut status: HostStatus) -> HostStatus {
     {
         let config = Arc::make_mut(config);
         (config.events, config.epoch_history, config.epoch_archives) = Default::default();
+        config.rollbacks = Default::default();
     }
     status
 }

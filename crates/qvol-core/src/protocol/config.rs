@@ -88,6 +88,8 @@ pub struct VolumeConfig {
     pub epoch_history: EpochHistory,
     #[serde(default)]
     pub epoch_archives: Vec<EpochArchive>,
+    #[serde(default)]
+    pub rollbacks: crate::RollbackEvidence,
     /// The most recent takeovers and membership changes, oldest first.
     pub events: Vec<ConfigEvent>,
     /// Takeovers after a failure, in close succession. Each doubles the wait before the controller

@@ -86,7 +86,8 @@ impl VolumeConfig {
             return;
         }
         let retained = self.retained.iter().map(|retained| retained.member);
-        let holders = Vec::from_iter(self.get_members().chain(retained).map(|one| one.replica));
+        let mut holders = Vec::from_iter(self.get_members().chain(retained).map(|one| one.replica));
+        holders.extend(self.rollbacks.list_removed_voters());
         let (history, archives) = (&mut self.epoch_history.0, &mut self.epoch_archives);
         let last_epoch = history[history.len() - 1].0;
         while history.len() > MIN_EPOCH_COUNT && history[1].1 <= complete_index + 1 {

@@ -270,6 +270,8 @@ pub struct Promise {
     pub config: Arc<VolumeConfig>,
     pub commit_index: LogIndex,
     pub complete_index: LogIndex,
+    /// See [`crate::Progress::applied`].
+    pub applied_indexes: Vec<Range<LogIndex>>,
     pub tail: Vec<Entry>,
     pub disk_history: DiskHistory,
     /// What the promising host has seen of the other members' disks.
@@ -288,6 +290,8 @@ pub struct ReplicaReport {
     pub is_stalled: bool,
     /// The replica knows of a corrupt block, and no repair or overwrite of it is known to be durable.
     pub has_corrupt_blocks: bool,
+    /// Above the config's count if the replica has learned that it went on from a rollback.
+    pub rollback_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,4 +7,5 @@ pub(crate) mod history;
 pub(crate) mod limits;
 pub(crate) mod message;
 mod message_bounds;
+pub(crate) mod rollbacks;
 pub(crate) mod writer;

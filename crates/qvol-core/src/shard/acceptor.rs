@@ -303,6 +303,9 @@ impl Replica {
             config,
             commit_index,
             complete_index,
+            applied_indexes: (disk.storage.get_progress(self.id).into_iter())
+                .flat_map(|progress| progress.applied.iter().cloned())
+                .collect(),
             tail: disk.storage.get_tail(self.id),
             disk_history: disk.record.history.get_suffix(self.record.boot_number),
             witnessed,
@@ -315,18 +318,6 @@ impl Replica {
         } else {
             disk.run_after_sync(context, AfterSync::Send { to: from, message });
         }
-    }
-
-    /// Whether the replica has committed an entry that the history of the newer `config` lacks.
-    pub fn is_diverged_from(&self, disk: &Disk<impl Storage>, config: &VolumeConfig) -> bool {
-        let (commit_index, _) = disk.get_indexes(self.id);
-        // A gap may have taken a later config, and left the commits that followed it.
-        !disk.storage.has_mutation_gap(self.id)
-            && self.record.config.as_ref().is_some_and(|own| {
-                own.volume == config.volume
-                    && own.version < config.version
-                    && own.is_diverged_from(config, commit_index)
-            })
     }
 
     pub fn handle_config(
@@ -532,6 +523,7 @@ impl Replica {
             is_full: disk.storage.get_space().is_full,
             is_stalled: disk.is_stalled(context),
             has_corrupt_blocks: self.has_corrupt_blocks(disk),
+            rollback_count: self.record.rollback_count,
         }
     }
 

@@ -29,6 +29,9 @@ impl<S: Storage> ReplicaSet<S> {
             return Err(if is_done { CommandOutcome::Done } else { CommandOutcome::Superseded });
         };
         let (volume, config) = (replica.record.volume, replica.record.config.clone());
+        // Only the process that the caller saw knows that it never obeyed: nothing need show that
+        // the disk was rolled back since.
+        let is_same_process = expected.incarnation == context.incarnation;
         if volume != expected.volume {
             let origin = config.and_then(|config| config.recovered_from);
             return Err(match action {
@@ -38,11 +41,11 @@ impl<S: Storage> ReplicaSet<S> {
                 ReplicaAction::Recover { .. } if origin != Some(expected.volume) => {
                     CommandOutcome::Superseded
                 }
-                _ => CommandOutcome::Failed,
+                _ if is_same_process => CommandOutcome::Failed,
+                _ => CommandOutcome::Superseded,
             });
         }
-        // A restart with a loss of state may have forgotten that it obeyed.
-        if expected.incarnation != context.incarnation && !replica.is_intact() {
+        if !is_same_process {
             return Err(CommandOutcome::Superseded);
         }
         if replica.get_version(context, &self.disk) != expected {

@@ -5,6 +5,7 @@ mod admission;
 mod commands;
 mod comparison;
 mod disk;
+mod divergence;
 mod entry_queue;
 mod leases;
 mod lifecycle;

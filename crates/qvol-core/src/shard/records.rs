@@ -31,6 +31,9 @@ pub(super) struct ReplicaRecord {
     /// continued from whatever that boot recovered.
     #[serde(default)]
     pub continued_boot_number: u64,
+    /// What the config's count of rollbacks must reach, because this replica went on from one.
+    #[serde(default)]
+    pub rollback_count: u32,
     pub promised: Epoch,
     /// `None` while the replica is pending.
     pub config: Option<Arc<VolumeConfig>>,
@@ -50,6 +53,7 @@ impl ReplicaRecord {
             disk: history.get_disk(),
             boot_number: history.get_boot_number(),
             continued_boot_number: 0,
+            rollback_count: 0,
             promised: Epoch::default(),
             config,
             condition: ReplicaCondition::Intact,

@@ -178,6 +178,9 @@ impl<S: Storage> ReplicaSet<S> {
                     description,
                 );
                 self.scrubber.request_full_comparison(replica.id);
+                if let Some(config) = &replica.record.config {
+                    replica.record.rollback_count = config.rollbacks.get_count().saturating_add(1);
+                }
             } else {
                 let reason = format!("the disk lacks writes that host {host} saw");
                 replica.set_condition(context, &mut self.disk, ReplicaCondition::Lost(reason));

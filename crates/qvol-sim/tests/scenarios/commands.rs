@@ -6,6 +6,8 @@ use qvol_core::{
     VolumeConfig, VolumeId,
 };
 
+use qvol_sim::World;
+
 use crate::cluster::*;
 
 const DELETE_UNUSED: CommandAction = CommandAction::Delete(DeleteCondition::Unused);
@@ -50,6 +52,18 @@ fn plan_replica_command(cluster: &mut Cluster, node: NodeIndex, action: ReplicaA
 
 fn get_own_config(cluster: &mut Cluster, node: NodeIndex) -> VolumeConfig {
     VolumeConfig::clone(cluster.get_host_status(node).replicas[0].config.as_ref().unwrap())
+}
+
+/// Sends `command` to C, which has restarted since, and so cannot know if it once obeyed.
+#[track_caller]
+fn assert_superseded_without_effect(cluster: &mut Cluster, command: HostCall) {
+    let HostCall::CommandReplica(ReplicaCommand { expected, .. }) = command else { unreachable!() };
+    assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Superseded);
+    cluster.run_for(TIMEOUT);
+    let replicas = cluster.get_host_status(C).replicas;
+    assert!(
+        replicas.iter().any(|it| (it.replica, it.volume) == (expected.replica, expected.volume))
+    );
 }
 
 /// Leaves C as the only running member, with every write and no controller.
@@ -158,13 +172,13 @@ fn a_source_that_reaches_a_majority_refuses_for_good() {
             assert!(matches!(outcome, CommandOutcome::Refused(_)), "{outcome:?}");
             [C, A, B].into_iter().for_each(|node| cluster.cut_power(node));
             cluster.start_node(C);
-            assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Failed);
+            assert_superseded_without_effect(cluster, command);
         });
     }
 }
 
 #[test]
-fn a_failed_recovery_stays_failed_after_the_source_forgets_its_refusal() {
+fn a_failed_recovery_never_fires_after_the_source_forgets_its_refusal() {
     run_unchecked_scenario(|cluster| {
         lose_majority(cluster);
         let snapshot = cluster.take_snapshot(C).unwrap();
@@ -175,22 +189,25 @@ fn a_failed_recovery_stays_failed_after_the_source_forgets_its_refusal() {
         cluster.cut_power(C);
         cluster.restore_snapshot(snapshot);
         cluster.start_node(C);
-        assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Failed);
+        assert_superseded_without_effect(cluster, command);
     });
 }
 
 #[test]
 fn a_source_that_was_restored_does_not_report_a_done_recovery_as_failed() {
-    run_unchecked_scenario(|cluster| {
-        lose_majority(cluster);
-        let snapshot = cluster.take_snapshot(C).unwrap();
-        let command = plan_replica_command(cluster, C, RECOVER);
-        assert_eq!(get_outcome(cluster.call_host(C, command.clone())), CommandOutcome::Done);
-        cluster.run_for(TIMEOUT);
-        cluster.restore_data_disk(snapshot);
-        cluster.start_node(C);
-        assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Superseded);
-    });
+    // The second also rolls the marker back, so that nothing shows it.
+    for restore in [World::restore_data_disk, World::restore_snapshot] {
+        run_unchecked_scenario(|cluster| {
+            lose_majority(cluster);
+            let snapshot = cluster.take_snapshot(C).unwrap();
+            let command = plan_replica_command(cluster, C, RECOVER);
+            assert_eq!(get_outcome(cluster.call_host(C, command.clone())), CommandOutcome::Done);
+            cluster.run_for(TIMEOUT);
+            restore(cluster, snapshot);
+            cluster.start_node(C);
+            assert_superseded_without_effect(cluster, command);
+        });
+    }
 }
 
 #[test]
@@ -257,7 +274,7 @@ fn a_power_cut_leaves_the_source_unchanged_or_wholly_recovered() {
             cluster.run_for(std::time::Duration::from_micros(100 * seed));
             cluster.cut_power(C);
             cluster.start_node(C);
-            if get_outcome(cluster.call_host(C, command)) == CommandOutcome::Failed {
+            if get_outcome(cluster.call_host(C, command)) == CommandOutcome::Superseded {
                 assert_eq!(cluster.get_host_status(C).replicas[0].version.last_index, last_index);
                 let action = ReplicaAction::Recover { new_volume: VolumeId(8) };
                 let command = plan_replica_command(&mut cluster, C, action);

@@ -8,7 +8,7 @@ use qvol_sim::Damage;
 
 use crate::cluster::*;
 
-fn run_divergent_scenario(host_count: usize, scenario: impl Fn(&mut Cluster)) {
+pub fn run_divergent_scenario(host_count: usize, scenario: impl Fn(&mut Cluster)) {
     for storage in [StorageKind::Model, StorageKind::Engine] {
         for seed in 0..3 {
             println!("seed {seed} on {storage:?}");
@@ -20,7 +20,7 @@ fn run_divergent_scenario(host_count: usize, scenario: impl Fn(&mut Cluster)) {
     }
 }
 
-fn write_via(cluster: &mut Cluster, node: NodeIndex, block: u64) -> Value {
+pub fn write_via(cluster: &mut Cluster, node: NodeIndex, block: u64) -> Value {
     let client = cluster.connect(node);
     let value = cluster.write(client, block);
     cluster.remove_client(client);
@@ -28,7 +28,7 @@ fn write_via(cluster: &mut Cluster, node: NodeIndex, block: u64) -> Value {
     value
 }
 
-fn get_condition(cluster: &mut Cluster, member: Member) -> Option<ReplicaCondition> {
+pub fn get_condition(cluster: &mut Cluster, member: Member) -> Option<ReplicaCondition> {
     let node = cluster.get_node_index(member.node);
     let mut replicas = cluster.get_host_status(node).replicas.into_iter();
     replicas.find(|status| status.replica == member.replica).map(|status| status.condition)
@@ -142,7 +142,7 @@ fn a_volume_that_waits_because_its_replicas_disagree_names_the_diverged_one() {
 }
 
 /// Leaves B and C complete without the write to X that only A holds, and A stopped.
-fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
+pub fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
     let client = cluster.attach_writer(A);
     let resync = cluster.block_resync(ANY);
     cluster.run_for(from_millis(1200));
@@ -227,7 +227,10 @@ fn a_scrub_under_load_finds_no_difference() {
 
 /// Stops A with `write_count` committed writes to X that B and C lack, and starts those two.
 /// Returns the replica of A, and its blocks.
-fn leave_commits_only_on_a(cluster: &mut Cluster, write_count: usize) -> (Member, Vec<BlockRun>) {
+pub fn leave_commits_only_on_a(
+    cluster: &mut Cluster,
+    write_count: usize,
+) -> (Member, Vec<BlockRun>) {
     write_via(cluster, A, X);
     let holder = cluster.get_member(A);
     cluster.cut_power(C);

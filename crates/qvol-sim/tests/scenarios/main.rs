@@ -14,6 +14,7 @@ mod durability;
 mod idle;
 mod membership;
 mod names;
+mod only_copies;
 mod overload;
 mod reads;
 mod retention;

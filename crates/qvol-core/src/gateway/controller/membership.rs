@@ -85,7 +85,14 @@ impl Membership {
         {
             return;
         }
-        if let Some(replica) = Self::find_obsolete_archive(group) {
+        let reports = group.get_followers().iter().filter_map(Follower::get_report);
+        let rollback_count = reports.map(|report| report.rollback_count).fold(0, u32::max);
+        if rollback_count > group.get_config().rollbacks.get_count() {
+            let description = "went on from a disk that was rolled back".to_owned();
+            replication.propose_config(context, Some(description), |config| {
+                config.rollbacks.raise_count(rollback_count);
+            });
+        } else if let Some(replica) = Self::find_obsolete_archive(group) {
             replication.propose_config(context, None, |config| {
                 config.epoch_archives.retain(|archive| archive.replica != replica);
             });
@@ -115,7 +122,11 @@ impl Membership {
             .find(|follower| follower.get_member().replica == *replica)
         {
             Some(follower) => follower.get_config_version().epoch == group.get_epoch(),
-            None => group.get_config().get_retained(*replica).is_none(),
+            None => {
+                let config = group.get_config();
+                config.get_retained(*replica).is_none()
+                    && !config.rollbacks.list_removed_voters().contains(replica)
+            }
         };
         group.get_config().epoch_archives.iter().map(|archive| archive.replica).find(is_obsolete)
     }
@@ -197,7 +208,16 @@ impl Membership {
                 ),
                 None => format!("{host} became a voter"),
             };
+            // One that has adopted this epoch has compared its commits with the history.
+            let absent = outgoing.filter(|outgoing| {
+                let follower = group.find_follower(**outgoing);
+                retained.is_none()
+                    && follower.is_some_and(|it| it.get_config_version().epoch != group.get_epoch())
+            });
             replication.propose_config(context, Some(description), |config| {
+                if let Some(absent) = absent {
+                    config.rollbacks.record_removed_voter(absent.replica);
+                }
                 config.voters = std::mem::take(&mut config.next_voters);
                 config.retained.extend(retained);
                 config.outgoing_voter = None;

@@ -1,0 +1,92 @@
+//! What a config records so that an absent voter can tell, on its return, whether the volume went on
+//! from a disk that had been rolled back. The voter may then hold the only copy of a write.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskHistory, DiskPosition, LogIndex, NodeId, Progress, Promise, ReplicaId};
+
+/// These three keep a config small.
+const MAX_DISK_COUNT: usize = 4;
+const MAX_BOOT_COUNT: usize = 4;
+const MAX_REMOVED_VOTER_COUNT: usize = 2;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RollbackEvidence {
+    /// Grows when the volume is proven to have gone on from a rolled-back disk.
+    count: u32,
+    /// The last starts of the disks whose promises the latest takeovers counted.
+    disks: Vec<(NodeId, DiskHistory)>,
+    /// The latest voters that were replaced while absent. Their epoch archives are kept.
+    removed_voters: Vec<ReplicaId>,
+}
+
+impl RollbackEvidence {
+    pub(crate) fn get_count(&self) -> u32 {
+        self.count
+    }
+
+    pub(crate) fn raise_count(&mut self, count: u32) {
+        self.count = self.count.max(count);
+    }
+
+    pub(crate) fn list_removed_voters(&self) -> &[ReplicaId] {
+        &self.removed_voters
+    }
+
+    pub(crate) fn record_removed_voter(&mut self, replica: ReplicaId) {
+        push_bounded(&mut self.removed_voters, replica, MAX_REMOVED_VOTER_COUNT);
+    }
+
+    /// Records the quorum of a takeover. `is_valid` says whether a tail entry is in the history.
+    pub(crate) fn record_takeover<'a>(
+        &mut self,
+        promises: impl Iterator<Item = &'a (NodeId, Promise)> + Clone,
+        commit_index: LogIndex,
+        is_valid: impl Fn(&crate::Entry) -> bool,
+    ) {
+        let mut held = RangeSet::new();
+        for (node, promise) in promises.clone() {
+            if let Some(history) = promise.disk_history.get_restarts(MAX_BOOT_COUNT) {
+                self.disks.retain(|(other, _)| other != node);
+                push_bounded(&mut self.disks, (*node, history), MAX_DISK_COUNT);
+            }
+            let tail = promise.tail.iter().filter(|entry| is_valid(entry));
+            let tail = tail.map(|entry| entry.index..entry.index.saturating_add(1));
+            let ranges = promise.applied_indexes.iter().cloned().chain(tail);
+            held.extend(ranges.filter(|indexes: &Range<LogIndex>| !indexes.is_empty()));
+        }
+        // Every committed index is on a quorum, and so on one member of any other, unless that
+        // member has forgotten ranges to bound their number.
+        let is_exact = promises
+            .into_iter()
+            .all(|(_, promise)| promise.applied_indexes.len() < Progress::MAX_RANGE_COUNT / 2);
+        if is_exact && held.gaps(&(1..commit_index + 1)).next().is_some() {
+            self.count = self.count.saturating_add(1);
+        }
+    }
+
+    /// Whether the volume has gone on from a rolled-back disk since it had the evidence `older`.
+    /// `list_witnessed` returns the positions of a node's disk that the caller has seen.
+    pub(crate) fn shows_rollback_since<I: Iterator<Item = DiskPosition>>(
+        &self,
+        older: &Self,
+        list_witnessed: impl Fn(NodeId) -> I,
+    ) -> bool {
+        let is_contradicted = |(node, history): &(NodeId, DiskHistory)| {
+            // The history says nothing of the starts that followed the takeover.
+            list_witnessed(*node).any(|at| {
+                at.boot_number < history.get_boot_number() && history.is_contradicted_by(&at)
+            })
+        };
+        self.count > older.count
+            || self.disks.iter().filter(|disk| !older.disks.contains(disk)).any(is_contradicted)
+    }
+}
+
+fn push_bounded<T>(items: &mut Vec<T>, item: T, max_count: usize) {
+    items.push(item);
+    items.drain(..items.len().saturating_sub(max_count));
+}

@@ -1,0 +1,154 @@
+//! After a rollback that nothing showed in time, the only holder of a write can look merely stale.
+//!
+//! A holds the write, B is rolled back, and C never had it.
+
+use qvol_core::ReplicaCondition;
+use qvol_sim::Damage;
+
+use crate::{
+    cluster::*,
+    divergence::{
+        get_condition, leave_commits_only_on_a, lose_write_below_the_commit_index,
+        run_divergent_scenario, write_via,
+    },
+};
+
+/// Stops A with an acknowledged write to X that only its tail has, and lets B and C continue without
+/// it. Only `witness`, A or D, has seen the state that B loses. Returns A's replica.
+fn leave_write_only_in_tail_of_a(cluster: &mut Cluster, witness: NodeIndex) -> Member {
+    let client = cluster.attach_writer(A);
+    let holder = cluster.get_member(A);
+    cluster.partition(&[B], &[E]);
+    let mut isolation = cluster.partition(&[B], &[D]);
+    cluster.run_for(from_millis(1200));
+    cluster.cut_power(C);
+    let snapshot = cluster.take_snapshot(B).unwrap();
+    if witness == A {
+        cluster.restart(B);
+        cluster.run_for(from_millis(3000));
+    }
+    cluster.write(client, X);
+    cluster.cut_power(A);
+    cluster.remove_client(client);
+    if witness == D {
+        // B searches for a controller, and so meets D.
+        cluster.remove_rules(&isolation);
+        cluster.run_for(TIMEOUT);
+        isolation = cluster.partition(&[B], &[D]);
+    }
+    cluster.restore_snapshot(snapshot);
+    [B, C].into_iter().for_each(|node| cluster.start_node(node));
+    write_via(cluster, B, Y);
+    cluster.remove_rules(&isolation);
+    cluster.run_for(TIMEOUT);
+    holder
+}
+
+/// Makes the evidence that A holds against B useless, and adds `takeover_count` epochs with a write.
+fn outlast_evidence_of_a(cluster: &mut Cluster, takeover_count: usize) {
+    cluster.partition(&[A], &[B]);
+    let client = cluster.attach_writer(B);
+    for _ in 0..takeover_count {
+        cluster.restart(B);
+        cluster.write(client, Z);
+    }
+    cluster.remove_client(client);
+}
+
+fn replace_a_with_d(cluster: &mut Cluster) {
+    cluster.start_move(A, D);
+    cluster.wait_for_voters(&[B, C, D]);
+    cluster.run_for(from_millis(1000));
+}
+
+/// Starts A, and returns what has become of `holder`. The volume must still take writes.
+fn start_holder(cluster: &mut Cluster, holder: Member) -> Option<ReplicaCondition> {
+    cluster.start_node(A);
+    cluster.run_for(TIMEOUT * 2);
+    write_via(cluster, C, Z);
+    get_condition(cluster, holder)
+}
+
+#[test]
+fn a_write_that_only_a_tail_holds_is_kept_if_any_host_shows_the_rollback() {
+    for witness in [A, D] {
+        run_divergent_scenario(5, |cluster| {
+            let holder = leave_write_only_in_tail_of_a(cluster, witness);
+            assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
+            let tail = cluster.get_tail(holder);
+            assert!(tail.iter().any(|entry| entry.operation.get_blocks().contains(&X)));
+        });
+    }
+}
+
+#[test]
+fn a_replaced_holder_is_kept_although_its_commits_are_in_the_history() {
+    run_divergent_scenario(5, |cluster| {
+        let holder = cluster.get_member(A);
+        let isolation = cluster.partition(&[B], &[D, E]);
+        lose_write_below_the_commit_index(cluster);
+        outlast_evidence_of_a(cluster, 6);
+        cluster.remove_rules(&isolation);
+        replace_a_with_d(cluster);
+        assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
+    });
+}
+
+#[test]
+fn a_replaced_holder_is_kept_although_the_history_no_longer_reaches_its_commits() {
+    run_divergent_scenario(5, |cluster| {
+        let isolation = cluster.partition(&[B], &[D, E]);
+        let (holder, blocks) = leave_commits_only_on_a(cluster, 1);
+        write_via(cluster, B, Y);
+        cluster.remove_rules(&isolation);
+        replace_a_with_d(cluster);
+        outlast_evidence_of_a(cluster, 30);
+        assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
+        assert_eq!(cluster.inspect_blocks(holder, 3), blocks);
+    });
+}
+
+#[test]
+fn a_holder_that_has_lost_a_wal_batch_is_kept() {
+    let mut damaged_count = 0;
+    for seed in 0..12 {
+        let storage = StorageKind::Engine;
+        let options = WorldOptions { seed, storage, skips_entry_checks: true, ..build_options() };
+        let cluster = &mut Cluster::new(options, 16 * 4096);
+        let isolation = cluster.partition(&[B], &[D, E]);
+        let (holder, _) = leave_commits_only_on_a(cluster, 3);
+        write_via(cluster, B, Y);
+        cluster.remove_rules(&isolation);
+        replace_a_with_d(cluster);
+        outlast_evidence_of_a(cluster, 6);
+        (0..4).for_each(|_| cluster.damage_directory(A, Damage::WalRot));
+        assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged), "seed {seed}");
+        damaged_count += usize::from(cluster.get_counters(A).replicas_lost > 1);
+    }
+    assert!(damaged_count > 0);
+}
+
+#[test]
+fn without_a_rollback_an_absent_voter_drops_its_tail_and_is_deleted_once_replaced() {
+    for is_replaced in [false, true] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(A);
+            let holder = cluster.get_member(A);
+            let is_append = match_request!(Append { .. });
+            let appends = cluster.intercept(Action::Drop, &[A], &[B, C], is_append);
+            cluster.start_write(client, X);
+            cluster.run_for(from_millis(100));
+            cluster.cut_power(A);
+            cluster.remove_client(client);
+            cluster.remove_rules(&[appends]);
+            [B, C].into_iter().for_each(|node| cluster.restart(node));
+            write_via(cluster, B, Y);
+            if is_replaced {
+                replace_a_with_d(cluster);
+                outlast_evidence_of_a(cluster, 30);
+            }
+            let expected = (!is_replaced).then_some(ReplicaCondition::Intact);
+            assert_eq!(start_holder(cluster, holder), expected);
+        });
+    }
+}

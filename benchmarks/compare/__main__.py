@@ -8,6 +8,7 @@ Vitastor etcd-server, etcd-client, nodejs and lp-solve.
 """
 
 import argparse
+import fnmatch
 import os
 import platform
 import shlex
@@ -16,7 +17,9 @@ import signal
 import sys
 import tempfile
 import time
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from chart import draw_chart
@@ -27,6 +30,14 @@ from disks import (
     mount_loop_file_system,
 )
 from processes import MIB, BenchmarkError, run_command, wait_until
+from real_size import (
+    THIN_WORKLOADS,
+    Figures,
+    ThinWorkload,
+    Turn,
+    group_thin_workloads,
+    list_thin_volumes,
+)
 from report import format_report
 from results import Results, Run
 from systems import (
@@ -55,8 +66,15 @@ def parse_arguments() -> argparse.Namespace:
         "--qvol",
         nargs="+",
         default=["target/release/qvol"],
-        metavar="[NAME=]PATH",
-        help="qvol binaries; ratios are for the first (default: target/release/qvol)",
+        metavar="[NAME=]PATH[,KEY=VALUE...]",
+        help="qvol binaries, each with its own node settings; ratios are for the first "
+        "(default: target/release/qvol)",
+    )
+    add(
+        "--ceph",
+        type=Path,
+        metavar="DIRECTORY",
+        help="holds Ceph's programs and a fio for them, to use before those on PATH",
     )
     add(
         "--vitastor",
@@ -75,9 +93,9 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--rows",
         nargs="+",
-        choices=[workload.name for workload in WORKLOADS],
-        default=[workload.name for workload in WORKLOADS if not workload.is_host_shape],
-        help="default: all but fixed-rate",
+        metavar="PATTERN",
+        help=f"of {', '.join(w.name for w in WORKLOADS)} (default: all but fixed-rate); "
+        f"with --thin, of {', '.join(w.name for w in THIN_WORKLOADS)} (default: all)",
     )
     add("--rounds", type=int, default=3, help="turns of each system (default: 3)")
     add("--seconds", type=int, default=4, help="of each row (default: 4)")
@@ -89,7 +107,15 @@ def parse_arguments() -> argparse.Namespace:
         "and run the replicated peers as long",
     )
     add("--volume-mib", type=int, default=256, help="of 8 volumes (default: 256)")
-    add("--holes", action="store_true", help="run each write row on empty volumes")
+    volume_kind = parser.add_mutually_exclusive_group()
+    volume_kind.add_argument(
+        "--holes", action="store_true", help="run each write row on empty volumes"
+    )
+    volume_kind.add_argument(
+        "--thin",
+        action="store_true",
+        help="run the rows on thin volumes of 200 GB, with --volume-mib of data in each",
+    )
     add("--nodes", type=int, default=REPLICA_COUNT, help="qvol nodes (default: 3)")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="qvol node settings")
     add(
@@ -106,7 +132,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--skip-replica-check",
         action="store_true",
-        help="do not compare qvol's replicas on the disk; the tables then say so",
+        help="read none of qvol's files, to compare replicas or follow WALs; the tables then say so",
     )
     add(
         "--output-directory",
@@ -127,6 +153,17 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--rounds and --seconds must be at least 1, and --volume-mib 16")
     if "vitastor" in (arguments.systems or []) and not arguments.vitastor:
         parser.error("--systems vitastor needs --vitastor DIRECTORY")
+    names = [w.name for w in (THIN_WORKLOADS if arguments.thin else WORKLOADS)]
+    matches = {
+        pattern: fnmatch.filter(names, pattern) for pattern in arguments.rows or []
+    }
+    for pattern in (pattern for pattern in matches if not matches[pattern]):
+        parser.error(f"--rows {pattern} matches none of {', '.join(names)}")
+    arguments.rows = {name for one in matches.values() for name in one} or set(
+        names
+    ) - {"fixed-rate"}
+    # The check would read the whole block table of each replica.
+    arguments.skip_replica_check |= arguments.thin
     return arguments
 
 
@@ -134,10 +171,13 @@ def build_systems(arguments: argparse.Namespace) -> list[System]:
     kinds = arguments.systems or SYSTEM_KINDS
     systems: list[System] = []
     for binary in arguments.qvol if "qvol" in kinds else []:
+        binary, *settings = binary.split(",")
         name, path = binary.split("=", 1) if "=" in binary else ("qvol", binary)
-        systems.append(Qvol(name, Path(path), arguments.nodes, arguments.set))
+        systems.append(
+            Qvol(name, Path(path), arguments.nodes, arguments.set + settings)
+        )
     if "ceph" in kinds:
-        systems.append(Ceph("ceph"))
+        systems.append(Ceph("ceph", arguments.ceph))
     if "vitastor" in kinds and arguments.vitastor:
         for mode in arguments.vitastor_modes:
             name = "vitastor" if mode == "directsync" else "vitastor-fsync"
@@ -168,19 +208,10 @@ def get_seconds(
     return round(float(max(durations)))
 
 
-def run_turn(
-    system: System,
-    workloads: list[Workload],
-    earlier_results: Results,
-    parent_directory: Path,
-    arguments: argparse.Namespace,
-) -> dict[str, dict[str, float]]:
-    """Run `workloads` on a new cluster, and return their figures by name."""
-    volumes, is_filled = (
-        list_volumes(workloads, arguments.volume_mib),
-        not arguments.holes,
-    )
-    results = {}
+@contextmanager
+def start_cluster(
+    system: System, volumes: list[Volume], parent_directory: Path
+) -> Iterator[None]:
     with ExitStack() as cleanup:
         system.directory = cleanup.enter_context(
             create_turn_directory(parent_directory)
@@ -188,43 +219,103 @@ def run_turn(
         system.server_pids = []
         system.start(cleanup, volumes)
         log_progress("  started")
+        yield
+    log_progress("  done")
+
+
+def measure_row(
+    system: System,
+    volumes: list[Volume],
+    workload: Workload | ThinWorkload,
+    run: Callable[[], Figures],
+) -> Figures:
+    """Return the figures of `run`, with the resyncs that it caused."""
+    wait_until("all copies are complete", lambda: system.is_healthy(volumes))
+    start_bytes = system.count_resynced_bytes()
+    figures = run()
+    wait_until("all copies are complete", lambda: system.is_healthy(volumes))
+    values = [f"{figures[m.key]:,.0f} {m.unit}" for m in workload.metrics]
+    log_progress(f"  {workload.name}: {', '.join(values)}")
+    return figures | {
+        "resynced_mib": (system.count_resynced_bytes() - start_bytes) / MIB
+    }
+
+
+def run_turn(
+    system: System,
+    workloads: list[Workload],
+    earlier_results: Results,
+    parent_directory: Path,
+    arguments: argparse.Namespace,
+) -> dict[str, Figures]:
+    """Run `workloads` on a new cluster, and return their figures by name."""
+    size_mib, is_filled = arguments.volume_mib, not arguments.holes
+    volumes = list_volumes(workloads, size_mib)
+    results = {}
+    with start_cluster(system, volumes, parent_directory):
+        if arguments.skip_replica_check:
+            system.data_directories = []
         if is_filled:
             fill_volumes(system, volumes)
-        wait_until("all copies are complete", lambda: system.is_healthy(volumes))
-        log_progress("  ready")
         for workload in workloads:
-            start_bytes = system.count_resynced_bytes()
-            figures = run_workload(
-                system,
-                workload,
-                arguments.volume_mib,
-                get_seconds(system, workload, earlier_results, arguments),
-                arguments.wraps,
-                arguments.holes,
-            )
-            wait_until("all copies are complete", lambda: system.is_healthy(volumes))
-            resynced_bytes = system.count_resynced_bytes() - start_bytes
-            results[workload.name] = figures | {"resynced_mib": resynced_bytes / MIB}
-            values = [f"{figures[m.key]:,.0f} {m.unit}" for m in workload.metrics]
-            log_progress(f"  {workload.name}: {', '.join(values)}")
+            seconds = get_seconds(system, workload, earlier_results, arguments)
+            options = (size_mib, seconds, arguments.wraps, arguments.holes)
+            run = partial(run_workload, system, workload, *options)
+            results[workload.name] = measure_row(system, volumes, workload, run)
         last_write_time = verify_volumes(system, volumes, is_filled)
         log_progress("  verified")
         if not arguments.skip_replica_check:
             system.check_replicas(volumes, is_filled, last_write_time)
-    log_progress("  done")
     return results
 
 
+def run_thin_turn(
+    system: System,
+    workloads: list[ThinWorkload],
+    parent_directory: Path,
+    arguments: argparse.Namespace,
+) -> dict[str, Figures]:
+    volumes = list_thin_volumes(arguments.volume_mib)
+    with start_cluster(system, volumes, parent_directory):
+        turn = Turn(system, volumes, arguments.volume_mib, arguments.seconds)
+        if extent_bytes := workloads[0].extent_bytes:
+            turn.fill_extents(extent_bytes)
+        results = {
+            one.name: measure_row(system, volumes, one, partial(one.run, turn))
+            for one in workloads
+        }
+        turn.replay_extents("read")
+    return results
+
+
+def select_workloads(arguments: argparse.Namespace) -> list[Workload]:
+    selected = (one for one in WORKLOADS if one.name in arguments.rows)
+    return [one for one in selected if one.is_write() or not arguments.holes]
+
+
 def list_turns(
-    system: System, workloads: list[Workload], has_holes: bool
-) -> list[list[Workload]]:
+    system: System,
+    earlier_results: Results,
+    directory: Path,
+    arguments: argparse.Namespace,
+) -> list[Callable[[], dict[str, Figures]]]:
+    if arguments.thin:
+        rows = [one for one in THIN_WORKLOADS if one.name in arguments.rows]
+        return [
+            partial(run_thin_turn, system, group, directory, arguments)
+            for group in group_thin_workloads(rows)
+        ]
+    workloads = select_workloads(arguments)
     if type(system) is Files:
         workloads = [workload for workload in workloads if workload.has_disk_limit]
     if system.needs_client_sync:
         workloads = [workload for workload in workloads if not workload.is_paced()]
-    if has_holes:
-        return [[workload] for workload in workloads]
-    return [workloads] if workloads else []
+    groups = [[one] for one in workloads] if arguments.holes else [workloads]
+    return [
+        partial(run_turn, system, group, earlier_results, directory, arguments)
+        for group in groups
+        if group
+    ]
 
 
 def prepare_disk(
@@ -237,7 +328,8 @@ def prepare_disk(
     directory: Path = arguments.data_directory.resolve()
     devices_mib = REPLICA_COUNT * get_device_mib(volumes)
     turn_mib = devices_mib + SPARE_MIB
-    both_mib = devices_mib + turn_mib
+    peers = [system for system in systems if system.role == "peer"]
+    both_mib = turn_mib + (devices_mib if len(peers) < len(systems) else 0)
     free_mib = shutil.disk_usage(directory).free // MIB
     if free_mib < turn_mib:
         raise BenchmarkError(
@@ -246,8 +338,7 @@ def prepare_disk(
         )
     # Writing the OSDs' device files takes as long as filling the volumes. Keeping them
     # between turns saves that, but needs room for qvol's turn beside them.
-    peers = [system for system in systems if system.role == "peer"]
-    keeps_devices = len(peers) * arguments.rounds > 1
+    keeps_devices = len(peers) * arguments.rounds > (0 if arguments.thin else 1)
     if keeps_devices and free_mib < both_mib:
         log_progress(f"turns would be shorter with {both_mib} MiB free, not {free_mib}")
         keeps_devices = False
@@ -263,8 +354,9 @@ def prepare_disk(
 
 
 def describe_setup(directory: Path, arguments: argparse.Namespace) -> str:
+    kind = f"{'Empty' if arguments.holes else 'Prefilled'} volumes of"
     return (
-        f"{'Empty' if arguments.holes else 'Prefilled'} volumes of "
+        f"{'Thin volumes of 200 GB that hold' if arguments.thin else kind} "
         f"{arguments.volume_mib:,} MiB, {describe_file_system(directory)}"
         + (", replicas not compared" if arguments.skip_replica_check else "")
     )
@@ -282,12 +374,6 @@ def write_outputs(results: Results, directory: Path) -> None:
 
 def run_rounds(results: Results, arguments: argparse.Namespace) -> None:
     systems = build_systems(arguments)
-    workloads = [
-        workload
-        for workload in WORKLOADS
-        if workload.name in arguments.rows
-        and (workload.is_write() or not arguments.holes)
-    ]
     versions = {system.name: system.get_version() for system in systems} | {
         "fio": run_command("fio", "-v").strip(),
         "linux": f"{platform.release()}, {os.cpu_count()} cores",
@@ -295,18 +381,21 @@ def run_rounds(results: Results, arguments: argparse.Namespace) -> None:
     roles = {system.name: system.role for system in systems}
     results.merge(Results([shlex.join(sys.argv)], versions, roles))
     with ExitStack() as cleanup:
-        volumes = list_volumes(workloads, arguments.volume_mib)
+        if arguments.thin:
+            volumes = list_thin_volumes(arguments.volume_mib)
+        else:
+            volumes = list_volumes(select_workloads(arguments), arguments.volume_mib)
         directory = prepare_disk(cleanup, systems, volumes, arguments)
         setup = describe_setup(directory, arguments)
         for system in systems * arguments.rounds:
             earlier = results.select_setup(setup)
             rounds = (run.round for run in earlier.runs if run.system == system.name)
             number = max(rounds, default=0) + 1
-            for turn in list_turns(system, workloads, arguments.holes):
+            for take_turn in list_turns(system, earlier, directory, arguments):
                 title = f"{system.name}, round {number}"
                 log_progress(title)
                 try:
-                    figures = run_turn(system, turn, earlier, directory, arguments)
+                    figures = take_turn()
                     results.runs += [
                         Run(setup, system.name, workload, number, values)
                         for workload, values in figures.items()

@@ -66,11 +66,14 @@ def run_command(
 
 
 @contextmanager
-def run_server(log_path: Path, *command: object) -> Iterator[int]:
+def run_server(
+    log_path: Path, *command: object, environment: Mapping[str, str] | None = None
+) -> Iterator[int]:
     """Yield the pid of a server, and kill it afterwards."""
     with log_path.open("w") as log:
         process = subprocess.Popen(
             [str(word) for word in command],
+            env={**os.environ, **(environment or {})},
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,

@@ -6,7 +6,8 @@ from pathlib import Path
 from statistics import median
 
 from processes import BenchmarkError
-from workloads import WORKLOADS, Metric
+from real_size import THIN_WORKLOADS, ThinWorkload
+from workloads import WORKLOADS, Metric, Workload
 
 
 @dataclass(frozen=True)
@@ -104,9 +105,10 @@ class Results:
         return values
 
     def list_rows(self) -> list[Row]:
+        workloads: list[Workload | ThinWorkload] = [*WORKLOADS, *THIN_WORKLOADS]
         return [
             Row(workload.name, metric, self.list_values(workload.name, metric.key))
-            for workload in WORKLOADS
+            for workload in workloads
             if any(run.workload == workload.name for run in self.runs)
             for metric in workload.metrics
         ]

@@ -42,6 +42,10 @@ class Volume:
     size_mib: int
     #: Which host's guest uses the volume, where a system has such a notion.
     host_index: int
+    #: The most that is allocated in it, if it is thin.
+    data_mib: int | None = None
+    #: Whether the time to delete it counts.
+    is_short_lived: bool = False
 
 
 def run_in_parallel(function: Callable[[Item], object], items: Iterable[Item]) -> None:
@@ -51,7 +55,7 @@ def run_in_parallel(function: Callable[[Item], object], items: Iterable[Item]) -
 
 def get_device_mib(volumes: list[Volume]) -> int:
     """Return the size of an OSD that holds a copy of `volumes`, with room to rewrite."""
-    return sum(volume.size_mib for volume in volumes) * 9 // 8 + 1024
+    return sum(v.data_mib or v.size_mib for v in volumes) * 9 // 8 + 1024
 
 
 class System(ABC):
@@ -59,6 +63,8 @@ class System(ABC):
     role = "peer"
     #: Whether fio must follow each write with a sync, which its latencies omit.
     needs_client_sync = False
+    #: Whether fio's engine for it can trim.
+    can_trim = True
 
     def __init__(self, name: str) -> None:
         self.name = name
@@ -68,6 +74,9 @@ class System(ABC):
         self.server_pids: list[int] = []
         #: The data directories of qvol's nodes.
         self.data_directories: list[Path] = []
+        #: Added to that of its servers, its tools and fio.
+        self.environment: dict[str, str] = {}
+        #: Added to fio's alone.
         self.fio_environment: dict[str, str] = {}
 
     @abstractmethod
@@ -76,6 +85,12 @@ class System(ABC):
     @abstractmethod
     def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
         """Start in the empty `self.directory`, and create `volumes`."""
+
+    @abstractmethod
+    def create_volume(self, volume: Volume) -> None: ...
+
+    @abstractmethod
+    def delete_volume(self, volume: Volume) -> None: ...
 
     @abstractmethod
     def get_fio_options(self, volume: Volume) -> FioOptions: ...
@@ -100,7 +115,8 @@ class System(ABC):
 
     def start_server(self, cleanup: ExitStack, name: str, *command: object) -> None:
         log_path = self.directory / f"{name}.log"
-        self.server_pids.append(cleanup.enter_context(run_server(log_path, *command)))
+        server = run_server(log_path, *command, environment=self.environment)
+        self.server_pids.append(cleanup.enter_context(server))
 
 
 class Qvol(System):
@@ -128,10 +144,14 @@ class Qvol(System):
         self.data_directories = [Path(node["data_dir"]) for node in nodes]
         self.sockets = [node["nbd_socket"] for node in nodes]
         self.status_addresses = [node["status_address"] for node in nodes]
-        run_in_parallel(
-            lambda v: self.run_volume("create", v.name, f"--size={v.size_mib}MiB"),
-            volumes,
-        )
+        run_in_parallel(self.create_volume, volumes)
+
+    def create_volume(self, volume: Volume) -> None:
+        self.run_volume("create", volume.name, f"--size={volume.size_mib}MiB")
+
+    def delete_volume(self, volume: Volume) -> None:
+        # fio closes its connections without releasing the writer role.
+        self.run_volume("delete", volume.name, "--force")
 
     def get_fio_options(self, volume: Volume) -> FioOptions:
         socket = quote(self.sockets[volume.host_index % len(self.sockets)])
@@ -188,8 +208,15 @@ class Ceph(System):
         "ms osd bluestore bluefs bdev rocksdb optracker auth rbd objecter"
     )
 
+    def __init__(self, name: str, program_directory: Path | None) -> None:
+        super().__init__(name)
+        if program_directory:
+            self.environment["PATH"] = (
+                f"{program_directory.resolve()}:{os.environ['PATH']}"
+            )
+
     def get_version(self) -> str:
-        return run_command("ceph-osd", "--version").partition(" (")[0]
+        return self.run_tool("ceph-osd", "--version").partition(" (")[0]
 
     def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
         fsid, address = uuid.uuid4(), f"[v2:127.0.0.1:{find_free_port()}]"
@@ -198,7 +225,7 @@ class Ceph(System):
         options = ["--create", "--fsid", fsid, "--addv", "a", address]
         self.run_tool("monmaptool", *options, monitor_map)
         self.run_tool("ceph-mon", "--mkfs", "-i", "a", "--monmap", monitor_map)
-        daemon_options = ["-c", self.fio_environment["CEPH_CONF"], "-f", "-i"]
+        daemon_options = ["-c", self.environment["CEPH_CONF"], "-f", "-i"]
         self.start_server(cleanup, "mon", "ceph-mon", *daemon_options, "a")
 
         def start_osd(index: int) -> None:
@@ -217,11 +244,17 @@ class Ceph(System):
         wait_until("Ceph's OSDs are up", self.are_osds_up)
         self.run_tool("ceph", "osd", "pool", "create", "rbd", PLACEMENT_GROUP_COUNT)
         self.run_tool("rados", "--pool=rbd", "ls")  # Waits until every PG is active.
-        # Layering alone: the exclusive lock and the object map slow writes down.
-        create = ["rbd", "create", "--image-feature=layering"]
-        run_in_parallel(
-            lambda v: self.run_tool(*create, f"--size={v.size_mib}M", v.name), volumes
-        )
+        run_in_parallel(self.create_volume, volumes)
+
+    def create_volume(self, volume: Volume) -> None:
+        # The exclusive lock and the object map slow writes down. But without them, a
+        # delete visits every object that the image could have.
+        features = "layering" + ",exclusive-lock,object-map" * volume.is_short_lived
+        options = [f"--image-feature={features}", f"--size={volume.size_mib}M"]
+        self.run_tool("rbd", "create", *options, volume.name)
+
+    def delete_volume(self, volume: Volume) -> None:
+        self.run_tool("rbd", "rm", "--no-progress", volume.name)
 
     def write_config(self, fsid: uuid.UUID, monitor_address: str) -> None:
         settings = {
@@ -259,7 +292,7 @@ class Ceph(System):
         path = self.directory / "ceph.conf"
         lines = [f"{key} = {value}\n" for key, value in settings.items()]
         path.write_text("[global]\n" + "".join(lines))
-        self.fio_environment = {"CEPH_CONF": str(path)}
+        self.environment["CEPH_CONF"] = str(path)
 
     def get_fio_options(self, volume: Volume) -> FioOptions:
         return {"ioengine": "rbd", "pool": "rbd", "rbdname": volume.name}
@@ -269,11 +302,13 @@ class Ceph(System):
         return bool(status["num_up_osds"] == REPLICA_COUNT)
 
     def run_tool(self, *command: object) -> str:
-        return run_command(*command, environment=self.fio_environment)
+        return run_command(*command, environment=self.environment)
 
 
 class Vitastor(System):
     """etcd, one monitor and three OSDs, without checksums."""
+
+    can_trim = False
 
     def __init__(self, name: str, binary_directory: Path, mode: str) -> None:
         super().__init__(name)
@@ -323,9 +358,14 @@ class Vitastor(System):
         )
         create_pool = ["create-pool", "pool", *pool_options.split()]
         wait_until("the OSDs can hold a pool", lambda: bool(self.run_cli(*create_pool)))
-        for volume in volumes:
-            self.run_cli("create", "-s", f"{volume.size_mib}M", volume.name)
+        run_in_parallel(self.create_volume, volumes)
         wait_until("the pool is active", lambda: self.is_healthy(volumes))
+
+    def create_volume(self, volume: Volume) -> None:
+        self.run_cli("create", "-s", f"{volume.size_mib}M", volume.name)
+
+    def delete_volume(self, volume: Volume) -> None:
+        self.run_cli("rm", volume.name)
 
     def start_etcd(self, cleanup: ExitStack) -> str:
         client_url, peer_url = (f"http://127.0.0.1:{find_free_port()}" for _ in "ab")
@@ -368,15 +408,21 @@ class Files(System):
     """fio on one plain file for each volume: the disk's own limit."""
 
     role = "reference"
+    can_trim = False
 
     def get_version(self) -> str:
         return "O_DIRECT and O_DSYNC files"
 
     def start(self, cleanup: ExitStack, volumes: list[Volume]) -> None:
         (self.directory / "volumes").mkdir()
-        for volume in volumes:
-            self.get_path(volume).touch()
-            os.truncate(self.get_path(volume), volume.size_mib * MIB)
+        run_in_parallel(self.create_volume, volumes)
+
+    def create_volume(self, volume: Volume) -> None:
+        self.get_path(volume).touch()
+        os.truncate(self.get_path(volume), volume.size_mib * MIB)
+
+    def delete_volume(self, volume: Volume) -> None:
+        self.get_path(volume).unlink()
 
     def get_path(self, volume: Volume) -> Path:
         return self.directory / "volumes" / volume.name
@@ -388,6 +434,8 @@ class Files(System):
 
 class Nbdkit(Files):
     """The same files behind nbdkit, which treats each write as FUA."""
+
+    can_trim = True
 
     def get_version(self) -> str:
         return run_command("nbdkit", "--version").strip()

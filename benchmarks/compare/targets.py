@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from statistics import median
 from typing import Literal
 
+from real_size import LIFE_CYCLES, SIZE_ROWS
 from results import Results
 
 #: A sustained figure needs this many laps of the WAL, and this many WALs of volumes.
@@ -47,11 +48,11 @@ class Target:
 
 
 TARGETS = [
-    Target("Zipf writes a second", "zipf-write", "iops", 4),
-    Target("Uniform writes a second", "uniform-write", "iops", 2),
+    Target("Zipf writes a second", "zipf-write", "iops", 5),
+    Target("Uniform writes a second", "uniform-write", "iops", 2.5),
     Target("CPU per zipf write", "zipf-write", "server_cpu_us", 0.25),
     Target("CPU per uniform write", "uniform-write", "server_cpu_us", 0.25),
-    Target("Latency at depth 1", "latency", "period_us", 0.5),
+    Target("Latency at depth 1", "latency", "period_us", 0.4),
     Target("Zipf reads a second", "zipf-read", "iops", 2),
     Target("Uniform reads, against the disk", "uniform-read", "iops", 0.9, "disk"),
     Target("Sequential writes", "sequential-write", "mib_per_second", 1),
@@ -63,7 +64,39 @@ TARGETS = [
         "disk",
         factor=3,
     ),
-    Target("One volume at depth 16, writes/s", "one-volume", "iops", 16_000, None),
+    Target("One volume at depth 16", "one-volume", "iops", 3),
     Target("Its neighbours' p99, ms", "one-volume", "neighbour_p99_us", 10, None, 1e-3),
     Target("CPU per write at 2,000 a second", "fixed-rate", "server_cpu_us", 0.5),
+    Target(
+        "Light guests' p99 beside 4 KiB writes",
+        "beside-small-writes",
+        "neighbour_p99_us",
+        0.2,
+    ),
+    Target(
+        "Light guests' p99 beside 1 MiB writes",
+        "beside-large-writes",
+        "neighbour_p99_us",
+        0.2,
+    ),
+    *(
+        target
+        for row in LIFE_CYCLES
+        for target in (
+            Target(
+                f"{row.metrics[0].title}, against a third of the disk",
+                row.name,
+                "cycle_mib_per_second",
+                0.9,
+                "disk",
+                factor=3,
+            ),
+            Target("Its CPU", row.name, "server_cpu_us", 0.25),
+        )
+    ),
+    Target("First writes a second", "first-write", "iops", 5),
+    Target("Zipf overwrites a second", "zipf-overwrite", "iops", 5),
+    Target("Uniform overwrites a second", "uniform-overwrite", "iops", 2.5),
+    Target("CPU per uniform overwrite", "uniform-overwrite", "server_cpu_us", 0.25),
+    *(Target(row.metrics[0].title, row.name, "mib_per_second", 2) for row in SIZE_ROWS),
 ]

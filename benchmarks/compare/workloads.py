@@ -101,6 +101,21 @@ def build_paced_options(writes_per_second: int) -> FioOptions:
     return {"rw": "randwrite", "iodepth": 4, **pace}
 
 
+def build_isolation_row(name: str, title: str, options: FioOptions) -> Workload:
+    """Four heavy guests, beside four light ones."""
+    return Workload(
+        name,
+        options,
+        [
+            build_time_metric("neighbour_p99_us", f"Light guests' p99 beside {title}"),
+            Metric("mib_per_second", "Those heavy guests", "MiB/s", True),
+        ],
+        volume_count=VOLUME_COUNT // 2,
+        neighbour_options=build_paced_options(100) | {"iodepth": 1},
+        ramp_seconds=1,
+    )
+
+
 WORKLOADS = [
     Workload(
         "zipf-write",
@@ -160,13 +175,23 @@ WORKLOADS = [
         is_host_shape=True,
         ramp_seconds=1,
     ),
-    # Last, because qvol frees the overwritten space for seconds afterwards.
+    build_isolation_row(
+        "beside-small-writes",
+        "4 KiB writes at depth 128",
+        {"rw": "randwrite", "iodepth": 128},
+    ),
+    # These two are last, because qvol frees the overwritten space for seconds afterwards.
     Workload(
         "sequential-write",
         {"rw": "write", "bs": "1M", "iodepth": 8},
         [Metric("mib_per_second", "1 MiB sequential writes, depth 8", "MiB/s", True)],
         volume_count=1,
         has_disk_limit=True,
+    ),
+    build_isolation_row(
+        "beside-large-writes",
+        "1 MiB writes at depth 16",
+        {"rw": "write", "bs": "1M", "iodepth": 16},
     ),
 ]
 
@@ -195,7 +220,7 @@ def run_fio(
         "fio",
         f"--aux-path={system.directory}",
         *arguments,
-        environment=system.fio_environment,
+        environment=system.environment | system.fio_environment,
         timeout_seconds=COMMAND_TIMEOUT_SECONDS + extra_seconds,
         should_stop=should_stop,
     )

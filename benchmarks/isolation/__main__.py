@@ -12,7 +12,6 @@ import argparse
 import itertools
 import json
 import os
-import random
 import shutil
 import signal
 import socket
@@ -34,7 +33,14 @@ from figures import (
     format_cells,
     format_results,
 )
-from hosts import REPLICA_COUNT, Fleet, Host, Volume, get_listen_address
+from hosts import (
+    REPLICA_COUNT,
+    Fleet,
+    Host,
+    Volume,
+    get_listen_address,
+    list_loopback_hosts,
+)
 from machines import connect_machines
 from neighbours import NEIGHBOURS, Neighbour, Trial
 from processes import BenchmarkError, wait_for_idle
@@ -108,12 +114,11 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def list_hosts(arguments: argparse.Namespace) -> list[Host]:
-    # A random part of the loopback range lets several benchmarks share the ports.
-    prefix = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
-    addresses = arguments.hosts or [f"{prefix}.{i + 1}" for i in range(arguments.nodes)]
+    if not arguments.hosts:
+        return list_loopback_hosts(arguments.nodes)
     return [
-        Host(f"host{index}", address, arguments.index in (None, index))
-        for index, address in enumerate(addresses)
+        Host(f"host{index}", address, index == arguments.index)
+        for index, address in enumerate(arguments.hosts)
     ]
 
 

@@ -27,6 +27,8 @@ class Figures:
     p50_ms: float
     p99_ms: float
     longest_wait_ms: float
+    #: Of the slowest light guest. Below its offered rate, it falls ever further behind.
+    light_writes_per_second: float
     heavy_mib_per_second: float
     heavy_requests_per_second: float
     heavy_longest_wait_ms: float
@@ -75,6 +77,11 @@ def compute_figures(
         get_latency("light", "p50_ms"),
         get_latency("light", "p99_ms"),
         get_latency("light", "max_ms"),
+        min(
+            volume["write_count"] / report["duration_s"]
+            for report in list_reports("light")
+            for volume in report["volumes"]
+        ),
         bytes_per_second / MIB,
         sum(one["reads_per_second"] + one["writes_per_second"] for one in heavy),
         max((report["longest_stall_ms"] for report in heavy), default=0),
@@ -99,6 +106,7 @@ HEADER = [
     "p50",
     "p99",
     "Longest",
+    "Writes/s",
     "Heavy MiB/s",
     "Requests/s",
     "Their longest, ms",
@@ -124,6 +132,7 @@ def format_cells(result: Result) -> list[str]:
         result.title,
         *(f"{value:,.1f}" for value in latencies),
         f"{figures.longest_wait_ms:,.0f}",
+        f"{figures.light_writes_per_second:.0f}",
         *(format_number(value) if value else "" for value in heavy_figures),
         f"{min(shares):.2f} to {max(shares):.2f}" if len(shares) > 1 else "",
         ", ".join(map(str, figures.event_counts)),

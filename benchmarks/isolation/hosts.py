@@ -3,6 +3,7 @@
 import ipaddress
 import json
 import os
+import random
 import re
 import signal
 import socket
@@ -40,6 +41,12 @@ class Host:
     address: str
     #: Whether this process runs it.
     is_local: bool
+
+
+def list_loopback_hosts(count: int) -> list[Host]:
+    # A random part of the loopback range lets several benchmarks use the same ports.
+    prefix = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+    return [Host(f"host{i}", f"{prefix}.{i + 1}", True) for i in range(count)]
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,7 @@
 import json
 import socket
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, TextIO
 
 from processes import BenchmarkError, wait_until
@@ -38,10 +38,13 @@ class Machines:
 
     def send(self, message: dict[str, Any]) -> None:
         for stream in self.streams:
-            try:
+            with suppress(OSError):  # The next read reports it.
                 print(json.dumps(message), file=stream, flush=True)
-            except OSError:
-                pass  # The next read reports the machine's error or its absence.
+
+
+def close_stream(stream: TextIO) -> None:
+    with suppress(OSError):  # From a message to a machine that has left.
+        stream.close()
 
 
 @contextmanager
@@ -68,7 +71,7 @@ def connect_machines(
         for connection in connections:
             cleanup.enter_context(connection).settimeout(STEP_TIMEOUT_SECONDS)
             streams.append(connection.makefile("rw"))
-            cleanup.callback(connection.shutdown, socket.SHUT_WR)
+            cleanup.callback(close_stream, streams[-1])
         machines = Machines(listener is not None or not other_count, streams)
         try:
             yield machines

@@ -5,9 +5,18 @@ import tempfile
 import unittest
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from unittest import mock
 
 from data_directory import BLOCK_BYTES, WalState
 from processes import MIB, BenchmarkError
+from real_size import (
+    LARGE_EXTENT_BYTES,
+    TRACED_SIZES,
+    Turn,
+    list_thin_volumes,
+    run_life_cycle,
+    run_timed_requests,
+)
 from report import format_report
 from results import Results, Run
 from systems import Nbdkit, Qvol, Volume
@@ -119,6 +128,43 @@ class HolesTest(unittest.TestCase):
             verify_requests(system, jobs)
 
 
+class ThinTest(unittest.TestCase):
+    def setUp(self):
+        volumes = list_thin_volumes(2 * VOLUME_MIB)[:1]
+        system = start_system(self.enterContext(ExitStack()), Nbdkit("nbdkit"), volumes)
+        self.turn = Turn(system, volumes, 2 * VOLUME_MIB, seconds=1)
+
+    def test_one_lost_block_of_the_last_extent_fails(self):
+        self.turn.fill_extents(LARGE_EXTENT_BYTES)
+        self.turn.replay_extents("read")
+        with self.turn.system.get_path(self.turn.volumes[0]).open("r+b") as file:
+            file.seek(sum(self.turn.extents[-1]) - 2 * BLOCK_BYTES)
+            file.write(bytes(BLOCK_BYTES))
+        with self.assertRaisesRegex(BenchmarkError, "verify"):
+            self.turn.replay_extents("read")
+        with self.assertRaisesRegex(BenchmarkError, "verify"):
+            run_timed_requests(self.turn, "read", MIB, depth=4)
+
+    def test_a_life_cycle_whose_trims_are_ignored_fails(self):
+        figures = run_life_cycle(self.turn, is_random=True, is_fragmented=True)
+        self.assertEqual(figures["total_mib"], self.turn.data_mib)
+
+        def drop_trims(system, jobs):
+            is_trim = jobs[0][1]["rw"].startswith("trim")
+            return [{"trim": {"runtime": 1}}] if is_trim else run_fio(system, jobs)
+
+        with (
+            mock.patch("real_size.run_fio", drop_trims),
+            self.assertRaisesRegex(BenchmarkError, "pattern"),
+        ):
+            run_life_cycle(self.turn, is_random=False, is_fragmented=False)
+
+    def test_4_kib_writes_have_their_traced_shares(self):
+        total_kib = sum(size * count for size, count in TRACED_SIZES.items())
+        self.assertEqual(TRACED_SIZES[4] / sum(TRACED_SIZES.values()), 0.38)
+        self.assertAlmostEqual(4 * TRACED_SIZES[4] / total_kib, 0.01, places=3)
+
+
 class ReportTest(unittest.TestCase):
     def test_only_a_growing_backlog_is_not_flat(self):
         for applied_share, is_flat in (1, True), (0.9, False):
@@ -147,7 +193,7 @@ class ReportTest(unittest.TestCase):
             results.merge(Results([], {name: "1"}, {name: role}, [], [run]))
         report = format_report(results)
         self.assertIn(
-            "| Latency at depth 1 | 0.60x fast | at most 0.5x | **no** |", report
+            "| Latency at depth 1 | 0.60x fast | at most 0.4x | **no** |", report
         )
         self.assertIn("LEFT OUT: qvol", report)
         with self.assertRaisesRegex(BenchmarkError, "cannot merge"):

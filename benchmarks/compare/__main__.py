@@ -13,7 +13,6 @@ import os
 import platform
 import shlex
 import shutil
-import signal
 import sys
 import tempfile
 import time
@@ -29,7 +28,7 @@ from disks import (
     describe_file_system,
     mount_loop_file_system,
 )
-from processes import MIB, BenchmarkError, run_command, wait_until
+from processes import MIB, BenchmarkError, run_command, run_main, wait_until
 from real_size import (
     THIN_WORKLOADS,
     Figures,
@@ -423,11 +422,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    # SIGTERM, like Ctrl-C, must stop the servers and remove their data.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        sys.exit(main())
-    except (BenchmarkError, OSError) as error:
-        sys.exit(f"error: {error}")
-    except KeyboardInterrupt:
-        sys.exit("interrupted")
+    run_main(main)

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -18,6 +19,18 @@ START_TIMEOUT_SECONDS = 90
 
 class BenchmarkError(Exception):
     """A system failed, so its figures do not count."""
+
+
+def run_main(main: Callable[[], int]) -> None:
+    """Exit with the status of `main`, or with its error in one message."""
+    # SIGTERM, like Ctrl-C, must stop the servers and remove their data.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        sys.exit(main())
+    except (BenchmarkError, OSError) as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit("interrupted")
 
 
 def run_command(

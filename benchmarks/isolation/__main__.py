@@ -43,7 +43,7 @@ from hosts import (
 )
 from machines import connect_machines
 from neighbours import NEIGHBOURS, Neighbour, Trial
-from processes import BenchmarkError, wait_for_idle
+from processes import BenchmarkError, run_main, wait_for_idle
 from summarize import Report
 
 LIGHT_GUESTS_PER_HOST = 2
@@ -51,6 +51,9 @@ LIGHT_WRITES_PER_SECOND = 100
 LIGHT_SPAN_MIB = 16
 #: Lets the light guests connect before the neighbours start, so that no stall is missed.
 CONNECT_SECONDS = 0.3
+#: The light guests go on for this part of the neighbours' time, to send the writes that
+#: fell due during a stall. That is enough for all of them at a quiet latency of 1 ms.
+CATCH_UP_FRACTION = 0.125
 FAULTS = {"none": None, "kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
 
 
@@ -175,6 +178,7 @@ def measure_row(
             time.sleep(max(0, start_time + arguments.seconds - time.monotonic()))
         machines.gather()
         seconds = time.monotonic() - start_time
+        time.sleep(CATCH_UP_FRACTION * seconds)
     record = {"quiet": quiet, "light": guests.result(), "heavy": trial.reports}
 
     nodes = {}
@@ -274,11 +278,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    # SIGTERM, like Ctrl-C, must stop the servers and remove their data.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        sys.exit(main())
-    except (BenchmarkError, OSError) as error:
-        sys.exit(f"error: {error}")
-    except KeyboardInterrupt:
-        sys.exit("interrupted")
+    run_main(main)

@@ -27,7 +27,7 @@ class Figures:
     p50_ms: float
     p99_ms: float
     longest_wait_ms: float
-    #: Of the slowest light guest. Below its offered rate, it falls ever further behind.
+    #: Of one light guest. Below its offered rate, it falls ever further behind.
     light_writes_per_second: float
     heavy_mib_per_second: float
     heavy_requests_per_second: float
@@ -49,6 +49,20 @@ class Figures:
         return [name for name, is_met in outcomes.items() if not is_met]
 
 
+def sum_rates(reports: list[Report], key: str) -> float:
+    """Return the rate over the period of all loads, which may start at different times."""
+    starts = [report["timeline"][0]["unix_time"] for report in reports]
+    ends = [start + report["duration_s"] for start, report in zip(starts, reports)]
+    total = sum(report[key] * report["duration_s"] for report in reports)
+    return float(total / (max(ends) - min(starts))) if reports else 0
+
+
+def get_light_rate(report: Report, seconds: float) -> float:
+    """Return a guest's mean rate in the first `seconds`, before it could catch up."""
+    timeline = report["timeline"][: max(1, int(seconds))]
+    return float(mean(one["write_count"] for one in timeline) / len(report["volumes"]))
+
+
 def compute_figures(
     machines: list[dict[str, Any]], work_counter: str | None
 ) -> Figures:
@@ -64,10 +78,11 @@ def compute_figures(
         name: one for machine in machines for name, one in machine["nodes"].items()
     }
     heavy = list_reports("heavy")
-    bytes_per_second = sum(report["bytes_per_second"] for report in heavy)
+    seconds = machines[0]["seconds"]
+    bytes_per_second = sum_rates(heavy, "bytes_per_second")
     if work_counter:
         work_bytes = sum(node[work_counter] for node in nodes.values())
-        bytes_per_second = work_bytes / machines[0]["seconds"]
+        bytes_per_second = work_bytes / seconds
     request_counts: dict[str, int] = {}
     for volume in (volume for report in heavy for volume in report["volumes"]):
         count = volume["read_count"] + volume["write_count"]
@@ -77,13 +92,9 @@ def compute_figures(
         get_latency("light", "p50_ms"),
         get_latency("light", "p99_ms"),
         get_latency("light", "max_ms"),
-        min(
-            volume["write_count"] / report["duration_s"]
-            for report in list_reports("light")
-            for volume in report["volumes"]
-        ),
+        min(get_light_rate(report, seconds) for report in list_reports("light")),
         bytes_per_second / MIB,
-        sum(one["reads_per_second"] + one["writes_per_second"] for one in heavy),
+        sum_rates(heavy, "reads_per_second") + sum_rates(heavy, "writes_per_second"),
         max((report["longest_stall_ms"] for report in heavy), default=0),
         [count / mean(request_counts.values()) for count in request_counts.values()],
         [int(sum(node[name] for node in nodes.values())) for name in EVENT_COUNTERS],

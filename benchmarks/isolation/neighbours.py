@@ -6,7 +6,7 @@ import struct
 import time
 import uuid
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -226,12 +226,23 @@ def prepare_scrub(trial: Trial) -> Activity:
     volumes, fleet = trial.create_heavy_volumes(), trial.fleet
     trial.fill_volumes(volumes, SPAN_MIB, is_verified=True)
 
+    def request_scrub(volume: Volume) -> None:
+        try:
+            fleet.cli.run("volume", "scrub", volume.name)
+        except BenchmarkError:
+            # Without one host the command fails, but the other hosts still scrub.
+            if trial.guest_hosts == fleet.hosts:
+                raise
+
     def scrub_volumes() -> None:
         end_time = time.monotonic() + trial.seconds
-        while fleet.machines.is_first and time.monotonic() < end_time:
-            for volume in volumes:
-                fleet.cli.run("volume", "scrub", volume.name)
-            time.sleep(1)
+        requests: list[Future[None]] = []
+        with ThreadPoolExecutor(len(volumes) * trial.seconds) as executor:
+            while fleet.machines.is_first and time.monotonic() < end_time:
+                requests += (executor.submit(request_scrub, one) for one in volumes)
+                time.sleep(1)
+        for request in requests:
+            request.result()
 
     return scrub_volumes
 

@@ -8,12 +8,10 @@ pub mod credentials;
 pub mod durable_files;
 mod error;
 pub mod frame;
-mod handshake;
 mod keepalive;
 mod links;
 mod mailbox;
 mod pending;
-mod record;
 mod stream;
 
 pub use error::ConnectionError;

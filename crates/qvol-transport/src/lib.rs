@@ -8,10 +8,12 @@ pub mod credentials;
 pub mod durable_files;
 mod error;
 pub mod frame;
+mod handshake;
 mod keepalive;
 mod links;
 mod mailbox;
 mod pending;
+mod record;
 mod stream;
 
 pub use error::ConnectionError;

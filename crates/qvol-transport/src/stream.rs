@@ -3,23 +3,23 @@
 //! The caller lends the buffers, so an idle stream holds little more than its keys.
 
 use std::{
-    io::{self, BufRead, Read, Write},
+    io::{self, Read, Write},
     mem,
     net::SocketAddr,
-    sync::Arc,
     time::Duration,
 };
 
+use bytes::{Buf, Bytes};
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
-use rustls::{
-    ClientConfig, ClientConnection, ServerConfig, ServerConnection, pki_types::CertificateDer,
-};
+use rustls::pki_types::CertificateDer;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{
-    credentials::{Credentials, Identity, Permission},
+    credentials::Identity,
     error::ConnectionError,
     frame::{Envelope, FrameDecoder, Hello, decode_payload, write_frame},
+    handshake::{Handshake, PeerConfigs},
+    record::{Record, RecordLayer, find_record},
 };
 
 /// How long a SYN or data may go without any acknowledgement. TCP retransmits data after 0.2, 0.6
@@ -39,27 +39,20 @@ pub enum Input {
     CloseNotify,
 }
 
-/// The TLS configs of peer links.
-pub struct PeerConfigs {
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
-}
-
-impl PeerConfigs {
-    pub fn new(credentials: &Credentials) -> Self {
-        Self {
-            client: credentials.build_client_config(),
-            server: credentials.build_server_config(Permission::RunFrontend).into(),
-        }
-    }
+struct Session {
+    records: RecordLayer,
+    frames: FrameDecoder,
+    has_received_hello: bool,
 }
 
 pub struct Stream {
     socket: TcpStream,
-    /// Holds the ciphertext that the socket has not taken yet, which is none unless it is full.
-    tls: Box<rustls::Connection>,
-    frames: FrameDecoder,
-    has_received_hello: bool,
+    /// Exactly one of `handshake` and `session` is present, until an error.
+    handshake: Option<Box<Handshake>>,
+    session: Option<Box<Session>>,
+    partial_record: Vec<u8>,
+    /// Ciphertext that the socket has not taken yet. It is empty unless the socket is full.
+    unsent: Bytes,
     /// A short read proves that the socket is drained, unless a FIN or an error waits behind it.
     has_hangup: bool,
 }
@@ -75,20 +68,26 @@ impl Stream {
         {
             return Err(error.into());
         }
-        let tls = ClientConnection::new(configs.client.clone(), address.ip().into())?;
-        Ok(Self::new(TcpStream::from_std(socket.into()), tls.into()))
+        let mut client_hello = Vec::new();
+        let handshake = Handshake::start_client(configs, address.ip(), &mut client_hello)?;
+        let socket = TcpStream::from_std(socket.into());
+        Ok(Self { unsent: client_hello.into(), ..Self::new(socket, handshake) })
     }
 
     pub fn accept(socket: TcpStream, configs: &PeerConfigs) -> Result<Self, ConnectionError> {
         configure_socket(&SockRef::from(&socket))?;
-        Ok(Self::new(socket, ServerConnection::new(configs.server.clone())?.into()))
+        Ok(Self::new(socket, Handshake::start_server(configs)?))
     }
 
-    fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
-        // `write_messages` bounds what is buffered.
-        tls.set_buffer_limit(None);
-        let (tls, frames) = (Box::new(tls), FrameDecoder::default());
-        Self { socket, tls, frames, has_received_hello: false, has_hangup: false }
+    fn new(socket: TcpStream, handshake: Handshake) -> Self {
+        Self {
+            socket,
+            handshake: Some(Box::new(handshake)),
+            session: None,
+            partial_record: Vec::new(),
+            unsent: Bytes::new(),
+            has_hangup: false,
+        }
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -106,7 +105,7 @@ impl Stream {
     }
 
     pub fn is_handshaking(&self) -> bool {
-        self.tls.is_handshaking()
+        self.session.is_none()
     }
 
     /// Whether the socket has not taken the first flight yet, as until TCP has connected.
@@ -115,7 +114,7 @@ impl Stream {
     }
 
     pub fn is_blocked(&self) -> bool {
-        self.tls.wants_write()
+        !self.unsent.is_empty()
     }
 
     /// Reads once into `buffer` and appends to `inputs`, which are valid even after an error.
@@ -125,77 +124,49 @@ impl Stream {
         buffer: &mut [u8],
         inputs: &mut Vec<Input>,
     ) -> Result<(usize, bool), ConnectionError> {
-        let read_bytes = match self.socket.read(buffer) {
+        let start = self.partial_record.len();
+        let read_bytes = match self.socket.read(&mut buffer[start..]) {
             Ok(0) => return Err(ConnectionError::Closed),
             Ok(read_bytes) => read_bytes,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok((0, false)),
             Err(error) => return Err(error.into()),
         };
-        let was_blocked = self.is_blocked();
-        let result = self.decrypt(&buffer[..read_bytes], inputs);
-        // The next flight of the handshake, or the alert that tells the peer of an error.
-        let write_result = if was_blocked { Ok(()) } else { self.write_unsent() };
-        result?;
-        write_result?;
-        Ok((read_bytes, read_bytes == buffer.len() || self.has_hangup))
-    }
+        buffer[..start].copy_from_slice(&self.partial_record);
+        let may_hold_more = start + read_bytes == buffer.len() || self.has_hangup;
 
-    fn decrypt(
-        &mut self,
-        mut ciphertext: &[u8],
-        inputs: &mut Vec<Input>,
-    ) -> Result<(), ConnectionError> {
-        while !ciphertext.is_empty() {
-            let was_handshaking = self.is_handshaking();
-            self.tls.read_tls(&mut ciphertext)?;
-            let state = self.tls.process_new_packets()?;
-            if was_handshaking && !self.is_handshaking() {
-                let chain =
-                    self.tls.peer_certificates().ok_or(rustls::Error::NoCertificatesPresented)?;
-                let identity =
-                    Identity::from_certificate(&chain[0]).map_err(ConnectionError::Identity)?;
-                inputs.push(Input::Authenticated(identity, chain.to_vec()));
+        let mut ciphertext = &mut buffer[..start + read_bytes];
+        while let Some(size) = find_record(ciphertext)? {
+            let (record, rest) = ciphertext.split_at_mut(size);
+            match &mut self.session {
+                Some(session) => session.process_record(record, inputs)?,
+                None => self.continue_handshake(record, inputs)?,
             }
-            let mut reader = self.tls.reader();
-            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
-                self.frames.decode(plaintext, |payload| {
-                    inputs.push(match mem::replace(&mut self.has_received_hello, true) {
-                        true => Input::Message(decode_payload(payload)?),
-                        false => Input::Hello(Hello::decode(payload)?),
-                    });
-                    Ok(())
-                })?;
-                let length = plaintext.len();
-                reader.consume(length);
-            }
-            if state.peer_has_closed() {
-                inputs.push(Input::CloseNotify);
-                break;
-            }
+            ciphertext = rest;
         }
-        Ok(())
+        self.partial_record = ciphertext.to_vec();
+        Ok((read_bytes, may_hold_more))
     }
 
-    /// Writes what the socket has not taken yet. If it is full, it reports when it is writable.
+    /// Retries the bytes that the socket refused earlier.
     pub fn write_unsent(&mut self) -> io::Result<()> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.socket) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                result => result?,
-            };
+        let written_bytes = write_available(&self.socket, &self.unsent)?;
+        self.unsent.advance(written_bytes);
+        if self.unsent.is_empty() {
+            self.unsent = Bytes::new(); // Frees the allocation.
         }
         Ok(())
     }
 
     pub fn write_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
-        let mut plaintext = Vec::new();
-        write_frame(hello, &mut plaintext)?;
-        Ok(self.write(&plaintext)?)
+        let mut output = Vec::new();
+        self.get_records()?.write_data(&mut output, |writer| write_frame(hello, writer))?;
+        Ok(self.write(&output)?)
     }
 
     pub fn write_close_notify(&mut self) -> Result<(), ConnectionError> {
-        self.tls.send_close_notify();
-        Ok(self.write_unsent()?)
+        let mut output = Vec::new();
+        self.get_records()?.write_close_notify(&mut output)?;
+        Ok(self.write(&output)?)
     }
 
     /// Takes one batch from `messages`, encrypts it in `buffer` and writes it with one system call.
@@ -207,11 +178,14 @@ impl Stream {
     ) -> Result<usize, ConnectionError> {
         buffer.clear();
         buffer.shrink_to(4 * WRITE_BATCH_BYTES);
-        while buffer.len() < WRITE_BATCH_BYTES
-            && let Some(message) = messages.next()
-        {
-            write_frame(&message, buffer)?;
-        }
+        self.get_records()?.write_data(buffer, |writer| {
+            while writer.get_output_bytes() < WRITE_BATCH_BYTES
+                && let Some(message) = messages.next()
+            {
+                write_frame(&message, writer)?;
+            }
+            Ok(())
+        })?;
         self.write(buffer)?;
         Ok(buffer.len())
     }
@@ -221,9 +195,60 @@ impl Stream {
         SockRef::from(&self.socket).set_keepalive(false)
     }
 
-    fn write(&mut self, plaintext: &[u8]) -> io::Result<()> {
-        self.tls.writer().write_all(plaintext)?;
-        self.write_unsent()
+    fn write(&mut self, ciphertext: &[u8]) -> io::Result<()> {
+        let written_bytes =
+            if self.is_blocked() { 0 } else { write_available(&self.socket, ciphertext)? };
+        if written_bytes < ciphertext.len() {
+            self.unsent = [&self.unsent, &ciphertext[written_bytes..]].concat().into();
+        }
+        Ok(())
+    }
+
+    fn get_records(&mut self) -> Result<&mut RecordLayer, rustls::Error> {
+        Ok(&mut self.session.as_mut().ok_or(rustls::Error::HandshakeNotComplete)?.records)
+    }
+
+    fn continue_handshake(
+        &mut self,
+        record: &[u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), ConnectionError> {
+        let mut handshake = mem::take(&mut self.handshake).ok_or(ConnectionError::Closed)?;
+        let mut output = Vec::new();
+        let result = handshake.process_record(record, &mut output);
+        let write_result = self.write(&output);
+        if result? {
+            let (records, peer_chain) = handshake.finish()?;
+            let identity =
+                Identity::from_certificate(&peer_chain[0]).map_err(ConnectionError::Identity)?;
+            inputs.push(Input::Authenticated(identity, peer_chain));
+            let frames = FrameDecoder::default();
+            self.session = Some(Box::new(Session { records, frames, has_received_hello: false }));
+        } else {
+            self.handshake = Some(handshake);
+        }
+        Ok(write_result?)
+    }
+}
+
+impl Session {
+    fn process_record(
+        &mut self,
+        record: &mut [u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), ConnectionError> {
+        match self.records.open(record)? {
+            Record::Data(plaintext) => self.frames.decode(plaintext, |payload| {
+                inputs.push(match mem::replace(&mut self.has_received_hello, true) {
+                    true => Input::Message(decode_payload(payload)?),
+                    false => Input::Hello(Hello::decode(payload)?),
+                });
+                Ok(())
+            })?,
+            Record::KeyUpdate => {}
+            Record::CloseNotify => inputs.push(Input::CloseNotify),
+        }
+        Ok(())
     }
 }
 
@@ -237,4 +262,15 @@ fn configure_socket(socket: &Socket) -> io::Result<()> {
     // A side that waits for the peer's next handshake flight has nothing to retransmit, and would
     // not notice that the peer gave up during a partition.
     crate::set_silence_timeout(socket, USER_TIMEOUT)
+}
+
+/// Returns how many bytes the socket took. After a short write, it reports when it is writable.
+fn write_available(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    if bytes.is_empty() {
+        return Ok(0);
+    }
+    match socket.write(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
 }

@@ -48,9 +48,10 @@ use crate::{
     credentials::{Credentials, Identity, PeerCertificate},
     error::ConnectionError,
     frame::Envelope,
+    handshake::PeerConfigs,
     mailbox::Mailbox,
     pending::{MAX_PENDING_COUNT, PendingConnections},
-    stream::{Input, PeerConfigs, Stream},
+    stream::{Input, Stream},
 };
 
 /// A paused peer accepts TCP but never answers. Long, so that a host that is merely overloaded by

@@ -40,6 +40,16 @@ pub struct Envelope {
     pub message: Message,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Frame {
+    Message(Envelope),
+    /// The receiver answers on the same connection, for the sender's window.
+    Ping,
+    Pong {
+        ping_count: usize,
+    },
+}
+
 impl Hello {
     pub fn decode(payload: &[u8]) -> Result<Self, ConnectionError> {
         match postcard::from_bytes(payload)? {

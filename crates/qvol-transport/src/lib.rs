@@ -14,6 +14,7 @@ mod links;
 mod mailbox;
 mod pending;
 mod record;
+mod send_window;
 mod stream;
 
 pub use error::ConnectionError;

@@ -6,7 +6,7 @@ use std::{
     io::{self, Read, Write},
     mem,
     net::SocketAddr,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
@@ -17,9 +17,10 @@ use socket2::{Domain, SockRef, Socket, Type};
 use crate::{
     credentials::Identity,
     error::ConnectionError,
-    frame::{Envelope, FrameDecoder, Hello, decode_payload, write_frame},
+    frame::{Envelope, Frame, FrameDecoder, Hello, decode_payload, write_frame},
     handshake::{Handshake, PeerConfigs},
     record::{Record, RecordLayer, find_record},
+    send_window::SendWindow,
 };
 
 /// How long a SYN or data may go without any acknowledgement. TCP retransmits data after 0.2, 0.6
@@ -43,6 +44,8 @@ struct Session {
     records: RecordLayer,
     frames: FrameDecoder,
     has_received_hello: bool,
+    window: SendWindow,
+    unanswered_ping_count: usize,
 }
 
 pub struct Stream {
@@ -117,12 +120,24 @@ impl Stream {
         !self.unsent.is_empty()
     }
 
+    /// Whether a message of a volume with a backlog may follow.
+    pub fn is_window_open(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.window.is_open())
+    }
+
+    /// Whether [`Stream::write_messages`] has something to write even without a message.
+    pub fn needs_pong(&self) -> bool {
+        !self.is_blocked()
+            && self.session.as_ref().is_some_and(|session| session.unanswered_ping_count > 0)
+    }
+
     /// Reads once into `buffer` and appends to `inputs`, which are valid even after an error.
     /// Returns the number of bytes read, and whether the socket may hold more.
     pub fn read(
         &mut self,
         buffer: &mut [u8],
         inputs: &mut Vec<Input>,
+        now: Instant,
     ) -> Result<(usize, bool), ConnectionError> {
         let start = self.partial_record.len();
         let read_bytes = match self.socket.read(&mut buffer[start..]) {
@@ -138,7 +153,7 @@ impl Stream {
         while let Some(size) = find_record(ciphertext)? {
             let (record, rest) = ciphertext.split_at_mut(size);
             match &mut self.session {
-                Some(session) => session.process_record(record, inputs)?,
+                Some(session) => session.process_record(record, inputs, now)?,
                 None => self.continue_handshake(record, inputs)?,
             }
             ciphertext = rest;
@@ -159,30 +174,39 @@ impl Stream {
 
     pub fn write_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
         let mut output = Vec::new();
-        self.get_records()?.write_data(&mut output, |writer| write_frame(hello, writer))?;
+        self.get_session()?.records.write_data(&mut output, |writer| write_frame(hello, writer))?;
         Ok(self.write(&output)?)
     }
 
     pub fn write_close_notify(&mut self) -> Result<(), ConnectionError> {
         let mut output = Vec::new();
-        self.get_records()?.write_close_notify(&mut output)?;
+        self.get_session()?.records.write_close_notify(&mut output)?;
         Ok(self.write(&output)?)
     }
 
-    /// Takes one batch from `messages`, encrypts it in `buffer` and writes it with one system call.
-    /// Returns its size in bytes.
+    /// Takes one batch from `pop_message`, which is told whether the window is open, encrypts it in
+    /// `buffer` and writes it with one system call. Returns its size in bytes.
     pub fn write_messages(
         &mut self,
-        mut messages: impl Iterator<Item = Envelope>,
+        mut pop_message: impl FnMut(bool) -> Option<Envelope>,
         buffer: &mut Vec<u8>,
+        now: Instant,
     ) -> Result<usize, ConnectionError> {
         buffer.clear();
         buffer.shrink_to(4 * WRITE_BATCH_BYTES);
-        self.get_records()?.write_data(buffer, |writer| {
+        let Session { records, window, unanswered_ping_count, .. } = self.get_session()?;
+        records.write_data(buffer, |writer| {
+            if let ping_count @ 1.. = mem::take(unanswered_ping_count) {
+                write_frame(&Frame::Pong { ping_count }, writer)?;
+            }
             while writer.get_output_bytes() < WRITE_BATCH_BYTES
-                && let Some(message) = messages.next()
+                && let Some(envelope) = pop_message(window.is_open())
             {
-                write_frame(&message, writer)?;
+                let start = writer.get_output_bytes();
+                write_frame(&Frame::Message(envelope), writer)?;
+                if window.record_message((writer.get_output_bytes() - start) as u64, now) {
+                    write_frame(&Frame::Ping, writer)?;
+                }
             }
             Ok(())
         })?;
@@ -204,8 +228,8 @@ impl Stream {
         Ok(())
     }
 
-    fn get_records(&mut self) -> Result<&mut RecordLayer, rustls::Error> {
-        Ok(&mut self.session.as_mut().ok_or(rustls::Error::HandshakeNotComplete)?.records)
+    fn get_session(&mut self) -> Result<&mut Session, rustls::Error> {
+        self.session.as_deref_mut().ok_or(rustls::Error::HandshakeNotComplete)
     }
 
     fn continue_handshake(
@@ -222,8 +246,13 @@ impl Stream {
             let identity =
                 Identity::from_certificate(&peer_chain[0]).map_err(ConnectionError::Identity)?;
             inputs.push(Input::Authenticated(identity, peer_chain));
-            let frames = FrameDecoder::default();
-            self.session = Some(Box::new(Session { records, frames, has_received_hello: false }));
+            self.session = Some(Box::new(Session {
+                records,
+                frames: FrameDecoder::default(),
+                has_received_hello: false,
+                window: SendWindow::default(),
+                unanswered_ping_count: 0,
+            }));
         } else {
             self.handshake = Some(handshake);
         }
@@ -236,13 +265,20 @@ impl Session {
         &mut self,
         record: &mut [u8],
         inputs: &mut Vec<Input>,
+        now: Instant,
     ) -> Result<(), ConnectionError> {
         match self.records.open(record)? {
             Record::Data(plaintext) => self.frames.decode(plaintext, |payload| {
-                inputs.push(match mem::replace(&mut self.has_received_hello, true) {
-                    true => Input::Message(decode_payload(payload)?),
-                    false => Input::Hello(Hello::decode(payload)?),
-                });
+                if !mem::replace(&mut self.has_received_hello, true) {
+                    inputs.push(Input::Hello(Hello::decode(payload)?));
+                    return Ok(());
+                }
+                match decode_payload(payload)? {
+                    Frame::Message(envelope) => inputs.push(Input::Message(envelope)),
+                    Frame::Ping => self.unanswered_ping_count += 1,
+                    Frame::Pong { ping_count } => (self.window.record_pong(ping_count, now))
+                        .ok_or(ConnectionError::Protocol("a pong answers no ping"))?,
+                }
                 Ok(())
             })?,
             Record::KeyUpdate => {}

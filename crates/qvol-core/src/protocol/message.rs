@@ -434,6 +434,17 @@ impl Message {
         }
     }
 
+    /// Returns the volume that pays for this message on a link. Messages of different flows may pass
+    /// each other, and control messages are one flow.
+    pub fn get_flow(&self) -> Option<VolumeId> {
+        match self {
+            _ if self.get_channel() == Channel::Control => None,
+            Self::ToReplica(address, _) | Self::FromReplica(address, _) => Some(address.volume),
+            Self::ToController(address, _) | Self::ToFrontend(address, _) => Some(address.volume),
+            _ => None,
+        }
+    }
+
     /// Returns the approximate encoded size, for queue limits and simulated links.
     pub fn estimate_bytes(&self) -> usize {
         const HEADER_BYTES: usize = 64;

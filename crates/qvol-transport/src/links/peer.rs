@@ -1,16 +1,19 @@
 //! The links of one thread, and their bounded send queues.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use qvol_core::{Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId};
+use qvol_core::{Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId, VolumeId, Weight, flow::Scheduler};
 
 use super::dial::Backoff;
 use crate::frame::Envelope;
 
-/// Holds the full send windows of several volumes, whose data the controller keeps anyway.
+/// A volume may queue no more than it leaves free, so that a light one always finds room.
 pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
 /// For all links together. Past it, the queue that has not moved for the longest is dropped.
 pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
+
+/// A few small requests. They add little to the bytes in flight, and a guest is waiting for each.
+const MAX_LIGHT_BACKLOG_BYTES: u64 = 32 << 10;
 
 /// How many queued control messages a new one is compared with while its link is not up.
 const DUPLICATE_WINDOW: usize = 16;
@@ -32,10 +35,9 @@ pub struct Link {
     pub backoff: Backoff,
     /// Whether the link is in `Links::ready_links`.
     pub is_ready: bool,
-    /// Messages with their sizes. They are encoded only when the socket has room, so the queues of
-    /// a volume's replicas share one copy of its data.
-    queue: VecDeque<(Envelope, usize)>,
-    queued_bytes: usize,
+    /// By volume and size. Messages are encoded only when the socket has room, so the queues of a
+    /// volume's replicas share one copy of its data.
+    queue: Scheduler<Option<VolumeId>, Envelope>,
     /// `Peers::push_count` when the queue was last empty or written from.
     last_progress: u64,
 }
@@ -96,13 +98,15 @@ impl Peers {
     fn try_push_message(&mut self, key: LinkKey, message: Envelope) -> bool {
         let link = self.links.entry(key).or_default();
         let size = message.message.estimate_bytes().max(size_of::<Envelope>());
-        if size > MAX_MESSAGE_BYTES || link.queued_bytes + size > MAX_LINK_QUEUE_BYTES {
+        let flow = message.message.get_flow();
+        let used_bytes = link.queue.get_total_backlog().cost + link.queue.get_backlog(flow).cost;
+        if size > MAX_MESSAGE_BYTES || used_bytes as usize + size > MAX_LINK_QUEUE_BYTES {
             return false;
         }
         // Retransmissions would pile up behind a slow handshake, and each would get an answer.
         if link.sender.is_none()
             && key.channel == Channel::Control
-            && link.queue.iter().rev().take(DUPLICATE_WINDOW).any(|(queued, _)| *queued == message)
+            && link.queue.iter().rev().take(DUPLICATE_WINDOW).any(|(.., queued)| *queued == message)
         {
             return true;
         }
@@ -110,36 +114,32 @@ impl Peers {
         if !link.has_messages() {
             link.last_progress = self.push_count;
         }
-        link.queue.push_back((message, size));
-        link.queued_bytes += size;
+        link.queue.push(flow, Weight::default(), size as u64, message);
         self.queued_bytes += size;
         true
     }
 
-    /// Removes the link's messages as far as the iterator is advanced.
-    pub fn drain_queue(&mut self, key: LinkKey) -> impl Iterator<Item = Envelope> {
-        let link = self.links.entry(key).or_default();
+    /// Beyond the window, only a volume with a short backlog may send.
+    pub fn pop_message(&mut self, key: LinkKey, is_window_open: bool) -> Option<Envelope> {
+        let link = self.links.get_mut(&key)?;
+        let (flow, size, _) = link.queue.peek()?;
+        if !is_window_open && link.queue.get_backlog(flow).cost > MAX_LIGHT_BACKLOG_BYTES {
+            return None;
+        }
         link.last_progress = self.push_count;
-        let total_bytes = &mut self.queued_bytes;
-        std::iter::from_fn(move || {
-            let (message, size) = link.queue.pop_front()?;
-            link.queued_bytes -= size;
-            *total_bytes -= size;
-            Some(message)
-        })
+        self.queued_bytes -= size as usize;
+        link.queue.pop().map(|(_, message)| message)
     }
 
     pub fn clear_queue(&mut self, key: LinkKey) {
-        self.dropped_messages += self.drain_queue(key).count() as u64;
+        let backlog = std::mem::take(&mut self.get_or_insert_link(key).queue).get_total_backlog();
+        self.queued_bytes -= backlog.cost as usize;
+        self.dropped_messages += backlog.item_count as u64;
     }
 
-    /// Returns the links that have messages and no connection. Also frees the memory of empty
-    /// queues, and forgets the links that are unused.
+    /// Returns the links that have messages and no connection. Also forgets the links that are unused.
     pub fn list_waiting_links(&mut self) -> Vec<LinkKey> {
         self.links.retain(|_, link| {
-            if !link.has_messages() {
-                link.queue.shrink_to_fit();
-            }
             link.has_messages()
                 || link.dialed.or(link.accepted).is_some()
                 || link.backoff.is_active()

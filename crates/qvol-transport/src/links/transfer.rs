@@ -15,6 +15,7 @@ impl Links {
             }
         }
         for _ in 0..BATCHES_PER_ITERATION {
+            self.answer_pings(index)?;
             if !self.connections.get(index).is_some_and(|connection| connection.is_readable) {
                 return Ok(());
             }
@@ -24,10 +25,24 @@ impl Links {
         Ok(())
     }
 
+    /// A pong cannot wait for a message, because its delay would count as a queue.
+    fn answer_pings(&mut self, index: usize) -> Result<(), ConnectionError> {
+        if let Some(connection) = self.connections.get_mut(index)
+            && connection.is_established()
+            && connection.stream.needs_pong()
+        {
+            let buffer = &mut self.write_buffer;
+            self.metrics.sent_bytes +=
+                connection.stream.write_messages(|_| None, buffer, self.now)? as u64;
+        }
+        Ok(())
+    }
+
     fn read_connection(&mut self, index: usize) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
         let mut inputs = mem::take(&mut self.inputs);
-        let result = connection.stream.read(&mut self.read_buffer, &mut inputs);
+        let was_window_open = connection.stream.is_window_open();
+        let result = connection.stream.read(&mut self.read_buffer, &mut inputs, self.now);
         connection.is_readable = matches!(result, Ok((_, true)));
         connection.postpone_idle_timeout(self.now);
         if let Some(key) = connection.link.filter(|_| connection.is_established())
@@ -35,6 +50,9 @@ impl Links {
         {
             // The peer has chosen this connection, so the answer to our own hello need not be awaited.
             self.ensure_sender(key, index);
+        }
+        if let Some(key) = self.connections[index].link.filter(|_| !was_window_open) {
+            self.mark_link_ready(key);
         }
         if matches!(result, Ok((1.., _))) {
             self.record_input(index);
@@ -65,12 +83,17 @@ impl Links {
             if connection.stream.is_blocked() {
                 return;
             }
-            let messages = self.peers.drain_queue(key).inspect(|_| self.metrics.sent_messages += 1);
-            match connection.stream.write_messages(messages, &mut self.write_buffer) {
+            let mut is_drained = false;
+            let pop_message = |is_window_open| {
+                let message = self.peers.pop_message(key, is_window_open);
+                is_drained = message.is_none();
+                message.inspect(|_| self.metrics.sent_messages += 1)
+            };
+            match connection.stream.write_messages(pop_message, &mut self.write_buffer, self.now) {
                 Ok(written_bytes) => self.metrics.sent_bytes += written_bytes as u64,
                 Err(error) => return self.close_connection(index, Some(error)),
             }
-            if !self.peers.get_or_insert_link(key).has_messages() {
+            if is_drained {
                 return;
             }
         }

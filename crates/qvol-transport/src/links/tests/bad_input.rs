@@ -8,7 +8,7 @@ use std::{
 use rustls::{ClientConnection, StreamOwned};
 
 use super::*;
-use crate::frame::{Hello, WIRE_VERSION, write_frame};
+use crate::frame::{Frame, FrameDecoder, Hello, WIRE_VERSION, decode_payload, write_frame};
 
 type Client = StreamOwned<ClientConnection, TcpStream>;
 
@@ -19,7 +19,7 @@ fn encode_frame(value: &impl serde::Serialize) -> Vec<u8> {
 }
 
 fn encode_message(message: Message) -> Vec<u8> {
-    encode_frame(&Envelope { from: Part::Gateway, to: Part::Gateway, message })
+    encode_frame(&Frame::Message(Envelope { from: Part::Gateway, to: Part::Gateway, message }))
 }
 
 fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
@@ -83,18 +83,19 @@ fn bad_frames_and_identities_close_only_their_connection() {
         (Role::Host, [encode_hello(WIRE_VERSION + 1, None), vec![]]),
         (Role::Host, [message.clone(), vec![]]),
         (Role::Host, [host_hello.clone(), oversized]),
+        (Role::Host, [host_hello.clone(), encode_frame(&Frame::Pong { ping_count: 1 })]),
         (Role::Host, [host_hello.clone(), vec![1, 0, 0, 0, 127]]),
         (Role::Host, [host_hello.clone(), vec![0, 0, 0, 0]]),
         (
             Role::Host,
             [
                 host_hello.clone(),
-                encode_frame(&(Part::Gateway, Part::Gateway, build_control_message(1), 0u8)),
+                encode_frame(&(0u8, Part::Gateway, Part::Gateway, build_control_message(1), 0u8)),
             ],
         ),
         (Role::Host, [frontend_hello.clone(), host_only.clone()]),
         (Role::Frontend, [frontend_hello.clone(), host_only]),
-        (Role::Frontend, [frontend_hello.clone(), encode_frame(&from_shard)]),
+        (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(from_shard))]),
         (Role::Frontend, [host_hello.clone(), vec![]]),
         (Role::Admin, [frontend_hello.clone(), vec![]]),
     ];
@@ -138,24 +139,35 @@ fn stock_rustls_follows_records_key_updates_and_close() {
     let client_id = NodeId::from_name("client");
     let messages = Vec::from_iter((0..20).map(|number| build_data_message(number, 100_000)));
     let frames = Vec::from_iter(messages.iter().cloned().flat_map(encode_message));
-    let sent_frames = frames.clone();
     let client = thread::spawn(move || {
         client.write_all(&encode_hello(WIRE_VERSION, None)).unwrap();
         // This asks the host to update its key too.
         client.conn.refresh_traffic_keys().unwrap();
-        client.write_all(&sent_frames).unwrap();
-        let mut received = Vec::new();
+        client.write_all(&frames).unwrap();
+        let (mut decoder, mut buffer) = (FrameDecoder::default(), [0; 1 << 16]);
+        let (mut received, mut has_hello) = (Vec::new(), false);
         // This fails at an end of file without close_notify.
-        client.read_to_end(&mut received).unwrap();
+        while let length @ 1.. = client.read(&mut buffer).unwrap() {
+            let handle_payload = |payload: &[u8]| {
+                if mem::replace(&mut has_hello, true) {
+                    match decode_payload(payload)? {
+                        Frame::Message(envelope) => received.push(envelope.message),
+                        _ => client.write_all(&encode_frame(&Frame::Pong { ping_count: 1 }))?,
+                    }
+                }
+                Ok(())
+            };
+            decoder.decode(&buffer[..length], handle_payload).unwrap();
+        }
         received
     });
     run_until([&mut host], |[host]| host.has_message(client_id, 19));
     assert!(host.list_messages().into_iter().eq(&messages));
-    messages.into_iter().for_each(|message| host.links.send(client_id, message));
+    messages.iter().for_each(|message| host.links.send(client_id, message.clone()));
     run_until([&mut host], |[host]| {
         host.links.get_metrics().queued_bytes == 0 && !host.links.connections[0].stream.is_blocked()
     });
     host.clock_offset += IDLE_TIMEOUT * 2;
     run_until([&mut host], |_| client.is_finished());
-    assert!(client.join().unwrap().ends_with(&frames));
+    assert!(client.join().unwrap() == messages);
 }

@@ -1,4 +1,5 @@
 use super::*;
+use crate::frame::Frame;
 
 #[test]
 fn simultaneous_dials_keep_each_senders_order_and_content() {
@@ -67,8 +68,28 @@ fn messages_of_one_iteration_share_one_record() {
     run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 99));
     let envelope =
         Envelope { from: Part::Gateway, to: Part::Gateway, message: build_control_message(0) };
-    let frame_bytes = 4 + postcard::to_stdvec(&envelope).unwrap().len() as u64;
+    let frame_bytes = 4 + postcard::to_stdvec(&Frame::Message(envelope)).unwrap().len() as u64;
     assert_eq!(a.links.get_metrics().sent_bytes, 100 * frame_bytes + 22);
+}
+
+#[test]
+fn light_volume_passes_the_backlog_of_a_heavy_one() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    a.links.send(b.id, build_data_message(0, 10));
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 0));
+    // More than the queue holds. The receiver reads none yet, so that the sockets could fill.
+    (1..=300).for_each(|number| a.links.send(b.id, build_data_message(number, 256 << 10)));
+    (0..100).for_each(|_| _ = a.run_iteration());
+    assert!(a.links.get_metrics().dropped_messages > 0);
+
+    let mut light = build_data_message(1000, 4096);
+    let Message::ToController(address, _) = &mut light else { unreachable!() };
+    address.volume = VolumeId(5);
+    a.links.send(b.id, light.clone());
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 100) && b.has_message(a.id, 1000));
+    assert_eq!(b.list_messages().iter().position(|message| **message == light), Some(2));
 }
 
 #[test]

@@ -67,7 +67,7 @@ impl Cluster {
             node.poll();
             while let Some(event) = node.pop_event() {
                 match event {
-                    Event::Send { to, message } => self.packets.push((*id, to, message)),
+                    Event::Send { to, message } => self.packets.push((*id, to.node, message)),
                     Event::CallCompleted { result, .. } => self.replies.push(result),
                     _ => {}
                 }
@@ -142,10 +142,10 @@ pub fn record_snapshots() -> Vec<(Cluster, Vec<Packet>)> {
     };
     let voters = ids[..3].iter().map(|&node| {
         let call = HostCall::CreateReplica { volume: VOLUME, required_bytes: 0 };
-        let Reply::Replica(replica) = run_call(&mut cluster, Call::Host(node, call)) else {
+        let Reply::Replica(member) = run_call(&mut cluster, Call::Host(node, call)) else {
             unreachable!()
         };
-        Member { replica, node }
+        member
     });
     let config = VolumeConfig::new(VOLUME, "disk".into(), 1 << 20, voters.collect());
     for &node in &ids[..3] {

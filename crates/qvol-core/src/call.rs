@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogCopy, Command, CommandOutcome, HostStatus, Location, NameQuery, NodeId, ReplicaCommand,
-    ReplicaId, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId, VolumeLocation,
-    VolumeSelector, VolumeStatus,
+    CatalogCopy, Command, CommandOutcome, HostStatus, Location, Member, NameQuery, NodeId,
+    ReplicaCommand, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId,
+    VolumeLocation, VolumeSelector, VolumeStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -112,7 +112,7 @@ pub enum Reply {
     Location(VolumeLocation),
     NameQueries(Vec<NameQuery>),
     Host(Box<HostStatus>),
-    Replica(ReplicaId),
+    Replica(Member),
     /// The name's hash and the volume of each.
     Replicas(Vec<(u32, VolumeId)>),
     Volume(Box<VolumeStatus>),

@@ -28,7 +28,7 @@ pub enum CloseKind {
     Lost,
 }
 
-/// A controller's question whether recorded clients are dead. See [`crate::Node::answer_client_check`].
+/// A controller's question whether recorded clients are dead. See [`crate::Gateway::answer_client_check`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ClientCheck {
     pub(crate) next_hop: NodeId,

@@ -1,38 +1,22 @@
-//! What every role of a node shares: time, randomness, the outbox and the hints about other nodes.
+//! What the roles of a gateway share: time, randomness, the outbox and the hints about other nodes.
 
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Channel, Counters, DiskId, Epoch, Event, Incarnation, IncidentKind, Member, Message, NodeId,
-    ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages,
+    Channel, Counters, DiskId, Endpoint, Epoch, Event, Incarnation, IncidentKind, Member, Message,
+    NodeId, ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages,
     discovery::directory::Directory, discovery::peers::Peers, discovery::routes::Routes,
     discovery::search::Searches, incident::Incidents,
 };
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum LatencyKind {
-    /// A write at its controller, over the network and a quorum's disks.
-    Commit,
-    /// A write at a replica, on this host's disk.
-    Sync,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LatencySample {
-    pub kind: LatencyKind,
-    pub started_at: Duration,
-    pub completed_at: Duration,
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
     pub id: NodeId,
     pub incarnation: Incarnation,
-    /// Of the host's disk. The default in a standalone frontend.
+    /// Of the host's first open disk. The default without one.
     pub disk: DiskId,
     pub settings: Settings,
-    /// Monotonic, and nearly still while the process is paused, so that a resumed node does not
-    /// take its own silence for that of its peers.
+    /// See [`crate::clock::Clock`].
     pub now: Duration,
     pub unix_time: u64,
     pub rng: fastrand::Rng,
@@ -42,17 +26,15 @@ pub(crate) struct Context {
     pub routes: Routes,
     pub searches: Searches,
     pub peers: Peers,
-    /// The resync throttle takes them in each poll.
-    pub latency_samples: Vec<LatencySample>,
-    /// The process started with replicas on its disk.
+    /// The start and the end of each write since the last tick, for the resync throttles of the shards.
+    pub commit_times: Vec<[Duration; 2]>,
+    /// The process started with replicas on its disks.
     pub is_restarted: bool,
     pub is_stopping: bool,
     /// Set by a role that waits on a timer finer than the slow tick.
     pub needs_fast_tick: bool,
-    /// A serial writer is waiting for this node, or is about to be.
-    pub poll_until: Duration,
     pub events: VecDeque<Event>,
-    /// Messages to this node, which are handled within the same poll.
+    /// Messages to this gateway, which are handled within the same poll.
     pub loopback: VecDeque<Message>,
     pub deferred: DeferredMessages,
     last_token: u64,
@@ -80,11 +62,10 @@ impl Context {
             directory,
             routes: Routes::default(),
             peers: Peers::default(),
-            latency_samples: Vec::new(),
+            commit_times: Vec::new(),
             is_restarted: false,
             is_stopping: false,
             needs_fast_tick: false,
-            poll_until: Duration::ZERO,
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             deferred: DeferredMessages::default(),
@@ -92,11 +73,12 @@ impl Context {
         }
     }
 
-    pub fn send(&mut self, to: NodeId, message: Message) {
+    pub fn send(&mut self, to: impl Into<Endpoint>, message: Message) {
+        let to = to.into();
         if self.incidents.is_blocked(&message) {
             return;
         }
-        if to == self.id {
+        if to == self.id.into() {
             self.loopback.push_back(message);
         } else {
             if message.get_channel() == Channel::Data {
@@ -107,7 +89,7 @@ impl Context {
     }
 
     /// Sends `message` to another node with the next one on [`Channel::Data`], or after a delay.
-    pub fn defer(&mut self, to: NodeId, message: Message) {
+    pub fn defer(&mut self, to: Endpoint, message: Message) {
         if !self.incidents.is_blocked(&message)
             && self.deferred.push(to, message, self.now + self.settings.third_copy_delay)
         {
@@ -115,7 +97,7 @@ impl Context {
         }
     }
 
-    pub fn send_deferred(&mut self, to: NodeId) {
+    pub fn send_deferred(&mut self, to: Endpoint) {
         let messages = self.deferred.take_batch(to).into_iter();
         self.events.extend(messages.map(|message| Event::Send { to, message }));
     }
@@ -127,7 +109,7 @@ impl Context {
         member: Member,
         request: ReplicaRequest,
     ) {
-        self.send(member.node, Message::for_member(volume, epoch, member, request));
+        self.send(member, Message::for_member(volume, epoch, member, request));
     }
 
     /// Follows a failed `check_invariant!`.
@@ -145,10 +127,6 @@ impl Context {
         self.peers.is_replacement_suspended(self.now, self.settings.replace_delay)
     }
 
-    pub fn draw_jitter(&mut self, max_jitter: Duration) -> Duration {
-        Duration::from_micros(self.rng.u64(..=max_jitter.as_micros() as u64))
-    }
-
     pub fn allocate_token(&mut self) -> u64 {
         self.last_token += 1;
         self.last_token
@@ -163,9 +141,5 @@ impl Context {
     /// Makes every later epoch of this node higher than `epoch`.
     pub fn observe_epoch(&mut self, epoch: Epoch) {
         self.last_epoch_number = self.last_epoch_number.max(epoch.number);
-    }
-
-    pub fn record_guest_latency(&mut self, kind: LatencyKind, started_at: Duration) {
-        self.latency_samples.push(LatencySample { kind, started_at, completed_at: self.now });
     }
 }

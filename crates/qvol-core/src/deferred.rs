@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use crate::{Message, NodeId, VolumeId};
+use crate::{Endpoint, Message, VolumeId};
 
 /// A larger batch saves little more, and delays the urgent messages behind it on a slow link.
 const MAX_BATCH_BYTES: usize = 64 << 10;
@@ -21,7 +21,7 @@ struct Batch {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DeferredMessages {
-    batches: BTreeMap<NodeId, Batch>,
+    batches: BTreeMap<Endpoint, Batch>,
     /// When each volume's controller stops waiting for a commit without its deferred member, or for a
     /// confirmation from the members that it asked.
     pub hedge_timers: BTreeSet<(Duration, VolumeId)>,
@@ -29,7 +29,7 @@ pub(crate) struct DeferredMessages {
 
 impl DeferredMessages {
     /// Returns whether the batch for `to` is full.
-    pub fn push(&mut self, to: NodeId, message: Message, due_at: Duration) -> bool {
+    pub fn push(&mut self, to: Endpoint, message: Message, due_at: Duration) -> bool {
         let batch =
             self.batches.entry(to).or_insert(Batch { due_at, bytes: 0, messages: Vec::new() });
         batch.bytes += message.estimate_bytes();
@@ -37,11 +37,11 @@ impl DeferredMessages {
         batch.bytes >= MAX_BATCH_BYTES
     }
 
-    pub fn take_batch(&mut self, to: NodeId) -> Vec<Message> {
+    pub fn take_batch(&mut self, to: Endpoint) -> Vec<Message> {
         self.batches.remove(&to).map(|batch| batch.messages).unwrap_or_default()
     }
 
-    pub fn find_due_peer(&self, now: Duration) -> Option<NodeId> {
+    pub fn find_due_peer(&self, now: Duration) -> Option<Endpoint> {
         self.batches.iter().find_map(|(node, batch)| (batch.due_at <= now).then_some(*node))
     }
 

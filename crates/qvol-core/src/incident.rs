@@ -26,6 +26,9 @@ pub struct Incident {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Incidents {
     descriptions: BTreeMap<(VolumeId, IncidentKind), String>,
+    /// The volumes that another part of this process has stopped.
+    stopped_elsewhere: Vec<VolumeId>,
+    has_new_stop: bool,
 }
 
 impl Incidents {
@@ -33,8 +36,30 @@ impl Incidents {
     pub fn record(&mut self, volume: VolumeId, kind: IncidentKind, description: String) {
         self.descriptions.entry((volume, kind)).or_insert_with(|| {
             tracing::error!(%volume, ?kind, "{description}");
+            self.has_new_stop |= kind == IncidentKind::InvariantViolated;
             description
         });
+    }
+
+    /// Keeps an incident that a shard has logged.
+    pub fn insert(&mut self, Incident { volume, kind, description }: Incident) {
+        self.has_new_stop |= kind == IncidentKind::InvariantViolated;
+        self.descriptions.entry((volume, kind)).or_insert(description);
+    }
+
+    /// Returns whether a volume has been stopped since the last call.
+    pub fn take_new_stop(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_stop)
+    }
+
+    pub fn list_stopped_volumes(&self) -> Vec<VolumeId> {
+        let stops =
+            self.descriptions.keys().filter(|(_, it)| *it == IncidentKind::InvariantViolated);
+        stops.map(|(volume, _)| *volume).collect()
+    }
+
+    pub fn set_stopped_elsewhere(&mut self, volumes: Vec<VolumeId>) {
+        self.stopped_elsewhere = volumes;
     }
 
     pub fn remove_volume(&mut self, volume: VolumeId) {
@@ -43,11 +68,12 @@ impl Incidents {
 
     pub fn is_stopped(&self, volume: VolumeId) -> bool {
         self.descriptions.contains_key(&(volume, IncidentKind::InvariantViolated))
+            || self.stopped_elsewhere.contains(&volume)
     }
 
     /// Whether `message` is from or for a role that has been stopped.
     pub fn is_blocked(&self, message: &Message) -> bool {
-        !self.descriptions.is_empty()
+        !(self.descriptions.is_empty() && self.stopped_elsewhere.is_empty())
             && match message {
                 Message::ToReplica(address, _) | Message::FromReplica(address, _) => {
                     self.is_stopped(address.volume)

@@ -1,6 +1,6 @@
 //! The qvol protocol: frontend, controller and replica state machines, with no I/O, clock or thread.
 //!
-//! [`Node`] is the entry point. `docs/architecture.md` describes the protocol.
+//! [`Gateway`] and [`Shard`] are the entry points. `docs/architecture.md` describes the protocol.
 #![forbid(unsafe_code)]
 
 mod block;
@@ -8,6 +8,7 @@ mod call;
 mod catalog;
 mod client;
 mod client_id;
+mod clock;
 mod context;
 mod deferred;
 mod discovery;
@@ -38,12 +39,13 @@ pub use catalog::*;
 pub use client::*;
 pub use client_id::{ClientId, NamespacedPid, ProcessId};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
+pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::*;
 pub use incident::{Incident, IncidentKind};
 pub use marker::{DiskEvidence, DiskMarker, MarkerState, WalIdentity};
 pub use memory_storage::*;
 pub use metrics::*;
-pub use node::*;
+pub use node::{Node, NodeOptions};
 pub use patch::Patch;
 pub use placement::*;
 pub use protocol::command::*;
@@ -53,11 +55,11 @@ pub use protocol::history::{EpochArchive, EpochHistory};
 pub use protocol::limits::{VolumeLimits, Weight};
 pub use protocol::message::*;
 pub use protocol::rollbacks::RollbackEvidence;
+pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::*;
 pub use selector::VolumeSelector;
 pub use settings::*;
-pub use shard::RecordError;
-pub use shard::VersionList;
+pub use shard::{RecordError, Shard, ShardOptions, VersionList};
 pub use status::*;
 pub use storage::*;
 pub use witness::{DiskHistory, DiskPosition};

@@ -1,20 +1,23 @@
 //! What a node reports about itself, from completed I/O and without the store.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ClientId, DiskSpace, HostInfo, Incident, LogIndex, MarkerState, Member, NodeId, ReplicaId,
-    ResyncLimits, VolumeConfig, VolumeId,
+    ResyncLimits, Slot, VolumeConfig, VolumeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HostStatus {
     pub host: HostInfo,
     pub uptime: Duration,
+    /// The other fields leave out a disk that is opening, and are outdated for one that hangs.
+    pub shards: BTreeMap<Slot, ShardState>,
+    /// The sum over the disks.
     pub space: DiskSpace,
-    /// Identifies this start on this disk.
+    /// Identifies this start on the first disk.
     pub boot_number: u64,
     pub marker: MarkerState,
     /// The volumes whose controller runs here.
@@ -30,6 +33,23 @@ pub struct HostStatus {
     /// The names under which this node hears from two live processes.
     pub duplicate_peers: Vec<String>,
     pub counters: Counters,
+}
+
+impl HostStatus {
+    /// Whether a replica that `replicas` lacks is not on the host.
+    pub fn has_all_disks(&self) -> bool {
+        !self.shards.values().any(|state| *state == ShardState::Opening)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardState {
+    /// The disk is not open yet.
+    Opening,
+    Running,
+    /// The shard's thread has been silent for `failure_timeout`.
+    Hung,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -156,7 +176,7 @@ pub struct AttachmentStatus {
 }
 
 /// Totals since the node started.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, derive_more::Add)]
 pub struct Counters {
     /// Takeovers that this node completed.
     pub takeovers: u64,

@@ -13,6 +13,10 @@ pub(crate) const SLOW_TICK: Duration = from_millis(50);
 /// Leases and attachment reports repeat at this interval, all at once, so that a host pair exchanges
 /// one packet for all its volumes. Three can be lost within the default `failure_timeout`.
 pub(crate) const LEASE_INTERVAL: Duration = from_millis(250);
+/// Saving witness positions, and other work that no request waits for, repeats at this interval.
+pub(crate) const HOUSEKEEPING_INTERVAL: Duration = LEASE_INTERVAL.saturating_mul(4);
+/// A replica that no controller has claimed for this long asks whether it is still a member.
+pub(crate) const ORPHAN_DELAY: Duration = Duration::from_secs(2);
 /// An idle volume's leases are renewed in one of this many rounds, and last that much longer.
 pub(crate) const IDLE_LEASE_ROUNDS: u32 = 8;
 pub(crate) const IDLE_LEASE_INTERVAL: Duration = LEASE_INTERVAL.saturating_mul(IDLE_LEASE_ROUNDS);

@@ -95,16 +95,21 @@ impl DiskHistory {
 }
 
 /// The positions that peers have reported, one per boot, until the peer has checked them.
+///
+/// A gateway collects them, and each shard of its host stores a copy.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Witnesses {
     positions: BTreeMap<NodeId, Vec<DiskPosition>>,
     /// The positions that each peer has checked last. A config from before that check may still arrive.
     checked: BTreeMap<NodeId, Vec<DiskPosition>>,
-    unsaved: BTreeSet<NodeId>,
+    changed: BTreeSet<NodeId>,
 }
 
 impl Witnesses {
+    /// For each disk.
     const MAX_INCARNATION_COUNT: usize = 8;
+    /// For each node. It keeps the node's record within its size limit.
+    const MAX_POSITION_COUNT: usize = 256;
 
     pub fn restore(&mut self, node: NodeId, positions: Vec<DiskPosition>) {
         self.positions.insert(node, positions);
@@ -142,16 +147,43 @@ impl Witnesses {
             Some(old) => old.position = old.position.max(latest.position),
             None => positions.push(latest),
         }
-        if positions.len() > Self::MAX_INCARNATION_COUNT {
-            // Positions on a replaced disk prove nothing. Otherwise the oldest is the unchecked one.
-            let other_disk = positions.iter().position(|old| old.disk != latest.disk);
-            positions.remove(other_disk.unwrap_or(Self::MAX_INCARNATION_COUNT - 1));
+        let on_same_disk = positions.iter().enumerate().filter(|(_, old)| old.disk == latest.disk);
+        let indexes = Vec::from_iter(on_same_disk.map(|(index, _)| index));
+        if indexes.len() > Self::MAX_INCARNATION_COUNT {
+            // The oldest is the unchecked one, so the one before the latest goes.
+            positions.remove(indexes[Self::MAX_INCARNATION_COUNT - 1]);
+        } else if positions.len() > Self::MAX_POSITION_COUNT {
+            // The disk that was first seen longest ago is the most likely to have been replaced.
+            let oldest = positions.iter().position(|old| old.disk != latest.disk);
+            positions.remove(oldest.unwrap_or_default());
         }
-        self.unsaved.insert(node);
+        self.changed.insert(node);
     }
 
-    /// Returns the nodes whose positions have changed since the last call.
-    pub fn take_unsaved(&mut self) -> BTreeSet<NodeId> {
-        std::mem::take(&mut self.unsaved)
+    /// Replaces all positions of `node`. Those that go count as checked.
+    pub fn replace(&mut self, node: NodeId, positions: Vec<DiskPosition>) {
+        if self.get(node) != positions {
+            let is_dropped = |old: &DiskPosition| {
+                !positions
+                    .iter()
+                    .any(|new| (new.disk, new.boot_number) == (old.disk, old.boot_number))
+            };
+            let dropped = Vec::from_iter(self.get(node).iter().copied().filter(is_dropped));
+            if !dropped.is_empty() {
+                self.checked.insert(node, dropped);
+            }
+            self.positions.insert(node, positions);
+            self.changed.insert(node);
+        }
+    }
+
+    pub fn list_by_node(&self) -> Vec<(NodeId, Vec<DiskPosition>)> {
+        self.positions.clone().into_iter().collect()
+    }
+
+    /// Returns the positions of the nodes that have changed since the last call.
+    pub fn take_changes(&mut self) -> Vec<(NodeId, Vec<DiskPosition>)> {
+        let nodes = std::mem::take(&mut self.changed).into_iter();
+        nodes.map(|node| (node, self.get(node).to_vec())).collect()
     }
 }

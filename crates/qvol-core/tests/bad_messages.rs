@@ -17,7 +17,7 @@ fn two_configs_with_one_version_cause_no_message_loop() {
     };
     let mut node = Node::new(options, MemoryStorage::default()).unwrap();
     let build_config = |replica_id| {
-        let voter = Member { replica: ReplicaId(replica_id), node: NodeId(1) };
+        let voter = Member::new(ReplicaId(replica_id), NodeId(1));
         let config = VolumeConfig::new(VolumeId(1), "disk".into(), 4096, vec![voter]);
         Arc::new(VolumeConfig {
             version: ConfigVersion { generation: 1, ..config.version },
@@ -32,7 +32,7 @@ fn two_configs_with_one_version_cause_no_message_loop() {
             assert!(request_count < 10, "requests repeat although no time passes");
             let (promised, config) = (Epoch::default(), build_config(request_count));
             let reply = ReplicaReply::PreVote { is_granted: false, promised, config };
-            node.handle_message(to, Message::FromReplica(address, reply));
+            node.handle_message(to.node, Message::FromReplica(address, reply));
         }
     }
     assert!(request_count > 0);

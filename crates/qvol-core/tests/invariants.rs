@@ -31,8 +31,9 @@ impl Host {
         for event in Vec::from_iter(std::iter::from_fn(|| self.0.pop_event())) {
             match event {
                 Event::Send { message: Message::Heartbeat(heartbeat), .. } => {
-                    let incarnation = Some(heartbeat.incarnation);
-                    let report = Message::WitnessReport { incarnation, positions: Vec::new() };
+                    let incarnation = Some(heartbeat.disks[0].incarnation);
+                    let report =
+                        Message::WitnessReport(WitnessReport { incarnation, ..Default::default() });
                     messages.extend(self.send_message(report));
                 }
                 Event::Send { message, .. } => messages.push(message),
@@ -54,8 +55,8 @@ impl Host {
     /// Returns the config of a new volume, which its replica has adopted.
     fn create_volume(&mut self, volume: VolumeId) -> VolumeConfig {
         let call = HostCall::CreateReplica { volume, required_bytes: 0 };
-        let Reply::Replica(replica) = self.call_host(call) else { panic!("no replica") };
-        let voters = vec![Member { replica, node: self.0.get_id() }];
+        let Reply::Replica(member) = self.call_host(call) else { panic!("no replica") };
+        let voters = vec![member];
         let mut config = VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, voters);
         config.version = ConfigVersion { epoch: EPOCH, generation: 1 };
         config.epoch_history.start_epoch(EPOCH, 0);
@@ -162,7 +163,7 @@ fn run_takeover(
     volume: VolumeId,
     build_promise: impl Fn(Epoch, Promise) -> Promise,
 ) -> bool {
-    let voters = vec![Member { replica: ReplicaId(1), node: CONTROLLER }];
+    let voters = vec![Member::new(ReplicaId(1), CONTROLLER)];
     let config = Arc::new(VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, voters));
     let mut messages = host.send_message(Message::TakeOver(config.clone()));
     while let Some(message) = messages.pop() {

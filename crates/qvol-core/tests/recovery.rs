@@ -18,7 +18,8 @@ fn start_node(storage: MemoryStorage, seed: u64) -> Node<MemoryStorage> {
 
 /// `now` advances until the call is answered.
 fn call_host(node: &mut Node<MemoryStorage>, now: &mut Duration, call: HostCall) -> Reply {
-    node.start_call(0, Call::Host(node.get_id(), call), Duration::from_secs(10));
+    let call = Call::Host(node.get_id(), call);
+    node.start_call(0, call, Duration::from_secs(10));
     loop {
         *now += Duration::from_millis(10);
         node.set_time(*now);
@@ -36,12 +37,12 @@ fn replica_whose_data_is_missing_can_be_discarded_but_not_recovered() {
     let (mut node, mut now) = (start_node(MemoryStorage::default(), 1), Duration::ZERO);
     let volume = VolumeId(1);
     let create = HostCall::CreateReplica { volume, required_bytes: 0 };
-    let Reply::Replica(replica) = call_host(&mut node, &mut now, create) else { unreachable!() };
-    let voters = vec![Member { replica, node: node.get_id() }];
+    let Reply::Replica(member) = call_host(&mut node, &mut now, create) else { unreachable!() };
+    let voters = vec![member];
     let config = VolumeConfig::new(volume, "disk".into(), 4096, voters);
     call_host(&mut node, &mut now, HostCall::ActivateVolume(config.into()));
     let mut storage = node.into_storage();
-    storage.delete_replica(replica);
+    storage.delete_replica(member.replica);
 
     let (mut node, mut now) = (start_node(storage, 2), Duration::ZERO);
     let mut run_command = |action| {

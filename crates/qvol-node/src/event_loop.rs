@@ -264,7 +264,7 @@ impl<S: Storage> EventLoop<S> {
         }
         while let Some(event) = self.node.pop_event() {
             match event {
-                Event::Send { to, message } => self.links.send(to, message),
+                Event::Send { to, message } => self.links.send(to.node, message),
                 Event::Opened { connection, result } => {
                     let size_bytes = result.map(|opened| opened.size_bytes);
                     self.clients.finish_open(connection, size_bytes, &mut self.node);

@@ -45,6 +45,7 @@ impl Fleet {
                     version: 1,
                 },
                 uptime: Duration::from_secs(3600),
+                shards: Default::default(),
                 boot_number: 1,
                 marker: Default::default(),
                 space: DiskSpace { capacity_bytes: 12 << 40, free_bytes: 3 << 40, is_full: false },
@@ -78,10 +79,8 @@ impl Fleet {
     /// Adds a healthy volume whose controller is on the first host.
     pub fn add_volume(&mut self, name: &str, hosts: [usize; 3]) -> Arc<VolumeConfig> {
         let volume = VolumeId(fastrand::u64(..));
-        let voters = hosts.map(|index| Member {
-            replica: ReplicaId(fastrand::u64(..)),
-            node: get_node_id(index),
-        });
+        let voters =
+            hosts.map(|index| Member::new(ReplicaId(fastrand::u64(..)), get_node_id(index)));
         let mut config = VolumeConfig::new(volume, name.into(), 200 << 30, voters.into());
         config.version.epoch = Epoch { number: 5, node: voters[0].node, ..Epoch::default() };
         let config = Arc::new(config);

@@ -37,7 +37,7 @@ fn stop_needs_a_remaining_majority_of_complete_replicas() {
 fn stop_counts_the_voters_that_a_move_leads_to() {
     let mut fleet = Fleet::new(4);
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
-    config.learners.push(Member { replica: ReplicaId(7), node: get_node_id(3) });
+    config.learners.push(Member::new(ReplicaId(7), get_node_id(3)));
     config.outgoing_voter = Some(config.voters[2].replica);
     fleet.get_controller("vm").config = config.into();
     let server = TestServer::start(fleet);

@@ -123,7 +123,9 @@ impl Context {
 
     pub async fn get_host_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {
         match self.call_host(node, HostCall::GetBriefStatus).await? {
-            Reply::Host(status) => Ok(status),
+            Reply::Host(status) if status.has_all_disks() => Ok(status),
+            // The callers act on the replicas that a status lacks.
+            Reply::Host(_) => Err(CallError::Busy("a disk of the host is not open".to_owned())),
             _ => Err(build_reply_error()),
         }
     }

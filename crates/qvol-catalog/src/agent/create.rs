@@ -142,7 +142,7 @@ async fn create_pending_replicas(
         let error =
             match context.call_host(node, HostCall::CreateReplica { volume, required_bytes }).await
             {
-                Ok(Reply::Replica(replica)) => return Ok(Member { replica, node }),
+                Ok(Reply::Replica(member)) => return Ok(member),
                 Ok(_) => build_reply_error(),
                 Err(error) => error,
             };

@@ -352,7 +352,7 @@ impl Cluster {
             while let Some(event) = self.get_process(index).node.pop_event() {
                 match event {
                     Event::Send { to, message } => {
-                        let target = self.indexes[&to];
+                        let target = self.indexes[&to.node];
                         let input = Input::Message(get_node_id(index), message);
                         self.send_input(target, self.hosts[target].start_count, input);
                     }

@@ -1,7 +1,7 @@
 //! The catalog follows the replicas, also after the store is wiped or restored.
 
 use qvol_catalog::{records::*, *};
-use qvol_core::{Call, CallError, HostCall, Member, Reply, VolumeCall, VolumeConfig, VolumeId};
+use qvol_core::{Call, CallError, HostCall, Reply, VolumeCall, VolumeConfig, VolumeId};
 
 use crate::{CONVERGENCE_TIME, cluster::*, from_secs, operations::*};
 
@@ -173,7 +173,7 @@ fn replicas_that_another_node_may_activate_are_not_discarded() {
     };
     // A reconciler has read the placement, and its calls arrive on either side of a restore.
     let config = VolumeConfig::new(volume, "disk".into(), SIZE_BYTES, members.clone());
-    let activate_replica = |cluster: &mut Cluster, member: &Member| {
+    let activate_replica = |cluster: &mut Cluster, member: &qvol_core::Member| {
         cluster
             .run_call(4, Call::Host(member.node, HostCall::ActivateVolume(config.clone().into())))
     };
@@ -210,10 +210,10 @@ fn handshake_refuses_a_name_that_two_volumes_have() {
     let volume = VolumeId(7);
     let voters = (3..6).map(get_node_id).map(|node| {
         let call = HostCall::CreateReplica { volume, required_bytes: 0 };
-        let Ok(Reply::Replica(replica)) = cluster.run_call(0, Call::Host(node, call)) else {
+        let Ok(Reply::Replica(member)) = cluster.run_call(0, Call::Host(node, call)) else {
             panic!()
         };
-        Member { replica, node }
+        member
     });
     let config = VolumeConfig::new(volume, "disk".into(), SIZE_BYTES, voters.collect());
     for node in (3..6).map(get_node_id) {

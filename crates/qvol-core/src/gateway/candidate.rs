@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    ConfigVersion, DiskPosition, Entry, Epoch, Location, LogIndex, Member, Message, NodeId,
-    Promise, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig,
+    ConfigVersion, DiskPosition, Endpoint, Entry, Epoch, Location, LogIndex, Member, Message,
+    NodeId, Promise, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig,
+    WitnessReport,
     context::Context,
     incident::check_invariant,
     timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL},
@@ -31,7 +32,7 @@ enum Phase {
     },
 }
 
-type Promises = BTreeMap<ReplicaId, (NodeId, Promise)>;
+type Promises = BTreeMap<ReplicaId, (Endpoint, Promise)>;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Candidate {
@@ -112,7 +113,7 @@ impl Candidate {
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
-        from: NodeId,
+        from: Endpoint,
         address: ReplicaAddress,
         reply: ReplicaReply,
         witnessed: &[DiskPosition],
@@ -194,7 +195,7 @@ impl Candidate {
             let evidence: Vec<DiskPosition> = witnessed
                 .iter()
                 .filter(|(subject, at)| {
-                    subject == node && promise.disk_history.is_contradicted_by(at)
+                    *subject == node.node && promise.disk_history.is_contradicted_by(at)
                 })
                 .map(|(_, position)| *position)
                 .collect();
@@ -219,7 +220,7 @@ impl Candidate {
             // Its status then says why the volume may be waiting.
             let config = self.config.clone();
             let location = Location { config, is_committed: false, has_controller: false };
-            context.send(node, Message::Location(location));
+            context.send(node.node, Message::Location(location));
             diverged.insert(replica, (node, promise));
         }
         let configs = diverged.values().map(|(_, promise)| &promise.config);
@@ -303,7 +304,7 @@ impl Candidate {
     }
 }
 
-/// Lets `node` check `positions` itself, since it may not reach the host that witnessed them.
-fn send_evidence(context: &mut Context, node: NodeId, positions: Vec<DiskPosition>) {
-    context.send(node, Message::WitnessReport { incarnation: None, positions });
+/// Lets `shard` check `positions` itself, since it may not reach the host that witnessed them.
+fn send_evidence(context: &mut Context, shard: Endpoint, positions: Vec<DiskPosition>) {
+    context.send(shard, Message::WitnessReport(WitnessReport { positions, ..Default::default() }));
 }

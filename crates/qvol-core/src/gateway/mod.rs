@@ -1,5 +1,346 @@
-//! The roles that need no disk: frontends, candidates and controllers.
+//! The roles that need no disk, as one state machine: frontends, candidates and controllers, with
+//! the lookups, calls and gossip of their host.
 
+mod broadcasts;
+mod calls;
 pub(crate) mod candidate;
 pub(crate) mod controller;
+mod dispatch;
 pub(crate) mod frontend;
+mod gossip;
+mod invitations;
+mod local_shards;
+mod lookup;
+mod name_queries;
+mod rivals;
+mod shard_calls;
+mod shard_updates;
+mod timers;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use self::{
+    calls::OutgoingCall, candidate::Candidate, controller::Controller, frontend::Frontend,
+    gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_queries::StoreQueries,
+    rivals::Rivals, shard_calls::ShardCalls, timers::Timers,
+};
+use crate::{
+    CallResult, CatalogCopy, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, Endpoint,
+    HostInfo, Incident, IoError, IoReply, IoRequest, Message, NodeId, OpenError, OpenedVolume,
+    Part, Settings, Slot, VolumeId, VolumeSelector,
+    clock::Clock,
+    context::Context,
+    discovery::{directory::Directory, search::Overlay},
+    witness::Witnesses,
+};
+
+#[derive(Clone, Debug)]
+pub enum Role {
+    /// Runs controllers, serves clients and speaks for its shards. `version` and `is_draining` are ignored.
+    Host(HostInfo),
+    /// Only serves clients (`qvol attach`). It accepts no peer connection.
+    Frontend { id: NodeId, preferred_controller: Option<NodeId> },
+}
+
+impl Role {
+    pub fn get_id(&self) -> NodeId {
+        match self {
+            Self::Host(host) => host.get_id(),
+            Self::Frontend { id, .. } => *id,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct GatewayOptions {
+    pub role: Role,
+    pub settings: Settings,
+    /// Source of the incarnation, of new ids and of jitter. Must differ at each start.
+    pub seed: u64,
+    /// The wall clock when `now` is zero, since 1970. Safety does not depend on it.
+    pub start_time: Duration,
+    /// The copy saved after the last [`Event::CatalogChanged`], or an empty one.
+    pub catalog: CatalogCopy,
+    /// The shards of this process, whether or not their disks are open yet.
+    pub slots: Vec<Slot>,
+}
+
+/// What the caller must do on the gateway's behalf.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// Send on [`Message::get_channel`], dialing if need be. Dropping it is safe. Never to oneself.
+    Send { to: Endpoint, message: Message },
+    /// Answers [`Gateway::open_connection`].
+    Opened { connection: ConnectionId, result: Result<OpenedVolume, OpenError> },
+    /// Close the socket without answering its requests, so that the client reconnects and resends
+    /// them. Then call [`Gateway::close_connection`].
+    Close { connection: ConnectionId },
+    /// Call [`Gateway::finish_probe`] once the socket proves to be open: over TCP, when the client's
+    /// kernel acknowledges a new byte.
+    Probe { connection: ConnectionId },
+    /// Pass this to [`Gateway::answer_client_check`].
+    CheckClients(ClientCheck),
+    /// Answers [`Gateway::submit_request`].
+    Completed { connection: ConnectionId, cookie: u64, result: Result<IoReply, IoError> },
+    /// Answers [`Gateway::start_call`].
+    CallCompleted { token: u64, result: CallResult },
+    /// [`Gateway::get_catalog`] has changed: update peer addresses, and save it soon.
+    CatalogChanged,
+}
+
+/// One iteration of the caller's loop is: [`Gateway::set_time`], every input that is ready,
+/// [`Gateway::poll`], then [`Gateway::pop_event`] until it returns `None`. The caller then sleeps until an
+/// input or [`Gateway::get_deadline`].
+#[derive(Clone, Debug)]
+pub struct Gateway {
+    context: Context,
+    frontend: Frontend,
+    shards: LocalShards,
+    shard_calls: ShardCalls,
+    witnesses: Witnesses,
+    controllers: BTreeMap<VolumeId, Controller>,
+    dirty_controllers: BTreeSet<VolumeId>,
+    candidates: BTreeMap<VolumeId, Candidate>,
+    lookups: Lookups,
+    store_queries: StoreQueries,
+    rivals: Rivals,
+    calls: BTreeMap<u64, OutgoingCall>,
+    gossip: Gossip,
+    overlay: Overlay,
+    timers: Timers,
+    duplicate_peers: Vec<NodeId>,
+    clock: Clock,
+}
+
+impl Gateway {
+    /// Starts with `now` at zero. Each shard introduces itself once its disk is open.
+    pub fn new(options: GatewayOptions) -> Self {
+        let GatewayOptions { role, settings, seed, start_time, catalog, slots } = options;
+        let id = role.get_id();
+        let is_draining = catalog.hosts.get(&id).is_some_and(|host| host.is_draining);
+        let mut context = Context::new(id, settings, seed, Directory::new(catalog));
+        context.unix_time = start_time.as_secs();
+        let preferred_controller = match role {
+            Role::Host(host) => {
+                context.directory.set_own_host(HostInfo { is_draining, ..host }, context.unix_time);
+                Some(id)
+            }
+            Role::Frontend { preferred_controller, .. } => preferred_controller,
+        };
+        let mut frontend = Frontend::default();
+        frontend.preferred_controller = preferred_controller;
+        Self {
+            context,
+            frontend,
+            shards: LocalShards::new(&slots),
+            shard_calls: ShardCalls::default(),
+            witnesses: Witnesses::default(),
+            controllers: BTreeMap::new(),
+            dirty_controllers: BTreeSet::new(),
+            candidates: BTreeMap::new(),
+            lookups: Lookups::default(),
+            store_queries: StoreQueries::default(),
+            calls: BTreeMap::new(),
+            gossip: Gossip::default(),
+            overlay: Overlay::default(),
+            rivals: Rivals::default(),
+            timers: Timers::default(),
+            duplicate_peers: Vec::new(),
+            clock: Clock::new(start_time),
+        }
+    }
+
+    pub fn get_id(&self) -> NodeId {
+        self.context.id
+    }
+
+    fn is_host(&self) -> bool {
+        self.context.directory.get_own_host().is_some()
+    }
+
+    /// `now` is the monotonic time since [`Gateway::new`].
+    pub fn set_time(&mut self, now: Duration) {
+        (self.context.now, self.context.unix_time) = self.clock.advance(now);
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.clock.to_uptime(self.get_next_tick().min(self.context.deferred.get_deadline()))
+    }
+
+    /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.
+    pub fn poll(&mut self) {
+        self.run_timers();
+        self.run_deferral_timers();
+        loop {
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.handle_message(self.context.id.into(), message);
+            }
+            self.flush_roles();
+            if self.context.loopback.is_empty() {
+                break;
+            }
+        }
+        if self.context.incidents.take_new_stop() {
+            self.update_shards(true);
+        }
+        if self.context.directory.take_change() {
+            self.context.events.push_back(Event::CatalogChanged);
+        }
+    }
+
+    fn flush_roles(&mut self) {
+        if self.shards.take_new_election() {
+            self.run_elections();
+        }
+        if std::mem::take(&mut self.lookups.is_dirty) {
+            self.advance_lookups();
+        }
+        self.frontend.flush(&mut self.context);
+        while let Some(volume) = self.dirty_controllers.pop_first() {
+            if let Some(controller) = self.controllers.get_mut(&volume) {
+                controller.flush(&mut self.context);
+                if controller.is_finished(&self.context) {
+                    self.controllers.remove(&volume);
+                }
+            }
+        }
+    }
+
+    pub fn pop_event(&mut self) -> Option<Event> {
+        self.context.events.pop_front()
+    }
+
+    /// Removes the messages for `to` from the events.
+    pub(crate) fn take_messages(&mut self, to: Endpoint) -> Vec<Message> {
+        let mut messages = Vec::new();
+        for _ in 0..self.context.events.len() {
+            match self.context.events.pop_front() {
+                Some(Event::Send { to: other, message }) if other == to => messages.push(message),
+                event => self.context.events.extend(event),
+            }
+        }
+        messages
+    }
+
+    /// A connection to `peer` was established, by either side; a seed is introduced this way.
+    pub fn handle_link_up(&mut self, peer: Endpoint, channel: Channel) {
+        if channel == Channel::Control {
+            self.overlay.record_link_change(peer.node, true);
+            self.introduce_host(peer.node);
+        }
+        for controller in self.controllers.values_mut() {
+            controller.handle_link_change(&mut self.context, peer.node, channel, true);
+        }
+    }
+
+    /// A connection to `peer` broke or was refused. Only a hint that speeds up retries.
+    pub fn handle_link_down(&mut self, peer: Endpoint, channel: Channel) {
+        match (channel, peer.part) {
+            (Channel::Control, _) => {
+                self.overlay.record_link_change(peer.node, false);
+                self.lookups.record_link_failure(peer.node);
+            }
+            (Channel::Data, Part::Gateway) => return self.frontend.handle_link_change(peer.node),
+            _ => {}
+        }
+        for controller in self.controllers.values_mut() {
+            controller.handle_link_change(&mut self.context, peer.node, channel, false);
+        }
+    }
+
+    /// Always followed by [`Gateway::close_connection`], even if it fails.
+    pub fn open_connection(
+        &mut self,
+        connection: ConnectionId,
+        selector: VolumeSelector,
+        client: ClientId,
+    ) {
+        self.lookups.add_connection(connection, selector, client);
+        self.start_connection_lookup(connection);
+    }
+
+    /// Returns the last size of the deleted `volume`, if `client` wrote to it.
+    pub fn find_deleted_size(&self, volume: VolumeId, client: &ClientId) -> Option<u64> {
+        let config = self.context.routes.get(volume)?.config.as_ref()?;
+        let is_writer = config.list_writing_clients().iter().any(|other| other.may_be(client));
+        (config.is_deleted && (is_writer || config.is_fenced(client))).then_some(config.size_bytes)
+    }
+
+    /// `cookie` is only echoed. The caller bounds the number and bytes of unanswered requests.
+    pub fn submit_request(&mut self, connection: ConnectionId, cookie: u64, request: IoRequest) {
+        self.frontend.submit(&mut self.context, connection, cookie, request);
+    }
+
+    /// Requests not yet started never start, and no more events name the connection. After
+    /// NBD_CMD_DISC, wait for the answers first. After a hangup, call this before the next
+    /// [`Gateway::poll`], and submit nothing that is still unread.
+    pub fn close_connection(&mut self, connection: ConnectionId, kind: CloseKind) {
+        self.lookups.remove_connection(connection);
+        self.frontend.remove_connection(&self.context, connection, kind);
+        self.context.events.retain(|event| match event {
+            Event::Opened { connection: other, .. }
+            | Event::Completed { connection: other, .. }
+            | Event::Close { connection: other }
+            | Event::Probe { connection: other } => *other != connection,
+            _ => true,
+        });
+    }
+
+    /// The client's kernel has acknowledged a byte that was sent after [`Event::Probe`].
+    pub fn finish_probe(&mut self, connection: ConnectionId) {
+        self.frontend.finish_probe(connection);
+    }
+
+    /// Says whether the client's kernel has answered nothing for `writer_timeout`, so that another
+    /// client may displace it.
+    pub fn set_connection_silent(&mut self, connection: ConnectionId, is_silent: bool) {
+        self.frontend.set_silent(connection, is_silent);
+    }
+
+    /// `is_dead` must hold only for a client that can never connect again.
+    pub fn answer_client_check(
+        &mut self,
+        check: ClientCheck,
+        is_dead: impl FnMut(&ClientId) -> bool,
+    ) {
+        self.frontend.answer_client_check(&mut self.context, check, is_dead);
+    }
+
+    pub fn get_catalog(&self) -> &CatalogCopy {
+        self.context.directory.get_catalog()
+    }
+
+    /// Returns the names known here, for NBD_OPT_LIST.
+    pub fn list_volume_names(&self) -> Vec<String> {
+        let configs = self.shards.get_configs().chain(self.context.routes.get_configs());
+        let names = configs.filter(|config| !config.is_deleted).map(|config| &config.name);
+        let names: BTreeSet<&String> = names.chain(self.get_catalog().volumes.keys()).collect();
+        names.into_iter().cloned().collect()
+    }
+
+    /// Hands the controllers to other nodes before an orderly exit. Keep polling until
+    /// [`Gateway::is_stopped`], for a second or two at most.
+    pub fn start_shutdown(&mut self) {
+        self.context.is_stopping = true;
+        self.frontend.preferred_controller = None;
+        self.hand_over_controllers(0);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.controllers
+            .values()
+            .all(|controller| controller.list_successors(&self.context).is_empty())
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_duplicate_peers(&mut self, peers: Vec<NodeId>) {
+        self.duplicate_peers = peers;
+    }
+
+    pub fn list_incidents(&self) -> Vec<Incident> {
+        self.context.incidents.list_all()
+    }
+}

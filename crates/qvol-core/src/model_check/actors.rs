@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 
 use crate::{
     context::Context, discovery::directory::Directory, gateway::candidate::Candidate,
-    gateway::controller::Controller, shard::ReplicaSet, *,
+    gateway::controller::Controller, *,
 };
 
 pub const VOLUME: VolumeId = VolumeId(1);
@@ -20,29 +20,27 @@ const WRITER: AttachmentId =
 
 pub type Request = (ReplicaAddress, ReplicaRequest);
 
-/// Hosts are nodes 0 to 3. Each proposer has a node of its own, from 10.
-fn create_context(node: u64) -> Context {
+fn create_settings() -> Settings {
     let unlimited = ByteSize(u64::MAX);
     let resync = ResyncLimits { concurrency: 4, max_rate: unlimited, min_rate: unlimited };
     // The search delays messages in every way by itself.
-    let settings =
-        Settings { resync, third_copy_delay: std::time::Duration::ZERO, ..Settings::default() };
-    Context::new(NodeId(node), settings, node, Directory::new(CatalogCopy::default()))
+    Settings { resync, third_copy_delay: std::time::Duration::ZERO, ..Settings::default() }
 }
 
 fn drain_messages(context: &mut Context) -> Vec<(NodeId, Message)> {
     assert_eq!(context.incidents.list_all(), []);
     context.loopback.clear();
-    let to_message =
-        |event| if let Event::Send { to, message } = event { Some((to, message)) } else { None };
+    let to_message = |event| match event {
+        Event::Send { to, message } => Some((to.node, message)),
+        _ => None,
+    };
     context.events.drain(..).filter_map(to_message).collect()
 }
 
-/// A host with one replica. Its disk syncs at once.
+/// A shard with one replica, whose own gateway is silent. Its disk syncs at once.
 #[derive(Clone)]
 pub struct Host {
-    context: Context,
-    replicas: ReplicaSet<MemoryStorage>,
+    shard: Shard<MemoryStorage>,
     pub member: Member,
     /// The disk has been rolled back.
     pub has_lost_state: bool,
@@ -50,74 +48,57 @@ pub struct Host {
 
 impl Hash for Host {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.replicas.hash_replica_state(hasher);
+        self.shard.hash_replica_state(hasher);
         self.has_lost_state.hash(hasher);
     }
 }
 
 impl Host {
     pub fn new(node: u64) -> Self {
-        let mut context = create_context(node);
-        let mut replicas = ReplicaSet::open(
-            &mut context,
-            MemoryStorage::default(),
-            Default::default(),
-            &Default::default(),
-        )
-        .unwrap();
-        let incarnation = Some(context.incarnation);
-        (0..20).for_each(|peer| {
-            replicas.handle_witness_report(&mut context, NodeId(peer), incarnation, &[])
-        });
-        let replica = replicas.create_replica(&mut context, VOLUME, 0).unwrap();
-        Self {
-            context,
-            replicas,
-            member: Member { replica, node: NodeId(node) },
-            has_lost_state: false,
+        let options = ShardOptions {
+            node: NodeId(node),
+            slot: Slot::default(),
+            settings: create_settings(),
+            seed: node,
+            start_time: Default::default(),
+            evidence: DiskEvidence::default(),
+        };
+        let mut shard = Shard::new(options, MemoryStorage::default()).unwrap();
+        let call = HostCall::CreateReplica { volume: VOLUME, required_bytes: 0 };
+        let Reply::Replica(member) = call_shard(&mut shard, call) else { panic!("no replica") };
+        let incarnation = shard.get_disk_position().map(|position| position.incarnation);
+        for peer in 0..20 {
+            let report = WitnessReport { incarnation, ..WitnessReport::default() };
+            shard.handle_message(NodeId(peer).into(), Message::WitnessReport(report));
         }
+        Self { shard, member, has_lost_state: false }
     }
 
     pub fn activate(&mut self, config: &VolumeConfig) {
-        let call = HostCall::ActivateVolume(Box::new(config.clone()));
-        self.replicas.handle_call(&mut self.context, call).unwrap();
+        call_shard(&mut self.shard, HostCall::ActivateVolume(Box::new(config.clone())));
     }
 
     /// Returns the host after a later rollback to its current state, which the storage may notice.
     pub fn roll_back(&self, is_noticed: bool) -> Self {
         let mut host = Self { has_lost_state: true, ..self.clone() };
         if is_noticed {
-            host.replicas.get_storage_mut().report_damage(host.member.replica);
-            host.replicas.process_completions(&mut host.context);
+            host.shard.get_storage_mut().report_damage(host.member.replica);
+            poll_shard(&mut host.shard);
         }
         host
     }
 
     /// Returns the messages that the host sends in response.
-    pub fn handle_message(&mut self, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
-        let context = &mut self.context;
-        match message {
-            Message::ToReplica(address, request) => {
-                self.replicas.handle_request(context, from, address, request)
-            }
-            Message::FromReplica(address, reply) => {
-                self.replicas.handle_scan_reply(context, address, reply)
-            }
-            other => panic!("unexpected message {other:?}"),
-        }
-        loop {
-            self.replicas.flush(context);
-            self.replicas.get_storage_mut().submit();
-            if !self.replicas.process_completions(context) {
-                return drain_messages(context);
-            }
-        }
+    pub fn handle_message(&mut self, from: Endpoint, message: Message) -> Vec<(NodeId, Message)> {
+        self.shard.handle_message(from, message);
+        poll_shard(&mut self.shard)
     }
 
     /// Whether the replica is intact, or is in doubt because of its rollback.
     pub fn has_expected_condition(&self) -> bool {
-        !self.replicas.has_contradicted_replica()
-            && match self.replicas.list_statuses(&self.context)[0].condition {
+        let (status, is_contradicted) = self.shard.inspect_replica();
+        !is_contradicted
+            && match status.condition {
                 ReplicaCondition::Intact => true,
                 ReplicaCondition::Lost(_) => self.has_lost_state,
                 _ => false,
@@ -126,7 +107,7 @@ impl Host {
 
     /// Returns the applied blocks below `block_count` with their versions.
     pub fn list_applied(&self, block_count: u64) -> Vec<(u64, LogIndex)> {
-        let mut storage = self.replicas.get_storage().clone();
+        let mut storage = self.shard.get_storage().clone();
         storage.start_query(0, self.member.replica, Query::Blocks(0..block_count));
         let Some(StorageEvent::QueryCompleted { result: Ok(QueryResult::Blocks(runs)), .. }) =
             storage.pop_event()
@@ -140,7 +121,23 @@ impl Host {
     }
 
     pub fn get_tail(&self) -> Vec<Entry> {
-        self.replicas.get_storage().get_tail(self.member.replica)
+        self.shard.get_storage().get_tail(self.member.replica)
+    }
+}
+
+/// Returns the messages of `shard`, without its updates.
+fn poll_shard(shard: &mut Shard<MemoryStorage>) -> Vec<(NodeId, Message)> {
+    shard.poll();
+    let messages = std::iter::from_fn(|| shard.pop_message());
+    let messages = messages.filter(|(_, message)| !matches!(message, Message::ShardUpdate(_)));
+    messages.map(|(to, message)| (to.node, message)).collect()
+}
+
+fn call_shard(shard: &mut Shard<MemoryStorage>, call: HostCall) -> Reply {
+    shard.handle_message(shard.get_endpoint().node.into(), Message::CallHost { token: 0, call });
+    match poll_shard(shard).pop() {
+        Some((_, Message::CallReply { result, .. })) => result.unwrap(),
+        other => panic!("unexpected message {other:?}"),
     }
 }
 
@@ -194,7 +191,14 @@ impl Hash for Proposer {
 impl Proposer {
     /// Starts past the pre-vote, which only ever withholds a prepare.
     pub fn new(epoch_number: u64, config: &VolumeConfig) -> Self {
-        let context = create_context(10 + epoch_number);
+        // Hosts are nodes 0 to 3. Each proposer has a node of its own.
+        let node = 10 + epoch_number;
+        let context = Context::new(
+            NodeId(node),
+            create_settings(),
+            node,
+            Directory::new(CatalogCopy::default()),
+        );
         let machine = Machine::Candidate(Candidate::new(&context, config, None));
         let mut proposer = Self {
             context,
@@ -232,16 +236,14 @@ impl Proposer {
                     epoch: candidate.get_epoch(),
                 };
                 if let Some(takeover) =
-                    candidate.handle_reply(context, member.node, address, reply, &[])
+                    candidate.handle_reply(context, member.into(), address, reply, &[])
                 {
                     self.machine =
                         Machine::Controller(Box::new(Controller::new(context, takeover)));
                     self.requests.clear();
                 }
             }
-            Machine::Controller(controller) => {
-                controller.handle_reply(context, member.node, member.replica, reply)
-            }
+            Machine::Controller(controller) => controller.handle_reply(context, member, reply),
         }
         self.collect_output();
     }
@@ -266,7 +268,7 @@ impl Proposer {
             controller.flush(context);
             for (_, message) in drain_messages(context) {
                 if let Message::AllocateReplica { token, .. } = message {
-                    controller.handle_replica_allocated(token, Ok(to.replica));
+                    controller.handle_replica_allocated(token, Ok(to));
                 }
             }
         });

@@ -121,14 +121,14 @@ impl Search {
     ) -> (u32, u32) {
         let mut host = Host::clone(&self.hosts.get(hosts[host_index]));
         let mut proposer = Proposer::clone(&self.proposers.get(proposer));
-        let mut output = host.handle_message(proposer.get_node(), message);
+        let mut output = host.handle_message(proposer.get_node().into(), message);
         while !output.is_empty() {
             match output.remove(0) {
                 (NodeId(source), scan @ Message::ToReplica(..)) => {
                     // The source only applies committed entries, as a lease to it could.
                     let mut source = Host::clone(&self.hosts.get(hosts[source as usize]));
-                    for (_, reply) in source.handle_message(host.member.node, scan) {
-                        output.extend(host.handle_message(source.member.node, reply));
+                    for (_, reply) in source.handle_message(host.member.into(), scan) {
+                        output.extend(host.handle_message(source.member.into(), reply));
                     }
                 }
                 (

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BLOCK_SIZE, ConfigVersion, ConnectionNumber, EpochArchive, EpochHistory, Fence, LogIndex,
-    NodeId, ReplicaId, VolumeId, VolumeLimits, Writer,
+    BLOCK_SIZE, ConfigVersion, ConnectionNumber, Epoch, EpochArchive, EpochHistory, Fence,
+    LogIndex, NodeId, ReplicaId, Slot, VolumeId, VolumeLimits, Writer,
 };
 
 /// The number of voters that a volume has, and returns to after `qvol volume recover`.
@@ -40,6 +40,15 @@ pub fn validate_size(size_bytes: u64) -> Result<(), String> {
 pub struct Member {
     pub replica: ReplicaId,
     pub node: NodeId,
+    #[serde(default)]
+    pub slot: Slot,
+}
+
+impl Member {
+    /// Returns a member in the first slot of `node`.
+    pub fn new(replica: ReplicaId, node: NodeId) -> Self {
+        Self { replica, node, slot: Slot::default() }
+    }
 }
 
 /// A former voter that keeps its data, because its successor has copied a corrupt block.
@@ -132,6 +141,12 @@ impl VolumeConfig {
     pub fn get_members(&self) -> impl Iterator<Item = Member> + '_ {
         let incoming = self.next_voters.iter().filter(|member| !self.voters.contains(member));
         self.voters.iter().chain(incoming).chain(&self.learners).copied()
+    }
+
+    /// Returns the nodes of the members and of the controller, with repeats.
+    pub(crate) fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let controller = Some(self.version.epoch).filter(|epoch| *epoch != Epoch::default());
+        self.get_members().map(|member| member.node).chain(controller.map(|epoch| epoch.node))
     }
 
     pub fn has_member(&self, replica: ReplicaId) -> bool {

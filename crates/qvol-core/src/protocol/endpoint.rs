@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{Epoch, Member, NodeId};
 
 /// Numbers the shards of one host. The first data directory has slot 0.
 #[derive(
@@ -40,6 +40,19 @@ impl Endpoint {
 impl From<NodeId> for Endpoint {
     fn from(node: NodeId) -> Self {
         Self::gateway(node)
+    }
+}
+
+/// The gateway that runs the epoch's candidate or controller.
+impl From<Epoch> for Endpoint {
+    fn from(epoch: Epoch) -> Self {
+        Self::gateway(epoch.node)
+    }
+}
+
+impl From<Member> for Endpoint {
+    fn from(member: Member) -> Self {
+        Self::shard(member.node, member.slot)
     }
 }
 

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogCopy, Claim, ClientId,
     ConfigVersion, ConnectionNumber, Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch,
-    HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId, Operation, Patch,
-    Query, QueryResult, ReplicaId, Reply, SearchResult, SearchTarget, Segment, StoredName,
-    VersionList, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
+    GatewayUpdate, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
+    Operation, Patch, Query, QueryResult, ReplicaId, Reply, SearchResult, SearchTarget, Segment,
+    ShardUpdate, Slot, StoredName, VersionList, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -35,11 +35,7 @@ pub enum Message {
     TakeOver(Arc<VolumeConfig>),
 
     Heartbeat(Box<Heartbeat>),
-    /// The receiver's disk positions as the sender saw them. It answers a heartbeat of `incarnation`.
-    WitnessReport {
-        incarnation: Option<Incarnation>,
-        positions: Vec<DiskPosition>,
-    },
+    WitnessReport(WitnessReport),
 
     /// Asks for the parts of the catalog whose digest differs. `None` asks for no volumes.
     GetCatalog {
@@ -80,7 +76,7 @@ pub enum Message {
     ReplicaAllocated {
         volume: VolumeId,
         token: u64,
-        result: Result<ReplicaId, String>,
+        result: Result<Member, String>,
     },
 
     CallHost {
@@ -96,18 +92,45 @@ pub enum Message {
         token: u64,
         result: CallResult,
     },
+
+    // These stay within a process. They come last, because the wire numbers the variants.
+    #[serde(skip)]
+    ShardUpdate(Box<ShardUpdate>),
+    #[serde(skip)]
+    GatewayUpdate(Box<GatewayUpdate>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
-    pub incarnation: Incarnation,
-    pub disk_position: Option<DiskPosition>,
-    /// Present until the sender has checked the receiver's [`Message::WitnessReport`], and asks for it.
+    /// The sender's open disks.
+    pub disks: Vec<DiskHeartbeat>,
+    /// Present until each of `disks` is checked, which shows that the receiver has had a heartbeat.
     pub introduction: Option<HostInfo>,
     pub host_digest: u64,
     pub free_bytes: u64,
     /// The sender shares a volume with the receiver, and takes it for down without its heartbeats.
     pub is_to_peer: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskHeartbeat {
+    pub slot: Slot,
+    /// Of the shard.
+    pub incarnation: Incarnation,
+    pub position: Option<DiskPosition>,
+    /// The shard has checked the receiver's complete [`WitnessReport`]. Otherwise it asks for one.
+    pub is_checked: bool,
+}
+
+/// The positions of the receiving host's disks, as the sending host saw them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WitnessReport {
+    /// Of the [`DiskHeartbeat`] that this answers.
+    pub incarnation: Option<Incarnation>,
+    pub positions: Vec<DiskPosition>,
+    /// The sender's disks that are not open, and may hold more positions. Without any, the report is
+    /// complete.
+    pub unopened_slots: Vec<Slot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -410,13 +433,8 @@ impl Message {
     pub fn get_channel(&self) -> Channel {
         use {ReplicaReply as Reply, ReplicaRequest as Request};
         match self {
-            Self::ToReplica(_, Request::Scan { .. } | Request::ListVersions { .. })
-            | Self::FromReplica(
-                _,
-                Reply::ScanRefused { .. }
-                | Reply::Versions { .. }
-                | Reply::QueryResult { result: QueryResult::Changes { .. }, .. },
-            ) => Channel::Resync,
+            Self::ToReplica(_, request) if request.is_scan() => Channel::Resync,
+            Self::FromReplica(_, reply) if reply.is_scan() => Channel::Resync,
             Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
             | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_) | Reply::NeedsLease)
             | Self::ToController(_, FrontendMessage::Report(_) | FrontendMessage::DeadClients(_))
@@ -515,6 +533,18 @@ impl ReplicaRequest {
     /// Whether the request comes from a resync target or a scrubber, and not from the epoch's own node.
     pub fn is_scan(&self) -> bool {
         matches!(self, Self::Scan { .. } | Self::ListVersions { .. })
+    }
+}
+
+impl ReplicaReply {
+    /// Whether the reply goes to a resync target or a scrubber, and not to the epoch's gateway.
+    pub fn is_scan(&self) -> bool {
+        matches!(
+            self,
+            Self::ScanRefused { .. }
+                | Self::Versions { .. }
+                | Self::QueryResult { result: QueryResult::Changes { .. }, .. }
+        )
     }
 }
 

@@ -20,8 +20,8 @@ impl Message {
             Self::ToController(_, FrontendMessage::DeadClients(clients)) => {
                 return clients.len() <= MAX_CLIENT_COUNT;
             }
-            Self::WitnessReport { positions, .. } => {
-                positions.iter().map(|position| position.boot_number).fold(0, u64::max)
+            Self::WitnessReport(report) => {
+                report.positions.iter().map(|position| position.boot_number).fold(0, u64::max)
             }
             Self::TakeOver(config) => get_max_config_counter(config),
             Self::NameFound(NameAnswer { locations, .. }) => locations

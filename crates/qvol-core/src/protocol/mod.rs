@@ -8,4 +8,5 @@ pub(crate) mod limits;
 pub(crate) mod message;
 mod message_bounds;
 pub(crate) mod rollbacks;
+pub(crate) mod updates;
 pub(crate) mod writer;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskHistory, DiskPosition, LogIndex, NodeId, Progress, Promise, ReplicaId};
+use crate::{DiskHistory, DiskPosition, Endpoint, LogIndex, NodeId, Progress, Promise, ReplicaId};
 
 /// These three keep a config small.
 const MAX_DISK_COUNT: usize = 4;
@@ -43,12 +43,12 @@ impl RollbackEvidence {
     /// Records the quorum of a takeover. `is_valid` says whether a tail entry is in the history.
     pub(crate) fn record_takeover<'a>(
         &mut self,
-        promises: impl Iterator<Item = &'a (NodeId, Promise)> + Clone,
+        promises: impl Iterator<Item = &'a (Endpoint, Promise)> + Clone,
         commit_index: LogIndex,
         is_valid: impl Fn(&crate::Entry) -> bool,
     ) {
         let mut held = RangeSet::new();
-        for (node, promise) in promises.clone() {
+        for (Endpoint { node, .. }, promise) in promises.clone() {
             if let Some(history) = promise.disk_history.get_restarts(MAX_BOOT_COUNT) {
                 self.disks.retain(|(other, _)| other != node);
                 push_bounded(&mut self.disks, (*node, history), MAX_DISK_COUNT);

@@ -3,19 +3,20 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use super::{
+    context::Context,
     disk::{AfterSync, Disk, QueryOwner},
-    lifecycle::ORPHAN_DELAY,
     records::{ReplicaRecord, save_record},
     resync::Resync,
     retention::RepairState,
     serial_writes::SerialWrites,
 };
 use crate::{
-    BlockContent, BlockRun, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message, NodeId,
-    Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
-    ReplicaReport, ReplicaRequest, SearchTarget, Storage, VolumeConfig, context::Context,
-    discovery::resolution::RIVAL_TIMEOUT, incident::check_invariant, is_valid_range,
-    timing::from_millis,
+    BlockContent, BlockRun, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message,
+    NodeId, Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
+    ReplicaReport, ReplicaRequest, Storage, VolumeConfig,
+    incident::check_invariant,
+    is_valid_range,
+    timing::{ORPHAN_DELAY, from_millis},
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -42,8 +43,8 @@ pub(super) struct Replica {
     pub is_new: bool,
     /// The promise that this process recovered, until the replica is complete under a later epoch.
     pub recovered_promise: Option<Epoch>,
-    /// Until then, the search that followed an outage may still find another volume of this name.
-    pub name_search_deadline: Duration,
+    /// The latest promise that followed a time in which the volume may have had no majority.
+    pub outage_promise: Option<Epoch>,
     /// The storage has lost some of the replica's mutations.
     pub is_damaged: bool,
     /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
@@ -73,7 +74,7 @@ impl Replica {
             is_promise_pending: false,
             is_new: false,
             recovered_promise: None,
-            name_search_deadline: Duration::ZERO,
+            outage_promise: None,
             is_damaged: false,
             is_contradicted: false,
             durable_complete_index: 0,
@@ -142,6 +143,7 @@ impl Replica {
         let volume = self.record.config.as_ref().map(|config| config.name.as_str());
         tracing::error!(volume, replica = %self.id, ?condition, "the replica stops voting");
         context.counters.replicas_lost += 1;
+        context.needs_update = true;
         self.record.condition = condition;
         self.resync = None;
         self.unacknowledged.clear();
@@ -153,7 +155,7 @@ impl Replica {
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        from: NodeId,
+        from: Endpoint,
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {
@@ -254,6 +256,7 @@ impl Replica {
         // The accepted entries belong to the old epoch, and must be acknowledged under it.
         self.flush_acks(context, disk);
         disk.entry_queue.drop_entries(self.id, LogIndex::MAX);
+        context.needs_update = true;
         self.record.promised = epoch;
         self.has_served = false;
         self.resync = None;
@@ -276,16 +279,14 @@ impl Replica {
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        from: NodeId,
+        from: Endpoint,
         address: ReplicaAddress,
     ) {
         let Some(config) = self.record.config.clone() else { return };
         let is_fresh = address.epoch > self.record.promised;
         if is_fresh {
             if self.may_have_lost_majority(context) {
-                // The name may have gone to another volume meanwhile.
-                context.searches.request_target(SearchTarget::from_name(&config.name), context.now);
-                self.name_search_deadline = context.now + RIVAL_TIMEOUT;
+                self.outage_promise = Some(address.epoch);
             }
             self.raise_promise(context, disk, address.epoch);
             self.save(disk);
@@ -366,6 +367,7 @@ impl Replica {
         ) {
             return;
         }
+        context.needs_update = true;
         self.record.config = Some(config);
         self.is_contradicted = false;
         self.save(disk);
@@ -471,6 +473,7 @@ impl Replica {
         lease: Lease,
     ) -> Option<ReplicaReply> {
         if lease.has_progress {
+            context.needs_update |= !self.has_controller(context.now);
             self.has_served = true;
             self.is_contradicted = false;
             self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
@@ -531,7 +534,7 @@ impl Replica {
         &self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        (node, address): (NodeId, ReplicaAddress),
+        (node, address): (Endpoint, ReplicaAddress),
         token: u64,
         commit_index: LogIndex,
         query: Query,
@@ -556,7 +559,7 @@ impl Replica {
         let address = self.get_address();
         for run in runs.iter().filter(|run| run.is_corrupt()) {
             let reply = ReplicaReply::Corrupt(run.get_blocks());
-            context.send(address.epoch.node, Message::FromReplica(address, reply));
+            context.send(address.epoch, Message::FromReplica(address, reply));
         }
     }
 }

@@ -4,19 +4,20 @@ use std::time::Duration;
 
 use super::{
     ReplicaSet,
+    context::Context,
     disk::QueryOwner,
     resync::{Resync, get_priority},
     throttle::Direction,
 };
 use crate::{
-    BlockRun, Message, NodeId, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
-    ResyncLimits, Storage, context::Context,
+    BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
+    ResyncLimits, Storage,
 };
 
 /// A target's request that waits at its source.
 #[derive(Clone, Debug, Hash)]
 pub(super) struct QueuedScan {
-    from: NodeId,
+    from: Endpoint,
     address: ReplicaAddress,
     token: u64,
     complete_copies: u8,
@@ -34,7 +35,7 @@ impl<S: Storage> ReplicaSet<S> {
     pub(super) fn queue_scan(
         &mut self,
         context: &mut Context,
-        from: NodeId,
+        from: Endpoint,
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) {

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use super::{ReplicaSet, acceptor::Replica, disk::Disk, records::ReplicaRecord};
+use super::{
+    ReplicaSet, acceptor::Replica, context::Context, disk::Disk, majority_probes::Finding,
+    records::ReplicaRecord,
+};
 use crate::{
     BlockContent, BlockRun, CommandOutcome, LogIndex, Member, ReplicaAction, ReplicaCommand,
-    ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId, context::Context,
-    node::Finding,
+    ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
 };
 
 /// A resync may have copied versions from beyond the replica's last index. New writes must win.
@@ -112,7 +114,7 @@ impl<S: Storage> ReplicaSet<S> {
         new_volume: VolumeId,
     ) {
         let id = source.replica;
-        let voters = vec![Member { replica: id, node: context.id }];
+        let voters = vec![Member { replica: id, node: context.id, slot: context.slot }];
         let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
         config.recovered_from = Some(old.volume);
         config.former_members = old.get_members().filter(|member| member.replica != id).collect();
@@ -140,7 +142,7 @@ impl<S: Storage> ReplicaSet<S> {
         replica.save(&mut self.disk);
         replica.complete_recovery(&mut self.disk);
         self.replicas.insert(id, replica);
-        self.needs_election = true;
+        context.needs_update = true;
     }
 }
 

@@ -8,13 +8,14 @@ use std::{
 };
 
 use super::{
+    context::Context,
     entry_queue::EntryQueue,
     records::{NodeRecord, save_record},
 };
 use crate::{
-    BlockRun, ConfigVersion, DiskPosition, LogIndex, Message, NodeId, Query, RecordKey,
-    ReplicaAddress, ReplicaId, Storage, VolumeConfig, WalPosition, context::Context,
-    timing::from_millis, witness::Witnesses,
+    BlockRun, ConfigVersion, DiskPosition, Endpoint, LogIndex, Message, Query, RecordKey,
+    ReplicaAddress, ReplicaId, Storage, VolumeConfig, WalPosition, timing::from_millis,
+    witness::Witnesses,
 };
 
 /// Beyond these, a request goes unanswered, and its sender retries or asks another replica.
@@ -40,7 +41,7 @@ pub(super) enum AfterSync {
     /// Sends a promise, and starts its grace period.
     Promise {
         replica: ReplicaId,
-        to: NodeId,
+        to: Endpoint,
         message: Message,
     },
     MarkDurablyComplete {
@@ -48,7 +49,7 @@ pub(super) enum AfterSync {
         index: LogIndex,
     },
     Send {
-        to: NodeId,
+        to: Endpoint,
         message: Message,
     },
     /// Only publishes the position.
@@ -66,7 +67,7 @@ struct SyncWaiter {
 pub(super) enum QueryOwner {
     /// `scan_bytes` is the size limit of a resync's chunk, and `None` for a read.
     Peer {
-        node: NodeId,
+        node: Endpoint,
         address: ReplicaAddress,
         token: u64,
         is_complete: bool,
@@ -74,7 +75,7 @@ pub(super) enum QueryOwner {
     },
     /// A controller reads a replica in doubt, as the last source for corrupt blocks.
     Repair {
-        node: NodeId,
+        node: Endpoint,
         address: ReplicaAddress,
         token: u64,
         config: Arc<VolumeConfig>,
@@ -82,7 +83,7 @@ pub(super) enum QueryOwner {
     },
     /// Another replica's scrubber compares its versions, from `first_block` on.
     Comparison {
-        node: NodeId,
+        node: Endpoint,
         address: ReplicaAddress,
         token: u64,
         first_block: u64,
@@ -140,8 +141,8 @@ impl<S: Storage> Disk<S> {
     }
 
     pub fn save_witnesses(&mut self) {
-        for node in self.witnesses.take_unsaved() {
-            save_record(&mut self.storage, RecordKey::Witness(node), &self.witnesses.get(node));
+        for (node, positions) in self.witnesses.take_changes() {
+            save_record(&mut self.storage, RecordKey::Witness(node), &positions);
             self.storage.request_sync();
         }
     }
@@ -183,20 +184,6 @@ impl<S: Storage> Disk<S> {
         self.resume_at.take_if(|resume_at| *resume_at <= context.now);
         if self.resume_at.is_none() {
             self.storage.submit();
-        }
-    }
-
-    /// Lets the running sync finish without a wake-up if it serves only acknowledgements that
-    /// `can_wait`, given their address and first index.
-    pub fn suppress_wakeup(&mut self, can_wait: impl Fn(&ReplicaAddress, LogIndex) -> bool) {
-        let is_urgent = |waiter: &SyncWaiter| match &waiter.action {
-            AfterSync::Ack { address, indexes, .. } => {
-                indexes.first().is_none_or(|indexes| !can_wait(address, indexes.start))
-            }
-            _ => true,
-        };
-        if !self.sync_waiters.is_empty() && !self.sync_waiters.iter().any(is_urgent) {
-            self.storage.suppress_sync_wakeup();
         }
     }
 

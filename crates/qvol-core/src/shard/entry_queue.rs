@@ -4,10 +4,9 @@
 
 use std::{collections::BTreeMap, iter::successors, time::Duration};
 
-use super::ReplicaSet;
+use super::{ReplicaSet, context::Context};
 use crate::{
-    BLOCK_SIZE, Entry, LogIndex, NodeId, ReplicaAddress, ReplicaId, ReplicaRequest, Storage,
-    context::Context,
+    BLOCK_SIZE, Endpoint, Entry, LogIndex, ReplicaAddress, ReplicaId, ReplicaRequest, Storage,
 };
 
 /// Beyond this, an entry is dropped, and its controller sends it again if the quorum needs it.
@@ -15,7 +14,7 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, Hash)]
 struct QueuedEntry {
-    from: NodeId,
+    from: Endpoint,
     address: ReplicaAddress,
     entry: Entry,
     commit_index: LogIndex,
@@ -85,7 +84,7 @@ impl<S: Storage> ReplicaSet<S> {
     pub(super) fn admit_entry(
         &mut self,
         context: &mut Context,
-        from: NodeId,
+        from: Endpoint,
         address: ReplicaAddress,
         entry: Entry,
         commit_index: LogIndex,

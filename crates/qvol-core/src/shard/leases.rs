@@ -1,7 +1,7 @@
 //! Ends the long leases of idle volumes once somebody needs a controller.
 
-use super::ReplicaSet;
-use crate::{Message, ReplicaReply, Storage, VolumeId, context::Context};
+use super::{ReplicaSet, context::Context};
+use crate::{Message, ReplicaReply, Storage, VolumeId};
 
 impl<S: Storage> ReplicaSet<S> {
     /// Gives the controller of `volume` one `failure_timeout` to show that it is there.
@@ -15,7 +15,7 @@ impl<S: Storage> ReplicaSet<S> {
                 replica.lease_expiry = max_expiry;
                 let address = replica.get_address();
                 let request = Message::FromReplica(address, ReplicaReply::NeedsLease);
-                context.send(address.epoch.node, request);
+                context.send(address.epoch, request);
             }
         }
     }

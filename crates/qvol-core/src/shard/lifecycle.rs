@@ -5,23 +5,21 @@ use std::{sync::Arc, time::Duration};
 use super::{
     ReplicaSet,
     acceptor::Replica,
+    context::Context,
     disk::AfterSync,
     records::{ReplicaRecord, save_record},
 };
 use crate::{
-    CallError, CallResult, EpochHistory, HostCall, HostInfo, Location, Message, NodeId, RecordKey,
-    ReplicaCondition, ReplicaId, Reply, Storage, VolumeConfig, VolumeId, VolumeLocation,
-    context::Context,
+    CallError, CallResult, Endpoint, EpochHistory, HostCall, Location, Member, Message, RecordKey,
+    ReplicaCondition, ReplicaId, Reply, Storage, VolumeConfig, VolumeId,
 };
 
 /// A pending replica has never voted, so deleting one too early costs a replacement, not data.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
-/// A replica that no controller has claimed for this long asks whether it is still a member.
-pub(super) const ORPHAN_DELAY: Duration = Duration::from_secs(2);
 
 impl<S: Storage> ReplicaSet<S> {
     /// Sends `message` once everything that this host has done so far is durable.
-    pub fn send_after_sync(&mut self, context: &Context, to: NodeId, message: Message) {
+    pub fn send_after_sync(&mut self, context: &Context, to: Endpoint, message: Message) {
         self.disk.run_after_sync(context, AfterSync::Send { to, message });
     }
 
@@ -37,7 +35,9 @@ impl<S: Storage> ReplicaSet<S> {
             }
             HostCall::CreateReplica { volume, required_bytes } => {
                 let result = self.create_replica(context, volume, required_bytes);
-                return result.map(Reply::Replica).map_err(CallError::Refused);
+                let (replica, node, slot) =
+                    (result.map_err(CallError::Refused)?, context.id, context.slot);
+                return Ok(Reply::Replica(Member { replica, node, slot }));
             }
             HostCall::ActivateVolume(config) => self.activate_volume(context, Arc::from(config))?,
             HostCall::DiscardPendingReplica(volume) => {
@@ -48,11 +48,6 @@ impl<S: Storage> ReplicaSet<S> {
             HostCall::SetDraining(is_draining) => {
                 self.disk.record.is_draining = is_draining;
                 self.disk.save_node_record();
-                if let Some(host) = context.directory.get_own_host().cloned() {
-                    context
-                        .directory
-                        .set_own_host(HostInfo { is_draining, ..host }, context.unix_time);
-                }
             }
             HostCall::SetResyncLimits(limits) => {
                 limits
@@ -86,7 +81,7 @@ impl<S: Storage> ReplicaSet<S> {
         Ok(())
     }
 
-    pub fn create_replica(
+    fn create_replica(
         &mut self,
         context: &mut Context,
         volume: VolumeId,
@@ -95,9 +90,9 @@ impl<S: Storage> ReplicaSet<S> {
         if let Some(pending) = self.replicas.values().find(|replica| replica.is_pending(volume)) {
             return Ok(pending.id);
         }
-        let host = context.directory.get_host_name(context.id);
+        let host = context.get_host_name(context.id);
         let space = self.disk.storage.get_space();
-        if self.disk.record.is_draining || context.is_stopping {
+        if self.disk.record.is_draining {
             return Err(format!("host {host} is draining or stopping"));
         }
         if space.is_full || space.free_bytes < required_bytes {
@@ -130,14 +125,15 @@ impl<S: Storage> ReplicaSet<S> {
         self.delete_replicas(|replica| {
             replica.is_pending(config.volume) && !config.has_member(replica.id)
         });
-        let Some(member) = config.voters.iter().find(|member| member.node == context.id) else {
+        let Some(member) =
+            config.voters.iter().find(|it| Endpoint::from(**it) == context.get_endpoint())
+        else {
             return Ok(());
         };
         let replica = self.replicas.get_mut(&member.replica).ok_or(CallError::NotFound)?;
         if replica.is_pending(config.volume) {
             replica.lease_expiry = context.now;
             replica.adopt_config(context, &mut self.disk, config);
-            self.needs_election = true;
         }
         Ok(())
     }
@@ -152,6 +148,7 @@ impl<S: Storage> ReplicaSet<S> {
         let config = &location.config;
         for replica in self.replicas.values_mut() {
             if replica.is_diverged_from(&self.disk, config) {
+                context.needs_update |= !replica.is_contradicted;
                 replica.is_contradicted = true;
                 if location.is_committed && !config.has_member(replica.id) {
                     replica.set_condition(context, &mut self.disk, ReplicaCondition::Diverged);
@@ -176,6 +173,7 @@ impl<S: Storage> ReplicaSet<S> {
                 volume = config.name,
                 "deleting a replica that the volume no longer has"
             );
+            context.needs_update = true;
             self.save_tombstone(config);
             self.delete_replicas(is_obsolete);
         }
@@ -194,25 +192,8 @@ impl<S: Storage> ReplicaSet<S> {
                 && config.version.epoch > epoch
             {
                 let own = Location { config, is_committed: false, has_controller: false };
-                context.send(epoch.node, Message::Location(own));
+                context.send(epoch, Message::Location(own));
             }
-        }
-    }
-
-    /// Asks for the location of each replica that has no controller, which may retire it.
-    pub(super) fn locate_orphans(&self, context: &mut Context) {
-        for replica in self.replicas.values() {
-            let absence = context.get_elapsed(replica.lease_expiry);
-            let Some(config) = replica.record.config.as_ref().filter(|_| absence > ORPHAN_DELAY)
-            else {
-                continue;
-            };
-            context.routes.add_hint(&VolumeLocation::from(&**config), context.now);
-            let listed = context.directory.get_catalog().volumes.get(&config.name);
-            if let Some(hint) = listed.filter(|hint| hint.volume == config.volume) {
-                context.routes.add_hint(hint, context.now);
-            }
-            context.locate_volume(config.volume);
         }
     }
 
@@ -227,7 +208,9 @@ impl<S: Storage> ReplicaSet<S> {
                 (tombstone.epoch_history, tombstone.events) = (EpochHistory::default(), Vec::new());
             }
             save_record(&mut self.disk.storage, RecordKey::Tombstone(config.volume), &tombstone);
-            self.tombstones.insert(config.volume, Arc::new(tombstone));
+            let tombstone = Arc::new(tombstone);
+            self.new_tombstones.push(tombstone.clone());
+            self.tombstones.insert(config.volume, tombstone);
         }
     }
 

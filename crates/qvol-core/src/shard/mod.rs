@@ -1,14 +1,18 @@
-//! The replica role: all replicas of one host, on their shared disk.
+//! The replica role: all replicas of one disk.
 
 mod acceptor;
+mod actor;
 mod admission;
 mod commands;
 mod comparison;
+mod context;
 mod disk;
 mod divergence;
 mod entry_queue;
 mod leases;
 mod lifecycle;
+mod majority_probes;
+mod publisher;
 mod records;
 mod resync;
 mod retention;
@@ -23,11 +27,13 @@ use std::{
     time::Duration,
 };
 
+pub use self::actor::{Shard, ShardOptions};
 pub use self::comparison::VersionList;
 pub use self::records::RecordError;
 use self::{
     acceptor::Replica,
     admission::QueuedScan,
+    context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
     records::{NodeRecord, Records},
     retention::overlay_runs,
@@ -36,15 +42,15 @@ use self::{
     throttle::{Direction, Throttle},
 };
 use crate::{
-    BlockRun, DiskEvidence, DiskHistory, DiskId, DiskPosition, Epoch, Location, LogIndex, Message,
-    NodeId, QueryResult, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest,
+    BlockRun, DiskEvidence, DiskHistory, DiskId, DiskPosition, Endpoint, Message, NodeId,
+    QueryResult, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaRequest,
     ReplicaStatus, Storage, StorageError, StorageEvent, VolumeConfig, VolumeId,
-    context::{Context, LatencyKind},
+    protocol::updates::ReplicaSummary,
     timing::{LEASE_INTERVAL, SLOW_TICK},
 };
 
 #[derive(Clone, Debug)]
-pub(crate) struct ReplicaSet<S> {
+struct ReplicaSet<S> {
     disk: Disk<S>,
     replicas: BTreeMap<ReplicaId, Replica>,
     /// The last committed config of each volume that left this host. It redirects.
@@ -58,8 +64,8 @@ pub(crate) struct ReplicaSet<S> {
     needs_admission: bool,
     /// When the throttle lets the next waiting chunk start.
     next_admission_at: Option<Duration>,
-    /// A volume is new, so its first election should not wait for a tick.
-    pub needs_election: bool,
+    /// The tombstones that the gateway has not been sent.
+    new_tombstones: Vec<Arc<VolumeConfig>>,
 }
 
 impl<S: Storage> ReplicaSet<S> {
@@ -129,10 +135,11 @@ impl<S: Storage> ReplicaSet<S> {
             dirty: BTreeSet::new(),
             needs_admission: false,
             next_admission_at: None,
-            needs_election: false,
+            new_tombstones: Vec::new(),
         };
-        set.rollback_check =
-            RollbackCheck::new(set.list_peers().filter(|node| *node != context.id).collect());
+        let configs = set.replicas.values().filter_map(|replica| replica.record.config.as_ref());
+        let peers = configs.flat_map(|config| config.list_nodes());
+        set.rollback_check = RollbackCheck::new(peers.filter(|node| *node != context.id).collect());
         set.process_completions(context);
         for replica in set.replicas.values_mut() {
             // A damaged replica may have lost the config under which its tail is valid.
@@ -163,105 +170,26 @@ impl<S: Storage> ReplicaSet<S> {
         self.disk.record.history.get_boot_number()
     }
 
-    pub fn get_disk_id(&self) -> DiskId {
-        self.disk.record.history.get_disk()
-    }
-
-    pub fn is_draining(&self) -> bool {
-        self.disk.record.is_draining
-    }
-
-    pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
-        self.replicas.values().filter_map(|replica| replica.record.config.as_ref())
-    }
-
-    /// Returns the nodes of the replicas' fellow members and controllers, with repeats.
-    pub fn list_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.get_configs().flat_map(|config| {
-            let controller = Some(config.version.epoch).filter(|epoch| *epoch != Epoch::default());
-            config.get_members().map(|member| member.node).chain(controller.map(|epoch| epoch.node))
-        })
-    }
-
     fn find_replicas(&self, volume: VolumeId) -> impl Iterator<Item = &Replica> {
         self.replicas.values().filter(move |replica| replica.record.volume == volume)
     }
 
-    pub fn has_intact(&self, volume: VolumeId) -> bool {
-        self.find_replicas(volume).any(Replica::is_intact)
-    }
-
-    /// Returns how much longer this host waits for its search for the name of `volume`.
-    pub fn get_name_search_duration(&self, volume: VolumeId, now: Duration) -> Duration {
-        let deadlines = self.find_replicas(volume).map(|replica| replica.name_search_deadline);
-        deadlines.max().unwrap_or_default().saturating_sub(now)
-    }
-
-    /// Returns what this host's replicas and tombstones say about `volume`.
-    pub fn list_locations(
-        &self,
-        volume: VolumeId,
-        now: Duration,
-    ) -> impl Iterator<Item = Location> {
-        let tombstone = self.tombstones.get(&volume).map(|config| Location {
-            config: config.clone(),
-            is_committed: true,
-            has_controller: false,
-        });
-        let replicas = self.find_replicas(volume).filter_map(move |replica| {
-            let config = replica.record.config.clone()?;
-            Some(Location {
-                config,
-                is_committed: false,
-                has_controller: replica.has_controller(now),
-            })
-        });
-        replicas.chain(tombstone)
-    }
-
-    /// Returns the config of each volume that this node should try to take over, and the epoch of
-    /// the node's own earlier incarnation if that was the controller.
-    pub fn list_due_elections(&self, context: &Context) -> Vec<(Arc<VolumeConfig>, Option<Epoch>)> {
-        if self.rollback_check.is_starting() {
-            return Vec::new();
-        }
-        let is_due = |replica: &&Replica| {
-            replica.is_intact()
-                && replica.get_retention().is_none()
-                && replica.get_foreign_node(context).is_none()
-                && !replica.is_promise_pending
-                && context.now >= replica.lease_expiry + replica.election_delay
-                && !replica.is_deferring_votes(context, &self.disk)
-        };
-        let to_election = |replica: &Replica| {
-            let promised = replica.record.promised;
-            let is_own = promised.node == context.id && promised.incarnation != context.incarnation;
-            Some((replica.record.config.clone()?, is_own.then_some(promised)))
-        };
-        let mut elections: Vec<_> =
-            self.replicas.values().filter(is_due).filter_map(to_election).collect();
-        if !elections.is_empty() {
-            // A removed replica's config would keep the candidate from asking its successor here.
-            let intact = self
-                .replicas
-                .values()
-                .filter(|replica| replica.is_intact() && replica.get_retention().is_none());
-            let versions: BTreeSet<_> = intact
-                .filter_map(|replica| replica.record.config.as_ref())
-                .map(|config| (config.volume, config.version))
-                .collect();
-            elections.retain(|(config, _)| {
-                let newer = versions.range((config.volume, config.version)..).nth(1);
-                newer.is_none_or(|(volume, _)| *volume != config.volume)
-            });
-        }
-        elections
+    /// Whether the replica's host should try to take its volume over.
+    fn is_election_due(&self, context: &Context, replica: &Replica) -> bool {
+        !self.rollback_check.is_starting()
+            && replica.is_intact()
+            && replica.get_retention().is_none()
+            && replica.get_foreign_node(context).is_none()
+            && !replica.is_promise_pending
+            && replica.record.config.is_some()
+            && context.now >= replica.lease_expiry + replica.election_delay
+            && !replica.is_deferring_votes(context, &self.disk)
     }
 
     fn run_request(
         &mut self,
         context: &mut Context,
-        from: NodeId,
+        from: Endpoint,
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) {
@@ -329,10 +257,6 @@ impl<S: Storage> ReplicaSet<S> {
         self.next_admission_at.into_iter().chain(self.disk.resume_at).min().unwrap_or(Duration::MAX)
     }
 
-    pub fn suppress_wakeup(&mut self, can_wait: impl Fn(&ReplicaAddress, LogIndex) -> bool) {
-        self.disk.suppress_wakeup(can_wait);
-    }
-
     pub fn tick(&mut self, context: &mut Context) {
         self.needs_admission = true;
         self.tick_rollback_check(context);
@@ -343,7 +267,6 @@ impl<S: Storage> ReplicaSet<S> {
         self.disk.save_witnesses();
         self.delete_expired_pending_replicas(context.now);
         self.recheck_corrupt_blocks(context);
-        self.locate_orphans(context);
     }
 
     /// Handles the storage's events, then the replies whose sync has finished. Returns whether there
@@ -406,7 +329,7 @@ impl<S: Storage> ReplicaSet<S> {
                 }
                 if let Some(disk_position) = self.disk.get_published_position() {
                     let reply = ReplicaReply::Ack { version, indexes, disk_position };
-                    context.send(address.epoch.node, Message::FromReplica(address, reply));
+                    context.send(address.epoch, Message::FromReplica(address, reply));
                 }
             }
             AfterSync::Promise { to, message, .. } => {
@@ -419,7 +342,7 @@ impl<S: Storage> ReplicaSet<S> {
                 replica.durable_complete_index = index;
                 let address = replica.get_address();
                 let reply = ReplicaReply::Report(replica.build_report(context, &self.disk));
-                context.send(address.epoch.node, Message::FromReplica(address, reply));
+                context.send(address.epoch, Message::FromReplica(address, reply));
             }
             AfterSync::Send { to, message } => context.send(to, message),
             AfterSync::Publish => {}
@@ -481,13 +404,13 @@ impl<S: Storage> ReplicaSet<S> {
         }
     }
 
-    pub fn list_statuses(&self, context: &Context) -> Vec<ReplicaStatus> {
+    pub fn list_summaries(&self, context: &Context) -> impl Iterator<Item = ReplicaSummary> {
         let has_unreadable_entry = |replica: &Replica| {
             !replica.has_controller(context.now)
                 && (self.disk.storage.get_tail(replica.id).iter())
                     .any(|entry| !entry.operation.is_well_formed())
         };
-        let to_status = |replica: &Replica| {
+        let to_status = move |replica: &Replica| {
             let (commit_index, complete_index) = self.disk.get_indexes(replica.id);
             ReplicaStatus {
                 replica: replica.id,
@@ -495,7 +418,7 @@ impl<S: Storage> ReplicaSet<S> {
                 config: replica.record.config.clone(),
                 condition: match replica.get_foreign_node(context) {
                     Some(node) => {
-                        let host = context.directory.get_host_name(node);
+                        let host = context.get_host_name(node);
                         ReplicaCondition::Lost(format!("the disk is from host {host}"))
                     }
                     None if replica.is_contradicted && !replica.has_controller(context.now) => {
@@ -513,20 +436,17 @@ impl<S: Storage> ReplicaSet<S> {
                 complete_index,
                 version: replica.get_version(context, &self.disk),
                 allocated_bytes: self.disk.storage.get_allocated_bytes(replica.id),
-                controller_absence: (!replica.has_controller(context.now))
-                    .then(|| context.get_elapsed(replica.lease_expiry)),
+                controller_absence: None,
                 resync: replica.resync.as_ref().map(|resync| resync.get_status(context.now)),
             }
         };
-        self.replicas.values().map(to_status).collect()
-    }
-
-    pub fn list_deleted_volumes(&self) -> Vec<VolumeId> {
-        self.tombstones
-            .values()
-            .filter(|config| config.is_deleted)
-            .map(|config| config.volume)
-            .collect()
+        self.replicas.values().map(move |replica| ReplicaSummary {
+            status: to_status(replica),
+            is_intact: replica.is_intact(),
+            lease_expiry: (!replica.has_controller(context.now)).then_some(replica.lease_expiry),
+            is_election_due: self.is_election_due(context, replica),
+            outage_promise: replica.outage_promise,
+        })
     }
 }
 

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use super::{
     acceptor::Replica,
+    context::Context,
     disk::{AfterSync, Disk},
     records::ResyncCursor,
     throttle::{Direction, Throttle},
 };
 use crate::{
     BLOCK_BYTES, BlockRun, Lease, Member, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
-    ResyncOrder, ResyncStatus, Storage, context::Context, timing::from_millis,
+    ResyncOrder, ResyncStatus, Storage, timing::from_millis,
 };
 
 /// A chunk can wait behind others at a source that is throttled to its minimum rate.
@@ -240,6 +241,6 @@ impl Replica {
         tracing::info!(volume, copied_bytes = resync.copied_bytes, "resync finished");
         let address = self.get_address();
         let report = ReplicaReply::Report(self.build_report(context, disk));
-        context.send(address.epoch.node, Message::FromReplica(address, report));
+        context.send(address.epoch, Message::FromReplica(address, report));
     }
 }

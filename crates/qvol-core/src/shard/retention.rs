@@ -6,12 +6,13 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use super::{
     ReplicaSet,
     acceptor::Replica,
+    context::Context,
     disk::{Disk, QueryOwner},
 };
 use crate::{
-    BlockContent, BlockRun, MAX_ENTRY_BLOCKS, NodeId, Query, ReplicaAddress, ReplicaCondition,
+    BlockContent, BlockRun, Endpoint, MAX_ENTRY_BLOCKS, Query, ReplicaAddress, ReplicaCondition,
     ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition,
-    context::Context, is_overlapping, is_valid_range, timing::Backoff,
+    is_overlapping, is_valid_range, timing::Backoff,
 };
 
 /// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
@@ -56,7 +57,7 @@ impl Replica {
         &self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        node: NodeId,
+        node: Endpoint,
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {

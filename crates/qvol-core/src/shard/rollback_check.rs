@@ -7,11 +7,10 @@ use std::{
     time::Duration,
 };
 
-use super::{ReplicaSet, acceptor::Replica, disk::AfterSync};
+use super::{ReplicaSet, acceptor::Replica, context::Context, disk::AfterSync};
 use crate::{
-    DiskPosition, Heartbeat, Incarnation, IncidentKind, Message, NodeId, ReplicaAddress,
-    ReplicaCondition, ReplicaRequest, Storage,
-    context::Context,
+    DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaAddress, ReplicaCondition,
+    ReplicaRequest, Slot, Storage, WitnessReport,
     timing::{Backoff, LEASE_INTERVAL, from_millis},
 };
 
@@ -24,16 +23,18 @@ const MAX_HOLD_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Hash)]
 struct HeldRequest {
-    from: NodeId,
+    from: Endpoint,
     message: Message,
     held_at: Duration,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RollbackCheck {
-    /// Peers whose witness report this incarnation has checked.
-    checked: BTreeSet<NodeId>,
+    /// For each peer whose witness report this incarnation has checked, the slots that it left out.
+    unopened_slots: BTreeMap<NodeId, Vec<Slot>>,
     asking: BTreeMap<NodeId, Backoff>,
+    /// Peers that the gateway is to ask for their report.
+    requests: Vec<NodeId>,
     /// Peers that the start still waits for. No replica answers until this is empty.
     awaited: BTreeSet<NodeId>,
     held: Vec<HeldRequest>,
@@ -48,6 +49,34 @@ impl RollbackCheck {
     pub fn is_starting(&self) -> bool {
         !self.awaited.is_empty()
     }
+
+    /// Returns the peers whose complete report has been checked.
+    pub fn list_checked_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.unopened_slots.iter().filter(|(_, slots)| slots.is_empty()).map(|(node, _)| *node)
+    }
+
+    pub fn take_requests(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.requests)
+    }
+
+    fn is_complete(&self, node: NodeId) -> bool {
+        self.unopened_slots.get(&node).is_some_and(Vec::is_empty)
+    }
+
+    /// Whether the positions that `sender` itself holds, in memory or on its disk, have been checked.
+    fn is_checked(&self, context: &Context, sender: Endpoint) -> bool {
+        sender.node == context.id
+            || self.unopened_slots.get(&sender.node).is_some_and(|unopened| {
+                !unopened.iter().any(|slot| sender.part == Part::Shard(*slot))
+            })
+    }
+
+    fn ask_witness(&mut self, context: &mut Context, node: NodeId) {
+        if self.asking.entry(node).or_default().try_attempt(context.now, LEASE_INTERVAL) {
+            self.requests.push(node);
+            context.needs_update = true;
+        }
+    }
 }
 
 impl<S: Storage> ReplicaSet<S> {
@@ -56,11 +85,11 @@ impl<S: Storage> ReplicaSet<S> {
     pub fn handle_request(
         &mut self,
         context: &mut Context,
-        from: NodeId,
+        from: Endpoint,
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) {
-        let is_checked = from == context.id || self.rollback_check.checked.contains(&from);
+        let is_checked = self.rollback_check.is_checked(context, from);
         if is_checked && !self.rollback_check.is_starting() {
             return match request {
                 ReplicaRequest::Scan { .. } => self.queue_scan(context, from, address, request),
@@ -71,7 +100,7 @@ impl<S: Storage> ReplicaSet<S> {
             };
         }
         if !is_checked {
-            self.ask_witness(context, from);
+            self.rollback_check.ask_witness(context, from.node);
         }
         let message = Message::ToReplica(address, request);
         if self.rollback_check.held_bytes < MAX_HELD_BYTES {
@@ -80,70 +109,34 @@ impl<S: Storage> ReplicaSet<S> {
         }
     }
 
-    fn ask_witness(&mut self, context: &mut Context, node: NodeId) {
-        if self
-            .rollback_check
-            .asking
-            .entry(node)
-            .or_default()
-            .try_attempt(context.now, LEASE_INTERVAL)
-        {
-            self.send_heartbeat(context, node);
+    /// Stores the positions that the gateway has seen of its peers.
+    pub fn store_witnesses(&mut self, witnesses: Vec<(NodeId, Vec<DiskPosition>)>) {
+        for (node, positions) in witnesses {
+            self.disk.witnesses.replace(node, positions);
         }
-    }
-
-    pub fn send_heartbeat(&self, context: &mut Context, node: NodeId) {
-        let own_host = context.directory.get_own_host();
-        let heartbeat = Heartbeat {
-            incarnation: context.incarnation,
-            disk_position: self.disk.get_published_position(),
-            introduction: own_host
-                .filter(|_| !self.rollback_check.checked.contains(&node))
-                .cloned(),
-            host_digest: context.directory.get_host_digest(),
-            is_to_peer: context.peers.contains(node),
-            free_bytes: self.disk.storage.get_space().free_bytes,
-        };
-        context.send(node, Message::Heartbeat(Box::new(heartbeat)));
-    }
-
-    pub fn handle_heartbeat(&mut self, context: &mut Context, from: NodeId, heartbeat: &Heartbeat) {
-        let is_checked = heartbeat.introduction.is_none();
-        if !is_checked {
-            let positions = self.disk.witnesses.get(from).to_vec();
-            let incarnation = Some(heartbeat.incarnation);
-            context.send(from, Message::WitnessReport { incarnation, positions });
-        }
-        if let Some(position) = heartbeat.disk_position {
-            self.disk.witnesses.record(from, position, is_checked);
-        }
-    }
-
-    pub fn record_witness(&mut self, node: NodeId, position: DiskPosition) {
-        self.disk.witnesses.record(node, position, false);
-    }
-
-    pub fn get_witnessed(&self, node: NodeId) -> &[DiskPosition] {
-        self.disk.witnesses.get(node)
     }
 
     pub fn handle_witness_report(
         &mut self,
         context: &mut Context,
         from: NodeId,
-        incarnation: Option<Incarnation>,
-        positions: &[DiskPosition],
+        report: WitnessReport,
     ) {
         let history = &self.disk.record.history;
-        let lost = positions.iter().filter(|position| history.is_contradicted_by(position));
+        let lost = report.positions.iter().filter(|position| history.is_contradicted_by(position));
         if let Some(boot_number) = lost.map(|position| position.boot_number).max() {
             self.handle_rollback(context, from, boot_number);
         }
-        if incarnation == Some(context.incarnation) && self.rollback_check.checked.insert(from) {
-            self.rollback_check.asking.remove(&from);
-            self.rollback_check.awaited.remove(&from);
-            self.release_held_requests(context);
+        let check = &mut self.rollback_check;
+        if report.incarnation != Some(context.incarnation) || check.is_complete(from) {
+            return;
         }
+        check.unopened_slots.insert(from, report.unopened_slots);
+        if check.is_complete(from) {
+            check.asking.remove(&from);
+            context.needs_update |= check.awaited.remove(&from) && !check.is_starting();
+        }
+        self.release_held_requests(context);
     }
 
     /// Disqualifies the replicas that may have existed in the boot `lost_boot_number`, whose state
@@ -161,8 +154,9 @@ impl<S: Storage> ReplicaSet<S> {
             return;
         }
         self.disk.cancel_sync_waiters();
-        let host = context.directory.get_host_name(witness);
-        let own_host = context.directory.get_host_name(context.id);
+        context.needs_update = true;
+        let host = context.get_host_name(witness);
+        let own_host = context.get_host_name(context.id);
         for replica in self.replicas.values_mut() {
             replica.is_promise_pending = false;
             if !is_affected(replica) || replica.is_new {
@@ -208,7 +202,7 @@ impl<S: Storage> ReplicaSet<S> {
             self.rollback_check.awaited.clear();
         }
         for node in self.rollback_check.awaited.clone() {
-            self.ask_witness(context, node);
+            self.rollback_check.ask_witness(context, node);
         }
         self.release_held_requests(context);
     }
@@ -218,10 +212,9 @@ impl<S: Storage> ReplicaSet<S> {
             return;
         }
         for held in std::mem::take(&mut self.rollback_check.held) {
-            let is_checked =
-                held.from == context.id || self.rollback_check.checked.contains(&held.from);
+            let is_checked = self.rollback_check.is_checked(context, held.from);
             if !is_checked && context.get_elapsed(held.held_at) < MAX_HOLD_TIME {
-                self.ask_witness(context, held.from);
+                self.rollback_check.ask_witness(context, held.from.node);
                 self.rollback_check.held.push(held);
                 continue;
             }

@@ -9,13 +9,14 @@ use super::{
     ReplicaSet,
     acceptor::Replica,
     comparison::VersionList,
+    context::Context,
     disk::{Disk, QueryOwner},
     throttle::ByteBudget,
 };
 use crate::{
-    BLOCK_BYTES, BlockRun, IncidentKind, LogIndex, MAX_ENTRY_BLOCKS, Member, Message, NodeId,
+    BLOCK_BYTES, BlockRun, Endpoint, IncidentKind, LogIndex, MAX_ENTRY_BLOCKS, Member, Message,
     Query, QueryResult, REPLICA_COUNT, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest,
-    Storage, StorageError, context::Context, is_valid_range,
+    Storage, StorageError, is_valid_range,
 };
 
 /// The background scrub reads at most one chunk in each slow tick.
@@ -166,7 +167,7 @@ impl Replica {
         &self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        node: NodeId,
+        node: Endpoint,
         address: ReplicaAddress,
         token: u64,
         blocks: Range<u64>,
@@ -286,7 +287,7 @@ impl<S: Storage> ReplicaSet<S> {
         ] {
             if let Some(blocks) = blocks.first() {
                 let [host, peer_host] =
-                    [context.id, peer.node].map(|node| context.directory.get_host_name(node));
+                    [context.id, peer.node].map(|node| context.get_host_name(node));
                 let offset = blocks.start * BLOCK_BYTES;
                 let description =
                     format!("at byte {offset}, the replicas on {host} and {peer_host} {finding}");
@@ -300,7 +301,7 @@ impl<S: Storage> ReplicaSet<S> {
         });
         for blocks in RangeSet::from_iter(pieces) {
             let reply = ReplicaReply::Outdated { blocks, peer };
-            context.send(address.epoch.node, Message::FromReplica(address, reply));
+            context.send(address.epoch, Message::FromReplica(address, reply));
         }
         let outdated_count: u64 =
             differences.outdated.iter().map(|blocks| blocks.end - blocks.start).sum();

@@ -2,7 +2,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::{BLOCK_BYTES, ResyncLimits, context::LatencySample, timing::from_millis};
+use super::context::LatencySample;
+use crate::{BLOCK_BYTES, ResyncLimits, timing::from_millis};
 
 /// A chunk holds what the rate allows in this time, which bounds a guest's wait behind it on any link
 /// or disk that carries the rate (`journal/herd.md`).
@@ -226,7 +227,7 @@ impl Throttle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::context::LatencyKind;
+    use crate::shard::context::LatencyKind;
 
     /// Runs 2,000 writes a second, of which `draw_latency` gets the second. Copying starts at second 5.
     /// Returns the bytes a second that were copied from second 25 to 34.

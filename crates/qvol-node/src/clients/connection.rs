@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use mio::{Registry, Token};
-use qvol_core::{ClientId, CloseKind, ConnectionId, Node, OpenError, Storage, VolumeSelector};
+use qvol_core::{ClientId, CloseKind, ConnectionId, Gateway, OpenError, VolumeSelector};
 use qvol_nbd::{Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal};
 use rustls::ServerConfig;
 
@@ -127,7 +127,7 @@ impl Connection {
     /// Tells the node when a TCP client goes silent or returns. Returns when to check again.
     pub fn check_silence(
         &mut self,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
         writer_timeout: Duration,
         now: Duration,
     ) -> Option<Duration> {
@@ -138,7 +138,7 @@ impl Connection {
         Some(self.silence.get_next_check_time())
     }
 
-    fn report_silence(&self, node: &mut Node<impl Storage>, is_silent: bool) {
+    fn report_silence(&self, node: &mut Gateway, is_silent: bool) {
         let Some((id, _)) = self.get_attachment() else { return };
         let (client, volume) = (&self.client, &self.volume.name);
         let change = if is_silent { "is silent" } else { "answers again" };
@@ -175,7 +175,7 @@ impl Connection {
     /// Reads and handles what the client has sent.
     pub fn receive(
         &mut self,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
         policy: &ExportPolicy,
         now: Duration,
     ) -> Result<(), CloseReason> {
@@ -196,7 +196,7 @@ impl Connection {
     }
 
     /// Answers [`qvol_core::Event::Probe`]. A Unix socket's own kernel knows whether it is open.
-    pub fn start_probe(&mut self, node: &mut Node<impl Storage>) -> Result<(), CloseReason> {
+    pub fn start_probe(&mut self, node: &mut Gateway) -> Result<(), CloseReason> {
         let Phase::Serving(requests) = &mut self.phase else { return Ok(()) };
         if self.client.is_remote() {
             requests.probe.start();
@@ -208,7 +208,7 @@ impl Connection {
         Ok(())
     }
 
-    fn advance_probe(&mut self, node: &mut Node<impl Storage>) -> Result<(), CloseReason> {
+    fn advance_probe(&mut self, node: &mut Gateway) -> Result<(), CloseReason> {
         if let Phase::Serving(requests) = &mut self.phase
             && requests.probe.is_running()
             && self.stream.is_output_acknowledged().map_err(|_| CloseReason::Replaced)?
@@ -250,7 +250,7 @@ impl Connection {
     /// Returns whether the connection can go on only with more input.
     fn decode_input(
         &mut self,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
         policy: &ExportPolicy,
         now: Duration,
     ) -> Result<bool, ProtocolError> {
@@ -273,7 +273,7 @@ impl Connection {
 
     fn decode_option(
         &mut self,
-        node: &Node<impl Storage>,
+        node: &Gateway,
         policy: &ExportPolicy,
     ) -> Result<bool, ProtocolError> {
         let event = self.handshake.decode_option(&mut self.input, &mut self.output)?;
@@ -313,7 +313,7 @@ impl Connection {
     pub fn finish_open(
         &mut self,
         result: Result<u64, OpenError>,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
         policy: &ExportPolicy,
     ) -> Result<(), CloseReason> {
         let Phase::Opening(id, account) = std::mem::replace(&mut self.phase, Phase::Negotiating)

@@ -19,9 +19,7 @@ use std::{
 };
 
 use mio::{Registry, Token, event::Event};
-use qvol_core::{
-    ClientCheck, ConnectionId, IoError, IoReply, LoopMetrics, Node, OpenError, Storage,
-};
+use qvol_core::{ClientCheck, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError};
 use qvol_transport::credentials::Credentials;
 use slab::Slab;
 
@@ -129,7 +127,7 @@ impl Clients {
     }
 
     /// Closes every connection, and leaves new ones to whoever shares the listeners.
-    pub fn stop_serving(&mut self, node: &mut Node<impl Storage>) {
+    pub fn stop_serving(&mut self, node: &mut Gateway) {
         self.stop_accepting();
         for index in Vec::from_iter(self.connections.iter().map(|(index, _)| index)) {
             self.close_connection(index, &CloseReason::DuplicateProcess, node);
@@ -147,7 +145,7 @@ impl Clients {
     }
 
     /// Gives the node the input of each scheduled connection.
-    pub fn receive(&mut self, node: &mut Node<impl Storage>, now: Duration) {
+    pub fn receive(&mut self, node: &mut Gateway, now: Duration) {
         self.needs_poll = false;
         if self.is_accepting {
             self.accept_connections(node);
@@ -170,7 +168,7 @@ impl Clients {
     }
 
     /// Finds the hangups since the last wait among the connections that were read after it.
-    pub fn probe_hangups(&mut self, node: &mut Node<impl Storage>) {
+    pub fn probe_hangups(&mut self, node: &mut Gateway) {
         self.visit_scheduled(node, |connection, _, _| {
             connection.stream.probe_hangup();
             connection.check_hangup()
@@ -181,7 +179,7 @@ impl Clients {
         &mut self,
         id: ConnectionId,
         result: Result<u64, OpenError>,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
     ) {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
@@ -196,7 +194,7 @@ impl Clients {
         id: ConnectionId,
         cookie: u64,
         result: Result<IoReply, IoError>,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
         now: Duration,
     ) {
         let Some(index) = self.find_connection(id) else { return };
@@ -212,7 +210,7 @@ impl Clients {
     }
 
     /// Sends the replies, and returns how long the loop may sleep for the clients' sake.
-    pub fn flush(&mut self, node: &mut Node<impl Storage>, now: Duration) -> Duration {
+    pub fn flush(&mut self, node: &mut Gateway, now: Duration) -> Duration {
         for position in (0..self.scheduled.len()).rev() {
             let index = self.scheduled[position];
             if let Err(reason) = self.connections[index].flush(&self.registry) {
@@ -236,7 +234,7 @@ impl Clients {
     }
 
     /// Called once a second: applies timeouts, and retries failed accepts.
-    pub fn run_housekeeping(&mut self, node: &mut Node<impl Storage>) {
+    pub fn run_housekeeping(&mut self, node: &mut Gateway) {
         self.listeners.iter_mut().for_each(|listener| listener.is_readable = true);
         for (index, error) in self.admission.list_untrusted() {
             self.close_connection(index, &error.into(), node);
@@ -250,12 +248,12 @@ impl Clients {
         }
     }
 
-    pub fn check_clients(&mut self, check: ClientCheck, node: &mut Node<impl Storage>) {
+    pub fn check_clients(&mut self, check: ClientCheck, node: &mut Gateway) {
         node.answer_client_check(check, |client| self.processes.is_dead(client));
         self.needs_poll = true;
     }
 
-    pub fn start_probe(&mut self, id: ConnectionId, node: &mut Node<impl Storage>) {
+    pub fn start_probe(&mut self, id: ConnectionId, node: &mut Gateway) {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
@@ -264,13 +262,13 @@ impl Clients {
         }
     }
 
-    pub fn close_superseded(&mut self, id: ConnectionId, node: &mut Node<impl Storage>) {
+    pub fn close_superseded(&mut self, id: ConnectionId, node: &mut Gateway) {
         if let Some(index) = self.find_connection(id) {
             self.close_connection(index, &CloseReason::Superseded, node);
         }
     }
 
-    fn accept_connections(&mut self, node: &mut Node<impl Storage>) {
+    fn accept_connections(&mut self, node: &mut Gateway) {
         for listener_index in 0..self.listeners.len() {
             for _ in 0..MAX_ACCEPTS_PER_ITERATION {
                 let listener = &mut self.listeners[listener_index];
@@ -288,11 +286,7 @@ impl Clients {
         }
     }
 
-    fn add_connection(
-        &mut self,
-        accepted: Accepted,
-        node: &mut Node<impl Storage>,
-    ) -> io::Result<()> {
+    fn add_connection(&mut self, accepted: Accepted, node: &mut Gateway) -> io::Result<()> {
         let index = self.connections.vacant_key();
         let peer_address = accepted.address;
         self.connections.insert(Connection::register(accepted, &self.registry, Token(index))?);
@@ -305,7 +299,7 @@ impl Clients {
 
     /// Opens the volume once its closed connections have no request unread or unanswered, so that
     /// none of their writes can land on one of the new connection.
-    fn open_if_requested(&mut self, index: usize, node: &mut Node<impl Storage>, now: Duration) {
+    fn open_if_requested(&mut self, index: usize, node: &mut Gateway, now: Duration) {
         let connection = &self.connections[index];
         if !matches!(connection.phase, Phase::OpenRequested) {
             return;
@@ -363,10 +357,10 @@ impl Clients {
     }
 
     /// Calls `visit` on each scheduled connection, and closes those for which it fails.
-    fn visit_scheduled<S: Storage>(
+    fn visit_scheduled(
         &mut self,
-        node: &mut Node<S>,
-        mut visit: impl FnMut(&mut Connection, &mut Node<S>, &ExportPolicy) -> Result<(), CloseReason>,
+        node: &mut Gateway,
+        mut visit: impl FnMut(&mut Connection, &mut Gateway, &ExportPolicy) -> Result<(), CloseReason>,
     ) {
         let mut position = 0;
         while let Some(&index) = self.scheduled.get(position) {
@@ -377,12 +371,7 @@ impl Clients {
         }
     }
 
-    fn close_connection(
-        &mut self,
-        index: usize,
-        reason: &CloseReason,
-        node: &mut Node<impl Storage>,
-    ) {
+    fn close_connection(&mut self, index: usize, reason: &CloseReason, node: &mut Gateway) {
         let mut connection = self.connections.remove(index);
         self.scheduled.retain(|other| *other != index);
         self.admission.remove(index);

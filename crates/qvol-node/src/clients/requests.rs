@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qvol_core::{
-    ConnectionId, IoError, IoReply, IoRequest, LoopMetrics, Node, RequestMetrics, Segment, Storage,
+    ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics, Segment,
 };
 use qvol_nbd::{
     Command, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
@@ -87,7 +87,7 @@ impl Requests {
         &mut self,
         input: &mut Input,
         output: &mut Output,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
         now: Duration,
     ) -> Result<(), ProtocolError> {
         self.wait = loop {
@@ -115,7 +115,7 @@ impl Requests {
         &mut self,
         Request { header, command, data_bytes }: Request,
         output: &mut Output,
-        node: &mut Node<impl Storage>,
+        node: &mut Gateway,
         now: Duration,
     ) {
         let (offset, length) = (header.offset, u64::from(header.length));
@@ -156,12 +156,7 @@ impl Requests {
         self.submit_request(cookie, request, node);
     }
 
-    pub fn submit_request(
-        &mut self,
-        cookie: u64,
-        request: IoRequest,
-        node: &mut Node<impl Storage>,
-    ) {
+    pub fn submit_request(&mut self, cookie: u64, request: IoRequest, node: &mut Gateway) {
         if let Some(request) = self.probe.admit(cookie, request) {
             node.submit_request(self.id, cookie, request);
         }

@@ -345,7 +345,7 @@ impl Fleet {
             match event {
                 Event::Send { to, message } => {
                     end_time += get_cpu_time(message.estimate_bytes());
-                    self.send_message(end_time, index, self.host_indexes[&to], message);
+                    self.send_message(end_time, index, self.host_indexes[&to.node], message);
                 }
                 Event::Opened { connection, result } => {
                     self.handle_opened(connection, result.map(|opened| opened.size_bytes))

@@ -56,11 +56,11 @@ impl Fleet {
         let replies = self.run_host_calls(list_replicas().map(|(volume, host)| {
             (host, HostCall::CreateReplica { volume: get_id(volume), required_bytes: 0 })
         }));
-        let to_member = |((_, host), reply): ((usize, HostIndex), Reply)| match reply {
-            Reply::Replica(replica) => Member { replica, node: self.hosts[host].id },
+        let to_member = |reply| match reply {
+            Reply::Replica(member) => member,
             other => panic!("CreateReplica returned {other:?}"),
         };
-        let members: Vec<Member> = list_replicas().zip(replies).map(to_member).collect();
+        let members: Vec<Member> = replies.into_iter().map(to_member).collect();
         let to_config = |(volume, voters): (usize, &[Member])| {
             VolumeConfig::new(
                 get_id(volume),

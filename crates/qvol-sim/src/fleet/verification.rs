@@ -29,7 +29,7 @@ impl Fleet {
     fn verify_volume(&mut self, volume: usize, status: VolumeStatus) -> usize {
         let complete = status.members.iter().filter(|it| it.state == MemberState::Complete);
         let mut copies = Vec::from_iter(complete.map(|status| {
-            let Member { replica, node } = status.member;
+            let Member { replica, node, .. } = status.member;
             self.get_disk(self.host_indexes[&node])
                 .read_runs(replica, 0..VOLUME_BYTES / BLOCK_BYTES)
         }));

@@ -192,7 +192,7 @@ impl Run {
         };
         let node = self.world.get_node_id(host);
         let has_data = |copy: &ReplicaStatus| {
-            self.world.get_progress(Member { replica: copy.replica, node }).is_some()
+            self.world.get_progress(Member::new(copy.replica, node)).is_some()
         };
         copies
             .replicas

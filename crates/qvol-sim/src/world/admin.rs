@@ -147,9 +147,7 @@ impl World {
     pub fn list_replicas(&self, volume: VolumeIndex, node: NodeIndex) -> Vec<Member> {
         let records = self.get_storage(node).into_iter().flat_map(|storage| &storage.records);
         let records = records.filter(|(_, record)| record.volume == self.volumes[volume].id);
-        records
-            .map(|(replica, _)| Member { replica: *replica, node: self.get_node_id(node) })
-            .collect()
+        records.map(|(replica, _)| Member::new(*replica, self.get_node_id(node))).collect()
     }
 
     /// Whether `member` has no config yet.

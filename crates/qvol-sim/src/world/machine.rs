@@ -228,7 +228,7 @@ impl World {
                 if let Message::FromReplica(address, ReplicaReply::Promise(_)) = &message {
                     self.ledger.check_promise(address);
                 }
-                self.send_message(node, self.find_receiver(node, to), message);
+                self.send_message(node, self.find_receiver(node, to.node), message);
             }
             Event::Opened { connection, result } => self.handle_opened(connection, result),
             Event::Completed { connection, cookie, result } => {

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use qvol_core::{Call, HostCall, Member, ReplicaId, Reply, VolumeConfig, VolumeId, VolumeLocation};
+use qvol_core::{Call, HostCall, ReplicaId, Reply, VolumeConfig, VolumeId, VolumeLocation};
 
 use super::{CallToken, NodeIndex, World, admin::CALL_TIMEOUT};
 use crate::history::Tick;
@@ -70,7 +70,7 @@ impl World {
         for ((volume, hosts), tokens) in volumes.into_iter().zip(creations) {
             let to_voter = |(host, token): (&NodeIndex, CallToken)| match self.wait_for_call(token)
             {
-                Ok(Reply::Replica(replica)) => Member { replica, node: self.get_node_id(*host) },
+                Ok(Reply::Replica(member)) => member,
                 other => panic!("creating a replica on n{host} returned {other:?}"),
             };
             let voters = hosts.iter().zip(tokens).map(to_voter).collect();

@@ -229,7 +229,7 @@ fn the_acknowledgement_of_a_replica_that_is_then_lost_does_not_count() {
 fn create_replica_after_rollback(cluster: &mut Cluster, start_count: usize) -> RuleId {
     let snapshot = cluster.take_snapshot(D).unwrap();
     let isolation = cluster.partition(&[D], &[A, B, C]);
-    let witnessed = cluster.intercept(Action::Watch, &[D], &[E], |message| matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disk_position.is_some()));
+    let witnessed = cluster.intercept(Action::Watch, &[D], &[E], |message| matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disks.iter().any(|disk| disk.position.is_some())));
     for _ in 0..start_count {
         cluster.restart(D);
         cluster.run_for(from_millis(10));

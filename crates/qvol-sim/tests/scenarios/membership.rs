@@ -182,7 +182,7 @@ fn a_delayed_create_does_not_revive_a_wiped_voter() {
 
         let create = HostCall::CreateReplica { volume: first_config.volume, required_bytes: 0 };
         assert!(
-            matches!(cluster.call_host(C, create), Ok(Reply::Replica(replica)) if replica != old_replica)
+            matches!(cluster.call_host(C, create), Ok(Reply::Replica(member)) if member.replica != old_replica)
         );
         assert_eq!(
             cluster.call_host(C, HostCall::ActivateVolume(first_config)),

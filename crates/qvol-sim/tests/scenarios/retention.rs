@@ -188,7 +188,7 @@ fn start_only_copy_in_doubt(cluster: &mut Cluster) -> (ClientIndex, Value) {
     let snapshot = cluster.take_snapshot(C).unwrap();
     cluster.restart(C);
     let witnessed = cluster.intercept(Action::Watch, &[C], &[A], |message| {
-        matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disk_position.is_some())
+        matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disks.iter().any(|disk| disk.position.is_some()))
     });
     cluster.intercept(Action::Drop, ANY, &[C], match_request!(Query { .. } | Scan { .. }));
     cluster.remove_rules(&isolation);

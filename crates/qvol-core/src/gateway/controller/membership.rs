@@ -30,7 +30,7 @@ struct Allocation {
     token: u64,
     started_at: Duration,
     backoff: Backoff,
-    replica: Option<ReplicaId>,
+    member: Option<Member>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -361,7 +361,7 @@ impl Membership {
             token: context.allocate_token(),
             started_at: context.now,
             backoff: Backoff::default(),
-            replica: None,
+            member: None,
         });
         self.advance_allocation(context, replication);
     }
@@ -371,14 +371,14 @@ impl Membership {
         let Some(allocation) = &mut self.allocation else { return };
         let (node, outgoing_voter) = (allocation.node, allocation.outgoing_voter);
         let host = context.directory.get_host_name(node);
-        if let Some(replica) = allocation.replica {
+        if let Some(member) = allocation.member {
             self.allocation = None;
             context.counters.replacements_started += 1;
             replication.propose_config(
                 context,
                 Some(format!("added a learner on {host}")),
                 |config| {
-                    config.learners.push(Member { replica, node });
+                    config.learners.push(member);
                     config.outgoing_voter = outgoing_voter;
                 },
             );
@@ -403,7 +403,7 @@ impl Membership {
         &mut self,
         config: &VolumeConfig,
         token: u64,
-        result: Result<ReplicaId, String>,
+        result: Result<Member, String>,
     ) {
         let Some(allocation) =
             self.allocation.as_mut().filter(|allocation| allocation.token == token)
@@ -411,8 +411,8 @@ impl Membership {
             return;
         };
         match result {
-            Ok(replica) if config.has_member(replica) => {}
-            Ok(replica) => allocation.replica = Some(replica),
+            Ok(member) if config.has_member(member.replica) => {}
+            Ok(member) => allocation.member = Some(member),
             Err(reason) => {
                 self.refusals.push((allocation.node, reason));
                 self.allocation = None;

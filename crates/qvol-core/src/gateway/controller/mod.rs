@@ -32,9 +32,8 @@ use self::{
 };
 use crate::{
     AttachmentId, AttachmentReport, Channel, ControllerMessage, Epoch, FrontendMessage, IoReply,
-    Location, LogIndex, Member, NodeId, QueryResult, ReplicaId, ReplicaReply, SessionAddress,
-    VolumeCall, VolumeConfig, VolumeState, VolumeStatus, context::Context,
-    gateway::candidate::Takeover,
+    Location, Member, NodeId, QueryResult, ReplicaReply, SessionAddress, VolumeCall, VolumeConfig,
+    VolumeState, VolumeStatus, context::Context, gateway::candidate::Takeover,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -140,24 +139,14 @@ impl Controller {
         followers.iter().map(|follower| follower.get_member().node).collect()
     }
 
-    pub fn is_awaiting_peer(&self, context: &Context, index: LogIndex) -> bool {
-        self.replication.is_awaiting_peer(context, index)
-    }
-
     pub fn list_pacing_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.replication.list_pacing_nodes()
     }
 
-    /// Takes a reply that `from` sent under this controller's epoch.
-    pub fn handle_reply(
-        &mut self,
-        context: &mut Context,
-        from: NodeId,
-        replica: ReplicaId,
-        reply: ReplicaReply,
-    ) {
+    /// Takes a reply that `member` sent under this controller's epoch.
+    pub fn handle_reply(&mut self, context: &mut Context, member: Member, reply: ReplicaReply) {
         let Self { replication, reads, .. } = self;
-        let (group, member) = (replication.get_group(), Member { replica, node: from });
+        let group = replication.get_group();
         let index =
             group.find_index(member).filter(|index| !group.get_followers()[*index].is_lost());
         let Some(index) = index else { return self.handle_retained_reply(context, member, reply) };
@@ -232,7 +221,7 @@ impl Controller {
         self.calls.add_call(context, &mut self.confirmations, from, token, call);
     }
 
-    pub fn handle_replica_allocated(&mut self, token: u64, result: Result<ReplicaId, String>) {
+    pub fn handle_replica_allocated(&mut self, token: u64, result: Result<Member, String>) {
         self.membership.handle_allocation(self.replication.get_config(), token, result);
     }
 

@@ -59,7 +59,7 @@ impl Deferral {
     pub fn stop(&mut self, context: &mut Context) {
         self.last_deferred_index = 0;
         if let Some(member) = self.member.take() {
-            context.send_deferred(member.node);
+            context.send_deferred(member.into());
         }
     }
 

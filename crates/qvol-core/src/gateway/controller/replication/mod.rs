@@ -17,7 +17,7 @@ pub(super) use self::{follower::Follower, group::Group};
 use crate::{
     ConfigVersion, Entry, Lease, Location, LogIndex, Member, Message, NodeId, Operation,
     ReplicaReply, ReplicaReport, ReplicaRequest, VolumeConfig,
-    context::{Context, LatencyKind},
+    context::Context,
     incident::check_invariant,
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
@@ -138,7 +138,7 @@ impl Replication {
         let request = ReplicaRequest::Append { entry, commit_index: self.log.get_commit_index() };
         let is_deferred = self.deferral.get_member() == Some(member);
         let send = if is_deferred { Context::defer } else { Context::send };
-        send(context, member.node, Message::for_member(volume, epoch, member, request));
+        send(context, member.into(), Message::for_member(volume, epoch, member, request));
     }
 
     /// Sends the uncommitted entries that the member lacks and that are not on their way.
@@ -373,7 +373,7 @@ impl Replication {
         {
             context.counters.entries_committed += 1;
             if let Some(number) = pending.number {
-                context.record_guest_latency(LatencyKind::Commit, pending.appended_at);
+                context.commit_times.push([pending.appended_at, context.now]);
                 finish_write(number);
             }
         }
@@ -408,15 +408,6 @@ impl Replication {
     /// Sends the deferred entries if a commit is late, or else returns when it will be.
     pub fn hedge_commit(&mut self, context: &mut Context) -> Option<Duration> {
         self.deferral.hedge_commit(context, &self.log)
-    }
-
-    /// Whether entry `index` cannot commit before a peer's acknowledgement or the hedge timer, either
-    /// of which wakes this node. Until then, the local replica's acknowledgement is of no use.
-    pub fn is_awaiting_peer(&self, context: &Context, index: LogIndex) -> bool {
-        self.deferral.is_deferred(&self.log, index)
-            && !self.group.has_quorum(|follower| {
-                follower.get_member().node == context.id || follower.has_acknowledged(index)
-            })
     }
 
     /// Returns the hosts that set this volume's rate, if that rate keeps its quorum busy right now.

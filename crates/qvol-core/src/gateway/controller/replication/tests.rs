@@ -7,7 +7,7 @@ use crate::{
 pub const DISCARD: Operation = Operation::Zero { first_block: 0, block_count: 1 };
 
 fn build_member(id: u64) -> Member {
-    Member { replica: ReplicaId(id), node: NodeId(id) }
+    Member::new(ReplicaId(id), NodeId(id))
 }
 
 /// Makes the followers at `follower_indexes` acknowledge the proposed config and every entry.

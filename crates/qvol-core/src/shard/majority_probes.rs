@@ -7,24 +7,24 @@ use std::{
     time::Duration,
 };
 
+use super::context::Context;
 use crate::{
-    Copies, HostCall, Message, NodeId, ReplicaCommand, ReplicaStatus, VolumeConfig,
-    context::Context,
+    Copies, Endpoint, HostCall, Message, NodeId, ReplicaCommand, ReplicaStatus, VolumeConfig,
     timing::{Backoff, LEASE_INTERVAL},
 };
 
 /// Covers the dial of a host that has just returned. A member that is later than this costs a name
 /// conflict, and no data.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// After a longer gap between two polls, the process was paused and the answers are out of date.
+/// After a longer gap between two polls, the thread was paused and the answers are out of date.
 const MAX_POLL_GAP: Duration = Duration::from_secs(1);
 const MAX_PROBE_COUNT: usize = 1024;
 
-/// The node that sent a command, and its token.
-pub(super) type Caller = (NodeId, u64);
+/// The gateway that sent a command, and its token.
+pub(super) type Caller = (Endpoint, u64);
 
 #[derive(Clone, Debug, Hash)]
-pub(crate) enum Finding {
+pub(super) enum Finding {
     /// With the newest config that a host has.
     NoMajority(Arc<VolumeConfig>),
     Majority(Arc<VolumeConfig>),
@@ -76,13 +76,13 @@ impl MajorityProbes {
         }
     }
 
-    /// Returns the probes that have ended. `external_now` includes the pauses of the process.
+    /// Returns the probes that have ended. `uptime` includes the pauses of the thread.
     pub fn poll_probes(
         &mut self,
         context: &mut Context,
-        external_now: Duration,
+        uptime: Duration,
     ) -> Vec<(Caller, ReplicaCommand, Finding)> {
-        let gap = external_now - std::mem::replace(&mut self.polled_at, external_now);
+        let gap = uptime - std::mem::replace(&mut self.polled_at, uptime);
         let mut findings = Vec::new();
         self.by_caller.retain(|caller, probe| {
             if gap > MAX_POLL_GAP {

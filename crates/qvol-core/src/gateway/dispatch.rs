@@ -1,14 +1,16 @@
 //! Routes each message to the role that it addresses.
 
-use super::Node;
+use super::Gateway;
 use crate::{
-    FrontendMessage, Location, Message, NameQuery, NodeId, QueryResult, ReplicaAddress,
-    ReplicaReply, SessionAddress, Storage, VolumeId, gateway::controller::Controller,
+    Endpoint, FrontendMessage, HostCall, Location, Member, Message, NameQuery, NodeId, Part,
+    ReplicaAddress, ReplicaReply, SessionAddress, Slot, VolumeId, gateway::controller::Controller,
+    gateway::shard_calls::Caller,
 };
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     /// `from` is authenticated by the transport.
-    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+    pub fn handle_message(&mut self, sender: Endpoint, message: Message) {
+        let from = sender.node;
         if !message.has_valid_counters() {
             return tracing::debug!(%from, "dropping a message with a counter above MAX_COUNTER");
         }
@@ -17,6 +19,10 @@ impl<S: Storage> Node<S> {
         }
         let is_host = self.is_host();
         let context = &mut self.context;
+        let local_slot = match sender.part {
+            Part::Shard(slot) if from == context.id => Some(slot),
+            _ => None,
+        };
         match message {
             Message::ToFrontend(address, message) if address.attachment.frontend == context.id => {
                 self.frontend.handle_message(context, from, address, message);
@@ -28,16 +34,23 @@ impl<S: Storage> Node<S> {
                 self.handle_stored_name(&name, token, stored)
             }
             Message::Catalog(catalog) => self.handle_catalog(catalog),
-            Message::CallReply { token, result } => self.finish_call(token, result),
+            Message::CallReply { token, result } => match local_slot {
+                Some(slot) => self.shard_calls.handle_reply(context, slot, token, result),
+                None => self.finish_call(token, result),
+            },
             _ if !is_host => {}
 
-            Message::ToReplica(address, request)
-                if from == address.epoch.node || request.is_scan() =>
-            {
-                self.replicas.handle_request(context, from, address, request);
+            Message::ToReplica(..) | Message::WitnessReport(_) | Message::GatewayUpdate(_) => {}
+            Message::ShardUpdate(update) => {
+                if let Some(slot) = local_slot {
+                    self.handle_shard_update(slot, *update);
+                }
             }
-            Message::ToReplica(..) => {}
-            Message::FromReplica(address, reply) => self.handle_replica_reply(from, address, reply),
+            Message::FromReplica(address, reply) => {
+                if let Part::Shard(slot) = sender.part {
+                    self.handle_replica_reply(from, slot, address, reply);
+                }
+            }
             Message::ToController(address, message) => {
                 self.handle_frontend_message(from, address, message)
             }
@@ -45,14 +58,11 @@ impl<S: Storage> Node<S> {
             Message::TakeOver(config) => self.handle_takeover_request(from, config),
 
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
-            Message::WitnessReport { incarnation, positions } => {
-                self.replicas.handle_witness_report(context, from, incarnation, &positions);
-            }
             Message::GetCatalog { host_digest, volume_digest } => {
                 self.answer_catalog_request(from, host_digest, volume_digest)
             }
             Message::Locate(volume) => {
-                self.replicas.shorten_idle_lease(context, volume);
+                self.send_to_holders(volume, &message);
                 self.send_location(from, volume);
             }
             Message::Broadcasts(batch) => self.handle_broadcasts(&batch),
@@ -63,12 +73,9 @@ impl<S: Storage> Node<S> {
             }
 
             Message::AllocateReplica { volume, token, required_bytes } => {
-                let result = self.replicas.create_replica(context, volume, required_bytes);
-                self.replicas.send_after_sync(
-                    context,
-                    from,
-                    Message::ReplicaAllocated { volume, token, result },
-                );
+                let caller = Caller { endpoint: sender, token, allocating_volume: Some(volume) };
+                let call = HostCall::CreateReplica { volume, required_bytes };
+                self.shard_calls.forward_call(context, &self.shards, caller, &call);
             }
             Message::ReplicaAllocated { volume, token, result } => {
                 if let Some(controller) = self.controllers.get_mut(&volume) {
@@ -76,7 +83,7 @@ impl<S: Storage> Node<S> {
                     self.dirty_controllers.insert(volume);
                 }
             }
-            Message::CallHost { token, call } => self.answer_host_call(from, token, call),
+            Message::CallHost { token, call } => self.answer_host_call(sender, token, call),
             Message::CallVolume { token, volume, call } => {
                 match self.controllers.get_mut(&volume) {
                     Some(controller) => {
@@ -89,28 +96,30 @@ impl<S: Storage> Node<S> {
         }
     }
 
-    fn handle_replica_reply(&mut self, from: NodeId, address: ReplicaAddress, reply: ReplicaReply) {
+    fn handle_replica_reply(
+        &mut self,
+        from: NodeId,
+        slot: Slot,
+        address: ReplicaAddress,
+        reply: ReplicaReply,
+    ) {
         let context = &mut self.context;
         let volume = address.volume;
-        match &reply {
-            ReplicaReply::ScanRefused { .. }
-            | ReplicaReply::QueryResult { result: QueryResult::Changes { .. }, .. } => {
-                return self.replicas.handle_scan_reply(context, address, reply);
-            }
-            ReplicaReply::Versions { token, versions } => {
-                return self.replicas.finish_comparison(context, *token, versions);
-            }
-            ReplicaReply::Ack { disk_position, .. } if from != context.id => {
-                self.replicas.record_witness(from, *disk_position)
-            }
-            _ => {}
+        if let ReplicaReply::Ack { disk_position, .. } = &reply
+            && from != context.id
+        {
+            self.witnesses.record(from, *disk_position, false);
         }
         if let Some(controller) = self
             .controllers
             .get_mut(&volume)
             .filter(|controller| controller.get_epoch() == address.epoch)
         {
-            controller.handle_reply(context, from, address.replica, reply);
+            controller.handle_reply(
+                context,
+                Member { replica: address.replica, node: from, slot },
+                reply,
+            );
             self.dirty_controllers.insert(volume);
         } else if let Some(candidate) = self
             .candidates
@@ -118,10 +127,10 @@ impl<S: Storage> Node<S> {
             .filter(|candidate| candidate.get_epoch() == address.epoch)
             && let Some(takeover) = candidate.handle_reply(
                 context,
-                from,
+                Endpoint::shard(from, slot),
                 address,
                 reply,
-                self.replicas.get_witnessed(from),
+                self.witnesses.get(from),
             )
         {
             self.candidates.remove(&volume);
@@ -182,10 +191,14 @@ impl<S: Storage> Node<S> {
                 *is_committed,
             )
         };
-        self.replicas
-            .list_locations(volume, self.context.now)
-            .chain(controller)
-            .max_by_key(get_rank)
+        self.shards.list_locations(&self.context, volume).chain(controller).max_by_key(get_rank)
+    }
+
+    /// Sends `message` to each local shard with a replica of `volume`.
+    fn send_to_holders(&mut self, volume: VolumeId, message: &Message) {
+        for slot in self.shards.find_slots(|summary| summary.status.volume == volume) {
+            self.context.send(Endpoint::shard(self.context.id, slot), message.clone());
+        }
     }
 
     fn send_location(&mut self, to: NodeId, volume: VolumeId) {
@@ -205,10 +218,9 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn handle_location(&mut self, from: NodeId, location: Location) {
-        let context = &mut self.context;
         let (volume, epoch) = (location.config.volume, location.config.version.epoch);
-        self.replicas.retire_replicas(context, &location);
-        self.replicas.depose_outdated_controller(context, &location);
+        self.send_to_holders(volume, &Message::Location(location.clone()));
+        let context = &mut self.context;
         self.lookups.is_dirty = true;
         let is_deleted = location.is_committed && location.config.is_deleted;
         if self

@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::Node;
+use super::Gateway;
 use crate::{
-    Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, Storage, VolumeId,
+    Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, VolumeId,
     VolumeLocation,
 };
 
 /// A standalone frontend asks this many connected hosts to search, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     pub(super) fn advance_broadcasts(&mut self) {
         let is_host = self.is_host();
         let context = &mut self.context;
@@ -97,7 +97,7 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn handle_search_result(&mut self, result: Box<SearchResult>) {
-        let mut own_configs = self.replicas.get_configs();
+        let mut own_configs = self.shards.get_configs();
         if own_configs.any(|own| own.name == result.name && own.volume != result.location.volume) {
             self.rivals.insert(&result.name, &result.location);
         }

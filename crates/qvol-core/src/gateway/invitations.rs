@@ -3,15 +3,15 @@
 
 use std::sync::Arc;
 
-use super::Node;
-use crate::{NodeId, REPLICA_COUNT, Storage, VolumeConfig};
+use super::Gateway;
+use crate::{NodeId, REPLICA_COUNT, VolumeConfig};
 
 /// Leaves nearly all of a node's limit on candidacies to elections and to other hosts.
 const MAX_FRONTEND_CANDIDATE_COUNT: usize = 4096;
 /// Each voter is sent pre-votes.
 const MAX_VOTER_COUNT: usize = 2 * REPLICA_COUNT;
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     pub(super) fn handle_takeover_request(&mut self, from: NodeId, config: Arc<VolumeConfig>) {
         let handover_from = Some(config.version.epoch);
         let config =
@@ -29,7 +29,7 @@ impl<S: Storage> Node<S> {
         // A candidacy outlives its timeout while an election is due here, and keeps that election from starting.
         let controlled =
             self.controllers.get(&claimed.volume).map(|controller| controller.get_config());
-        let held = self.replicas.get_configs().filter(|config| config.volume == claimed.volume);
+        let held = self.shards.get_configs().filter(|config| config.volume == claimed.volume);
         if let Some(config) = held.chain(controlled).max_by_key(|config| config.version) {
             return Some(config.clone());
         }

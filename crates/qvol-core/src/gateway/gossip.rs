@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::Node;
+use super::Gateway;
 use crate::{
-    CatalogCopy, DiskPosition, Heartbeat, Message, NodeId, Storage,
+    CatalogCopy, DiskPosition, Endpoint, Heartbeat, Message, NodeId, WitnessReport,
     timing::{IDLE_LEASE_INTERVAL, IDLE_LEASE_ROUNDS, LEASE_INTERVAL},
 };
 
@@ -23,8 +23,8 @@ pub(super) struct Gossip {
     /// The last host table pulled. Its owner may simply be behind, so it is not pulled again.
     pulled_digest: u64,
     random_host_asked_at: Duration,
-    /// The disk position and host digest that heartbeats carry, and when either last changed.
-    state: (Option<DiskPosition>, u64),
+    /// The disk positions and host digest that heartbeats carry, and when either last changed.
+    state: (Vec<Option<DiskPosition>>, u64),
     state_changed_at: Duration,
 }
 
@@ -33,7 +33,7 @@ pub(super) fn is_turn_of(node: NodeId, round: u64, round_count: u32) -> bool {
     node.0 % u64::from(round_count) == round % u64::from(round_count)
 }
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     pub(super) fn send_heartbeats(&mut self, round: u64) {
         let host_count = self.context.directory.get_catalog().hosts.len() as u32;
         let random_host_interval = RANDOM_HOST_INTERVAL
@@ -41,19 +41,23 @@ impl<S: Storage> Node<S> {
         let context = &mut self.context;
         let members =
             self.controllers.values().flat_map(|controller| controller.get_config().get_members());
-        let mut peers: BTreeSet<NodeId> =
-            members.map(|member| member.node).chain(self.replicas.list_peers()).collect();
+        let mut peers: BTreeSet<NodeId> = members
+            .map(|member| member.node)
+            .chain(self.shards.get_configs().flat_map(|config| config.list_nodes()))
+            .collect();
         peers.remove(&context.id);
         context.peers.set_nodes(&peers, context.now);
-        let state = (self.replicas.get_published_position(), context.directory.get_host_digest());
-        if std::mem::replace(&mut self.gossip.state, state) != state {
-            self.gossip.state_changed_at = context.now;
+        let positions = self.shards.list_disks().map(|(_, disk)| disk.position).collect();
+        let state = (positions, context.directory.get_host_digest());
+        if self.gossip.state != state {
+            (self.gossip.state, self.gossip.state_changed_at) = (state, context.now);
         }
         let has_changed = context.get_elapsed(self.gossip.state_changed_at) < IDLE_LEASE_INTERVAL;
         let round_count = if has_changed { HEARTBEAT_ROUNDS } else { IDLE_LEASE_ROUNDS };
         for node in peers.iter().filter(|node| is_turn_of(**node, round, round_count)) {
-            self.replicas.send_heartbeat(context, *node);
+            self.send_heartbeat(*node);
         }
+        let context = &mut self.context;
         if peers.len() < MIN_PEER_COUNT
             && context.get_elapsed(self.gossip.random_host_asked_at) >= random_host_interval
         {
@@ -64,13 +68,28 @@ impl<S: Storage> Node<S> {
         }
     }
 
+    pub(super) fn send_heartbeat(&mut self, node: NodeId) {
+        let context = &mut self.context;
+        let disks = self.shards.list_heartbeats(node);
+        let is_known = !disks.is_empty() && disks.iter().all(|disk| disk.is_checked);
+        let running_disks = self.shards.list_running_disks(context);
+        let heartbeat = Heartbeat {
+            disks,
+            introduction: context.directory.get_own_host().filter(|_| !is_known).cloned(),
+            host_digest: context.directory.get_host_digest(),
+            is_to_peer: context.peers.contains(node),
+            free_bytes: running_disks.map(|(_, disk)| disk.space.free_bytes).sum(),
+        };
+        context.send(node, Message::Heartbeat(Box::new(heartbeat)));
+    }
+
     /// Introduces this host to `node`, and pulls its catalog if that differs.
     pub(super) fn introduce_host(&mut self, node: NodeId) {
         if node == self.context.id {
             return;
         }
         if self.is_host() {
-            self.replicas.send_heartbeat(&mut self.context, node);
+            self.send_heartbeat(node);
         }
         if !self.is_host() || self.context.peers.get_free_bytes(node).is_none() {
             self.pull_catalog(node);
@@ -106,12 +125,24 @@ impl<S: Storage> Node<S> {
         if let Some(host) = &heartbeat.introduction {
             context.directory.merge_host(from, host);
         }
-        self.replicas.handle_heartbeat(context, from, heartbeat);
+        for disk in &heartbeat.disks {
+            if !disk.is_checked {
+                let report = WitnessReport {
+                    incarnation: Some(disk.incarnation),
+                    positions: self.witnesses.get(from).to_vec(),
+                    unopened_slots: self.shards.list_unopened_slots().collect(),
+                };
+                context.send(Endpoint::shard(from, disk.slot), Message::WitnessReport(report));
+            }
+            if let Some(position) = disk.position {
+                self.witnesses.record(from, position, disk.is_checked);
+            }
+        }
         // A leftover replica names hosts that no longer share a volume with its own.
         if heartbeat.is_to_peer && !context.peers.contains(from) {
-            self.replicas.send_heartbeat(context, from);
+            self.send_heartbeat(from);
         }
-        if ![context.directory.get_host_digest(), self.gossip.pulled_digest]
+        if ![self.context.directory.get_host_digest(), self.gossip.pulled_digest]
             .contains(&heartbeat.host_digest)
         {
             self.pull_catalog(from);

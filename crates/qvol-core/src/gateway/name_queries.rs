@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::Node;
+use super::Gateway;
 use crate::{
-    Event, Message, NameAnswer, NameQuery, NodeId, Reply, Storage, StoredName, VolumeConfig,
-    VolumeLocation,
+    Event, Message, NameAnswer, NameQuery, NodeId, Reply, StoredName, VolumeConfig, VolumeLocation,
 };
 
 /// Further queries are dropped, and their senders repeat them.
@@ -19,16 +18,20 @@ pub(super) struct StoreQueries {
     caller_token: Option<u64>,
 }
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     /// Returns the configs of this node's controllers and replicas.
     pub(super) fn list_own_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
         let controlled = self.controllers.values().map(|controller| controller.get_config());
-        controlled.chain(self.replicas.get_configs())
+        controlled.chain(self.shards.get_configs())
     }
 
     pub(super) fn answer_name_query(&mut self, from: NodeId, name: String, token: u64) {
         let configs = self.list_own_configs().filter(|config| config.name == name);
         let volumes = BTreeSet::from_iter(configs.map(|config| config.volume));
+        // The asker would take this host's word that the name is unknown.
+        if volumes.is_empty() && !self.shards.are_all_open() {
+            return;
+        }
         let catalog = self.context.directory.get_catalog();
         let listed = catalog.volumes.get(&name).into_iter();
         let hints = listed.chain(catalog.rivals.get(&name).into_iter().flatten());
@@ -37,17 +40,14 @@ impl<S: Storage> Node<S> {
             |hint: &&VolumeLocation| !volumes.is_empty() && !volumes.contains(&hint.volume);
         let rivals = hints.chain(self.rivals.list_locations(&name)).filter(is_rival);
         let search_durations =
-            volumes.iter().map(|it| self.replicas.get_name_search_duration(*it, self.context.now));
+            volumes.iter().map(|it| self.shards.get_name_search_duration(*it, self.context.now));
         let answer = NameAnswer {
             search_duration: search_durations.max().unwrap_or_default(),
             rivals: rivals.cloned().collect(),
             name,
             token,
             locations: volumes.iter().filter_map(|volume| self.get_location(*volume)).collect(),
-            intact_volumes: volumes
-                .into_iter()
-                .filter(|it| self.replicas.has_intact(*it))
-                .collect(),
+            intact_volumes: volumes.into_iter().filter(|it| self.shards.has_intact(*it)).collect(),
             host_count: self.context.directory.get_catalog().hosts.len(),
         };
         self.context.send(from, Message::NameFound(answer));

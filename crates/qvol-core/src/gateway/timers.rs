@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use super::{
-    Node,
+    Gateway,
     gossip::{HEARTBEAT_ROUNDS, is_turn_of},
 };
 use crate::{
-    Epoch, Message, Storage, VolumeConfig, VolumeId,
+    Epoch, Message, VolumeConfig, VolumeId,
     gateway::candidate::Candidate,
     gateway::controller::Controller,
     timing::{FAST_TICK, IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
@@ -24,7 +24,7 @@ pub(super) struct Timers {
     lease_round: u64,
 }
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     pub(super) fn get_next_tick(&self) -> Duration {
         let slow = self
             .timers
@@ -52,9 +52,10 @@ impl<S: Storage> Node<S> {
             controller.tick_fast(context, elapsed, &pacing_nodes);
         }
         self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
-        self.replicas.tick(context);
 
         let is_lease_due = now >= self.timers.next_lease_at;
+        self.update_shards(false);
+        let context = &mut self.context;
         let elapsed = self.timers.slow_at.map_or(SLOW_TICK, |at| now - at);
         if elapsed < SLOW_TICK && !is_lease_due {
             return;
@@ -99,7 +100,9 @@ impl<S: Storage> Node<S> {
         }
         self.send_heartbeats(round);
         if round.is_multiple_of(HEARTBEAT_ROUNDS.into()) {
-            self.replicas.run_housekeeping(&mut self.context);
+            self.update_shards(true);
+            self.shard_calls.remove_abandoned(&self.context);
+            self.locate_orphans();
             self.context.routes.remove_idle(self.context.now);
         }
         if self.context.is_stopping {
@@ -109,7 +112,7 @@ impl<S: Storage> Node<S> {
 
     /// Starts the candidacies that are due, and ends those that no longer are.
     pub(super) fn run_elections(&mut self) {
-        let mut elections = self.replicas.list_due_elections(&self.context);
+        let mut elections = self.shards.list_due_elections(&self.context);
         // A controller here that is still storing its takeover is not helped by a rival.
         elections.retain(|(config, _)| {
             self.controllers

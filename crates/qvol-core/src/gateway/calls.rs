@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use super::{Node, lookup::Waiter, majority_probes::Caller};
+use super::{Gateway, lookup::Waiter, shard_calls::Caller};
 use crate::{
-    Call, CallError, CallResult, Copies, Epoch, Event, HostCall, HostStatus, Message, NodeId,
-    ReplicaStatus, Reply, Storage, StoredName, VolumeId, compute_name_hash,
+    Call, CallError, CallResult, Copies, DiskSpace, Endpoint, Epoch, Event, HostCall, HostStatus,
+    Message, ReplicaStatus, Reply, StoredName, VolumeId, compute_name_hash,
     timing::RETRANSMIT_INTERVAL,
 };
 
@@ -21,7 +21,7 @@ pub(super) struct OutgoingCall {
     epoch: Option<Epoch>,
 }
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     /// Answered by [`Event::CallCompleted`], which echoes `token`.
     pub fn start_call(&mut self, token: u64, call: Call, timeout: Duration) {
         let context = &mut self.context;
@@ -68,9 +68,6 @@ impl<S: Storage> Node<S> {
     }
 
     pub(super) fn finish_call(&mut self, wire_token: u64, result: CallResult) {
-        if let Ok(Reply::Copies(copies)) = &result {
-            self.majority_probes.handle_answer(wire_token, copies);
-        }
         if let Some(call) = self.calls.remove(&wire_token) {
             self.context
                 .events
@@ -91,16 +88,6 @@ impl<S: Storage> Node<S> {
             .map(|(token, _)| *token)
             .collect();
         tokens.into_iter().for_each(|token| self.advance_call(token));
-        for (caller, command, finding) in
-            self.majority_probes.poll_probes(&mut self.context, self.external_now)
-        {
-            let outcome = self.replicas.finish_command(&mut self.context, &command, finding);
-            self.reply_after_sync(caller, Ok(Reply::Outcome(outcome)));
-        }
-    }
-
-    fn reply_after_sync(&mut self, (to, token): Caller, result: CallResult) {
-        self.replicas.send_after_sync(&self.context, to, Message::CallReply { token, result });
     }
 
     fn advance_call(&mut self, token: u64) {
@@ -141,90 +128,91 @@ impl<S: Storage> Node<S> {
         outgoing.sent_at = Some(context.now);
     }
 
-    pub(super) fn answer_host_call(&mut self, from: NodeId, token: u64, call: HostCall) {
-        if let Some(result) = self.answer_host_query(&call) {
-            return self.context.send(from, Message::CallReply { token, result });
-        }
-        if let HostCall::TombstoneVolume(volume) = call {
-            self.controllers.remove(&volume);
-        }
-        let result = match call {
-            HostCall::CommandReplica(command) => {
-                match self.replicas.check_command(&self.context, &command) {
-                    Ok(config) => {
-                        let probes = &mut self.majority_probes;
-                        return probes.start_probe(&self.context, (from, token), command, config);
-                    }
-                    Err(outcome) => Ok(Reply::Outcome(outcome)),
-                }
-            }
-            _ => self.replicas.handle_call(&mut self.context, call),
-        };
-        self.reply_after_sync((from, token), result);
-    }
-
-    /// Returns `None` if `call` changes something, and so has to wait for the disk.
-    fn answer_host_query(&self, call: &HostCall) -> Option<CallResult> {
-        let status = match call {
-            HostCall::GetStatus => self.build_status(),
-            HostCall::GetBriefStatus => self.build_status().map(remove_histories),
-            HostCall::FindReplicas(name_hashes) => {
-                let replicas = self.replicas.list_statuses(&self.context).into_iter();
-                let replicas = replicas.map(|ReplicaStatus { config, volume, .. }| {
-                    let name_hash = config.map(|config| compute_name_hash(&config.name));
-                    (name_hash.unwrap_or(volume.get_name_hash()), volume)
-                });
-                let matches = replicas.filter(|(name_hash, _)| name_hashes.contains(name_hash));
-                return Some(Ok(Reply::Replicas(matches.collect())));
-            }
-            HostCall::ListCopies(volume) => {
-                let mut replicas = self.replicas.list_statuses(&self.context);
-                replicas.retain(|replica| replica.volume == *volume);
-                let location = self.get_location(*volume);
-                return Some(Ok(Reply::Copies(Copies { replicas, location })));
-            }
+    pub(super) fn answer_host_call(&mut self, from: Endpoint, token: u64, call: HostCall) {
+        let reply = match &call {
+            HostCall::GetStatus => self.build_status().map(Reply::Host),
+            HostCall::GetBriefStatus => self.build_status().map(remove_histories).map(Reply::Host),
+            HostCall::FindReplicas(name_hashes) => self.find_replicas(name_hashes),
+            HostCall::ListCopies(volume) => self.list_copies(*volume),
             HostCall::GetListing(name) => {
                 let volumes = &self.get_catalog().volumes;
-                return Some(Ok(Reply::Listing(match volumes.get(name) {
+                Some(Reply::Listing(match volumes.get(name) {
                     Some(location) => StoredName::Present(location.clone()),
                     // A new or wiped host that has not reached the store yet.
                     None if volumes.is_empty() => StoredName::Unknown,
                     None => StoredName::Absent,
-                })));
+                }))
             }
-            _ => return None,
+            _ => {
+                if let HostCall::TombstoneVolume(volume) = call {
+                    self.controllers.remove(&volume);
+                }
+                let caller = Caller { endpoint: from, token, allocating_volume: None };
+                self.shard_calls.forward_call(&mut self.context, &self.shards, caller, &call);
+                None
+            }
         };
-        Some(status.map(|status| Reply::Host(Box::new(status))).ok_or(CallError::NotFound))
+        if let Some(reply) = reply {
+            self.context.send(from, Message::CallReply { token, result: Ok(reply) });
+        }
     }
 
-    fn build_status(&self) -> Option<HostStatus> {
+    /// Returns `None` while a disk is opening, because the caller acts on what the list lacks.
+    fn find_replicas(&self, name_hashes: &[u32]) -> Option<Reply> {
+        let replicas = self.shards.list_statuses(&self.context);
+        let replicas = replicas.map(|ReplicaStatus { config, volume, .. }| {
+            let name_hash = config.map(|config| compute_name_hash(&config.name));
+            (name_hash.unwrap_or(volume.get_name_hash()), volume)
+        });
+        let matches = replicas.filter(|(name_hash, _)| name_hashes.contains(name_hash));
+        self.shards.are_all_open().then(|| Reply::Replicas(matches.collect()))
+    }
+
+    /// Returns `None` if the host's only copy may be on a disk that is opening.
+    fn list_copies(&self, volume: VolumeId) -> Option<Reply> {
+        let replicas = self.shards.list_statuses(&self.context);
+        let replicas = Vec::from_iter(replicas.filter(|replica| replica.volume == volume));
+        (self.shards.are_all_open() || !replicas.is_empty())
+            .then(|| Reply::Copies(Copies { replicas, location: self.get_location(volume) }))
+    }
+
+    fn build_status(&self) -> Option<Box<HostStatus>> {
         let context = &self.context;
-        Some(HostStatus {
+        let disks = || self.shards.list_disks().map(|(_, disk)| disk);
+        let first_disk = disks().next();
+        let space = DiskSpace {
+            capacity_bytes: disks().map(|disk| disk.space.capacity_bytes).sum(),
+            free_bytes: disks().map(|disk| disk.space.free_bytes).sum(),
+            is_full: first_disk.is_some() && disks().all(|disk| disk.space.is_full),
+        };
+        Some(Box::new(HostStatus {
             host: context.directory.get_own_host()?.clone(),
-            uptime: self.external_now,
-            space: self.replicas.get_storage().get_space(),
-            boot_number: self.replicas.get_boot_number(),
-            marker: self.marker_state,
+            uptime: self.clock.get_uptime(),
+            shards: self.shards.list_states(context),
+            space,
+            boot_number: first_disk.map_or(0, |disk| disk.boot_number),
+            marker: first_disk.map(|disk| disk.marker).unwrap_or_default(),
             volumes: self
                 .controllers
                 .values()
                 .filter_map(|controller| controller.build_status(context))
                 .collect(),
-            replicas: self.replicas.list_statuses(context),
+            replicas: self.shards.list_statuses(context).collect(),
             attachments: self.frontend.list_statuses(context),
-            deleted_volumes: self.replicas.list_deleted_volumes(),
-            resync_limits: self.replicas.get_resync_limits(context),
+            deleted_volumes: self.shards.list_deleted_volumes().into_iter().collect(),
+            resync_limits: first_disk.map_or(context.settings.resync, |disk| disk.resync_limits),
             is_replacement_suspended: context.is_replacement_suspended(),
             incidents: self.list_incidents(),
             duplicate_peers: (self.duplicate_peers.iter())
                 .map(|peer| context.directory.get_host_name(*peer))
                 .collect(),
-            counters: context.counters.clone(),
-        })
+            counters: disks()
+                .fold(context.counters.clone(), |sum, disk| sum + disk.counters.clone()),
+        }))
     }
 }
 
-fn remove_histories(mut status: HostStatus) -> HostStatus {
+fn remove_histories(mut status: Box<HostStatus>) -> Box<HostStatus> {
     let replica_configs = status.replicas.iter_mut().filter_map(|replica| replica.config.as_mut());
     for config in replica_configs.chain(status.volumes.iter_mut().map(|volume| &mut volume.config))
     {

@@ -3,10 +3,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::Node;
+use super::Gateway;
 use crate::{
     CallError, ClientId, CloseKind, ConnectionId, Event, NameAnswer, NodeId, OpenError, Reply,
-    Storage, StoredName, VolumeId, VolumeLocation, VolumeSelector,
+    StoredName, VolumeId, VolumeLocation, VolumeSelector,
     discovery::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
@@ -88,7 +88,7 @@ impl Lookups {
     }
 }
 
-impl<S: Storage> Node<S> {
+impl Gateway {
     /// Resolves the selector of a connection that the frontend does not have, or no longer has.
     pub(super) fn start_connection_lookup(&mut self, connection: ConnectionId) {
         let Some(handshake) = self.lookups.handshakes.get_mut(&connection) else { return };
@@ -130,7 +130,7 @@ impl<S: Storage> Node<S> {
 
     pub(super) fn advance_lookups(&mut self) {
         for (selector, mut lookup) in std::mem::take(&mut self.lookups.by_selector) {
-            let (configs, budget) = (self.replicas.get_configs(), &mut self.lookups.query_budget);
+            let (configs, budget) = (self.shards.get_configs(), &mut self.lookups.query_budget);
             let Some(result) = lookup.resolution.advance(&mut self.context, configs, budget) else {
                 self.lookups.by_selector.insert(selector, lookup);
                 continue;

@@ -1,0 +1,300 @@
+//! What the gateway knows of the shards of its own process: only what they have published.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use crate::{
+    DiskHeartbeat, Epoch, Incarnation, Location, NodeId, ReplicaId, ReplicaStatus, SearchTarget,
+    ShardState, ShardUpdate, Slot, VolumeConfig, VolumeId,
+    context::Context,
+    discovery::resolution::RIVAL_TIMEOUT,
+    protocol::updates::{DiskSummary, ReplicaSummary},
+};
+
+#[derive(Clone, Debug)]
+struct LocalReplica {
+    summary: ReplicaSummary,
+    /// Until then, the search that followed an outage may still find another volume of this name.
+    name_search_deadline: Duration,
+}
+
+/// A shard whose disk is open.
+#[derive(Clone, Debug)]
+struct ShardView {
+    incarnation: Incarnation,
+    /// `None` from a lost update until the whole state arrives.
+    next_sequence: Option<u64>,
+    /// When the last update was applied, in the gateway's time and in the shard's.
+    updated_at: Duration,
+    shard_time: Duration,
+    disk: DiskSummary,
+    replicas: BTreeMap<ReplicaId, LocalReplica>,
+    tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
+    checked_witnesses: BTreeSet<NodeId>,
+}
+
+impl ShardView {
+    /// A shard that hangs cannot publish that its leases have expired.
+    fn is_running(&self, context: &Context) -> bool {
+        context.get_elapsed(self.updated_at) < context.settings.failure_timeout
+    }
+
+    fn get_controller_absence(
+        &self,
+        context: &Context,
+        summary: &ReplicaSummary,
+    ) -> Option<Duration> {
+        let age = context.get_elapsed(self.updated_at);
+        match summary.lease_expiry {
+            Some(expiry) => Some((self.shard_time + age).saturating_sub(expiry)),
+            None => age.checked_sub(context.settings.failure_timeout),
+        }
+    }
+
+    fn list_summaries(&self) -> impl Iterator<Item = &ReplicaSummary> {
+        self.replicas.values().map(|replica| &replica.summary)
+    }
+
+    /// Returns whether an election has become due.
+    fn apply_summary(&mut self, context: &mut Context, mut summary: ReplicaSummary) -> bool {
+        let old = self.replicas.remove(&summary.status.replica);
+        let mut name_search_deadline = Duration::ZERO;
+        let (mut was_election_due, mut old_outage_promise) = (false, None);
+        if let Some(old) = old {
+            name_search_deadline = old.name_search_deadline;
+            summary.status.config = summary.status.config.or(old.summary.status.config);
+            was_election_due =
+                old.summary.is_election_due && old.summary.status.volume == summary.status.volume;
+            old_outage_promise = old.summary.outage_promise;
+        }
+        if summary.outage_promise > old_outage_promise
+            && let Some(config) = &summary.status.config
+        {
+            // The name may have gone to another volume meanwhile.
+            context.searches.request_target(SearchTarget::from_name(&config.name), context.now);
+            name_search_deadline = context.now + RIVAL_TIMEOUT;
+        }
+        let is_newly_due = summary.is_election_due && !was_election_due;
+        self.replicas
+            .insert(summary.status.replica, LocalReplica { summary, name_search_deadline });
+        is_newly_due
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct LocalShards {
+    /// `None` until the shard's disk is open.
+    by_slot: BTreeMap<Slot, Option<ShardView>>,
+    has_new_election: bool,
+}
+
+impl LocalShards {
+    pub fn new(slots: &[Slot]) -> Self {
+        Self { by_slot: slots.iter().map(|slot| (*slot, None)).collect(), has_new_election: false }
+    }
+
+    /// Returns false, and applies nothing, if an earlier update is missing.
+    pub fn apply_update(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        update: &ShardUpdate,
+    ) -> bool {
+        let Some(entry) = self.by_slot.get_mut(&slot) else { return false };
+        if update.sequence == 0 {
+            let mut replicas = entry.take().map(|old| old.replicas).unwrap_or_default();
+            let ids = BTreeSet::from_iter(update.replicas.iter().map(|it| it.status.replica));
+            replicas.retain(|id, _| ids.contains(id));
+            *entry = Some(ShardView {
+                incarnation: update.incarnation,
+                next_sequence: Some(0),
+                updated_at: context.now,
+                shard_time: update.now,
+                disk: update.disk.clone(),
+                replicas,
+                tombstones: BTreeMap::new(),
+                checked_witnesses: BTreeSet::new(),
+            });
+        }
+        let Some(view) = entry else { return false };
+        let expected = (view.incarnation, view.next_sequence.take());
+        if expected != (update.incarnation, Some(update.sequence)) {
+            return false;
+        }
+        view.next_sequence = Some(update.sequence + 1);
+        (view.updated_at, view.shard_time) = (context.now, update.now);
+        view.disk = update.disk.clone();
+        for id in &update.deleted_replicas {
+            view.replicas.remove(id);
+        }
+        for summary in &update.replicas {
+            self.has_new_election |= view.apply_summary(context, summary.clone());
+        }
+        view.tombstones.extend(update.tombstones.iter().map(|it| (it.volume, it.clone())));
+        view.checked_witnesses.extend(&update.checked_witnesses);
+        true
+    }
+
+    /// Returns whether an election has become due since the last call.
+    pub fn take_new_election(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_election)
+    }
+
+    fn list_views(&self) -> impl Iterator<Item = (Slot, &ShardView)> {
+        self.by_slot.iter().filter_map(|(slot, view)| Some((*slot, view.as_ref()?)))
+    }
+
+    fn list_running_views(&self, context: &Context) -> impl Iterator<Item = (Slot, &ShardView)> {
+        self.list_views().filter(|(_, view)| view.is_running(context))
+    }
+
+    fn list_summaries(&self) -> impl Iterator<Item = &ReplicaSummary> {
+        self.list_views().flat_map(|(_, view)| view.list_summaries())
+    }
+
+    pub fn list_slots(&self) -> impl Iterator<Item = Slot> {
+        self.by_slot.keys().copied()
+    }
+
+    /// Until this is empty, the gateway cannot say that its host lacks a replica or a witness position.
+    pub fn list_unopened_slots(&self) -> impl Iterator<Item = Slot> {
+        self.by_slot.iter().filter(|(_, view)| view.is_none()).map(|(slot, _)| *slot)
+    }
+
+    pub fn are_all_open(&self) -> bool {
+        self.list_unopened_slots().next().is_none()
+    }
+
+    pub fn list_states(&self, context: &Context) -> BTreeMap<Slot, ShardState> {
+        let get_state = |view: &Option<ShardView>| match view {
+            None => ShardState::Opening,
+            Some(view) if view.is_running(context) => ShardState::Running,
+            Some(_) => ShardState::Hung,
+        };
+        self.by_slot.iter().map(|(slot, view)| (*slot, get_state(view))).collect()
+    }
+
+    /// Returns the shard's incarnation, unless one of its updates is missing.
+    pub fn get_incarnation(&self, slot: Slot) -> Option<Incarnation> {
+        let view = self.by_slot.get(&slot)?.as_ref()?;
+        view.next_sequence.map(|_| view.incarnation)
+    }
+
+    pub fn list_disks(&self) -> impl Iterator<Item = (Slot, &DiskSummary)> {
+        self.list_views().map(|(slot, view)| (slot, &view.disk))
+    }
+
+    pub fn list_running_disks(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = (Slot, &DiskSummary)> {
+        self.list_running_views(context).map(|(slot, view)| (slot, &view.disk))
+    }
+
+    /// Returns what a heartbeat to `peer` says about each open disk.
+    pub fn list_heartbeats(&self, peer: NodeId) -> Vec<DiskHeartbeat> {
+        let to_heartbeat = |(slot, view): (Slot, &ShardView)| DiskHeartbeat {
+            slot,
+            incarnation: view.incarnation,
+            position: view.disk.position,
+            is_checked: view.checked_witnesses.contains(&peer),
+        };
+        self.list_views().map(to_heartbeat).collect()
+    }
+
+    /// Returns the slot of each replica that satisfies `predicate`.
+    pub fn find_slots(&self, predicate: impl Fn(&ReplicaSummary) -> bool) -> BTreeSet<Slot> {
+        let views = self.list_views().filter(|(_, view)| view.list_summaries().any(&predicate));
+        views.map(|(slot, _)| slot).collect()
+    }
+
+    pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        self.list_summaries().filter_map(|summary| summary.status.config.as_ref())
+    }
+
+    pub fn has_intact(&self, volume: VolumeId) -> bool {
+        self.list_summaries().any(|summary| summary.status.volume == volume && summary.is_intact)
+    }
+
+    /// Returns how much longer this host waits for its search for the name of `volume`.
+    pub fn get_name_search_duration(&self, volume: VolumeId, now: Duration) -> Duration {
+        let replicas = self.list_views().flat_map(|(_, view)| view.replicas.values());
+        let replicas = replicas.filter(|replica| replica.summary.status.volume == volume);
+        let deadline = replicas.map(|replica| replica.name_search_deadline).max();
+        deadline.unwrap_or_default().saturating_sub(now)
+    }
+
+    /// Returns what this host's replicas and tombstones say about `volume`.
+    pub fn list_locations(
+        &self,
+        context: &Context,
+        volume: VolumeId,
+    ) -> impl Iterator<Item = Location> {
+        self.list_views().flat_map(move |(_, view)| {
+            let tombstone = view.tombstones.get(&volume).map(|config| Location {
+                config: config.clone(),
+                is_committed: true,
+                has_controller: false,
+            });
+            let summaries = view.list_summaries().filter(move |it| it.status.volume == volume);
+            let replicas = summaries.filter_map(|summary| {
+                Some(Location {
+                    config: summary.status.config.clone()?,
+                    is_committed: false,
+                    has_controller: view.get_controller_absence(context, summary).is_none(),
+                })
+            });
+            replicas.chain(tombstone)
+        })
+    }
+
+    /// Returns the config of each replica that has had no controller for over `min_absence`.
+    pub fn list_orphans(&self, context: &Context, min_absence: Duration) -> Vec<Arc<VolumeConfig>> {
+        let orphans = self.list_running_views(context).flat_map(|(_, view)| {
+            view.list_summaries()
+                .filter(|it| view.get_controller_absence(context, it) > Some(min_absence))
+        });
+        orphans.filter_map(|summary| summary.status.config.clone()).collect()
+    }
+
+    /// Returns the config of each volume that this gateway should try to take over, and the epoch of
+    /// an earlier gateway of this host if that was the controller.
+    pub fn list_due_elections(&self, context: &Context) -> Vec<(Arc<VolumeConfig>, Option<Epoch>)> {
+        // A removed replica's config would keep the candidate from asking its successor here.
+        let is_superseded = |config: &VolumeConfig| {
+            self.list_summaries().any(|ReplicaSummary { status, is_intact, .. }| {
+                *is_intact
+                    && status.volume == config.volume
+                    && status.config.as_ref().is_some_and(|other| {
+                        other.version > config.version
+                            && other.get_retained(status.replica).is_none()
+                    })
+            })
+        };
+        let to_election = |ReplicaSummary { status, .. }: &ReplicaSummary| {
+            let promised = status.version.promised;
+            let is_own = promised.node == context.id && promised.incarnation != context.incarnation;
+            let config = status.config.as_ref().filter(|config| !is_superseded(config))?;
+            Some((config.clone(), is_own.then_some(promised)))
+        };
+        let summaries = self.list_running_views(context).flat_map(|(_, it)| it.list_summaries());
+        summaries.filter(|summary| summary.is_election_due).filter_map(to_election).collect()
+    }
+
+    pub fn list_statuses(&self, context: &Context) -> impl Iterator<Item = ReplicaStatus> {
+        self.list_views().flat_map(|(_, view)| {
+            view.list_summaries().map(|summary| ReplicaStatus {
+                controller_absence: view.get_controller_absence(context, summary),
+                ..summary.status.clone()
+            })
+        })
+    }
+
+    pub fn list_deleted_volumes(&self) -> BTreeSet<VolumeId> {
+        let tombstones = self.list_views().flat_map(|(_, view)| view.tombstones.values());
+        tombstones.filter(|config| config.is_deleted).map(|config| config.volume).collect()
+    }
+}

@@ -1,0 +1,78 @@
+//! Acts on the updates of the local shards, and sends them the gateway's.
+
+use super::Gateway;
+use crate::{
+    DiskPosition, Endpoint, GatewayUpdate, HostInfo, Message, NodeId, ShardUpdate, Slot,
+    VolumeLocation, timing::ORPHAN_DELAY,
+};
+
+impl Gateway {
+    pub(super) fn handle_shard_update(&mut self, slot: Slot, update: ShardUpdate) {
+        let context = &mut self.context;
+        let was_opening = self.shards.list_unopened_slots().any(|other| other == slot);
+        if !self.shards.apply_update(context, slot, &update) {
+            return self.send_gateway_update(slot, Vec::new());
+        }
+        if let Some((_, first_disk)) = self.shards.list_disks().next() {
+            context.disk = first_disk.id;
+        }
+        let is_draining = self.shards.list_disks().any(|(_, disk)| disk.is_draining);
+        let own_host = context.directory.get_own_host();
+        if let Some(host) = own_host.filter(|host| host.is_draining != is_draining) {
+            let host = HostInfo { is_draining, ..host.clone() };
+            context.directory.set_own_host(host, context.unix_time);
+        }
+        context.is_restarted |= was_opening && self.shards.get_configs().next().is_some();
+        self.lookups.is_dirty |= was_opening;
+        update.incidents.into_iter().for_each(|incident| context.incidents.insert(incident));
+        for (node, positions) in update.witnesses {
+            positions.into_iter().for_each(|it| self.witnesses.record(node, it, false));
+        }
+        if update.sequence == 0 {
+            self.send_gateway_update(slot, self.witnesses.list_by_node());
+        }
+        update.witness_requests.into_iter().for_each(|node| self.send_heartbeat(node));
+    }
+
+    /// Sends what has changed or, if `is_whole`, everything, which makes up for a lost update.
+    pub(super) fn update_shards(&mut self, is_whole: bool) {
+        let changed = self.witnesses.take_changes();
+        let witnesses = if is_whole { self.witnesses.list_by_node() } else { changed };
+        if is_whole || !witnesses.is_empty() || !self.context.commit_times.is_empty() {
+            let slots = self.shards.list_running_disks(&self.context).map(|(slot, _)| slot);
+            for slot in Vec::from_iter(slots) {
+                self.send_gateway_update(slot, witnesses.clone());
+            }
+        }
+        self.context.commit_times.clear();
+    }
+
+    fn send_gateway_update(&mut self, slot: Slot, witnesses: Vec<(NodeId, Vec<DiskPosition>)>) {
+        let context = &mut self.context;
+        let update = GatewayUpdate {
+            shard_incarnation: self.shards.get_incarnation(slot),
+            hosts: context.directory.get_catalog().hosts.clone(),
+            stopped_volumes: context.incidents.list_stopped_volumes(),
+            witnesses,
+            commit_ages: context
+                .commit_times
+                .iter()
+                .map(|it| it.map(|at| context.now - at))
+                .collect(),
+        };
+        context.send(Endpoint::shard(context.id, slot), Message::GatewayUpdate(Box::new(update)));
+    }
+
+    /// Asks for the location of each local replica that has no controller, which may retire it.
+    pub(super) fn locate_orphans(&mut self) {
+        let context = &mut self.context;
+        for config in self.shards.list_orphans(context, ORPHAN_DELAY) {
+            context.routes.add_hint(&VolumeLocation::from(&*config), context.now);
+            let listed = context.directory.get_catalog().volumes.get(&config.name);
+            if let Some(hint) = listed.filter(|hint| hint.volume == config.volume) {
+                context.routes.add_hint(hint, context.now);
+            }
+            context.locate_volume(config.volume);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! A gateway and one shard on one thread, with in-memory delivery between them.
+
+use std::{
+    collections::VecDeque,
+    ops::{Deref, DerefMut},
+    time::Duration,
+};
+
+use crate::{
+    CatalogCopy, Channel, DiskEvidence, DiskPosition, Endpoint, Event, Gateway, GatewayOptions,
+    MarkerState, Message, NodeId, RecordError, Role, Settings, Shard, ShardOptions, Slot, Storage,
+};
+
+/// See [`GatewayOptions`] and [`ShardOptions`].
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub role: Role,
+    pub settings: Settings,
+    pub seed: u64,
+    pub start_time: Duration,
+    pub catalog: CatalogCopy,
+    pub evidence: DiskEvidence,
+}
+
+/// Each method is that of [`Gateway`] or [`Shard`]. Peers are whole nodes.
+#[derive(Clone, Debug)]
+pub struct Node<S> {
+    gateway: Gateway,
+    shard: Shard<S>,
+    /// The shard's messages to other nodes.
+    events: VecDeque<Event>,
+}
+
+impl<S: Storage> Node<S> {
+    pub fn new(options: NodeOptions, storage: S) -> Result<Self, RecordError> {
+        let NodeOptions { role, settings, seed, start_time, catalog, evidence } = options;
+        let (node, slot) = (role.get_id(), Slot::default());
+        let shard_options = ShardOptions {
+            node,
+            slot,
+            settings: settings.clone(),
+            seed: !seed,
+            start_time,
+            evidence,
+        };
+        let slots = if matches!(role, Role::Host(_)) { vec![slot] } else { Vec::new() };
+        let gateway_options = GatewayOptions { role, settings, seed, start_time, catalog, slots };
+        let mut node = Self {
+            shard: Shard::new(shard_options, storage)?,
+            gateway: Gateway::new(gateway_options),
+            events: VecDeque::new(),
+        };
+        node.deliver_to_gateway();
+        Ok(node)
+    }
+
+    pub fn set_time(&mut self, now: Duration) {
+        self.gateway.set_time(now);
+        self.shard.set_time(now);
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.gateway.get_deadline().min(self.shard.get_deadline())
+    }
+
+    pub fn get_poll_time(&self) -> Duration {
+        self.shard.get_poll_time()
+    }
+
+    /// The kind of `message` tells which part of `from` sent it, and to which part of this node.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        let (gateway, shard) = (Endpoint::gateway(from), Endpoint::shard(from, Slot::default()));
+        match &message {
+            Message::ToReplica(..) | Message::WitnessReport(_) if self.get_id().is_frontend() => {}
+            Message::ToReplica(_, request) if request.is_scan() => {
+                self.shard.handle_message(shard, message)
+            }
+            Message::ToReplica(..) | Message::WitnessReport(_) => {
+                self.shard.handle_message(gateway, message)
+            }
+            Message::FromReplica(_, reply) if reply.is_scan() => {
+                self.shard.handle_message(shard, message)
+            }
+            Message::FromReplica(..) => self.gateway.handle_message(shard, message),
+            Message::CallReply { result: Ok(crate::Reply::Copies(_)), .. } => {
+                self.shard.handle_message(gateway, message.clone());
+                self.gateway.handle_message(gateway, message);
+            }
+            _ => self.gateway.handle_message(gateway, message),
+        }
+    }
+
+    pub fn handle_link_up(&mut self, peer: NodeId, channel: Channel) {
+        self.gateway.handle_link_up(peer.into(), channel);
+    }
+
+    pub fn handle_link_down(&mut self, peer: NodeId, channel: Channel) {
+        self.gateway.handle_link_down(peer.into(), channel);
+        self.shard.handle_link_down(peer.into(), channel);
+        if channel == Channel::Data {
+            self.gateway.handle_link_down(Endpoint::shard(peer, Slot::default()), channel);
+        }
+    }
+
+    pub fn poll(&mut self) {
+        self.start_poll();
+        self.finish_poll();
+    }
+
+    pub fn start_poll(&mut self) {
+        self.shard.start_poll();
+        self.deliver_to_gateway();
+        self.run_until_idle();
+    }
+
+    pub fn finish_poll(&mut self) {
+        self.shard.finish_poll();
+        while self.deliver_to_gateway() {
+            self.run_until_idle();
+            self.shard.finish_poll();
+        }
+    }
+
+    fn run_until_idle(&mut self) {
+        loop {
+            self.gateway.poll();
+            let (from, to) = (Endpoint::gateway(self.get_id()), self.shard.get_endpoint());
+            let messages = self.gateway.take_messages(to);
+            if messages.is_empty() {
+                return;
+            }
+            messages.into_iter().for_each(|message| self.shard.handle_message(from, message));
+            self.shard.start_poll();
+            if !self.deliver_to_gateway() {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the shard had a message for the gateway.
+    fn deliver_to_gateway(&mut self) -> bool {
+        let mut has_delivered = false;
+        while let Some((to, message)) = self.shard.pop_message() {
+            if to.node != self.get_id() {
+                self.events.push_back(Event::Send { to, message });
+            } else if !to.node.is_frontend() {
+                has_delivered = true;
+                self.gateway.handle_message(self.shard.get_endpoint(), message);
+            }
+        }
+        has_delivered
+    }
+
+    pub fn pop_event(&mut self) -> Option<Event> {
+        loop {
+            match self.events.pop_front().or_else(|| self.gateway.pop_event())? {
+                Event::Send { to, message } if to.node == self.get_id() => {
+                    self.shard.handle_message(Endpoint::gateway(to.node), message);
+                }
+                event => return Some(event),
+            }
+        }
+    }
+
+    pub fn get_disk_position(&self) -> Option<DiskPosition> {
+        self.shard.get_disk_position()
+    }
+
+    pub fn set_marker_state(&mut self, state: MarkerState) {
+        self.shard.set_marker_state(state);
+    }
+
+    pub fn get_storage(&self) -> &S {
+        self.shard.get_storage()
+    }
+
+    pub fn get_storage_mut(&mut self) -> &mut S {
+        self.shard.get_storage_mut()
+    }
+
+    pub fn into_storage(self) -> S {
+        self.shard.into_storage()
+    }
+}
+
+impl<S> Deref for Node<S> {
+    type Target = Gateway;
+
+    fn deref(&self) -> &Gateway {
+        &self.gateway
+    }
+}
+
+impl<S> DerefMut for Node<S> {
+    fn deref_mut(&mut self) -> &mut Gateway {
+        &mut self.gateway
+    }
+}

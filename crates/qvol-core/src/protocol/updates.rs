@@ -1,0 +1,75 @@
+//! What a gateway and the shards of its own process tell each other. Neither waits for the other,
+//! and any update may be lost.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use crate::{
+    Counters, DiskId, DiskPosition, DiskSpace, Epoch, HostInfo, Incarnation, Incident, MarkerState,
+    NodeId, ReplicaId, ReplicaStatus, ResyncLimits, VolumeConfig, VolumeId,
+};
+
+/// What has changed in a shard since its previous update. It is sent at least once in each lease
+/// interval, which shows that the shard's thread runs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ShardUpdate {
+    pub(crate) incarnation: Incarnation,
+    /// Counts from 0, and an update with 0 holds the whole state. After a gap, the gateway asks for that.
+    pub(crate) sequence: u64,
+    /// The shard's time.
+    pub(crate) now: Duration,
+    pub(crate) disk: DiskSummary,
+    /// A summary has no config if that is unchanged.
+    pub(crate) replicas: Vec<ReplicaSummary>,
+    pub(crate) deleted_replicas: Vec<ReplicaId>,
+    pub(crate) tombstones: Vec<Arc<VolumeConfig>>,
+    pub(crate) incidents: Vec<Incident>,
+    /// The witness positions on the disk. Only in the whole state.
+    pub(crate) witnesses: Vec<(NodeId, Vec<DiskPosition>)>,
+    /// Peers whose complete witness report the shard has checked. They drop their evidence when they
+    /// see `disk.position` too, so that must never be older than the check.
+    pub(crate) checked_witnesses: Vec<NodeId>,
+    /// Peers whose witness report the shard waits for.
+    pub(crate) witness_requests: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct DiskSummary {
+    pub id: DiskId,
+    pub boot_number: u64,
+    /// `None` until this boot is durable.
+    pub position: Option<DiskPosition>,
+    pub space: DiskSpace,
+    pub marker: MarkerState,
+    pub is_draining: bool,
+    pub resync_limits: ResyncLimits,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ReplicaSummary {
+    /// Without `controller_absence`, which would change all the time.
+    pub status: ReplicaStatus,
+    /// The replica votes, even if `status` reports a fault.
+    pub is_intact: bool,
+    /// In the shard's time. `None` while the replica has a controller that makes progress.
+    pub lease_expiry: Option<Duration>,
+    /// The replica's host should try to take the volume over.
+    pub is_election_due: bool,
+    /// The latest promise that followed a time in which the volume may have had no majority.
+    pub outage_promise: Option<Epoch>,
+}
+
+/// What a shard needs of its gateway's state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GatewayUpdate {
+    /// Of the shard whose stored positions `witnesses` includes. `None` asks for the whole state.
+    pub(crate) shard_incarnation: Option<Incarnation>,
+    /// For the names in messages to the operator.
+    pub(crate) hosts: Arc<BTreeMap<NodeId, HostInfo>>,
+    /// The volumes with a violated invariant.
+    pub(crate) stopped_volumes: Vec<VolumeId>,
+    /// The shard stores these in place of its positions of the same peers.
+    pub(crate) witnesses: Vec<(NodeId, Vec<DiskPosition>)>,
+    /// How long ago each recent write of the gateway's controllers started, and was committed.
+    pub(crate) commit_ages: Vec<[Duration; 2]>,
+}

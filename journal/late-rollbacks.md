@@ -71,8 +71,10 @@ sync before each reply would separate the two. The same holds while the only wit
 A recovery is the same case. "Cancelled, then restarted" and "done, then restored with its marker" leave the same disk, so after any restart of the
 source the outcome is *superseded*. Three scenarios expected *failed* there. They now check that the command has no effect.
 
-**A WAL gap** can take a config and leave the commits that followed it, which looks like divergence. Such a replica is now kept when it is removed.
-That needs rot in the one batch with its last config, so the false alarm is about as rare as the true one.
+**A WAL gap** can take a config and leave the commits that followed it. The replica then has the config of epoch e and commits past the end of e, exactly
+as a holder of lost writes does, and blocks carry an index but no epoch. Keeping every such replica at its removal was tried. Seed 14012412, one of 18,000, kept one
+after a partial restore with no rollback of a voter, and on a real disk that would be each volume that had a takeover in the lost range. So such a replica is kept only on
+the evidence above. Only its blocks' contents, or the epochs of the entries that the storage replayed after the gap, could tell more.
 
 **Bounds.** A holder without evidence of a rollback is still deleted if two more voters were replaced while absent, and its epoch was pruned meanwhile.
 

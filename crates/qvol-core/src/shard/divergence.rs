@@ -9,19 +9,17 @@ impl Replica {
         let is_older =
             |own: &&VolumeConfig| own.volume == config.volume && own.version < config.version;
         let Some(own) = self.record.config.as_deref().filter(is_older) else { return false };
-        let is_removed = !config.has_member(self.id);
-        // A gap may have taken a later config, and left the commits that followed it. The replica
-        // may repair blocks on that assumption, but it is not deleted on it.
-        let is_comparable = !disk.storage.has_mutation_gap(self.id)
-            || (is_removed && config.get_retained(self.id).is_none());
-        if is_comparable && own.is_diverged_from(config, disk.get_indexes(self.id).0) {
+        // A gap may have taken a later config, and left the commits that followed it.
+        if !disk.storage.has_mutation_gap(self.id)
+            && own.is_diverged_from(config, disk.get_indexes(self.id).0)
+        {
             return true;
         }
         // A stale replica is otherwise indistinguishable from one that has the lost writes.
         let list_witnessed = |node| disk.witnesses.list_all(node);
         own.has_voter(self.id)
             && config.rollbacks.shows_rollback_since(&own.rollbacks, list_witnessed)
-            && (is_removed
+            && (!config.has_member(self.id)
                 || (disk.storage.get_tail(self.id).iter())
                     .any(|entry| config.find_epoch(entry.index) != Some(entry.epoch)))
     }

@@ -24,6 +24,12 @@ use crate::{
 const BASE_DEGREE: u64 = 16;
 /// The degree doubles until this many neighbors are not known to be down.
 const MIN_USABLE_NEIGHBOR_COUNT: usize = 4;
+/// A dial to a silent host fails only after seconds. So the degree also grows, by [`WIDENING_FACTOR`],
+/// after this long in which too few neighbors have answered and no link has come up.
+const WIDENING_INTERVAL: Duration = from_millis(300);
+const WIDENING_FACTOR: u64 = 4;
+/// After a power loss even a host's first handshake is slow, and more dials would slow it further.
+const FIRST_WIDENING_TIME: Duration = Duration::from_secs(2);
 /// Broadcasts that arrive within this time share one message to each neighbor.
 const FORWARD_INTERVAL: Duration = from_millis(100);
 /// A node's own broadcasts repeat at doubling intervals, which a new target resets.
@@ -169,6 +175,12 @@ impl Searches {
 pub(crate) struct Overlay {
     /// Whether the last event of each host's control link was its establishment.
     is_link_up: BTreeMap<NodeId, bool>,
+    /// When each host last sent a batch, or its control link came up.
+    heard_at: BTreeMap<NodeId, Duration>,
+    /// How often silence has multiplied the degree.
+    widening_count: u32,
+    /// Since when too few neighbors have answered.
+    silent_since: Option<Duration>,
     queue: Vec<(Arc<Broadcast>, u8)>,
     /// The origins and tokens of the current and the previous [`DUPLICATE_WINDOW`].
     seen: [BTreeSet<(NodeId, u64)>; 2],
@@ -179,10 +191,58 @@ pub(crate) struct Overlay {
 }
 
 impl Overlay {
-    pub fn record_link_change(&mut self, node: NodeId, is_up: bool) {
-        if !node.is_frontend() {
-            self.is_link_up.insert(node, is_up);
+    pub fn record_link_change(&mut self, node: NodeId, is_up: bool, now: Duration) {
+        if node.is_frontend() {
+            return;
         }
+        self.is_link_up.insert(node, is_up);
+        if is_up {
+            self.heard_at.insert(node, now);
+            self.silent_since = None;
+        }
+    }
+
+    /// Records a batch from `from`, and returns the reply that shows `from` that this host is up. A
+    /// neighbor of the base degree needs none, because it gets each broadcast back.
+    pub fn acknowledge_batch(
+        &mut self,
+        id: NodeId,
+        directory: &Directory,
+        from: NodeId,
+        batch: &BroadcastBatch,
+        now: Duration,
+    ) -> Option<Message> {
+        self.heard_at.insert(from, now);
+        let host_count = directory.get_catalog().hosts.len();
+        (!batch.is_empty() && !are_neighbors(id, from, BASE_DEGREE, host_count))
+            .then(|| Message::Broadcasts(BroadcastBatch::default()))
+    }
+
+    /// Counts the receivers of the last batch that have shown since about then that they are up.
+    fn count_responsive_neighbors(&self) -> usize {
+        let since = self.forwarded_at.unwrap_or_default().saturating_sub(WIDENING_INTERVAL);
+        let receivers = self.last_batch.iter().flat_map(|(_, receivers)| receivers);
+        receivers.filter(|node| self.heard_at.get(node).is_some_and(|at| *at >= since)).count()
+    }
+
+    /// Returns whether it has raised the degree.
+    fn widen_if_silent(&mut self, host_count: usize, now: Duration) -> bool {
+        if self.get_min_degree() >= host_count as u64
+            || self.count_responsive_neighbors() >= MIN_USABLE_NEIGHBOR_COUNT
+        {
+            self.silent_since = None;
+            return false;
+        }
+        let since = *self.silent_since.get_or_insert(now);
+        let is_due = now >= FIRST_WIDENING_TIME.max(since + WIDENING_INTERVAL);
+        if is_due {
+            (self.widening_count, self.silent_since) = (self.widening_count + 1, Some(now));
+        }
+        is_due
+    }
+
+    fn get_min_degree(&self) -> u64 {
+        BASE_DEGREE * WIDENING_FACTOR.pow(self.widening_count)
     }
 
     pub fn list_connected_hosts(&self) -> impl Iterator<Item = NodeId> {
@@ -205,9 +265,15 @@ impl Overlay {
             self.rotated_at = now;
         }
         let age = self.forwarded_at.map_or(Duration::MAX, |at| now - at);
-        self.last_batch.take_if(|_| age > DUPLICATE_WINDOW);
+        if self.last_batch.take_if(|_| age > DUPLICATE_WINDOW).is_some() {
+            (self.widening_count, self.silent_since) = (0, None);
+        }
         if self.queue.is_empty() || age < FORWARD_INTERVAL {
             return None;
+        }
+        let responsive_count = self.count_responsive_neighbors() as u64;
+        if responsive_count / WIDENING_FACTOR >= MIN_USABLE_NEIGHBOR_COUNT as u64 {
+            self.widening_count = self.widening_count.saturating_sub(1);
         }
         let batch = BroadcastBatch::from(take(&mut self.queue));
         self.forwarded_at = Some(now);
@@ -216,23 +282,25 @@ impl Overlay {
     }
 
     /// Returns a message for each neighbor that has not been sent the last batch.
-    pub fn build_messages(&mut self, id: NodeId, directory: &Directory) -> Vec<(NodeId, Message)> {
+    pub fn build_messages(
+        &mut self,
+        id: NodeId,
+        directory: &Directory,
+        now: Duration,
+    ) -> Vec<(NodeId, Message)> {
+        let hosts = &directory.get_catalog().hosts;
+        let is_widened = self.last_batch.is_some() && self.widen_if_silent(hosts.len(), now);
+        let mut degree = self.get_min_degree();
         let Some((batch, receivers)) = &mut self.last_batch else { return Vec::new() };
         let is_usable = |node: &&NodeId| self.is_link_up.get(node) != Some(&false);
-        if receivers.iter().filter(is_usable).count() >= MIN_USABLE_NEIGHBOR_COUNT {
+        if !is_widened && receivers.iter().filter(is_usable).count() >= MIN_USABLE_NEIGHBOR_COUNT {
             return Vec::new();
         }
-        let hosts = &directory.get_catalog().hosts;
-        let mut degree = BASE_DEGREE;
         let neighbors = loop {
-            // Symmetric, so that a pair shares one connection. A growing fleet only drops old pairs.
-            let limit = (u64::MAX / hosts.len().max(1) as u64).saturating_mul(degree);
-            let is_neighbor = |node: &NodeId| {
-                *node != id && hash_pair(id.0.min(node.0), id.0.max(node.0)) <= limit
-            };
+            let is_neighbor = |node: &NodeId| are_neighbors(id, *node, degree, hosts.len());
             let neighbors = Vec::from_iter(hosts.keys().copied().filter(is_neighbor));
             let usable_count = neighbors.iter().filter(is_usable).count();
-            if usable_count >= MIN_USABLE_NEIGHBOR_COUNT || limit == u64::MAX {
+            if usable_count >= MIN_USABLE_NEIGHBOR_COUNT || degree > hosts.len() as u64 {
                 break neighbors;
             }
             degree *= 2;
@@ -240,4 +308,10 @@ impl Overlay {
         let added = neighbors.into_iter().filter(|node| receivers.insert(*node));
         added.map(|node| (node, Message::Broadcasts(batch.clone()))).collect()
     }
+}
+
+/// Symmetric, so that a pair shares one connection. A growing fleet only drops old pairs.
+fn are_neighbors(first: NodeId, second: NodeId, degree: u64, host_count: usize) -> bool {
+    let limit = (u64::MAX / host_count.max(1) as u64).saturating_mul(degree);
+    first != second && hash_pair(first.0.min(second.0), first.0.max(second.0)) <= limit
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use super::Gateway;
 use crate::{
     Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, VolumeId,
-    VolumeLocation,
+    VolumeLocation, context::Context,
 };
 
 /// A standalone frontend asks this many connected hosts to search, and one other.
@@ -36,12 +36,18 @@ impl Gateway {
             self.answer_broadcasts(&batch);
         }
         let context = &mut self.context;
-        for (node, message) in self.overlay.build_messages(context.id, &context.directory) {
+        for (node, message) in
+            self.overlay.build_messages(context.id, &context.directory, context.now)
+        {
             context.send(node, message);
         }
     }
 
-    pub(super) fn handle_broadcasts(&mut self, batch: &BroadcastBatch) {
+    pub(super) fn handle_broadcasts(&mut self, from: NodeId, batch: &BroadcastBatch) {
+        let Context { id, ref directory, now, .. } = self.context;
+        if let Some(reply) = self.overlay.acknowledge_batch(id, directory, from, batch, now) {
+            self.context.send(from, reply);
+        }
         for (broadcast, hop_count) in batch.iter() {
             if let Some(host) = &broadcast.host {
                 self.context.directory.merge_host(broadcast.origin, host);

@@ -65,7 +65,7 @@ impl Gateway {
                 self.send_to_holders(volume, &message);
                 self.send_location(from, volume);
             }
-            Message::Broadcasts(batch) => self.handle_broadcasts(&batch),
+            Message::Broadcasts(batch) => self.handle_broadcasts(from, &batch),
             Message::StartSearch(targets) => self.start_frontend_search(from, &targets),
             Message::FindName { name, token } => self.answer_name_query(from, name, token),
             Message::FindStoredName { name, token } => {

@@ -228,7 +228,7 @@ impl Gateway {
     /// A connection to `peer` was established, by either side; a seed is introduced this way.
     pub fn handle_link_up(&mut self, peer: Endpoint, channel: Channel) {
         if channel == Channel::Control {
-            self.overlay.record_link_change(peer.node, true);
+            self.overlay.record_link_change(peer.node, true, self.context.now);
             self.introduce_host(peer.node);
         }
         for controller in self.controllers.values_mut() {
@@ -240,7 +240,7 @@ impl Gateway {
     pub fn handle_link_down(&mut self, peer: Endpoint, channel: Channel) {
         match (channel, peer.part) {
             (Channel::Control, _) => {
-                self.overlay.record_link_change(peer.node, false);
+                self.overlay.record_link_change(peer.node, false, self.context.now);
                 self.lookups.record_link_failure(peer.node);
             }
             (Channel::Data, Part::Gateway) => return self.frontend.handle_link_change(peer.node),

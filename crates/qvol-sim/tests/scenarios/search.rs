@@ -65,6 +65,26 @@ fn a_moved_volume_is_found_although_nearly_all_hosts_are_down() {
 }
 
 #[test]
+fn a_moved_volume_is_found_within_5_s_although_nearly_all_hosts_are_silent() {
+    for is_restarted in [false, true] {
+        // Enough hosts for a search to stop widening before it has reached the volume's.
+        for other_hosts in [0..0, 100..108] {
+            let (mut cluster, value) = build_fleet_with_moved_volume();
+            let is_silent = |host: &NodeIndex| {
+                *host != CLIENT_HOST && !NEW_HOSTS.contains(host) && !other_hosts.contains(host)
+            };
+            (OLD_HOSTS.len()..HOST_COUNT).filter(is_silent).for_each(|it| cluster.cut_power(it));
+            if is_restarted {
+                cluster.restart(CLIENT_HOST);
+            }
+            let client = cluster.add_client(CLIENT_HOST, VOLUME);
+            cluster.run_until(from_millis(5000), |world| world.is_connected(client));
+            assert_eq!(cluster.read(client, X), value);
+        }
+    }
+}
+
+#[test]
 fn an_open_connection_follows_a_volume_that_moved_during_a_partition() {
     let mut cluster = build_fleet();
     let writer = cluster.attach_writer(NEW_HOSTS[0]);

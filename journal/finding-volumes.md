@@ -40,6 +40,13 @@ other hosts, the old hosts returned with the store down, and all three served th
 | A member searches when it promises after a start or 2 s without a controller, and remembers the result | Chosen: a name changes owner only while its volume has no majority, so an election ends that |
 | That, with no wait for the search | Failed its test under load: a handshake just after the election was faster than the search |
 
+One search is not enough either. If the old majority returned inside a partition, nothing searched again after it healed, and the plain name opened the old volume
+for as long as the store was down. Repeating the search in the background would flood the fleet after every power loss. So the members only remember the outage, and each plain
+handshake of such a volume reads the store, or without an answer searches for 0.5 s.
+
+The rest is inherent. P3 makes a majority serve with the store and every other host down. That looks the same as a partition behind which the name was given away, so any rule that
+refuses in the second case breaks P3 in the first. A longer search only moves the boundary between slow and down.
+
 A repair of a wiped store gave a name to whichever volume was reported first, and a leftover then blocked its successor. It now asks a lookup.
 
 ## Where it is
@@ -53,8 +60,8 @@ A repair of a wiped store gave a name to whichever volume was reported first, an
 | Neighbors by position in the host table | Rejected: they all change whenever a host joins |
 | Flood over a random graph that a hash of both ids defines | Chosen: symmetric, without state, and a growing fleet only drops edges |
 
-Those were rejected by reasoning, not by measurement. The degree doubles only on failed dials, never on silence, so that slow
-handshakes do not cause more of them. One run each of the fleet simulation, with 300 hosts:
+Those were rejected by reasoning, not by measurement. At first the degree doubled only on failed dials, so that slow
+handshakes would not cause more of them. One run each of the fleet simulation, with 300 hosts:
 
 | | Before | After |
 |---|---|---|
@@ -69,3 +76,17 @@ connection count is the measure of a storm. The storm of 600 real processes was 
 
 One surprise: the new links make their hosts witnesses of each other's disks. Two scenarios that needed an unnoticed rollback
 found it noticed.
+
+## Nearly all hosts silent
+
+A dial to a silent host fails after 5 s, so with 4 of 200 hosts up a search took one such wait for each doubling. Silence must widen it, and a storm must not.
+
+| Option | Outcome |
+|---|---|
+| Widen with the age of the search | Rejected: in a storm every search is old |
+| Count only neighbors whose link is up | Rejected: an open link to a silent host stays up for 2 s, at each hop |
+| Pass the sender's degree on | Rejected: one isolated host would make every other dial the whole fleet |
+| Count the neighbors that answered, and widen fourfold after 0.3 s without four of them and without any new link | Chosen: in a storm links come up all the time |
+
+A base neighbor answers for free, since it passes each broadcast back. A wider one replies with an empty batch. Echoing the batch instead would keep each wide edge
+in use for as long as anyone searches.

@@ -108,6 +108,9 @@ pub(crate) struct Resolution {
     /// Since when a serving volume has not been the only candidate.
     contested_at: Option<Duration>,
     has_serving_candidate: bool,
+    /// A candidate has had an outage, in which its name may have gone to a volume that its hosts have
+    /// not heard of. The store, or else a search, has until then to show one.
+    rival_deadline: Option<Duration>,
     /// The volumes that hosts have named during this resolution.
     found: BTreeMap<VolumeId, VolumeLocation>,
     inquiry: Inquiry,
@@ -138,8 +141,14 @@ impl Resolution {
         // The election that this host waits for may start a search.
         let precedes_election = !self.has_serving_candidate
             && answer.locations.iter().any(|location| !location.has_controller);
-        if precedes_election || !answer.search_duration.is_zero() {
-            self.inquiry.provisional.insert(from, now + answer.search_duration.min(RIVAL_TIMEOUT));
+        let search_duration = answer.search_duration.unwrap_or_default().min(RIVAL_TIMEOUT);
+        if precedes_election || !search_duration.is_zero() {
+            self.inquiry.provisional.insert(from, now + search_duration);
+        }
+        if answer.search_duration.is_some() && self.selector.id.is_none() {
+            // A search that the host is running replaces this node's own.
+            let duration = if search_duration.is_zero() { RIVAL_TIMEOUT } else { Duration::ZERO };
+            self.rival_deadline.get_or_insert(now + duration);
         }
         self.inquiry.intact_replicas.extend(answer.intact_volumes.iter().map(|it| (*it, from)));
         self.max_host_count = self.max_host_count.max(answer.host_count);
@@ -247,19 +256,19 @@ impl Resolution {
         if self.selector.id.is_none() {
             candidates.values().flatten().for_each(|node| _ = self.ask_host(context, *node));
         }
+        let may_have_rival = self.rival_deadline.is_some_and(|deadline| now < deadline)
+            && self.inquiry.get_store_answer_time().is_none();
+        let is_complete =
+            self.selector.id.is_some() || !(may_have_rival || self.inquiry.is_awaiting_host(now));
         let result = match (&serving[..], self.contested_at) {
-            ([config], None)
-                if self.selector.id.is_some() || !self.inquiry.is_awaiting_host(now) =>
-            {
-                Some(Ok(config.clone()))
-            }
+            ([config], None) if is_complete => Some(Ok(config.clone())),
             (_, Some(since)) => self.decide_contest(context, candidates, &serving, now - since),
             _ => None,
         };
         if result.is_none() {
             candidates.keys().for_each(|volume| context.ask_route(*volume));
             let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
-            if is_overdue || self.contested_at.is_some() {
+            if is_overdue || may_have_rival || self.contested_at.is_some() {
                 self.ask_store(context);
                 context.searches.request_target(self.get_search_target(), now);
             }

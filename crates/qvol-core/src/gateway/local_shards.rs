@@ -18,7 +18,7 @@ use crate::{
 struct LocalReplica {
     summary: ReplicaSummary,
     /// Until then, the search that followed an outage may still find another volume of this name.
-    name_search_deadline: Duration,
+    name_search_deadline: Option<Duration>,
 }
 
 /// A shard whose disk is open.
@@ -61,7 +61,7 @@ impl ShardView {
     /// Returns whether an election has become due.
     fn apply_summary(&mut self, context: &mut Context, mut summary: ReplicaSummary) -> bool {
         let old = self.replicas.remove(&summary.status.replica);
-        let mut name_search_deadline = Duration::ZERO;
+        let mut name_search_deadline = None;
         let (mut was_election_due, mut old_outage_promise) = (false, None);
         if let Some(old) = old {
             name_search_deadline = old.name_search_deadline;
@@ -75,7 +75,7 @@ impl ShardView {
         {
             // The name may have gone to another volume meanwhile.
             context.searches.request_target(SearchTarget::from_name(&config.name), context.now);
-            name_search_deadline = context.now + RIVAL_TIMEOUT;
+            name_search_deadline = Some(context.now + RIVAL_TIMEOUT);
         }
         let is_newly_due = summary.is_election_due && !was_election_due;
         self.replicas
@@ -219,12 +219,13 @@ impl LocalShards {
         self.list_summaries().any(|summary| summary.status.volume == volume && summary.is_intact)
     }
 
-    /// Returns how much longer this host waits for its search for the name of `volume`.
-    pub fn get_name_search_duration(&self, volume: VolumeId, now: Duration) -> Duration {
+    /// Returns how much longer this host waits for its search for the name of `volume`, or `None`
+    /// if the volume has had no outage.
+    pub fn get_name_search_duration(&self, volume: VolumeId, now: Duration) -> Option<Duration> {
         let replicas = self.list_views().flat_map(|(_, view)| view.replicas.values());
         let replicas = replicas.filter(|replica| replica.summary.status.volume == volume);
         let deadline = replicas.map(|replica| replica.name_search_deadline).max();
-        deadline.unwrap_or_default().saturating_sub(now)
+        Some(deadline??.saturating_sub(now))
     }
 
     /// Returns what this host's replicas and tombstones say about `volume`.

@@ -42,7 +42,7 @@ impl Gateway {
         let search_durations =
             volumes.iter().map(|it| self.shards.get_name_search_duration(*it, self.context.now));
         let answer = NameAnswer {
-            search_duration: search_durations.max().unwrap_or_default(),
+            search_duration: search_durations.max().flatten(),
             rivals: rivals.cloned().collect(),
             name,
             token,

@@ -143,8 +143,9 @@ pub struct NameAnswer {
     pub intact_volumes: Vec<VolumeId>,
     /// The other volumes of this name that the sender has heard of, if it has `locations`.
     pub rivals: Vec<VolumeLocation>,
-    /// The sender is searching for more of them, and is to be asked again after this long.
-    pub search_duration: Duration,
+    /// Set if one of `locations` has had an outage. The sender searches for more rivals for this much
+    /// longer, and is then to be asked again.
+    pub search_duration: Option<Duration>,
     /// How many hosts the sender knows.
     pub host_count: usize,
 }

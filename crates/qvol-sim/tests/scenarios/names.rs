@@ -83,6 +83,24 @@ fn a_majority_that_returns_learns_that_its_name_has_gone_to_another_volume() {
 }
 
 #[test]
+fn a_majority_that_returned_in_a_partition_stops_serving_its_name_when_that_heals() {
+    let mut cluster = Cluster::new(WorldOptions { host_count: 6, ..build_options() }, 16 * 4096);
+    cluster.wait_for_controller(A);
+    [A, B, C].into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.recreate_volume(VOLUME, &[3, 4, 5]);
+    cluster.run_for(TIMEOUT);
+    let partition = cluster.partition(&[A, B, C], &[3, 4, 5]);
+    [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(TIMEOUT);
+    cluster.remove_rules(&partition);
+    cluster.run_for(TIMEOUT);
+    let name = cluster.get_config(VOLUME).name.clone();
+    let lookup = cluster.start_call(A, Call::FindVolume(name.as_str().into()));
+    let result = cluster.wait_for_call(lookup);
+    assert!(matches!(result, Err(CallError::Refused(_))), "{result:?}");
+}
+
+#[test]
 fn an_uncommitted_deletion_does_not_block_a_handshake() {
     let mut cluster = Cluster::new(build_options(), 16 * 4096);
     cluster.wait_for_controller(A);

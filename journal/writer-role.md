@@ -41,6 +41,10 @@ the choices that the models left open.
 - A second frontend on the writer's machine proved the exit of a process whose socket lived on, while the writer's own node was
   paused, and the sole writer got EPERM for good. Accepting only the own frontend's proof would delay a successor by `writer_timeout`,
   so another's counts when it has a claim.
+- That claim still took the role at each takeover, before the writer's frontend had reported, and a writer with an ID could go on reading. A new controller now
+  waits for that report, and the frontend refuses a connection whose process has lost the role. A fence in the config would not do, since the same proof ends it.
+- Ignoring a tool's NBD_CMD_DISC beside any earlier open connection, and not only the writing one, failed a scenario: that is also a dead guest's half-open
+  connection beside its restart.
 - After a reconnection through another node, the old connection's silence let a waiting client displace the live guest.
 - A claim committed after an outage, when its closed connection was long forgotten. The next writer then fenced that address.
 - `fio --numjobs=80` got EPERM, because only 64 clients could share the role. 0.1.0 had let the others write unrecorded.

@@ -2,13 +2,13 @@
 
 use std::{net::Ipv4Addr, os::unix::process::CommandExt, process::Command, thread, time::Duration};
 
-use qvol_nbd::Errno;
+use qvol_nbd::{Errno, wire::CMD_READ};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::{
     common::*,
     guests::*,
-    raw_client::{RawClient, Transport, encode_write},
+    raw_client::{RawClient, Transport, encode_header, encode_write},
 };
 
 const EPERM: u32 = Errno::Permission as u32;
@@ -28,9 +28,9 @@ fn tool_with_the_guests_options_does_not_let_a_second_guest_write() {
     guest.write_block(0, 3);
 }
 
-/// Opens `disk` on a socket whose connecting process has exited, as that of the kernel's client has.
+/// Opens `export` on a socket whose connecting process has exited, as that of the kernel's client has.
 #[expect(unsafe_code)]
-fn open_inherited_socket(node: &NodeInfo) -> RawClient {
+fn open_inherited_socket(node: &NodeInfo, export: &str) -> RawClient {
     let socket =
         net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None);
     let socket = socket.unwrap();
@@ -41,7 +41,7 @@ fn open_inherited_socket(node: &NodeInfo) -> RawClient {
     unsafe { command.pre_exec(move || Ok(net::connect(&child_socket, &address)?)) };
     run_command(&mut command);
     let mut client = RawClient::from_socket(socket);
-    client.start_handshake("disk");
+    client.start_handshake(export);
     client.finish_handshake();
     client
 }
@@ -49,7 +49,7 @@ fn open_inherited_socket(node: &NodeInfo) -> RawClient {
 #[test]
 fn socket_that_outlives_its_process_keeps_the_role_through_a_pause_of_its_node() {
     let cluster = start_cluster(&[]);
-    let mut writer = open_inherited_socket(&cluster.get_node("node4"));
+    let mut writer = open_inherited_socket(&cluster.get_node("node4"), "disk");
     writer.write_block(0, 1);
     // This node sees the same processes, and not the writer's connection.
     let mut reader = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
@@ -59,6 +59,27 @@ fn socket_that_outlives_its_process_keeps_the_role_through_a_pause_of_its_node()
     cluster.control_nodes("resume", &["node4"]);
     writer.write_block(0, 2);
     assert_eq!(reader.read_block(0), 2);
+}
+
+#[test]
+fn socket_that_outlives_its_process_is_refused_once_a_rival_on_its_machine_has_the_role() {
+    let cluster = start_cluster(&[]);
+    for export in ["disk".to_owned(), print_guest_export(&cluster)] {
+        let mut writer = open_inherited_socket(&cluster.get_node("node4"), &export);
+        writer.write_block(0, 1);
+        let mut rival = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
+        cluster.control_nodes("pause", &["node4"]);
+        rival.write_block(0, 2);
+        cluster.control_nodes("resume", &["node4"]);
+        rival.disconnect();
+        // A read that was under way may succeed, until the node has the new config.
+        wait_until("reads are refused", || {
+            let error = writer.run_request(&encode_header(CMD_READ, 0, 4096));
+            writer.receive_bytes(if error == 0 { 4096 } else { 0 });
+            error == EPERM
+        });
+        assert_eq!(writer.run_request(&encode_write(0, 3, 4096)), EPERM, "{export}");
+    }
 }
 
 #[test]

@@ -66,6 +66,11 @@ impl Connection {
         let writer = view.config.writer.as_ref().filter(|writer| {
             writer.attachment == view.attachment && writer.has_client(&self.client)
         });
+        let is_released_process = || {
+            self.has_held_role
+                && self.client.get_process().is_some()
+                && !view.config.list_writing_clients().iter().any(|it| it.may_be(&self.client))
+        };
         let refused = Access::Refused(IoError::NotWriter);
         match (self.access, self.number.filter(|_| self.client.has_id())) {
             (Access::Closing | Access::Refused(IoError::Deleted), _) => self.access,
@@ -73,6 +78,8 @@ impl Connection {
             (_, Some(number)) if writer.is_some_and(|writer| writer.connection == number) => {
                 Access::Write
             }
+            // The process was proven dead, and its socket lives on, as in the kernel's NBD client.
+            (Access::Write | Access::Refused(_), Some(_)) if is_released_process() => refused,
             (_, Some(number)) if number <= view.config.connection_floor => Access::Superseded,
             (_, Some(_)) => Access::Claim,
             // Only a handover makes a fenced client the writer.

@@ -276,7 +276,10 @@ impl WriterRole {
         let own_frontend = config.writer.as_ref().map(|writer| writer.attachment.frontend);
         let is_decisive = match self.presence.find_frontend(context) {
             Some(connected) => connected == frontend,
-            None => has_claim || own_frontend == Some(frontend),
+            None => {
+                own_frontend == Some(frontend)
+                    || (has_claim && !self.presence.is_awaiting_report(context.now))
+            }
         };
         if is_decisive {
             draft.release_clients(|client| dead_clients.contains(client));

@@ -16,6 +16,8 @@ const CONNECTED_TIMEOUT: Duration = LEASE_INTERVAL.saturating_mul(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum State {
+    /// Its frontend has not reported to this controller.
+    Unknown,
     Connected(AttachmentId),
     Absent,
     /// Its kernel has answered nothing for `writer_timeout`.
@@ -38,7 +40,7 @@ pub(in crate::gateway::controller) struct Presence {
 impl Presence {
     /// For a new writer, or a new controller. `attachment` is where the writer is known to be connected.
     pub(super) fn new(now: Duration, attachment: Option<AttachmentId>) -> Self {
-        let state = attachment.map_or(State::Absent, State::Connected);
+        let state = attachment.map_or(State::Unknown, State::Connected);
         Self { state, alive_at: now, other_sighting: None, written_at: now, reported_at: now }
     }
 
@@ -100,6 +102,11 @@ impl Presence {
         (context.get_elapsed(self.alive_at) < CONNECTED_TIMEOUT).then_some(attachment.frontend)
     }
 
+    /// Whether the writer's frontend may still be on its way to a new controller.
+    pub(super) fn is_awaiting_report(&self, now: Duration) -> bool {
+        self.state == State::Unknown && now < self.alive_at + CONNECTED_TIMEOUT
+    }
+
     pub(super) fn is_silent(&self, context: &Context) -> bool {
         self.state == State::Silent
             || context.get_elapsed(self.alive_at) > context.settings.writer_timeout
@@ -115,6 +122,19 @@ impl Presence {
 mod tests {
     use super::*;
     use crate::{ClientId, ConnectedClient};
+
+    #[test]
+    fn a_new_controller_awaits_the_first_report_of_the_writers_frontend() {
+        let [own, other] =
+            [1, 2].map(|id| AttachmentId { frontend: NodeId(id), ..Default::default() });
+        let writer = Writer { attachment: own, ..Default::default() };
+        let mut presence = Presence::new(Duration::ZERO, None);
+        assert!(!presence.is_awaiting_report(CONNECTED_TIMEOUT));
+        for (attachment, expected) in [(other, true), (own, false)] {
+            presence.record_report(LEASE_INTERVAL, &writer, attachment, &Default::default());
+            assert_eq!(presence.is_awaiting_report(LEASE_INTERVAL), expected);
+        }
+    }
 
     #[test]
     fn outage_does_not_count_as_silence_of_a_reconnected_writer() {

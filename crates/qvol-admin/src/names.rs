@@ -23,14 +23,21 @@ impl SurveyedVolume {
 }
 
 impl NameGroup<'_> {
-    /// Returns the index of the volume that the name most likely means.
-    pub fn find_owner(&self) -> Option<usize> {
-        (0..self.volumes.len()).min_by_key(|index| {
+    /// Returns the indexes of the volumes that the name may mean, the most likely first. A report
+    /// takes the first, and a command needs that there is no other.
+    pub fn list_contenders(&self) -> Vec<usize> {
+        let mut indexes = Vec::from_iter(0..self.volumes.len());
+        // What a recovery left behind yields to the recovered volume, unless it serves again.
+        indexes.retain(|index| {
+            self.volumes[*index].is_serving() || !self.is_superseded(&self.volumes[*index])
+        });
+        indexes.sort_by_key(|index| {
             let volume = &self.volumes[*index];
             let is_listed = (self.catalog.volumes.get(&volume.report.name))
                 .is_some_and(|listed| listed.volume == volume.location.volume);
             (self.is_superseded(volume), !volume.is_serving(), volume.config.is_none(), !is_listed)
-        })
+        });
+        indexes
     }
 
     /// Whether `volume` has no majority, and another is served under its name or recovered from it.

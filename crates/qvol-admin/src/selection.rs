@@ -4,6 +4,7 @@ use qvol_core::{NodeId, ReplicaStatus, VolumeId, VolumeSelector};
 
 use crate::{
     cluster::Cluster,
+    names::NameGroup,
     survey::{Survey, SurveyedVolume},
     *,
 };
@@ -40,20 +41,22 @@ impl Survey {
         let name = &selector.name;
         let mut volumes = self.list_candidates(name);
         volumes.retain(|volume| selector.allows_id(volume.location.volume));
-        // What a recovery left behind yields to the recovered volume, unless it serves again.
-        let origins = Vec::from_iter(volumes.iter().filter_map(SurveyedVolume::get_origin));
-        volumes.retain(|volume| volume.is_serving() || !origins.contains(&volume.location.volume));
-        if volumes.len() > 1 {
-            let ids = Vec::from_iter(volumes.iter().map(|volume| volume.report.id.as_str()));
+        let contenders = NameGroup { volumes: &volumes, catalog: &self.catalog }.list_contenders();
+        if contenders.len() > 1 {
+            let ids = Vec::from_iter(contenders.iter().map(|it| volumes[*it].report.id.as_str()));
             return Err(ApiError::refused(format!(
                 "the volumes {} all have the name {name}, and one may be a leftover of a deleted \
                  volume; see `qvol volume list`, and pass --id",
                 ids.join(", ")
             )));
         }
-        volumes.pop().ok_or_else(|| match selector.id {
-            Some(id) if self.is_deleted(id) => ApiError::volume_not_found(&selector.to_string()),
-            _ => self.build_lookup_error(&selector.to_string()),
+        contenders.first().map(|index| volumes.swap_remove(*index)).ok_or_else(|| {
+            match selector.id {
+                Some(id) if self.is_deleted(id) => {
+                    ApiError::volume_not_found(&selector.to_string())
+                }
+                _ => self.build_lookup_error(&selector.to_string()),
+            }
         })
     }
 

@@ -53,7 +53,8 @@ impl Survey {
 
     pub fn find_volume(&self, name: &str) -> ApiResult<SurveyedVolume> {
         let mut volumes = self.merge_volumes(|candidate| candidate == name);
-        let index = NameGroup { volumes: &volumes, catalog: &self.catalog }.find_owner();
+        let group = NameGroup { volumes: &volumes, catalog: &self.catalog };
+        let index = group.list_contenders().first().copied();
         index.map(|index| volumes.swap_remove(index)).ok_or_else(|| self.build_lookup_error(name))
     }
 

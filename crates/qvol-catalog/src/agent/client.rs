@@ -9,15 +9,13 @@ use qvol_core::{
 };
 
 use super::{
-    commit::commit,
-    context::{Context, Failure},
+    context::{Context, Outcome},
     create::{build_exists_error, find_existing_volume, get_outcome},
     deletion::{cancel_create, send_command, write_tombstone},
     follow::update_record,
-    intent::{Outcome, list_intents, start_driving},
-    io::Backoff,
-    survey::survey_hosts,
-    sync::refresh,
+    intent::list_intents,
+    intent_driver::start_driving,
+    io::{Backoff, Failure},
     volume::build_not_found_error,
 };
 use crate::{records::*, *};
@@ -52,7 +50,7 @@ pub(super) async fn run_operation(
     let deadline = io.get_time() + timeout.min(MAX_TIMEOUT);
     let request = Request { context, deadline, has_store_failed: Cell::new(false) };
     validate_operation(&operation).map_err(IntentError::Invalid)?;
-    request.retry(async || refresh(context).await).await?;
+    request.retry(async || context.syncer.refresh().await).await?;
     let reply = match operation {
         Operation::CreateVolumes(specs) => {
             OperationReply::Created(request.create_volumes(specs).await)
@@ -74,7 +72,7 @@ pub(super) async fn run_operation(
         }
         Operation::CheckDeletion(volume) => {
             let key = get_tombstone_key(volume);
-            let entry = request.retry(async || Ok(context.get_entry(&key).await?)).await?;
+            let entry = request.retry(async || Ok(context.io.get_entry(&key).await?)).await?;
             return Ok(OperationReply::IsDeleted(entry.as_ref().is_some_and(is_deletion)));
         }
         Operation::CancelCreate(name) => {
@@ -94,7 +92,7 @@ pub(super) async fn run_operation(
             return Ok(OperationReply::Intents(pending.collect()));
         }
     };
-    io.run_until(io.get_time() + FINAL_SYNC_TIMEOUT, refresh(context)).await;
+    io.run_until(io.get_time() + FINAL_SYNC_TIMEOUT, context.syncer.refresh()).await;
     Ok(reply)
 }
 
@@ -195,7 +193,7 @@ impl Request<'_> {
         let record_intent = async || {
             let mut stored = None;
             if !is_first_attempt.replace(false) {
-                stored = context.get_entry(&key).await?;
+                stored = context.io.get_entry(&key).await?;
                 let stored_intent = stored.as_ref().and_then(decode::<Intent>);
                 if let Some(own) = stored_intent.filter(|stored| stored.id == intent.id) {
                     return Ok(Ok(own));
@@ -208,7 +206,7 @@ impl Request<'_> {
             let guards = guards.iter().cloned().chain([own_guard]).collect();
             let writes = vec![(key.clone(), Some(encode(&intent)))];
             let was_uncertain = may_be_recorded.replace(true);
-            let result = commit(context, Transaction { guards, writes }).await;
+            let result = context.committer.commit(Transaction { guards, writes }).await;
             may_be_recorded.set(was_uncertain || result != Err(StoreError::Conflict));
             Ok(result.map(|()| Ok(intent.clone()))?)
         };
@@ -247,7 +245,8 @@ impl Request<'_> {
         let create =
             async |(index, spec)| (index, self.create_volume(spec, placement_deadline).await);
         let creates = stream::iter(specs.into_iter().enumerate()).map(create);
-        let concurrency = (self.context.sync.borrow().host_count * CONCURRENT_CREATES_PER_HOST)
+        let concurrency = (self.context.syncer.state.borrow().host_count
+            * CONCURRENT_CREATES_PER_HOST)
             .clamp(MIN_CONCURRENT_CREATE_COUNT, MAX_CONCURRENT_CREATE_COUNT);
         let mut results: Vec<_> = creates.buffer_unordered(concurrency).collect().await;
         results.sort_by_key(|(index, _)| *index);
@@ -262,7 +261,8 @@ impl Request<'_> {
         let (context, name) = (self.context, spec.name.clone());
         if self.retry(async || find_existing_volume(context, &name).await).await?.is_some() {
             // Another node may have deleted it since the survey without reaching the store.
-            self.retry(async || survey_hosts(context, Duration::from_millis(100)).await).await?;
+            self.retry(async || context.surveyor.survey_hosts(Duration::from_millis(100)).await)
+                .await?;
             if self.retry(async || find_existing_volume(context, &name).await).await?.is_some() {
                 return Err(build_exists_error(&name));
             }
@@ -275,10 +275,11 @@ impl Request<'_> {
             if stored.and_then(decode::<Intent>).is_some() {
                 return Ok(Some(Err(build_exists_error(&name))));
             }
-            let Some(entry) = context.get_entry(&volume_key).await? else { return Ok(None) };
+            let Some(entry) = context.io.get_entry(&volume_key).await? else { return Ok(None) };
             let record = decode::<VolumeRecord>(&entry);
             match record {
-                Some(record) if context.survey.borrow().volumes.is_deleted(record.volume) => {}
+                Some(record)
+                    if context.surveyor.state.borrow().volumes.is_deleted(record.volume) => {}
                 Some(record) => return Ok(Some(get_outcome(&intent, &name, &record))),
                 None => return Ok(Some(Err(build_exists_error(&name)))),
             }
@@ -300,7 +301,7 @@ impl Request<'_> {
         // A batch gets here late, and still survives a survey that a busy host answered slowly.
         let mut retry_count = 0;
         loop {
-            let Err(cause) = context.survey.borrow().check_placement(&spec.nodes) else {
+            let Err(cause) = context.surveyor.state.borrow().check_placement(&spec.nodes) else {
                 return Ok(());
             };
             let is_overdue = context.io.get_time() >= deadline && retry_count >= 3;
@@ -311,7 +312,7 @@ impl Request<'_> {
                 )));
             }
             retry_count += 1;
-            self.retry(async || survey_hosts(context, RETRY_DELAY).await).await?;
+            self.retry(async || context.surveyor.survey_hosts(RETRY_DELAY).await).await?;
             context.io.sleep(RETRY_DELAY).await;
         }
     }
@@ -320,11 +321,12 @@ impl Request<'_> {
     async fn find_volume(&self, name: &str) -> Result<Option<VolumeLocation>, IntentError> {
         let context = self.context;
         let find = async || {
-            let entry = context.get_entry(&get_volume_key(name)).await?;
+            let entry = context.io.get_entry(&get_volume_key(name)).await?;
             let stored = entry.as_ref().and_then(decode::<VolumeRecord>);
-            let is_repaired = context.sync.borrow().is_repaired;
-            let is_live =
-                |record: &VolumeRecord| !context.survey.borrow().volumes.is_deleted(record.volume);
+            let is_repaired = context.syncer.state.borrow().is_repaired;
+            let is_live = |record: &VolumeRecord| {
+                !context.surveyor.state.borrow().volumes.is_deleted(record.volume)
+            };
             let record = match stored {
                 Some(record) if is_repaired && is_live(&record) => Some(record),
                 _ => find_existing_volume(context, name).await?.or(stored.filter(is_live)),
@@ -349,7 +351,7 @@ impl Request<'_> {
             let volume = location.volume;
             match self.resize_volume(name, location, size_bytes).await {
                 Err(IntentError::NotFound(_)) => {
-                    self.context.survey.borrow_mut().volumes.mark_released(volume)
+                    self.context.surveyor.state.borrow_mut().volumes.mark_released(volume)
                 }
                 result => return result,
             }
@@ -394,7 +396,7 @@ impl Request<'_> {
 
     async fn set_draining(&self, host: String, is_draining: bool) -> OperationResult {
         let context = self.context;
-        let catalog = self.retry(async || Ok(context.get_local_catalog().await?)).await?;
+        let catalog = self.retry(async || Ok(context.io.get_local_catalog().await?)).await?;
         let node = NodeId::from_name(&host);
         if !catalog.hosts.contains_key(&node) {
             return Err(IntentError::NotFound(format!(
@@ -415,7 +417,7 @@ impl Request<'_> {
             }
         } else {
             let stored =
-                self.retry(async || Ok(context.get_entry(&intent.get_key()).await?)).await?;
+                self.retry(async || Ok(context.io.get_entry(&intent.get_key()).await?)).await?;
             let is_racing = stored.as_ref().and_then(decode::<Intent>).is_some_and(|stored| {
                 !matches!(stored.action, Action::Drain { is_acknowledged: true, .. })
             });
@@ -429,8 +431,8 @@ impl Request<'_> {
 /// Counts the hosts other than `host` that are not draining or about to.
 async fn count_drain_targets(context: &Rc<Context>, host: &str) -> Result<usize, Failure> {
     let intents = list_intents(context).await?;
-    survey_hosts(context, Duration::ZERO).await?;
-    let mut targets = context.survey.borrow().list_undrained_hosts();
+    context.surveyor.survey_hosts(Duration::ZERO).await?;
+    let mut targets = context.surveyor.state.borrow().list_undrained_hosts();
     targets.remove(host);
     for intent in intents {
         if let Action::Drain { host, .. } = intent.action {

@@ -1,20 +1,21 @@
 //! Merges concurrent transactions, so that a batch of creates costs the store few commits.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeSet, VecDeque},
     rc::Rc,
 };
 
 use futures::{channel::oneshot, future::join_all};
 
-use super::context::Context;
+use super::{io::Io, sync::Syncer};
 use crate::{
     Guard, MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, StoreError, StoreRequest, Transaction,
     records::{CATALOG_PREFIX, build_head_writes},
 };
 
 const MAX_WORKER_COUNT: usize = 4;
-/// Leaves room for what [`commit_merged`] adds.
+/// Leaves room for what [`Committer::commit_merged`] adds.
 const MAX_MERGED_OPERATION_COUNT: usize = MAX_OPERATION_COUNT - 2;
 const MAX_MERGED_BYTES: usize = MAX_TRANSACTION_BYTES / 4;
 
@@ -25,48 +26,10 @@ struct QueuedCommit {
 }
 
 #[derive(Default)]
-pub(super) struct CommitQueue {
+struct CommitQueue {
     /// At most one for each task.
     queue: VecDeque<QueuedCommit>,
     worker_count: usize,
-}
-
-/// Commits `transaction`, unless the store was wiped or restored since the last poll: that is a
-/// [`StoreError::Conflict`] too.
-pub(super) async fn commit(
-    context: &Rc<Context>,
-    transaction: Transaction,
-) -> Result<(), StoreError> {
-    let history_guards = context.sync.borrow().get_history_guards();
-    let (sender, receiver) = oneshot::channel();
-    {
-        let mut commits = context.commits.borrow_mut();
-        commits.queue.push_back(QueuedCommit { transaction, history_guards, sender });
-        if commits.worker_count < MAX_WORKER_COUNT {
-            commits.worker_count += 1;
-            context.spawn(run_worker);
-        }
-    }
-    receiver.await.expect("a worker answers every commit that is still awaited")
-}
-
-async fn run_worker(context: &Rc<Context>) {
-    loop {
-        let batch = context.commits.borrow_mut().take_batch();
-        if batch.is_empty() {
-            context.commits.borrow_mut().worker_count -= 1;
-            return;
-        }
-        let results = match commit_merged(context, &batch).await {
-            Err(StoreError::Conflict) if batch.len() > 1 => {
-                join_all(batch.chunks(1).map(|single| commit_merged(context, single))).await
-            }
-            result => vec![result; batch.len()],
-        };
-        for (queued, result) in batch.into_iter().zip(results) {
-            let _ = queued.sender.send(result);
-        }
-    }
 }
 
 impl CommitQueue {
@@ -93,19 +56,71 @@ impl CommitQueue {
     }
 }
 
-async fn commit_merged(context: &Context, batch: &[QueuedCommit]) -> Result<(), StoreError> {
-    let mut merged = Transaction { guards: batch[0].history_guards.to_vec(), writes: Vec::new() };
-    for queued in batch {
-        merged.guards.extend_from_slice(&queued.transaction.guards);
-        merged.writes.extend_from_slice(&queued.transaction.writes);
+pub(super) struct Committer {
+    io: Rc<Io>,
+    syncer: Rc<Syncer>,
+    commits: RefCell<CommitQueue>,
+}
+
+impl Committer {
+    pub fn new(io: Rc<Io>, syncer: Rc<Syncer>) -> Self {
+        Self { io, syncer, commits: RefCell::default() }
     }
-    let is_catalog_change = merged.writes.iter().any(|(key, _)| key.starts_with(CATALOG_PREFIX));
-    if is_catalog_change {
-        merged.writes.extend(build_head_writes(context.io.generate_id()));
+
+    /// Commits `transaction`, unless the store was wiped or restored since the last poll: that is a
+    /// [`StoreError::Conflict`] too.
+    pub async fn commit(self: &Rc<Self>, transaction: Transaction) -> Result<(), StoreError> {
+        let history_guards = self.syncer.state.borrow().get_history_guards();
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut commits = self.commits.borrow_mut();
+            commits.queue.push_back(QueuedCommit { transaction, history_guards, sender });
+            if commits.worker_count < MAX_WORKER_COUNT {
+                commits.worker_count += 1;
+                self.io.spawn(self, Self::run_worker);
+            }
+        }
+        receiver.await.expect("a worker answers every commit that is still awaited")
     }
-    let reply = context.io.execute(StoreRequest::Commit(merged)).await?;
-    if is_catalog_change {
-        context.sync.borrow_mut().record_own_change(&batch[0].history_guards, reply.revision);
+
+    async fn run_worker(self: &Rc<Self>) {
+        loop {
+            let batch = self.commits.borrow_mut().take_batch();
+            if batch.is_empty() {
+                self.commits.borrow_mut().worker_count -= 1;
+                return;
+            }
+            let results = match self.commit_merged(&batch).await {
+                Err(StoreError::Conflict) if batch.len() > 1 => {
+                    join_all(batch.chunks(1).map(|single| self.commit_merged(single))).await
+                }
+                result => vec![result; batch.len()],
+            };
+            for (queued, result) in batch.into_iter().zip(results) {
+                let _ = queued.sender.send(result);
+            }
+        }
     }
-    Ok(())
+
+    async fn commit_merged(&self, batch: &[QueuedCommit]) -> Result<(), StoreError> {
+        let mut merged =
+            Transaction { guards: batch[0].history_guards.to_vec(), writes: Vec::new() };
+        for queued in batch {
+            merged.guards.extend_from_slice(&queued.transaction.guards);
+            merged.writes.extend_from_slice(&queued.transaction.writes);
+        }
+        let is_catalog_change =
+            merged.writes.iter().any(|(key, _)| key.starts_with(CATALOG_PREFIX));
+        if is_catalog_change {
+            merged.writes.extend(build_head_writes(self.io.generate_id()));
+        }
+        let reply = self.io.execute(StoreRequest::Commit(merged)).await?;
+        if is_catalog_change {
+            self.syncer
+                .state
+                .borrow_mut()
+                .record_own_change(&batch[0].history_guards, reply.revision);
+        }
+        Ok(())
+    }
 }

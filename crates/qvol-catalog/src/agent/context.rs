@@ -1,147 +1,53 @@
-//! The state that the agent's tasks share, and their common requests.
+//! The services that the agent's tasks share.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use futures::{executor::LocalSpawner, lock::Mutex, task::LocalSpawnExt};
-use qvol_core::{
-    Call, CallError, CatalogCopy, HostCall, HostStatus, NodeId, Reply, VolumeCall, VolumeLocation,
-    VolumeStatus,
-};
+use futures::channel::oneshot;
+use qvol_core::{NodeId, VolumeLocation};
 
-use super::{
-    commit::CommitQueue, intent::Progress, io::Io, probe::ProbeQueue, survey::Survey,
-    sync::SyncState,
-};
+use super::{commit::Committer, io::Io, probe::Prober, survey::Surveyor, sync::Syncer};
 use crate::{
-    Entry, Revision, StoreError, StoreRequest,
+    IntentError,
     records::{Action, Intent},
 };
 
-/// Covers dialing a host and one sync of its disk, or a takeover.
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A create's outcome has the volume's location.
+pub(super) type Outcome = Result<Option<VolumeLocation>, IntentError>;
 
-/// Why one attempt failed. The caller retries.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Failure {
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error("{0}")]
-    Cluster(String),
-}
-
-impl From<CallError> for Failure {
-    fn from(error: CallError) -> Self {
-        Self::Cluster(error.to_string())
-    }
+#[derive(Default)]
+pub(super) struct Progress {
+    pub is_active: bool,
+    pub last_error: Option<String>,
+    pub next_adoption_time: Duration,
+    pub requester: Option<oneshot::Sender<Outcome>>,
 }
 
 /// No `RefCell` is borrowed across an `await`.
 pub(super) struct Context {
     pub node: NodeId,
-    pub io: Io,
-    pub sync: RefCell<SyncState>,
-    pub sync_lock: Mutex<()>,
-    pub survey: RefCell<Survey>,
-    pub survey_lock: Mutex<()>,
-    pub probes: RefCell<ProbeQueue>,
-    pub commits: RefCell<CommitQueue>,
+    pub io: Rc<Io>,
+    pub syncer: Rc<Syncer>,
+    pub surveyor: Rc<Surveyor>,
+    pub prober: Rc<Prober>,
+    pub committer: Rc<Committer>,
     /// By intent id: those that this agent drives or, as the reconciler, has seen.
     pub intents: RefCell<BTreeMap<u64, Progress>>,
-    spawner: LocalSpawner,
 }
 
 impl Context {
-    pub fn new(node: NodeId, io: Io, spawner: LocalSpawner) -> Self {
-        Self {
-            node,
-            io,
-            sync: RefCell::default(),
-            sync_lock: Mutex::new(()),
-            survey: RefCell::default(),
-            survey_lock: Mutex::new(()),
-            probes: RefCell::default(),
-            commits: RefCell::default(),
-            intents: RefCell::default(),
-            spawner,
-        }
+    pub fn new(node: NodeId, io: Rc<Io>) -> Self {
+        let surveyor = Rc::new(Surveyor::new(io.clone()));
+        let syncer = Rc::new(Syncer::new(node, io.clone(), surveyor.clone()));
+        let prober = Rc::new(Prober::new(io.clone(), surveyor.clone()));
+        let committer = Rc::new(Committer::new(io.clone(), syncer.clone()));
+        Self { node, io, syncer, surveyor, prober, committer, intents: RefCell::default() }
     }
 
     pub fn spawn(self: &Rc<Self>, task: impl AsyncFnOnce(&Rc<Self>) + 'static) {
-        let context = self.clone();
-        self.spawner
-            .spawn_local(async move { task(&context).await })
-            .expect("only the executor's owner and its tasks spawn");
+        self.io.spawn(self, task);
     }
 
     pub fn build_intent(&self, action: Action) -> Intent {
         Intent { id: self.io.generate_id(), unix_time: self.io.get_time().as_secs(), action }
     }
-
-    /// Returns the store's revision and the entry of each key that exists.
-    pub async fn get_entries<const N: usize>(
-        &self,
-        keys: [&str; N],
-    ) -> Result<(Revision, [Option<Entry>; N]), StoreError> {
-        let mut reply = self.io.execute(StoreRequest::Get(keys.map(String::from).into())).await?;
-        let entries = keys.map(|key| reply.entries.extract_if(.., |entry| entry.key == key).next());
-        Ok((reply.revision, entries))
-    }
-
-    pub async fn get_entry(&self, key: &str) -> Result<Option<Entry>, StoreError> {
-        let (_, [entry]) = self.get_entries([key]).await?;
-        Ok(entry)
-    }
-
-    /// Visits the keys under `prefix`, one page at a time. Later pages may be of later revisions.
-    pub async fn list_entries(
-        &self,
-        prefix: &str,
-        page_size: usize,
-        mut visit: impl FnMut(Entry),
-    ) -> Result<(), StoreError> {
-        let mut after_key = String::new();
-        loop {
-            let request = StoreRequest::List { prefix: prefix.into(), after_key, limit: page_size };
-            let entries = self.io.execute(request).await?.entries;
-            let last_key = entries.get(page_size - 1).map(|entry| entry.key.clone());
-            entries.into_iter().for_each(&mut visit);
-            let Some(last_key) = last_key else { return Ok(()) };
-            after_key = last_key;
-        }
-    }
-
-    pub async fn get_local_catalog(&self) -> Result<CatalogCopy, CallError> {
-        match self.io.call(Call::GetCatalog, CALL_TIMEOUT).await? {
-            Reply::Catalog(catalog) => Ok(catalog),
-            _ => Err(build_reply_error()),
-        }
-    }
-
-    pub async fn call_host(&self, node: NodeId, call: HostCall) -> Result<Reply, CallError> {
-        self.io.call(Call::Host(node, call), CALL_TIMEOUT).await
-    }
-
-    pub async fn get_host_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {
-        match self.call_host(node, HostCall::GetBriefStatus).await? {
-            Reply::Host(status) if status.has_all_disks() => Ok(status),
-            // The callers act on the replicas that a status lacks.
-            Reply::Host(_) => Err(CallError::Busy("a disk of the host is not open".to_owned())),
-            _ => Err(build_reply_error()),
-        }
-    }
-
-    pub async fn call_volume(
-        &self,
-        location: &VolumeLocation,
-        call: VolumeCall,
-    ) -> Result<Box<VolumeStatus>, CallError> {
-        match self.io.call(Call::Volume(location.clone(), call), CALL_TIMEOUT).await? {
-            Reply::Volume(status) => Ok(status),
-            _ => Err(build_reply_error()),
-        }
-    }
-}
-
-pub(super) fn build_reply_error() -> CallError {
-    CallError::Busy("the reply has an unexpected type".into())
 }

@@ -8,14 +8,10 @@ use qvol_core::{
 };
 
 use super::{
-    context::{Context, Failure, build_reply_error},
+    context::{Context, Outcome},
     follow::may_take_name,
-    intent::{
-        Outcome, is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome,
-    },
-    io::Backoff,
-    probe::is_sole_holder,
-    survey::survey_hosts,
+    intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
+    io::{Backoff, Failure, build_reply_error},
     volume::finish_intent,
 };
 use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
@@ -41,21 +37,22 @@ pub(super) async fn find_existing_volume(
     context: &Rc<Context>,
     name: &str,
 ) -> Result<Option<VolumeRecord>, Failure> {
-    let max_age = context.sync.borrow().get_poll_interval();
-    survey_hosts(context, max_age).await?;
-    let records = Vec::from_iter(context.survey.borrow().volumes.find_volumes(name).cloned());
+    let max_age = context.syncer.state.borrow().get_poll_interval();
+    context.surveyor.survey_hosts(max_age).await?;
+    let records =
+        Vec::from_iter(context.surveyor.state.borrow().volumes.find_volumes(name).cloned());
     for record in records {
         let has_lost_host =
-            record.nodes.iter().any(|it| context.survey.borrow().is_unreachable(*it));
-        if context.get_entry(&get_tombstone_key(record.volume)).await?.is_some() {
-            context.survey.borrow_mut().volumes.mark_released(record.volume);
+            record.nodes.iter().any(|it| context.surveyor.state.borrow().is_unreachable(*it));
+        if context.io.get_entry(&get_tombstone_key(record.volume)).await?.is_some() {
+            context.surveyor.state.borrow_mut().volumes.mark_released(record.volume);
         } else if !has_lost_host || may_take_name(context, name, &record).await {
             return Ok(Some(record));
         }
     }
     // A volume starts with two active replicas, so one missing host hides none.
-    let survey = context.survey.borrow();
-    let is_repaired = context.sync.borrow().is_repaired;
+    let survey = context.surveyor.state.borrow();
+    let is_repaired = context.syncer.state.borrow().is_repaired;
     match survey.count_missing_hosts() {
         Some(count) if is_repaired || (count <= 1 && !survey.may_be_activating(..)) => Ok(None),
         _ => Err(Failure::Cluster(
@@ -69,11 +66,11 @@ pub(super) async fn place_volume(
     intent: &Intent,
     spec: &VolumeSpec,
 ) -> Result<Option<Intent>, Failure> {
-    let history = context.sync.borrow().history;
+    let history = context.syncer.state.borrow().history;
     // A restored store can hold an intent that was placed, finished, or even finished and deleted.
     if !is_first_attempt(context, intent) {
-        survey_hosts(context, Duration::ZERO).await?;
-        if context.survey.borrow().may_be_activating(intent.get_volume_range(&spec.name)) {
+        context.surveyor.survey_hosts(Duration::ZERO).await?;
+        if context.surveyor.state.borrow().may_be_activating(intent.get_volume_range(&spec.name)) {
             return Err(Failure::Cluster("an earlier attempt still has pending replicas".into()));
         }
     }
@@ -85,7 +82,7 @@ pub(super) async fn place_volume(
         }
         return remove_intent(context, intent, get_outcome(intent, &spec.name, &record)).await;
     }
-    if context.survey.borrow().volumes.has_deleted_in(intent.get_volume_range(&spec.name)) {
+    if context.surveyor.state.borrow().volumes.has_deleted_in(intent.get_volume_range(&spec.name)) {
         return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
     }
 
@@ -97,7 +94,7 @@ pub(super) async fn place_volume(
     let placed = Intent { action, ..intent.clone() };
     let mut backoff = Backoff::new();
     let mut may_have_landed = false;
-    while context.sync.borrow().history == history {
+    while context.syncer.state.borrow().history == history {
         let guards = vec![Guard::Equals(get_volume_key(&spec.name), None)];
         let transaction = Transaction { guards, writes: Vec::new() };
         let Err(error) = replace_intent(context, intent, Some(&placed), transaction).await else {
@@ -105,7 +102,7 @@ pub(super) async fn place_volume(
         };
         may_have_landed |= error != StoreError::Conflict;
         let keys = [intent.get_key(), get_volume_key(&spec.name)];
-        if let Ok((_, [stored, entry])) = context.get_entries([&keys[0], &keys[1]]).await {
+        if let Ok((_, [stored, entry])) = context.io.get_entries([&keys[0], &keys[1]]).await {
             let stored = stored.as_ref().and_then(decode::<Intent>);
             if stored.as_ref() == Some(&placed) {
                 return Ok(stored);
@@ -134,20 +131,25 @@ async fn create_pending_replicas(
     spec: &VolumeSpec,
     volume: VolumeId,
 ) -> Result<Vec<Member>, Failure> {
-    let nodes =
-        context.survey.borrow_mut().choose_hosts(&spec.nodes, &mut context.io.rng.borrow_mut());
+    let nodes = context
+        .surveyor
+        .state
+        .borrow_mut()
+        .choose_hosts(&spec.nodes, &mut context.io.rng.borrow_mut());
     let nodes = nodes.map_err(Failure::Cluster)?;
     let required_bytes = spec.size_bytes.min(MAX_REQUIRED_BYTES);
     let create_replica = async |&node: &NodeId| {
-        let error =
-            match context.call_host(node, HostCall::CreateReplica { volume, required_bytes }).await
-            {
-                Ok(Reply::Replica(member)) => return Ok(member),
-                Ok(_) => build_reply_error(),
-                Err(error) => error,
-            };
+        let error = match context
+            .io
+            .call_host(node, HostCall::CreateReplica { volume, required_bytes })
+            .await
+        {
+            Ok(Reply::Replica(member)) => return Ok(member),
+            Ok(_) => build_reply_error(),
+            Err(error) => error,
+        };
         if !matches!(error, CallError::Busy(_)) {
-            context.survey.borrow_mut().exclude_host(node);
+            context.surveyor.state.borrow_mut().exclude_host(node);
         }
         Err(Failure::Cluster(format!("a host did not create its replica: {error}")))
     };
@@ -159,7 +161,7 @@ async fn create_pending_replicas(
 /// A host that misses this deletes its pending replica after an hour.
 fn discard_pending_replicas(context: &Rc<Context>, volume: VolumeId, nodes: Vec<NodeId>) {
     context.spawn(async move |context| {
-        let discard = |node| context.call_host(node, HostCall::DiscardPendingReplica(volume));
+        let discard = |node| context.io.call_host(node, HostCall::DiscardPendingReplica(volume));
         join_all(nodes.into_iter().map(discard)).await;
     });
 }
@@ -173,26 +175,33 @@ async fn find_rival_volume(
     name: &str,
     volume: VolumeId,
 ) -> Result<Option<VolumeRecord>, Failure> {
-    if is_sole_holder(context, name, volume).await
-        && context.sync.borrow().is_repaired
-        && context.survey.borrow().volumes.find_volumes(name).next().is_none()
+    if context.prober.is_sole_holder(name, volume).await
+        && context.syncer.state.borrow().is_repaired
+        && context.surveyor.state.borrow().volumes.find_volumes(name).next().is_none()
     {
         return Ok(None);
     }
-    survey_hosts(context, Duration::ZERO).await?;
-    if context.survey.borrow().volumes.find_volumes(name).any(|record| record.volume == volume) {
+    context.surveyor.survey_hosts(Duration::ZERO).await?;
+    if context
+        .surveyor
+        .state
+        .borrow()
+        .volumes
+        .find_volumes(name)
+        .any(|record| record.volume == volume)
+    {
         return Ok(None);
     }
     if let Some(record) = find_existing_volume(context, name).await? {
         return Ok(Some(record));
     }
-    let mut rivals = context.survey.borrow().list_pending_replicas(get_name_range(name));
+    let mut rivals = context.surveyor.state.borrow().list_pending_replicas(get_name_range(name));
     rivals.retain(|(_, rival)| *rival != volume);
     if rivals.is_empty() {
         return Ok(None);
     }
     for (node, rival) in rivals {
-        if !context.survey.borrow().may_be_activating(rival..=rival) {
+        if !context.surveyor.state.borrow().may_be_activating(rival..=rival) {
             discard_pending_replicas(context, rival, vec![node]);
         }
     }
@@ -216,13 +225,13 @@ pub(super) async fn activate_volume(
     }
     let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
     let activate = |member: &Member| {
-        context.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
+        context.io.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
     };
     let results = join_all(members.iter().map(activate)).await;
     let missing_count =
         results.iter().filter(|result| **result == Err(CallError::NotFound)).count();
     let location = VolumeLocation::from(&config);
-    let record = match context.call_volume(&location, VolumeCall::GetStatus).await {
+    let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {
         Ok(status) => VolumeRecord::from(&*status.config),
         Err(CallError::Deleted) => {
             return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;

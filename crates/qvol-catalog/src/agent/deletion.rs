@@ -9,10 +9,9 @@ use qvol_core::{
 };
 
 use super::{
-    commit::commit,
-    context::{CALL_TIMEOUT, Context, Failure, build_reply_error},
+    context::Context,
     intent::{remove_intent, replace_intent, report_outcome},
-    survey::survey_hosts,
+    io::{CALL_TIMEOUT, Failure, build_reply_error},
     volume::{build_call_failure, build_not_found_error},
 };
 use crate::{
@@ -41,7 +40,7 @@ pub(super) async fn run_queued_delete(
     last_index: LogIndex,
 ) -> Result<Option<Intent>, Failure> {
     let delete = async {
-        let status = context.call_volume(location, VolumeCall::GetStatus).await?;
+        let status = context.io.call_volume(location, VolumeCall::GetStatus).await?;
         let command = Command {
             id: CommandId(context.io.generate_id()),
             expected_version: status.config.version,
@@ -77,7 +76,7 @@ pub(super) async fn write_tombstone(
 ) -> Result<(), StoreError> {
     let mut transaction = plan_tombstone(context, volume, tombstone).await?;
     transaction.writes.push((get_delete_key(volume), None));
-    commit(context, transaction).await
+    context.committer.commit(transaction).await
 }
 
 async fn plan_tombstone(
@@ -87,11 +86,11 @@ async fn plan_tombstone(
 ) -> Result<Transaction, StoreError> {
     // The reconciler records the deletion of a volume with this mark, unless it finds a tombstone.
     if matches!(tombstone, Tombstone::Deleted(_)) {
-        context.survey.borrow_mut().volumes.mark_deleted(volume);
+        context.surveyor.state.borrow_mut().volumes.mark_deleted(volume);
     }
     let (Tombstone::Deleted(name) | Tombstone::Abandoned { name }) = tombstone;
     let (key, tombstone_key) = (get_volume_key(name), get_tombstone_key(volume));
-    let (_, [entry, old_tombstone]) = context.get_entries([&key, &tombstone_key]).await?;
+    let (_, [entry, old_tombstone]) = context.io.get_entries([&key, &tombstone_key]).await?;
     let mut writes = Vec::new();
     if !old_tombstone.as_ref().is_some_and(is_deletion) {
         writes.push((tombstone_key, Some(encode(tombstone))));
@@ -108,10 +107,10 @@ async fn plan_tombstone(
 
 /// Whether every host that is known to have held the volume answers, and holds no replica of it.
 async fn has_no_replica(context: &Rc<Context>, location: &VolumeLocation) -> Result<bool, Failure> {
-    survey_hosts(context, Duration::from_secs(10)).await?;
+    context.surveyor.survey_hosts(Duration::from_secs(10)).await?;
     let mut nodes = location.nodes.clone();
-    nodes.extend(context.survey.borrow().volumes.list_nodes(location.volume));
-    let statuses = join_all(nodes.into_iter().map(|node| context.get_host_status(node))).await;
+    nodes.extend(context.surveyor.state.borrow().volumes.list_nodes(location.volume));
+    let statuses = join_all(nodes.into_iter().map(|node| context.io.get_host_status(node))).await;
     Ok(statuses.into_iter().all(|status| {
         status.is_ok_and(|status| status.replicas.iter().all(|held| held.volume != location.volume))
     }))
@@ -122,7 +121,7 @@ pub(super) async fn cancel_create(
     context: &Rc<Context>,
     name: &str,
 ) -> Result<OperationResult, Failure> {
-    let Some(entry) = context.get_entry(&get_create_key(name)).await? else {
+    let Some(entry) = context.io.get_entry(&get_create_key(name)).await? else {
         return Ok(Err(build_not_found_error(name)));
     };
     if let Some(Intent { action: Action::Create { placement: Some(_), .. }, .. }) = decode(&entry) {
@@ -131,7 +130,9 @@ pub(super) async fn cancel_create(
         ))));
     }
     let writes = vec![(entry.key.clone(), None)];
-    commit(context, Transaction { guards: vec![Guard::Equals(entry.key, entry.value)], writes })
+    context
+        .committer
+        .commit(Transaction { guards: vec![Guard::Equals(entry.key, entry.value)], writes })
         .await?;
     Ok(Ok(OperationReply::Done))
 }

@@ -9,9 +9,9 @@ use futures::{StreamExt, stream};
 use qvol_core::{CallError, HostCall, HostStatus, NodeId, VolumeCall, VolumeId, VolumeLocation};
 
 use super::{
-    commit::commit,
-    context::{CALL_TIMEOUT, Context, Failure},
+    context::Context,
     intent::{record_error, reload_intent, remove_intent, replace_intent, report_outcome},
+    io::{CALL_TIMEOUT, Failure},
 };
 use crate::{Guard, StoreError, Transaction, records::*};
 
@@ -28,7 +28,7 @@ pub(super) async fn drain_host(
     let node = NodeId::from_name(host);
     if !is_acknowledged {
         ensure_current(context, intent).await?;
-        if context.call_host(node, HostCall::SetDraining(true)).await.is_ok() {
+        if context.io.call_host(node, HostCall::SetDraining(true)).await.is_ok() {
             let action = Action::Drain { host: host.into(), is_acknowledged: true };
             let next = Intent { action, ..intent.clone() };
             replace_intent(context, intent, Some(&next), Transaction::default()).await?;
@@ -37,16 +37,16 @@ pub(super) async fn drain_host(
     }
     report_outcome(context, intent, Ok(None));
     // Only the reconciler moves volumes, so that the limit on moves holds.
-    if !context.sync.borrow().is_leader() {
+    if !context.syncer.state.borrow().is_leader() {
         return Ok(None);
     }
-    let status = context.get_host_status(node).await;
+    let status = context.io.get_host_status(node).await;
     let locations = match &status {
         Ok(_) if !is_acknowledged => return Ok(Some(intent.clone())),
         Ok(status) if status.host.is_draining => list_locations(status),
         Ok(_) => BTreeMap::new(),
         Err(_) => {
-            let volumes = context.get_local_catalog().await?.volumes;
+            let volumes = context.io.get_local_catalog().await?.volumes;
             let held = volumes.values().filter(|location| location.nodes.contains(&node));
             held.map(|location| (location.volume, location.clone())).collect()
         }
@@ -86,11 +86,12 @@ async fn move_volume(
     from: NodeId,
 ) -> Result<(), Failure> {
     loop {
-        if !context.sync.borrow().is_leader() || context.io.health.borrow().is_unavailable() {
+        if !context.syncer.state.borrow().is_leader() || context.io.health.borrow().is_unavailable()
+        {
             return Err(Failure::Cluster("the reconciler has lost its lease or the store".into()));
         }
         ensure_current(context, intent).await?;
-        match context.call_volume(location, VolumeCall::Move { from, to: None }).await {
+        match context.io.call_volume(location, VolumeCall::Move { from, to: None }).await {
             Ok(status) if status.config.get_members().any(|member| member.node == from) => {}
             Ok(_) | Err(CallError::Deleted) => return Ok(()),
             Err(error) => {
@@ -112,14 +113,14 @@ pub(super) async fn cancel_drain(
     let node = NodeId::from_name(host);
     let to_failure = |error| Failure::Cluster(format!("host {host}: {error}"));
     ensure_current(context, intent).await?;
-    context.call_host(node, HostCall::SetDraining(false)).await.map_err(to_failure)?;
-    let status = context.get_host_status(node).await.map_err(to_failure)?;
+    context.io.call_host(node, HostCall::SetDraining(false)).await.map_err(to_failure)?;
+    let status = context.io.get_host_status(node).await.map_err(to_failure)?;
     for replica in &status.replicas {
         if let Some(config) = replica.config.as_deref()
             && config.outgoing_voter == Some(replica.replica)
         {
             // A move that cannot be aborted finishes, which does no harm.
-            let _ = context.call_volume(&config.into(), VolumeCall::AbortMove).await;
+            let _ = context.io.call_volume(&config.into(), VolumeCall::AbortMove).await;
         }
     }
     if !is_racing {
@@ -138,7 +139,7 @@ pub(super) async fn restore_drain_intents(
     context: &Rc<Context>,
     intents: &[Intent],
 ) -> Result<(), Failure> {
-    let catalog = context.get_local_catalog().await?;
+    let catalog = context.io.get_local_catalog().await?;
     for (node, host) in catalog.hosts.iter().filter(|(_, host)| host.is_draining) {
         let action = Action::Drain { host: host.name.clone(), is_acknowledged: true };
         let intent = context.build_intent(action);
@@ -146,12 +147,15 @@ pub(super) async fn restore_drain_intents(
         if catalog.volumes.values().any(|location| location.nodes.contains(node))
             && intents.iter().all(|recorded| recorded.get_key() != key)
             && context
+                .io
                 .get_host_status(*node)
                 .await
                 .is_ok_and(|status| status.host.is_draining && !list_locations(&status).is_empty())
         {
             let guards = vec![Guard::Equals(key.clone(), None)];
-            commit(context, Transaction { guards, writes: vec![(key, Some(encode(&intent)))] })
+            context
+                .committer
+                .commit(Transaction { guards, writes: vec![(key, Some(encode(&intent)))] })
                 .await?;
         }
     }

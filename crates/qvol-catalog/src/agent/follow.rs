@@ -13,10 +13,7 @@ use futures::{
 use qvol_core::{Call, HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
 
 use super::{
-    commit::commit,
-    context::Context,
-    survey::{STRAGGLER_DELAY, VolumeIndex},
-    sync::PAGE_SIZE,
+    context::Context, survey::STRAGGLER_DELAY, sync::PAGE_SIZE, volume_index::VolumeIndex,
 };
 use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 
@@ -32,13 +29,19 @@ pub(super) async fn follow_replicas(
     context: &Rc<Context>,
     creating_names: &BTreeSet<String>,
 ) -> Result<(), StoreError> {
-    context.survey.borrow_mut().volumes.prune_deleted();
-    let names =
-        context.survey.borrow().volumes.list_names().map(|name| (name.clone(), None)).collect();
+    context.surveyor.state.borrow_mut().volumes.prune_deleted();
+    let names = context
+        .surveyor
+        .state
+        .borrow()
+        .volumes
+        .list_names()
+        .map(|name| (name.clone(), None))
+        .collect();
     let mut entries: BTreeMap<String, Option<Entry>> = names;
     let visit = |entry: Entry| {
         let name = entry.key[VOLUME_PREFIX.len()..].to_owned();
-        let index = &context.survey.borrow().volumes;
+        let index = &context.surveyor.state.borrow().volumes;
         let stored = decode::<VolumeRecord>(&entry);
         let record = plan_record(index, &name, stored.as_ref(), false, None);
         // A rival's tombstone may be in the store alone.
@@ -48,7 +51,7 @@ pub(super) async fn follow_replicas(
             entries.insert(name, Some(entry));
         }
     };
-    context.list_entries(VOLUME_PREFIX, PAGE_SIZE, visit).await?;
+    context.io.list_entries(VOLUME_PREFIX, PAGE_SIZE, visit).await?;
     entries.retain(|name, _| !creating_names.contains(name));
     let mut updates = stream::iter(&entries)
         .map(|(name, entry)| update_record(context, name, entry.as_ref()))
@@ -72,7 +75,13 @@ pub(super) async fn update_record(
 ) -> Result<(), StoreError> {
     let stored = entry.and_then(decode::<VolumeRecord>);
     let plan = |is_outdated, serving| {
-        plan_record(&context.survey.borrow().volumes, name, stored.as_ref(), is_outdated, serving)
+        plan_record(
+            &context.surveyor.state.borrow().volumes,
+            name,
+            stored.as_ref(),
+            is_outdated,
+            serving,
+        )
     };
     let mut record = plan(false, None);
     if let Some(contested) = record.as_ref().filter(|record| !record.rivals.is_empty()) {
@@ -100,15 +109,16 @@ pub(super) async fn update_record(
     let mut guards = vec![Guard::Equals(key.clone(), entry.and_then(|entry| entry.value.clone()))];
     guards.extend(record.as_ref().map(|new| Guard::Equals(get_tombstone_key(new.volume), None)));
     let mut writes = vec![(key, record.as_ref().map(encode))];
-    if let Some(stored) = stored.filter(|it| context.survey.borrow().volumes.is_deleted(it.volume))
+    if let Some(stored) = stored.filter(|it| context.surveyor.state.borrow().volumes.is_deleted(it.volume))
         // An existing tombstone may say that the volume's copies are kept.
-        && context.get_entry(&get_tombstone_key(stored.volume)).await?.is_none()
+        && context.io.get_entry(&get_tombstone_key(stored.volume)).await?.is_none()
     {
         guards.push(Guard::Equals(get_tombstone_key(stored.volume), None));
-        let tombstone = context.survey.borrow().volumes.build_tombstone(stored.volume, name);
+        let tombstone =
+            context.surveyor.state.borrow().volumes.build_tombstone(stored.volume, name);
         writes.push((get_tombstone_key(stored.volume), Some(encode(&tombstone))));
     }
-    let result = commit(context, Transaction { guards, writes }).await;
+    let result = context.committer.commit(Transaction { guards, writes }).await;
     if let (Err(StoreError::Conflict), Some(record)) = (&result, record) {
         read_tombstones(context, [record.volume]).await?;
     }
@@ -131,7 +141,7 @@ async fn read_tombstones(
     let volumes = BTreeMap::from_iter(volumes.into_iter().map(|it| (get_tombstone_key(it), it)));
     let request = StoreRequest::Get(volumes.keys().cloned().collect());
     let tombstones = context.io.execute(request).await?.entries;
-    let index = &mut context.survey.borrow_mut().volumes;
+    let index = &mut context.surveyor.state.borrow_mut().volumes;
     tombstones.iter().filter_map(|it| volumes.get(&it.key)).for_each(|it| index.mark_released(*it));
     Ok(())
 }
@@ -139,14 +149,14 @@ async fn read_tombstones(
 /// Whether more than an old report speaks for `record`. The hosts that a recovery left behind may
 /// be gone for good, and must not keep the name once the recovered volume is deleted.
 pub(super) async fn may_take_name(context: &Context, name: &str, record: &VolumeRecord) -> bool {
-    let Ok(cached) = context.get_local_catalog().await else { return true };
+    let Ok(cached) = context.io.get_local_catalog().await else { return true };
     let is_cached = cached.volumes.get(name).is_some_and(|listed| listed.volume == record.volume);
-    if is_cached || !context.sync.borrow().is_repaired {
+    if is_cached || !context.syncer.state.borrow().is_repaired {
         return true;
     }
     let name_hash = compute_name_hash(name);
     let has_replica = async |node: &NodeId| {
-        let reply = context.call_host(*node, HostCall::FindReplicas([name_hash].into())).await;
+        let reply = context.io.call_host(*node, HostCall::FindReplicas([name_hash].into())).await;
         matches!(reply, Ok(Reply::Replicas(held)) if held.contains(&(name_hash, record.volume)))
     };
     let answers = FuturesUnordered::from_iter(record.nodes.iter().map(has_replica));
@@ -156,8 +166,10 @@ pub(super) async fn may_take_name(context: &Context, name: &str, record: &Volume
 
 /// Whether a restore has brought `stored` back, after this node had seen its volume lose the name.
 async fn is_from_backup(context: &Context, name: &str, stored: Option<&VolumeRecord>) -> bool {
-    let Some(stored) = stored.filter(|_| !context.sync.borrow().is_repaired) else { return false };
-    let cached = context.get_local_catalog().await;
+    let Some(stored) = stored.filter(|_| !context.syncer.state.borrow().is_repaired) else {
+        return false;
+    };
+    let cached = context.io.get_local_catalog().await;
     cached.is_ok_and(|it| it.volumes.get(name).is_none_or(|listed| listed.volume != stored.volume))
 }
 

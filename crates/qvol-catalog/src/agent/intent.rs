@@ -1,36 +1,13 @@
-//! Drives a recorded intent to its end. The node that recorded it and the reconciler both use this.
+//! Reads and replaces a recorded intent, and reports how it went.
 
-use std::{collections::BTreeSet, rc::Rc, time::Duration};
-
-use futures::channel::oneshot;
-use qvol_core::VolumeLocation;
+use std::rc::Rc;
 
 use super::{
-    commit::commit,
-    context::{Context, Failure},
-    create, deletion, drain,
-    io::Backoff,
+    context::{Context, Outcome},
+    io::Failure,
     sync::PAGE_SIZE,
-    volume,
 };
-use crate::{Guard, IntentError, StoreError, Transaction, records::*};
-
-/// How long the reconciler leaves an intent to the node that recorded it.
-const ADOPTION_DELAY: Duration = Duration::from_secs(5);
-/// How long a failing intent holds one of the reconciler's slots before the next gets its turn.
-const ADOPTION_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_ACTIVE_INTENT_COUNT: usize = 256;
-
-/// A create's outcome has the volume's location.
-pub(super) type Outcome = Result<Option<VolumeLocation>, IntentError>;
-
-#[derive(Default)]
-pub(super) struct Progress {
-    pub is_active: bool,
-    pub last_error: Option<String>,
-    next_adoption_time: Duration,
-    requester: Option<oneshot::Sender<Outcome>>,
-}
+use crate::{Guard, StoreError, Transaction, records::*};
 
 /// Answers the requester, if it waits on this node and has no answer yet.
 pub(super) fn report_outcome(context: &Context, intent: &Intent, outcome: Outcome) {
@@ -57,7 +34,10 @@ pub(super) fn record_error(context: &Context, intent: &Intent, error: &Failure) 
 
 pub(super) async fn list_intents(context: &Context) -> Result<Vec<Intent>, StoreError> {
     let mut intents = Vec::new();
-    context.list_entries(INTENT_PREFIX, PAGE_SIZE, |entry| intents.extend(decode(&entry))).await?;
+    context
+        .io
+        .list_entries(INTENT_PREFIX, PAGE_SIZE, |entry| intents.extend(decode(&entry)))
+        .await?;
     Ok(intents)
 }
 
@@ -66,7 +46,7 @@ pub(super) async fn reload_intent(
     context: &Context,
     intent: &Intent,
 ) -> Result<Option<Intent>, StoreError> {
-    let entry = context.get_entry(&intent.get_key()).await?;
+    let entry = context.io.get_entry(&intent.get_key()).await?;
     Ok(entry.as_ref().and_then(decode::<Intent>).filter(|stored| stored.id == intent.id))
 }
 
@@ -79,7 +59,7 @@ pub(super) async fn replace_intent(
 ) -> Result<(), StoreError> {
     transaction.guards.push(Guard::Equals(intent.get_key(), Some(encode(intent))));
     transaction.writes.push((intent.get_key(), next.map(encode)));
-    commit(context, transaction).await
+    context.committer.commit(transaction).await
 }
 
 /// Removes `intent`, and only then reports `outcome`: a refusal must leave nothing that fires later.
@@ -89,134 +69,6 @@ pub(super) async fn remove_intent(
     outcome: Outcome,
 ) -> Result<Option<Intent>, Failure> {
     replace_intent(context, intent, None, Transaction::default()).await?;
-    report_outcome(context, intent, outcome);
-    Ok(None)
-}
-
-/// Starts to drive those of the store's `intents` that have waited longest.
-pub(super) fn adopt_intents(context: &Rc<Context>, intents: &[Intent]) {
-    let now = context.io.get_time();
-    let mut due = Vec::new();
-    let active_count = {
-        let mut known = context.intents.borrow_mut();
-        let ids: BTreeSet<_> = intents.iter().map(|intent| intent.id).collect();
-        known.retain(|id, progress| progress.is_active || ids.contains(id));
-        for intent in intents {
-            let is_handed_over =
-                matches!(intent.action, Action::Drain { is_acknowledged: true, .. });
-            let next_adoption_time = if is_handed_over { now } else { now + ADOPTION_DELAY };
-            let progress = known
-                .entry(intent.id)
-                .or_insert_with(|| Progress { next_adoption_time, ..Progress::default() });
-            if !progress.is_active && progress.next_adoption_time <= now {
-                due.push((progress.next_adoption_time, intent));
-            }
-        }
-        known.values().filter(|progress| progress.is_active).count()
-    };
-    due.sort_by_key(|(time, _)| *time);
-    for (_, intent) in due.into_iter().take(MAX_ACTIVE_INTENT_COUNT.saturating_sub(active_count)) {
-        start_driving(context, intent.clone(), now + ADOPTION_TIMEOUT, None);
-    }
-}
-
-/// Retries `intent` in a new task until it ends or `deadline` passes. The reconciler then resumes it.
-pub(super) fn start_driving(
-    context: &Rc<Context>,
-    intent: Intent,
-    deadline: Duration,
-    requester: Option<oneshot::Sender<Outcome>>,
-) {
-    let id = intent.id;
-    let mut intents = context.intents.borrow_mut();
-    let progress = intents.entry(id).or_default();
-    progress.requester = requester;
-    if std::mem::replace(&mut progress.is_active, true) {
-        return;
-    }
-    context.spawn(async move |context| {
-        let is_finished = drive_intent(context, intent, deadline).await;
-        let mut intents = context.intents.borrow_mut();
-        if is_finished || !context.sync.borrow().is_leader() {
-            intents.remove(&id);
-        } else if let Some(progress) = intents.get_mut(&id) {
-            (progress.is_active, progress.next_adoption_time) = (false, context.io.get_time());
-        }
-    });
-}
-
-/// Returns whether the intent has ended.
-async fn drive_intent(context: &Rc<Context>, mut intent: Intent, deadline: Duration) -> bool {
-    let mut backoff = Backoff::new();
-    let mut is_current = true;
-    loop {
-        let result = if is_current {
-            run_step(context, &intent).await
-        } else {
-            resume_intent(context, &intent).await
-        };
-        is_current = result.is_ok();
-        match result {
-            Ok(Some(next)) => intent = next,
-            Ok(None) => return true,
-            Err(error) => {
-                record_error(context, &intent, &error);
-                if context.io.get_time() >= deadline {
-                    return false;
-                }
-                backoff.wait(&context.io).await;
-            }
-        }
-    }
-}
-
-/// Returns the intent's next state, or `None` if nothing is left for this task to do.
-async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Intent>, Failure> {
-    match &intent.action {
-        Action::Create { spec, placement: None } => {
-            create::place_volume(context, intent, spec).await
-        }
-        Action::Create { spec, placement: Some((volume, members)) } => {
-            create::activate_volume(context, intent, spec, *volume, members).await
-        }
-        Action::Resize { name, location, size_bytes } => {
-            volume::resize_volume(context, intent, name, location, *size_bytes).await
-        }
-        Action::Delete { name, location, last_index } => {
-            deletion::run_queued_delete(context, intent, name, location, *last_index).await
-        }
-        Action::Drain { host, is_acknowledged } => {
-            drain::drain_host(context, intent, host, *is_acknowledged).await
-        }
-        Action::CancelDrain { host, is_racing } => {
-            drain::cancel_drain(context, intent, host, *is_racing).await
-        }
-    }
-}
-
-/// Reloads `intent` after a failure. If it has ended, tells the outcome from the volume's record.
-async fn resume_intent(context: &Rc<Context>, intent: &Intent) -> Result<Option<Intent>, Failure> {
-    if let Some(stored) = reload_intent(context, intent).await? {
-        return Ok(Some(stored));
-    }
-    let name = intent.to_pending(None).name;
-    let entry = context.get_entry(&get_volume_key(&name)).await?;
-    let record = entry.as_ref().and_then(decode::<VolumeRecord>);
-    let outcome = match (&intent.action, record) {
-        (Action::Create { .. }, Some(record)) => create::get_outcome(intent, &name, &record),
-        (Action::Resize { size_bytes, .. }, Some(record)) if record.size_bytes == *size_bytes => {
-            Ok(None)
-        }
-        (Action::Delete { location, .. }, _)
-            if context.get_entry(&get_tombstone_key(location.volume)).await?.is_some() =>
-        {
-            Ok(None)
-        }
-        _ => Err(IntentError::UnknownOutcome(format!(
-            "the intent for {name} was refused or superseded on another node, or the store lost \
-             it: check the present state and retry"
-        ))),
-    };
     report_outcome(context, intent, outcome);
     Ok(None)
 }

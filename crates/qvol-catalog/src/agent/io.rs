@@ -4,20 +4,58 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
     pin::pin,
+    rc::Rc,
     time::Duration,
 };
 
 use futures::{
     channel::oneshot,
+    executor::LocalSpawner,
     future::{Either, select},
+    task::LocalSpawnExt,
 };
-use qvol_core::{Call, CallError, CallResult};
+use qvol_core::{
+    Call, CallError, CallResult, CatalogCopy, HostCall, HostStatus, NodeId, Reply, VolumeCall,
+    VolumeLocation, VolumeStatus,
+};
 
-use super::AgentEvent;
-use crate::{STORE_TIMEOUT, StoreError, StoreHealth, StoreRequest, StoreResult, health::Access};
+use crate::{
+    Entry, OperationResult, Revision, STORE_TIMEOUT, StoreError, StoreHealth, StoreRequest,
+    StoreResult, health::Access,
+};
 
 /// Added to a call's timeout, which the node itself enforces unless its event loop is stalled.
 const CALL_GRACE: Duration = Duration::from_secs(1);
+
+/// Covers dialing a host and one sync of its disk, or a takeover.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why one attempt failed. The caller retries.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("{0}")]
+    Cluster(String),
+}
+
+impl From<CallError> for Failure {
+    fn from(error: CallError) -> Self {
+        Self::Cluster(error.to_string())
+    }
+}
+
+/// What the caller must do on the agent's behalf.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AgentEvent {
+    /// Answer with [`Agent::handle_store_result`]. The agent times out by itself, after
+    /// [`STORE_TIMEOUT`](crate::STORE_TIMEOUT), so the request or its result may be lost or late.
+    Store { token: u64, request: StoreRequest },
+    /// Pass to the local node, and answer with [`Agent::handle_call_result`].
+    Call { token: u64, call: Call, timeout: Duration },
+    /// Answers [`Agent::start_operation`].
+    Completed { token: u64, result: OperationResult },
+}
 
 /// Futures that wait for a value, by key. Dropping a future removes its key.
 pub(super) struct Waiters<K, T>(RefCell<BTreeMap<K, oneshot::Sender<T>>>);
@@ -61,10 +99,11 @@ pub(super) struct Io {
     pub store_requests: Waiters<u64, StoreResult>,
     pub calls: Waiters<u64, CallResult>,
     last_token: std::cell::Cell<u64>,
+    spawner: LocalSpawner,
 }
 
 impl Io {
-    pub fn new(seed: u64, now: Duration) -> Self {
+    pub fn new(seed: u64, now: Duration, spawner: LocalSpawner) -> Self {
         let health = StoreHealth { since_unix_time: now.as_secs(), ..StoreHealth::default() };
         Self {
             now: now.into(),
@@ -75,7 +114,15 @@ impl Io {
             store_requests: Waiters::new(),
             calls: Waiters::new(),
             last_token: 0.into(),
+            spawner,
         }
+    }
+
+    pub fn spawn<T: 'static>(&self, owner: &Rc<T>, task: impl AsyncFnOnce(&Rc<T>) + 'static) {
+        let owner = owner.clone();
+        self.spawner
+            .spawn_local(async move { task(&owner).await })
+            .expect("only the executor's owner and its tasks spawn");
     }
 
     pub fn get_time(&self) -> Duration {
@@ -143,6 +190,74 @@ impl Io {
         let reply = self.run_until(self.get_time() + timeout + CALL_GRACE, self.calls.wait(token));
         reply.await.unwrap_or(Err(CallError::Timeout))
     }
+
+    /// Returns the store's revision and the entry of each key that exists.
+    pub async fn get_entries<const N: usize>(
+        &self,
+        keys: [&str; N],
+    ) -> Result<(Revision, [Option<Entry>; N]), StoreError> {
+        let mut reply = self.execute(StoreRequest::Get(keys.map(String::from).into())).await?;
+        let entries = keys.map(|key| reply.entries.extract_if(.., |entry| entry.key == key).next());
+        Ok((reply.revision, entries))
+    }
+
+    pub async fn get_entry(&self, key: &str) -> Result<Option<Entry>, StoreError> {
+        let (_, [entry]) = self.get_entries([key]).await?;
+        Ok(entry)
+    }
+
+    /// Visits the keys under `prefix`, one page at a time. Later pages may be of later revisions.
+    pub async fn list_entries(
+        &self,
+        prefix: &str,
+        page_size: usize,
+        mut visit: impl FnMut(Entry),
+    ) -> Result<(), StoreError> {
+        let mut after_key = String::new();
+        loop {
+            let request = StoreRequest::List { prefix: prefix.into(), after_key, limit: page_size };
+            let entries = self.execute(request).await?.entries;
+            let last_key = entries.get(page_size - 1).map(|entry| entry.key.clone());
+            entries.into_iter().for_each(&mut visit);
+            let Some(last_key) = last_key else { return Ok(()) };
+            after_key = last_key;
+        }
+    }
+
+    pub async fn get_local_catalog(&self) -> Result<CatalogCopy, CallError> {
+        match self.call(Call::GetCatalog, CALL_TIMEOUT).await? {
+            Reply::Catalog(catalog) => Ok(catalog),
+            _ => Err(build_reply_error()),
+        }
+    }
+
+    pub async fn call_host(&self, node: NodeId, call: HostCall) -> Result<Reply, CallError> {
+        self.call(Call::Host(node, call), CALL_TIMEOUT).await
+    }
+
+    pub async fn get_host_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {
+        match self.call_host(node, HostCall::GetBriefStatus).await? {
+            Reply::Host(status) if status.has_all_disks() => Ok(status),
+            // The callers act on the replicas that a status lacks.
+            Reply::Host(_) => Err(CallError::Busy("a disk of the host is not open".to_owned())),
+            _ => Err(build_reply_error()),
+        }
+    }
+
+    pub async fn call_volume(
+        &self,
+        location: &VolumeLocation,
+        call: VolumeCall,
+    ) -> Result<Box<VolumeStatus>, CallError> {
+        match self.call(Call::Volume(location.clone(), call), CALL_TIMEOUT).await? {
+            Reply::Volume(status) => Ok(status),
+            _ => Err(build_reply_error()),
+        }
+    }
+}
+
+pub(super) fn build_reply_error() -> CallError {
+    CallError::Busy("the reply has an unexpected type".into())
 }
 
 /// Exponential backoff with jitter.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use qvol_core::{HostCall, HostStatus};
 
-use super::context::{Context, Failure};
+use super::{context::Context, io::Failure};
 use crate::{
     StoreRequest,
     records::{get_tombstone_key, is_deletion},
@@ -28,7 +28,7 @@ pub(super) async fn delete_leftovers(
     if configs.is_empty() {
         return Ok(());
     }
-    let listed = context.get_local_catalog().await?.volumes;
+    let listed = context.io.get_local_catalog().await?.volumes;
     configs.retain(|config| {
         listed.get(&config.name).is_none_or(|location| location.volume != config.volume)
     });
@@ -45,7 +45,7 @@ pub(super) async fn delete_leftovers(
             .filter_map(|tombstone| volumes.get(&tombstone.key))
         {
             tracing::info!(%volume, "deleting a leftover replica of a deleted volume");
-            context.call_host(context.node, HostCall::TombstoneVolume(*volume)).await?;
+            context.io.call_host(context.node, HostCall::TombstoneVolume(*volume)).await?;
         }
     }
     Ok(())

@@ -11,35 +11,27 @@ mod deletion;
 mod drain;
 mod follow;
 mod intent;
+mod intent_driver;
 mod io;
 mod leftovers;
 mod names;
+mod polling;
 mod probe;
 mod reconciler;
 mod reporter;
 mod survey;
 mod sync;
 mod volume;
+mod volume_index;
 
 use std::{rc::Rc, time::Duration};
 
 use futures::executor::LocalPool;
-use qvol_core::{Call, CallResult, NodeId};
+use qvol_core::{CallResult, NodeId};
 
 use self::context::Context;
-use crate::{Operation, OperationResult, StoreHealth, StoreRequest, StoreResult};
-
-/// What the caller must do on the agent's behalf.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum AgentEvent {
-    /// Answer with [`Agent::handle_store_result`]. The agent times out by itself, after
-    /// [`STORE_TIMEOUT`](crate::STORE_TIMEOUT), so the request or its result may be lost or late.
-    Store { token: u64, request: StoreRequest },
-    /// Pass to the local node, and answer with [`Agent::handle_call_result`].
-    Call { token: u64, call: Call, timeout: Duration },
-    /// Answers [`Agent::start_operation`].
-    Completed { token: u64, result: OperationResult },
-}
+pub use self::io::AgentEvent;
+use crate::{Operation, StoreHealth, StoreResult};
 
 /// One iteration of the caller's loop is: [`Agent::set_time`], every input that is ready,
 /// [`Agent::poll`], then [`Agent::pop_event`] until it returns `None`. The caller then sleeps until
@@ -53,8 +45,9 @@ impl Agent {
     /// `seed` must differ at each start. `now` is monotonic, and is displayed as time since 1970.
     pub fn new(node: NodeId, seed: u64, now: Duration) -> Self {
         let executor = LocalPool::new();
-        let context = Rc::new(Context::new(node, io::Io::new(seed, now), executor.spawner()));
-        context.spawn(sync::run_polling);
+        let context =
+            Rc::new(Context::new(node, io::Io::new(seed, now, executor.spawner()).into()));
+        context.spawn(polling::run_polling);
         context.spawn(names::serve_name_queries);
         Self { executor, context }
     }

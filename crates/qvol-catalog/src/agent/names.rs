@@ -6,8 +6,8 @@ use futures::future::join_all;
 use qvol_core::{Call, NameQuery, Reply, StoredName};
 
 use super::{
-    context::{CALL_TIMEOUT, Context},
-    io::Backoff,
+    context::Context,
+    io::{Backoff, CALL_TIMEOUT},
 };
 use crate::{MAX_OPERATION_COUNT, StoreError, StoreRequest, records::*};
 
@@ -45,7 +45,7 @@ async fn read_names(
 ) -> Result<Vec<StoredName>, StoreError> {
     // Taken before the request, because a concurrent poll or commit advances them.
     let (known_history, known_head_revision) = {
-        let state = context.sync.borrow();
+        let state = context.syncer.state.borrow();
         (state.history, state.head_revision)
     };
     let get_keys = |query: &NameQuery| [get_volume_key(&query.name), get_create_key(&query.name)];

@@ -12,14 +12,13 @@ use std::{
 use qvol_core::REPLICA_COUNT;
 
 use super::{
-    commit::commit,
-    context::{CALL_TIMEOUT, Context, Failure},
+    context::Context,
     drain::restore_drain_intents,
     follow::follow_replicas,
-    intent::{adopt_intents, list_intents},
+    intent::list_intents,
+    intent_driver::adopt_intents,
+    io::{CALL_TIMEOUT, Failure},
     reporter::MAX_REPORTED_VOLUME_COUNT,
-    survey::survey_hosts,
-    sync::refresh,
 };
 use crate::{Entry, Guard, Revision, StoreRequest, Transaction, records::*};
 
@@ -50,12 +49,12 @@ impl Election {
         if !is_available {
             return;
         }
-        let lease = context.sync.borrow().leader.clone();
+        let lease = context.syncer.state.borrow().leader.clone();
         self.lease_age += now - last_poll_time.unwrap_or(now);
         if lease != self.lease {
             (self.lease, self.lease_age) = (lease, Duration::ZERO);
         }
-        if context.sync.borrow().is_leader() {
+        if context.syncer.state.borrow().is_leader() {
             if !self.is_reconciling.replace(true) {
                 let is_reconciling = self.is_reconciling.clone();
                 context.spawn(async move |context| {
@@ -68,10 +67,13 @@ impl Election {
             let holder = self.lease.as_ref().and_then(|entry| entry.value.clone());
             let claim = Transaction {
                 guards: vec![Guard::Equals(LEADER_KEY.into(), holder)],
-                writes: vec![(LEADER_KEY.into(), Some(context.sync.borrow().host_name.clone()))],
+                writes: vec![(
+                    LEADER_KEY.into(),
+                    Some(context.syncer.state.borrow().host_name.clone()),
+                )],
             };
             // The next poll shows the outcome.
-            let _ = commit(context, claim).await;
+            let _ = context.committer.commit(claim).await;
         }
     }
 }
@@ -92,14 +94,16 @@ struct Reconciler {
 async fn run_reconciler(context: &Rc<Context>) {
     tracing::info!("this node runs the reconciler");
     let io = &context.io;
-    let history = context.sync.borrow().history;
+    let history = context.syncer.state.borrow().history;
     let mut reconciler = Reconciler { start_time: io.get_time(), ..Reconciler::default() };
-    while context.sync.borrow().is_leader() && context.sync.borrow().history == history {
+    while context.syncer.state.borrow().is_leader()
+        && context.syncer.state.borrow().history == history
+    {
         if let Err(error) = reconciler.run_pass(context, history).await {
             tracing::debug!(%error, "a reconciler pass failed and will be retried");
         }
-        let interval = context.sync.borrow().get_poll_interval();
-        let is_repaired = context.sync.borrow().is_repaired;
+        let interval = context.syncer.state.borrow().get_poll_interval();
+        let is_repaired = context.syncer.state.borrow().is_repaired;
         io.sleep(if is_repaired { interval.max(Duration::from_secs(1)) } else { interval / 2 })
             .await;
     }
@@ -113,26 +117,26 @@ impl Reconciler {
         let intents = list_intents(context).await?;
         adopt_intents(context, &intents);
         self.merge_status_records(context).await?;
-        let is_repaired = context.sync.borrow().is_repaired;
+        let is_repaired = context.syncer.state.borrow().is_repaired;
         // The status records may be as old as a backup, so a new reconciler asks the hosts.
         if !is_repaired || self.followed.is_none() {
-            survey_hosts(context, Duration::ZERO).await?;
+            context.surveyor.survey_hosts(Duration::ZERO).await?;
         } else if self.has_truncated_report {
-            survey_hosts(context, SURVEY_INTERVAL).await?;
+            context.surveyor.survey_hosts(SURVEY_INTERVAL).await?;
         }
         let is_survey_complete = self.is_survey_complete(context);
         // A restore may have gone unnoticed, so a new reconciler does this too.
         if (!is_repaired && is_survey_complete) || (is_repaired && self.followed.is_none()) {
-            let cached = context.get_local_catalog().await?.volumes;
-            context.survey.borrow_mut().keep_unanswered_names(&cached);
+            let cached = context.io.get_local_catalog().await?.volumes;
+            context.surveyor.state.borrow_mut().keep_unanswered_names(&cached);
         }
 
         let creating_names = intents.iter().filter_map(|intent| match &intent.action {
             Action::Create { spec, .. } => Some(spec.name.clone()),
             _ => None,
         });
-        let head_revision = context.sync.borrow().head_revision;
-        let version = context.survey.borrow().volumes.version;
+        let head_revision = context.syncer.state.borrow().head_revision;
+        let version = context.surveyor.state.borrow().volumes.version;
         let inputs = (head_revision, version, creating_names.collect());
         if self.followed.as_ref() != Some(&inputs) {
             follow_replicas(context, &inputs.2).await?;
@@ -140,16 +144,16 @@ impl Reconciler {
         }
         if !is_repaired && is_survey_complete {
             let writes = vec![(REPAIRED_KEY.into(), Some(encode(&history)))];
-            commit(context, Transaction { guards: Vec::new(), writes }).await?;
+            context.committer.commit(Transaction { guards: Vec::new(), writes }).await?;
             tracing::info!("the catalog is repaired");
-            refresh(context).await?;
+            context.syncer.refresh().await?;
         }
         restore_drain_intents(context, &intents).await
     }
 
     /// Whether some replica of every volume has been seen, or waiting longer is pointless.
     fn is_survey_complete(&self, context: &Context) -> bool {
-        let survey = context.survey.borrow();
+        let survey = context.surveyor.state.borrow();
         let elapsed = context.io.get_time() - self.start_time;
         let max_missing_count = if elapsed > CALL_TIMEOUT { REPLICA_COUNT - 1 } else { 0 };
         let has_seen_all = survey.count_hosts() >= REPLICA_COUNT
@@ -164,14 +168,14 @@ impl Reconciler {
                 && let Some(mut report) = decode::<HostReport>(&entry)
             {
                 // A backup also has the reports of retired hosts, which nothing ever corrects.
-                if entry.revision < context.sync.borrow().history_revision {
+                if entry.revision < context.syncer.state.borrow().history_revision {
                     report.replicas.clear();
                 }
                 self.has_truncated_report |= report.replicas.len() >= MAX_REPORTED_VOLUME_COUNT;
-                context.survey.borrow_mut().volumes.merge_report(report);
+                context.surveyor.state.borrow_mut().volumes.merge_report(report);
             }
         };
-        Ok(context.list_entries(STATUS_PREFIX, STATUS_PAGE_SIZE, visit).await?)
+        Ok(context.io.list_entries(STATUS_PREFIX, STATUS_PAGE_SIZE, visit).await?)
     }
 
     /// A failure must not end the pass: etcd with authentication lets only the role `root` compact.
@@ -186,6 +190,7 @@ impl Reconciler {
             }
             None => {}
         }
-        self.next_compaction = Some((now + COMPACTION_INTERVAL, context.sync.borrow().revision));
+        self.next_compaction =
+            Some((now + COMPACTION_INTERVAL, context.syncer.state.borrow().revision));
     }
 }

@@ -4,11 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use qvol_core::{HostInfo, HostStatus};
 
-use super::{
-    commit::commit,
-    context::{Context, Failure},
-    leftovers::delete_leftovers,
-};
+use super::{context::Context, io::Failure, leftovers::delete_leftovers};
 use crate::{Entry, Guard, Transaction, records::*};
 
 /// The least time between two writes, failed ones included.
@@ -43,12 +39,12 @@ impl Reporter {
             return Ok(());
         }
         self.next_check_time = now + CHECK_INTERVAL;
-        let status = context.get_host_status(context.node).await?;
+        let status = context.io.get_host_status(context.node).await?;
         delete_leftovers(context, &status).await?;
         let (report, host) = (build_report(context, &status).await?, status.host);
         let host_key = format!("{HOST_PREFIX}{}", host.name);
         let status_key = format!("{STATUS_PREFIX}{}", host.name);
-        let history = context.sync.borrow().history;
+        let history = context.syncer.state.borrow().history;
         let stored = match self.stored.take() {
             Some(stored)
                 if stored.history == history && now < stored.read_time + REREAD_INTERVAL =>
@@ -56,7 +52,7 @@ impl Reporter {
                 stored
             }
             _ => {
-                let (_, [host, status]) = context.get_entries([&host_key, &status_key]).await?;
+                let (_, [host, status]) = context.io.get_entries([&host_key, &status_key]).await?;
                 StoredRecords {
                     history,
                     read_time: now,
@@ -78,7 +74,7 @@ impl Reporter {
             transaction.writes.push((host_key, Some(encode(&host))));
         }
         // The lease is renewed in the same transaction, so the reconciler writes no more often.
-        if context.sync.borrow().is_leader() {
+        if context.syncer.state.borrow().is_leader() {
             transaction.guards.push(Guard::Equals(LEADER_KEY.into(), Some(host.name.clone())));
             transaction.writes.push((LEADER_KEY.into(), Some(host.name)));
         }
@@ -88,7 +84,7 @@ impl Reporter {
         }
         let jitter = io.generate_jitter(WRITE_INTERVAL / 5);
         self.next_check_time = io.get_time() + WRITE_INTERVAL + jitter;
-        Ok(commit(context, transaction).await?)
+        Ok(context.committer.commit(transaction).await?)
     }
 }
 
@@ -96,7 +92,7 @@ async fn build_report(context: &Context, status: &HostStatus) -> Result<HostRepo
     let mut report = HostReport::from(status);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
     if !report.deleted_volumes.is_empty() {
-        let catalog = context.get_local_catalog().await?;
+        let catalog = context.io.get_local_catalog().await?;
         let listed = catalog.volumes.values().map(|location| location.volume);
         let deleted = listed.filter(|volume| report.deleted_volumes.contains(volume));
         report.deleted_volumes = deleted.take(MAX_REPORTED_VOLUME_COUNT).collect();

@@ -1,21 +1,25 @@
 //! What the hosts themselves say: which volumes exist, and where there is room for more.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     ops::{RangeBounds, RangeInclusive},
     rc::Rc,
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, lock::Mutex, stream};
 use qvol_core::{
     HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeLocation,
     choose_host,
 };
 
-use super::context::{CALL_TIMEOUT, Context, Failure};
+use super::{
+    io::{CALL_TIMEOUT, Failure, Io},
+    volume_index::VolumeIndex,
+};
 use crate::STORE_TIMEOUT;
-use crate::records::{HostReport, Tombstone, VolumeRecord};
+use crate::records::{HostReport, VolumeRecord};
 
 /// Bounds the memory that replies take.
 const MAX_CONCURRENT_CALL_COUNT: usize = 128;
@@ -25,89 +29,6 @@ pub(super) const STRAGGLER_DELAY: Duration = Duration::from_millis(300);
 /// call timeout, or reads the intent again.
 const ACTIVATION_WINDOW: Duration = STORE_TIMEOUT.saturating_add(CALL_TIMEOUT);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// The highest version seen of each volume, and the volumes known to be deleted.
-#[derive(Default)]
-pub(super) struct VolumeIndex {
-    /// A name has several volumes until the deletion of the older ones is reported.
-    by_name: BTreeMap<String, Vec<VolumeRecord>>,
-    deleted: BTreeSet<VolumeId>,
-    /// Those of `deleted` that are known only from a tombstone in the store, which may keep the data.
-    released: BTreeSet<VolumeId>,
-    /// Counts the changes.
-    pub version: u64,
-}
-
-impl VolumeIndex {
-    pub fn merge_report(&mut self, report: HostReport) {
-        self.version += 1;
-        report.deleted_volumes.into_iter().for_each(|volume| self.mark_deleted(volume));
-        for replica in report.replicas {
-            let records = self.by_name.entry(replica.name).or_default();
-            match records.iter_mut().find(|known| known.volume == replica.record.volume) {
-                Some(known) if known.version < replica.record.version => *known = replica.record,
-                Some(_) => {}
-                None => *records = [records.as_slice(), &[replica.record]].concat(),
-            }
-        }
-    }
-
-    /// Records that a majority of the volume committed its deletion.
-    pub fn mark_deleted(&mut self, volume: VolumeId) {
-        self.released.remove(&volume);
-        self.version += u64::from(self.deleted.insert(volume));
-    }
-
-    /// Records that the volume has lost its name. Its replicas may remain.
-    pub fn mark_released(&mut self, volume: VolumeId) {
-        if self.deleted.insert(volume) {
-            self.released.insert(volume);
-            self.version += 1;
-        }
-    }
-
-    /// Returns the tombstone for a volume that [`Self::is_deleted`].
-    pub fn build_tombstone(&self, volume: VolumeId, name: &str) -> Tombstone {
-        match self.released.contains(&volume) {
-            true => Tombstone::Abandoned { name: name.into() },
-            false => Tombstone::Deleted(name.into()),
-        }
-    }
-
-    pub fn is_deleted(&self, volume: VolumeId) -> bool {
-        self.deleted.contains(&volume)
-    }
-
-    pub fn has_deleted_in(&self, range: RangeInclusive<VolumeId>) -> bool {
-        self.deleted.range(range).next().is_some()
-    }
-
-    /// Returns the volumes called `name` that are not known to be deleted. Those that a recovery has
-    /// superseded come last.
-    pub fn find_volumes(&self, name: &str) -> impl Iterator<Item = &VolumeRecord> {
-        let records = self.by_name.get(name).into_iter().flatten();
-        let mut records = Vec::from_iter(records.filter(|record| !self.is_deleted(record.volume)));
-        let superseded = Vec::from_iter(records.iter().filter_map(|record| record.recovered_from));
-        records.sort_by_key(|record| superseded.contains(&record.volume));
-        records.into_iter()
-    }
-
-    pub fn list_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
-        let record = self.by_name.values().flatten().find(|record| record.volume == volume);
-        record.map(|record| record.nodes.clone()).unwrap_or_default()
-    }
-
-    pub fn list_names(&self) -> impl Iterator<Item = &String> {
-        self.by_name.keys()
-    }
-
-    pub fn prune_deleted(&mut self) {
-        self.by_name.retain(|_, records| {
-            records.retain(|record| !self.deleted.contains(&record.volume));
-            !records.is_empty()
-        });
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reachability {
@@ -195,7 +116,7 @@ impl Survey {
     pub fn keep_unanswered_names(&mut self, cached: &BTreeMap<String, VolumeLocation>) {
         let has_answered = |node| self.hosts.get(node).is_some_and(|host| host.has_answered);
         for (name, VolumeLocation { volume, nodes }) in cached {
-            if !nodes.iter().any(has_answered) && !self.volumes.by_name.contains_key(name) {
+            if !nodes.iter().any(has_answered) {
                 let record = VolumeRecord {
                     volume: *volume,
                     size_bytes: 0,
@@ -204,8 +125,7 @@ impl Survey {
                     recovered_from: None,
                     rivals: Vec::new(),
                 };
-                self.volumes.by_name.insert(name.clone(), vec![record]);
-                self.volumes.version += 1;
+                self.volumes.insert_if_absent(name, record);
             }
         }
     }
@@ -333,78 +253,92 @@ pub(super) fn get_max_straggler_count(host_count: usize) -> usize {
     (host_count / 50).max(REPLICA_COUNT - 1)
 }
 
-/// Asks all hosts for their status, unless that was done within `max_age`. Hosts that were
-/// unreachable are asked too, but not waited for.
-pub(super) async fn survey_hosts(context: &Rc<Context>, max_age: Duration) -> Result<(), Failure> {
-    let io = &context.io;
-    let oldest_time = io.get_time().saturating_sub(max_age);
-    let is_fresh = || {
-        let survey = context.survey.borrow();
-        let time = survey.period.map(|(start, end)| if max_age.is_zero() { start } else { end });
-        !survey.is_expired && time.is_some_and(|time| time >= oldest_time)
-    };
-    if is_fresh() {
-        return Ok(());
-    }
-    let _lock = context.survey_lock.lock().await;
-    while !is_fresh() {
-        let hosts = context.get_local_catalog().await?.hosts;
-        let generation = start_calls(context, hosts.values());
-        let start = io.get_time();
-        let max_straggler_count = get_max_straggler_count(hosts.len());
-        loop {
-            io.sleep(Duration::from_millis(2)).await;
-            let mut survey = context.survey.borrow_mut();
-            if survey.generation != generation {
-                break;
-            }
-            let awaited = survey.hosts.values_mut().filter(|observation| observation.is_awaited());
-            let awaited: Vec<_> = awaited.collect();
-            let is_overdue =
-                io.get_time() >= start + STRAGGLER_DELAY && awaited.len() <= max_straggler_count;
-            if awaited.is_empty() || is_overdue {
-                for straggler in awaited {
-                    straggler.reachability = Reachability::Unreachable;
-                }
-                (survey.period, survey.is_expired) = (Some((start, io.get_time())), false);
-                break;
-            }
-        }
-    }
-    Ok(())
+pub(super) struct Surveyor {
+    io: Rc<Io>,
+    pub state: RefCell<Survey>,
+    lock: Mutex<()>,
 }
 
-/// Returns the survey's generation.
-fn start_calls<'a>(context: &Rc<Context>, hosts: impl Iterator<Item = &'a HostInfo>) -> u64 {
-    let mut survey = context.survey.borrow_mut();
-    let generation = survey.generation;
-    let mut nodes = Vec::new();
-    for host in hosts {
-        let observation = survey.hosts.entry(host.get_id()).or_insert_with(|| Observation {
-            host: host.clone(),
-            reachability: Reachability::Unknown,
-            has_answered: false,
-            is_being_asked: false,
-            free_bytes: 0,
-            replica_count: 0,
-            has_new_replica: false,
-            pending_volumes: BTreeMap::new(),
-        });
-        if !std::mem::replace(&mut observation.is_being_asked, true) {
-            nodes.push((observation.reachability == Reachability::Unreachable, host.get_id()));
-        }
+impl Surveyor {
+    pub fn new(io: Rc<Io>) -> Self {
+        Self { io, state: RefCell::default(), lock: Mutex::new(()) }
     }
-    // Unreachable hosts go last, because each holds a slot for a whole timeout.
-    nodes.sort_unstable();
-    context.spawn(async move |context| {
-        let ask_host = async |(_, node)| {
-            let status = context.get_host_status(node).await.ok();
-            let mut survey = context.survey.borrow_mut();
-            if survey.generation == generation {
-                survey.record_answer(node, status, context.io.get_time());
-            }
+
+    /// Asks all hosts for their status, unless that was done within `max_age`. Hosts that were
+    /// unreachable are asked too, but not waited for.
+    pub async fn survey_hosts(self: &Rc<Self>, max_age: Duration) -> Result<(), Failure> {
+        let io = &self.io;
+        let oldest_time = io.get_time().saturating_sub(max_age);
+        let is_fresh = || {
+            let survey = self.state.borrow();
+            let time =
+                survey.period.map(|(start, end)| if max_age.is_zero() { start } else { end });
+            !survey.is_expired && time.is_some_and(|time| time >= oldest_time)
         };
-        stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_CALL_COUNT, ask_host).await;
-    });
-    generation
+        if is_fresh() {
+            return Ok(());
+        }
+        let _lock = self.lock.lock().await;
+        while !is_fresh() {
+            let hosts = self.io.get_local_catalog().await?.hosts;
+            let generation = self.start_calls(hosts.values());
+            let start = io.get_time();
+            let max_straggler_count = get_max_straggler_count(hosts.len());
+            loop {
+                io.sleep(Duration::from_millis(2)).await;
+                let mut survey = self.state.borrow_mut();
+                if survey.generation != generation {
+                    break;
+                }
+                let awaited =
+                    survey.hosts.values_mut().filter(|observation| observation.is_awaited());
+                let awaited: Vec<_> = awaited.collect();
+                let is_overdue = io.get_time() >= start + STRAGGLER_DELAY
+                    && awaited.len() <= max_straggler_count;
+                if awaited.is_empty() || is_overdue {
+                    for straggler in awaited {
+                        straggler.reachability = Reachability::Unreachable;
+                    }
+                    (survey.period, survey.is_expired) = (Some((start, io.get_time())), false);
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the survey's generation.
+    fn start_calls<'a>(self: &Rc<Self>, hosts: impl Iterator<Item = &'a HostInfo>) -> u64 {
+        let mut survey = self.state.borrow_mut();
+        let generation = survey.generation;
+        let mut nodes = Vec::new();
+        for host in hosts {
+            let observation = survey.hosts.entry(host.get_id()).or_insert_with(|| Observation {
+                host: host.clone(),
+                reachability: Reachability::Unknown,
+                has_answered: false,
+                is_being_asked: false,
+                free_bytes: 0,
+                replica_count: 0,
+                has_new_replica: false,
+                pending_volumes: BTreeMap::new(),
+            });
+            if !std::mem::replace(&mut observation.is_being_asked, true) {
+                nodes.push((observation.reachability == Reachability::Unreachable, host.get_id()));
+            }
+        }
+        // Unreachable hosts go last, because each holds a slot for a whole timeout.
+        nodes.sort_unstable();
+        self.io.spawn(self, async move |surveyor| {
+            let ask_host = async |(_, node)| {
+                let status = surveyor.io.get_host_status(node).await.ok();
+                let mut survey = surveyor.state.borrow_mut();
+                if survey.generation == generation {
+                    survey.record_answer(node, status, surveyor.io.get_time());
+                }
+            };
+            stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_CALL_COUNT, ask_host).await;
+        });
+        generation
+    }
 }

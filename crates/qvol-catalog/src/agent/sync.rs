@@ -1,25 +1,26 @@
 //! Polls the store, notices that it was wiped or restored, and keeps the node's catalog current.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
     time::Duration,
 };
 
-use qvol_core::{Call, CatalogCopy, HostInfo};
+use futures::lock::Mutex;
+use qvol_core::{Call, CatalogCopy, HostInfo, NodeId};
 
 use super::{
-    context::{CALL_TIMEOUT, Context, Failure},
-    reconciler::Election,
-    reporter::Reporter,
+    io::{CALL_TIMEOUT, Failure, Io},
+    survey::Surveyor,
 };
 use crate::{
     Entry, Guard, MAX_OPERATION_COUNT, Revision, StoreError, StoreRequest, StoreState, Transaction,
     records::*,
 };
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Holds the store's load at 125 polls a second between those bounds.
 const POLL_INTERVAL_PER_HOST: Duration = Duration::from_millis(8);
@@ -102,257 +103,6 @@ impl SyncState {
     }
 }
 
-pub(super) async fn run_polling(context: &Rc<Context>) {
-    let io = &context.io;
-    let (mut reporter, mut election) = (Reporter::default(), Election::default());
-    // A fleet that starts at once spreads its polls over one interval.
-    let _ = read_local_catalog(context).await;
-    let spread = context.sync.borrow().get_poll_interval() - MIN_POLL_INTERVAL;
-    io.sleep(io.generate_jitter(spread)).await;
-    loop {
-        let is_available = poll_store(context, true).await.is_ok();
-        election.advance(context, is_available).await;
-        if is_available && let Err(error) = reporter.report_if_due(context).await {
-            tracing::debug!(%error, "the host's report failed and will be retried");
-        }
-        if !context.sync.borrow().is_leader() {
-            context.survey.borrow_mut().release_if_idle(io.get_time());
-        }
-        let interval = context.sync.borrow().get_poll_interval();
-        // After one failure the store's client has moved to another member, so try that at once.
-        let is_failing_over = io.health.borrow().consecutive_failure_count == 1;
-        let delay = if is_failing_over { Duration::ZERO } else { interval * 3 / 4 };
-        io.sleep(delay + io.generate_jitter(interval / 4)).await;
-    }
-}
-
-/// Returns once a poll that started after this call has succeeded, or this call's own has failed.
-pub(super) async fn refresh(context: &Context) -> Result<(), Failure> {
-    poll_store(context, false).await
-}
-
-async fn poll_store(context: &Context, is_background: bool) -> Result<(), Failure> {
-    let earlier_poll_count = context.sync.borrow().started_poll_count;
-    let _lock = context.sync_lock.lock().await;
-    if context.sync.borrow().last_successful_poll > earlier_poll_count {
-        return Ok(());
-    }
-    context.sync.borrow_mut().started_poll_count += 1;
-    let catalog = read_local_catalog(context).await?;
-    let head = poll_identity(context).await?;
-    // Until the repair ends, the node's cache is newer than the store.
-    if context.sync.borrow().is_repaired {
-        if is_background && is_full_sync_deferred(context, &catalog) {
-            return Ok(());
-        }
-        update_local_catalog(context, catalog, head).await?;
-    }
-    let mut state = context.sync.borrow_mut();
-    state.last_successful_poll = state.started_poll_count;
-    Ok(())
-}
-
-/// Every host reads the whole catalog after a restart. All at once, they would time out on a
-/// contended store, start again and never report, so each waits a random time with its cached copy.
-fn is_full_sync_deferred(context: &Context, cached: &CatalogCopy) -> bool {
-    let now = context.io.get_time();
-    let mut state = context.sync.borrow_mut();
-    if state.cursor.is_some() || state.is_leader() {
-        return false;
-    }
-    let key_count = u32::try_from(cached.hosts.len() * cached.volumes.len()).unwrap_or(u32::MAX);
-    let spread = (FULL_SYNC_SPREAD_PER_KEY * key_count).min(MAX_FULL_SYNC_SPREAD);
-    if spread < state.get_poll_interval() {
-        return false;
-    }
-    now < *state
-        .first_full_sync_time
-        .get_or_insert_with(|| now + context.io.generate_jitter(spread))
-}
-
-async fn read_local_catalog(context: &Context) -> Result<CatalogCopy, Failure> {
-    let catalog = context.get_local_catalog().await?;
-    let own_host = catalog.hosts.get(&context.node);
-    let own_host = own_host.ok_or_else(|| Failure::Cluster("this node is not a host".into()))?;
-    let mut state = context.sync.borrow_mut();
-    state.host_name.clone_from(&own_host.name);
-    state.host_count = catalog.hosts.len();
-    Ok(catalog)
-}
-
-/// Starts a new history if the store is empty or has gone back.
-async fn poll_identity(context: &Context) -> Result<Head, StoreError> {
-    let io = &context.io;
-    loop {
-        // Taken before the request, because a concurrent commit advances it.
-        let known_head_revision = context.sync.borrow().head_revision;
-        let keys = [IDENTITY_KEY, HEAD_KEY, REPAIRED_KEY, LEADER_KEY];
-        let (revision, [identity, head, repaired, leader]) = context.get_entries(keys).await?;
-        let history = read_history(context, identity.as_ref())?;
-        let history_revision = identity.as_ref().map_or(0, |entry| entry.revision);
-        let identity_value = identity.and_then(|entry| entry.value);
-        let head = head.map_or_else(Head::default, |entry| Head {
-            revision: entry.revision,
-            token: decode(&entry).unwrap_or_default(),
-        });
-        let transaction = {
-            let mut state = context.sync.borrow_mut();
-            let has_gone_back = revision < state.revision || head.revision < known_head_revision;
-            let is_continuous = history == state.history && !has_gone_back;
-            if history > 0 && head.revision > 0 && (is_continuous || history > state.history) {
-                if !is_continuous {
-                    (state.cursor, state.head_revision) = (None, 0);
-                    state.first_full_sync_time = None;
-                    context.survey.borrow_mut().reset();
-                }
-                (state.history, state.history_revision) = (history, history_revision);
-                state.identity_value = identity_value;
-                state.revision = revision;
-                state.head_revision = state.head_revision.max(head.revision);
-                let is_repaired = repaired.as_ref().and_then(decode) == Some(history);
-                if is_repaired && !state.is_repaired {
-                    context.survey.borrow_mut().expire();
-                }
-                state.is_repaired = is_repaired;
-                let mut health = io.health.borrow_mut();
-                health.is_repairing = !state.is_repaired;
-                health.reconciler = leader.as_ref().and_then(|entry| entry.value.clone());
-                state.leader = leader;
-                return Ok(head);
-            }
-            // The clock only makes it likely that a node that knows no history raises it at once.
-            let history = (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
-            let identity = Identity { format_version: FORMAT_VERSION, history };
-            let mut writes = Vec::from(build_head_writes(io.generate_id()));
-            writes.push((IDENTITY_KEY.into(), Some(encode(&identity))));
-            writes.push((LEADER_KEY.into(), Some(state.host_name.clone())));
-            Transaction { guards: vec![Guard::Equals(IDENTITY_KEY.into(), identity_value)], writes }
-        };
-        match io.execute(StoreRequest::Commit(transaction)).await {
-            Ok(_) => tracing::info!("the store is new or restored; repairing it from the replicas"),
-            Err(StoreError::Conflict) => io.sleep(Duration::from_millis(10)).await,
-            Err(error) => return Err(error),
-        }
-    }
-}
-
-/// Returns 0 if the identity is absent or damaged.
-fn read_history(context: &Context, entry: Option<&Entry>) -> Result<u64, StoreError> {
-    let Some(identity) = entry.and_then(decode::<Identity>) else { return Ok(0) };
-    if identity.format_version == FORMAT_VERSION {
-        return Ok(identity.history);
-    }
-    let cause = format!(
-        "the catalog has format version {}, and this node reads only {FORMAT_VERSION}: upgrade it",
-        identity.format_version
-    );
-    let mut health = context.io.health.borrow_mut();
-    (health.state, health.last_error) = (StoreState::Unavailable, Some(cause.clone()));
-    Err(StoreError::Unavailable(cause))
-}
-
-async fn update_local_catalog(
-    context: &Context,
-    cached: CatalogCopy,
-    head: Head,
-) -> Result<(), Failure> {
-    let io = &context.io;
-    let now = io.get_time();
-    let (cursor, revision, applied_catalog) = {
-        let state = context.sync.borrow();
-        (state.cursor, state.revision, state.applied_catalog.clone())
-    };
-    let changes = match cursor.filter(|cursor| now < cursor.next_full_sync_time) {
-        Some(cursor) => read_changes(context, cursor, head).await?.zip(Some(cursor)),
-        None => None,
-    };
-    let (catalog, cursor) = match changes {
-        Some((entries, cursor)) => {
-            // The node merges hosts, so only changed ones are sent. The volumes are copied on write.
-            let mut catalog = applied_catalog;
-            let mut state = context.sync.borrow_mut();
-            for name in entries.iter().filter_map(|entry| apply_entry(&mut catalog, entry)) {
-                state.retained_names.remove(name);
-            }
-            for name in state.retained_names.iter().filter(|_| now >= state.retention_deadline) {
-                Arc::make_mut(&mut catalog.volumes).remove(name);
-            }
-            (catalog, Cursor { head, revision, ..cursor })
-        }
-        None => {
-            let next_full_sync_time =
-                now + FULL_SYNC_INTERVAL + io.generate_jitter(FULL_SYNC_INTERVAL);
-            let cursor = Cursor { head, revision, next_full_sync_time };
-            (read_full_catalog(context, &cached).await?, cursor)
-        }
-    };
-    let applied_catalog = CatalogCopy { hosts: Arc::default(), ..catalog.clone() };
-    if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
-        io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
-    }
-    let mut state = context.sync.borrow_mut();
-    (state.cursor, state.applied_catalog) = (Some(cursor), applied_catalog);
-    if now >= state.retention_deadline {
-        state.retained_names.clear();
-    }
-    Ok(())
-}
-
-/// Returns the changes from `cursor` through `head` at least, or `None` if they are not known.
-async fn read_changes(
-    context: &Context,
-    cursor: Cursor,
-    head: Head,
-) -> Result<Option<Vec<Entry>>, StoreError> {
-    if head == cursor.head {
-        return Ok(Some(Vec::new()));
-    }
-    // A restore that no node noticed reuses revisions, so they alone prove nothing.
-    let slot = context.get_entry(&get_token_key(cursor.head.token)).await?;
-    if slot.as_ref().and_then(decode) != Some(cursor.head.token) {
-        return Ok(None);
-    }
-    // For the same reason, the later revision serves only once the earlier is compacted.
-    for after in [cursor.head.revision, cursor.revision] {
-        if after < head.revision {
-            let prefix = CATALOG_PREFIX.into();
-            let request = StoreRequest::ReadChanges { prefix, after, through: head.revision };
-            match context.io.execute(request).await {
-                Err(StoreError::Compacted) => {}
-                result => return result.map(|reply| Some(reply.entries)),
-            }
-        }
-    }
-    Ok(None)
-}
-
-/// The pages are of different revisions. The next incremental sync replays what changed meanwhile.
-async fn read_full_catalog(
-    context: &Context,
-    cached: &CatalogCopy,
-) -> Result<CatalogCopy, StoreError> {
-    let mut catalog = CatalogCopy::default();
-    let visit = |entry| {
-        apply_entry(&mut catalog, &entry);
-    };
-    context.list_entries(CATALOG_PREFIX, PAGE_SIZE, visit).await?;
-    let missing = cached.volumes.iter().filter(|(name, _)| !catalog.volumes.contains_key(*name));
-    let mut missing: BTreeMap<_, _> =
-        missing.map(|cached| (get_tombstone_key(cached.1.volume), cached)).collect();
-    if !missing.is_empty() {
-        let keys = missing.keys().take(MAX_OPERATION_COUNT).cloned().collect();
-        for tombstone in context.io.execute(StoreRequest::Get(keys)).await?.entries {
-            missing.remove(&tombstone.key);
-        }
-    }
-    let retained = missing.values().map(|&(name, location)| (name.clone(), location.clone()));
-    Arc::make_mut(&mut catalog.volumes).extend(retained);
-    let mut state = context.sync.borrow_mut();
-    state.retained_names = missing.values().map(|&(name, _)| name.clone()).collect();
-    state.retention_deadline = context.io.get_time() + RETENTION;
-    Ok(catalog)
-}
-
 /// Returns the volume's name, if `entry` is of a volume.
 fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a str> {
     if entry.key.starts_with(HOST_PREFIX) {
@@ -372,4 +122,249 @@ fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a st
         None => volumes.remove(name),
     };
     Some(name)
+}
+
+pub(super) struct Syncer {
+    node: NodeId,
+    io: Rc<Io>,
+    surveyor: Rc<Surveyor>,
+    pub state: RefCell<SyncState>,
+    lock: Mutex<()>,
+}
+
+impl Syncer {
+    pub fn new(node: NodeId, io: Rc<Io>, surveyor: Rc<Surveyor>) -> Self {
+        Self { node, io, surveyor, state: RefCell::default(), lock: Mutex::new(()) }
+    }
+
+    /// Returns once a poll that started after this call has succeeded, or this call's own has failed.
+    pub async fn refresh(&self) -> Result<(), Failure> {
+        self.poll_store(false).await
+    }
+
+    pub async fn poll_store(&self, is_background: bool) -> Result<(), Failure> {
+        let earlier_poll_count = self.state.borrow().started_poll_count;
+        let _lock = self.lock.lock().await;
+        if self.state.borrow().last_successful_poll > earlier_poll_count {
+            return Ok(());
+        }
+        self.state.borrow_mut().started_poll_count += 1;
+        let catalog = self.read_local_catalog().await?;
+        let head = self.poll_identity().await?;
+        // Until the repair ends, the node's cache is newer than the store.
+        if self.state.borrow().is_repaired {
+            if is_background && self.is_full_sync_deferred(&catalog) {
+                return Ok(());
+            }
+            self.update_local_catalog(catalog, head).await?;
+        }
+        let mut state = self.state.borrow_mut();
+        state.last_successful_poll = state.started_poll_count;
+        Ok(())
+    }
+
+    /// Every host reads the whole catalog after a restart. All at once, they would time out on a
+    /// contended store, start again and never report, so each waits a random time with its cached copy.
+    fn is_full_sync_deferred(&self, cached: &CatalogCopy) -> bool {
+        let now = self.io.get_time();
+        let mut state = self.state.borrow_mut();
+        if state.cursor.is_some() || state.is_leader() {
+            return false;
+        }
+        let key_count =
+            u32::try_from(cached.hosts.len() * cached.volumes.len()).unwrap_or(u32::MAX);
+        let spread = (FULL_SYNC_SPREAD_PER_KEY * key_count).min(MAX_FULL_SYNC_SPREAD);
+        if spread < state.get_poll_interval() {
+            return false;
+        }
+        now < *state
+            .first_full_sync_time
+            .get_or_insert_with(|| now + self.io.generate_jitter(spread))
+    }
+
+    pub async fn read_local_catalog(&self) -> Result<CatalogCopy, Failure> {
+        let catalog = self.io.get_local_catalog().await?;
+        let own_host = catalog.hosts.get(&self.node);
+        let own_host =
+            own_host.ok_or_else(|| Failure::Cluster("this node is not a host".into()))?;
+        let mut state = self.state.borrow_mut();
+        state.host_name.clone_from(&own_host.name);
+        state.host_count = catalog.hosts.len();
+        Ok(catalog)
+    }
+
+    /// Starts a new history if the store is empty or has gone back.
+    async fn poll_identity(&self) -> Result<Head, StoreError> {
+        let io = &self.io;
+        loop {
+            // Taken before the request, because a concurrent commit advances it.
+            let known_head_revision = self.state.borrow().head_revision;
+            let keys = [IDENTITY_KEY, HEAD_KEY, REPAIRED_KEY, LEADER_KEY];
+            let (revision, [identity, head, repaired, leader]) = self.io.get_entries(keys).await?;
+            let history = self.read_history(identity.as_ref())?;
+            let history_revision = identity.as_ref().map_or(0, |entry| entry.revision);
+            let identity_value = identity.and_then(|entry| entry.value);
+            let head = head.map_or_else(Head::default, |entry| Head {
+                revision: entry.revision,
+                token: decode(&entry).unwrap_or_default(),
+            });
+            let transaction = {
+                let mut state = self.state.borrow_mut();
+                let has_gone_back =
+                    revision < state.revision || head.revision < known_head_revision;
+                let is_continuous = history == state.history && !has_gone_back;
+                if history > 0 && head.revision > 0 && (is_continuous || history > state.history) {
+                    if !is_continuous {
+                        (state.cursor, state.head_revision) = (None, 0);
+                        state.first_full_sync_time = None;
+                        self.surveyor.state.borrow_mut().reset();
+                    }
+                    (state.history, state.history_revision) = (history, history_revision);
+                    state.identity_value = identity_value;
+                    state.revision = revision;
+                    state.head_revision = state.head_revision.max(head.revision);
+                    let is_repaired = repaired.as_ref().and_then(decode) == Some(history);
+                    if is_repaired && !state.is_repaired {
+                        self.surveyor.state.borrow_mut().expire();
+                    }
+                    state.is_repaired = is_repaired;
+                    let mut health = io.health.borrow_mut();
+                    health.is_repairing = !state.is_repaired;
+                    health.reconciler = leader.as_ref().and_then(|entry| entry.value.clone());
+                    state.leader = leader;
+                    return Ok(head);
+                }
+                // The clock only makes it likely that a node that knows no history raises it at once.
+                let history =
+                    (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
+                let identity = Identity { format_version: FORMAT_VERSION, history };
+                let mut writes = Vec::from(build_head_writes(io.generate_id()));
+                writes.push((IDENTITY_KEY.into(), Some(encode(&identity))));
+                writes.push((LEADER_KEY.into(), Some(state.host_name.clone())));
+                Transaction {
+                    guards: vec![Guard::Equals(IDENTITY_KEY.into(), identity_value)],
+                    writes,
+                }
+            };
+            match io.execute(StoreRequest::Commit(transaction)).await {
+                Ok(_) => {
+                    tracing::info!("the store is new or restored; repairing it from the replicas")
+                }
+                Err(StoreError::Conflict) => io.sleep(Duration::from_millis(10)).await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns 0 if the identity is absent or damaged.
+    fn read_history(&self, entry: Option<&Entry>) -> Result<u64, StoreError> {
+        let Some(identity) = entry.and_then(decode::<Identity>) else { return Ok(0) };
+        if identity.format_version == FORMAT_VERSION {
+            return Ok(identity.history);
+        }
+        let cause = format!(
+            "the catalog has format version {}, and this node reads only {FORMAT_VERSION}: upgrade it",
+            identity.format_version
+        );
+        let mut health = self.io.health.borrow_mut();
+        (health.state, health.last_error) = (StoreState::Unavailable, Some(cause.clone()));
+        Err(StoreError::Unavailable(cause))
+    }
+
+    async fn update_local_catalog(&self, cached: CatalogCopy, head: Head) -> Result<(), Failure> {
+        let io = &self.io;
+        let now = io.get_time();
+        let (cursor, revision, applied_catalog) = {
+            let state = self.state.borrow();
+            (state.cursor, state.revision, state.applied_catalog.clone())
+        };
+        let changes = match cursor.filter(|cursor| now < cursor.next_full_sync_time) {
+            Some(cursor) => self.read_changes(cursor, head).await?.zip(Some(cursor)),
+            None => None,
+        };
+        let (catalog, cursor) = match changes {
+            Some((entries, cursor)) => {
+                // The node merges hosts, so only changed ones are sent. The volumes are copied on write.
+                let mut catalog = applied_catalog;
+                let mut state = self.state.borrow_mut();
+                for name in entries.iter().filter_map(|entry| apply_entry(&mut catalog, entry)) {
+                    state.retained_names.remove(name);
+                }
+                for name in state.retained_names.iter().filter(|_| now >= state.retention_deadline)
+                {
+                    Arc::make_mut(&mut catalog.volumes).remove(name);
+                }
+                (catalog, Cursor { head, revision, ..cursor })
+            }
+            None => {
+                let next_full_sync_time =
+                    now + FULL_SYNC_INTERVAL + io.generate_jitter(FULL_SYNC_INTERVAL);
+                let cursor = Cursor { head, revision, next_full_sync_time };
+                (self.read_full_catalog(&cached).await?, cursor)
+            }
+        };
+        let applied_catalog = CatalogCopy { hosts: Arc::default(), ..catalog.clone() };
+        if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
+            io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
+        }
+        let mut state = self.state.borrow_mut();
+        (state.cursor, state.applied_catalog) = (Some(cursor), applied_catalog);
+        if now >= state.retention_deadline {
+            state.retained_names.clear();
+        }
+        Ok(())
+    }
+
+    /// Returns the changes from `cursor` through `head` at least, or `None` if they are not known.
+    async fn read_changes(
+        &self,
+        cursor: Cursor,
+        head: Head,
+    ) -> Result<Option<Vec<Entry>>, StoreError> {
+        if head == cursor.head {
+            return Ok(Some(Vec::new()));
+        }
+        // A restore that no node noticed reuses revisions, so they alone prove nothing.
+        let slot = self.io.get_entry(&get_token_key(cursor.head.token)).await?;
+        if slot.as_ref().and_then(decode) != Some(cursor.head.token) {
+            return Ok(None);
+        }
+        // For the same reason, the later revision serves only once the earlier is compacted.
+        for after in [cursor.head.revision, cursor.revision] {
+            if after < head.revision {
+                let prefix = CATALOG_PREFIX.into();
+                let request = StoreRequest::ReadChanges { prefix, after, through: head.revision };
+                match self.io.execute(request).await {
+                    Err(StoreError::Compacted) => {}
+                    result => return result.map(|reply| Some(reply.entries)),
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The pages are of different revisions. The next incremental sync replays what changed meanwhile.
+    async fn read_full_catalog(&self, cached: &CatalogCopy) -> Result<CatalogCopy, StoreError> {
+        let mut catalog = CatalogCopy::default();
+        let visit = |entry| {
+            apply_entry(&mut catalog, &entry);
+        };
+        self.io.list_entries(CATALOG_PREFIX, PAGE_SIZE, visit).await?;
+        let missing =
+            cached.volumes.iter().filter(|(name, _)| !catalog.volumes.contains_key(*name));
+        let mut missing: BTreeMap<_, _> =
+            missing.map(|cached| (get_tombstone_key(cached.1.volume), cached)).collect();
+        if !missing.is_empty() {
+            let keys = missing.keys().take(MAX_OPERATION_COUNT).cloned().collect();
+            for tombstone in self.io.execute(StoreRequest::Get(keys)).await?.entries {
+                missing.remove(&tombstone.key);
+            }
+        }
+        let retained = missing.values().map(|&(name, location)| (name.clone(), location.clone()));
+        Arc::make_mut(&mut catalog.volumes).extend(retained);
+        let mut state = self.state.borrow_mut();
+        state.retained_names = missing.values().map(|&(name, _)| name.clone()).collect();
+        state.retention_deadline = self.io.get_time() + RETENTION;
+        Ok(catalog)
+    }
 }

@@ -5,8 +5,9 @@ use std::rc::Rc;
 use qvol_core::{CallError, VolumeCall, VolumeId, VolumeLocation};
 
 use super::{
-    context::{Context, Failure},
+    context::Context,
     intent::{remove_intent, replace_intent, report_outcome},
+    io::Failure,
 };
 use crate::{Guard, IntentError, StoreError, Transaction, records::*};
 
@@ -21,7 +22,7 @@ pub(super) async fn resize_volume(
     location: &VolumeLocation,
     size_bytes: u64,
 ) -> Result<Option<Intent>, Failure> {
-    let error = match context.call_volume(location, VolumeCall::Resize { size_bytes }).await {
+    let error = match context.io.call_volume(location, VolumeCall::Resize { size_bytes }).await {
         Ok(status) => {
             let result = finish_intent(context, intent, name, &(&*status.config).into()).await;
             report_outcome(context, intent, Ok(None));
@@ -43,7 +44,7 @@ pub(super) async fn finish_intent(
     record: &VolumeRecord,
 ) -> Result<(), StoreError> {
     let mut transaction = Transaction::default();
-    if let Some(entry) = context.get_entry(&get_volume_key(name)).await?
+    if let Some(entry) = context.io.get_entry(&get_volume_key(name)).await?
         && let Some(stored) = decode::<VolumeRecord>(&entry)
         && stored.volume == record.volume
         && stored.version < record.version
@@ -55,7 +56,7 @@ pub(super) async fn finish_intent(
 }
 
 async fn has_tombstone(context: &Context, volume: VolumeId) -> Result<bool, StoreError> {
-    Ok(context.get_entry(&get_tombstone_key(volume)).await?.is_some())
+    Ok(context.io.get_entry(&get_tombstone_key(volume)).await?.is_some())
 }
 
 pub(super) fn build_call_failure(error: &CallError) -> Failure {

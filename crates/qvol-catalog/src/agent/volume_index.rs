@@ -1,0 +1,100 @@
+//! The volumes that the hosts have reported.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use qvol_core::{NodeId, VolumeId};
+
+use crate::records::{HostReport, Tombstone, VolumeRecord};
+
+/// The highest version seen of each volume, and the volumes known to be deleted.
+#[derive(Default)]
+pub(super) struct VolumeIndex {
+    /// A name has several volumes until the deletion of the older ones is reported.
+    by_name: BTreeMap<String, Vec<VolumeRecord>>,
+    deleted: BTreeSet<VolumeId>,
+    /// Those of `deleted` that are known only from a tombstone in the store, which may keep the data.
+    released: BTreeSet<VolumeId>,
+    /// Counts the changes.
+    pub version: u64,
+}
+
+impl VolumeIndex {
+    pub fn merge_report(&mut self, report: HostReport) {
+        self.version += 1;
+        report.deleted_volumes.into_iter().for_each(|volume| self.mark_deleted(volume));
+        for replica in report.replicas {
+            let records = self.by_name.entry(replica.name).or_default();
+            match records.iter_mut().find(|known| known.volume == replica.record.volume) {
+                Some(known) if known.version < replica.record.version => *known = replica.record,
+                Some(_) => {}
+                None => *records = [records.as_slice(), &[replica.record]].concat(),
+            }
+        }
+    }
+
+    /// Records that a majority of the volume committed its deletion.
+    pub fn mark_deleted(&mut self, volume: VolumeId) {
+        self.released.remove(&volume);
+        self.version += u64::from(self.deleted.insert(volume));
+    }
+
+    /// Records that the volume has lost its name. Its replicas may remain.
+    pub fn mark_released(&mut self, volume: VolumeId) {
+        if self.deleted.insert(volume) {
+            self.released.insert(volume);
+            self.version += 1;
+        }
+    }
+
+    /// Returns the tombstone for a volume that [`Self::is_deleted`].
+    pub fn build_tombstone(&self, volume: VolumeId, name: &str) -> Tombstone {
+        match self.released.contains(&volume) {
+            true => Tombstone::Abandoned { name: name.into() },
+            false => Tombstone::Deleted(name.into()),
+        }
+    }
+
+    pub fn is_deleted(&self, volume: VolumeId) -> bool {
+        self.deleted.contains(&volume)
+    }
+
+    pub fn has_deleted_in(&self, range: RangeInclusive<VolumeId>) -> bool {
+        self.deleted.range(range).next().is_some()
+    }
+
+    /// Returns the volumes called `name` that are not known to be deleted. Those that a recovery has
+    /// superseded come last.
+    pub fn find_volumes(&self, name: &str) -> impl Iterator<Item = &VolumeRecord> {
+        let records = self.by_name.get(name).into_iter().flatten();
+        let mut records = Vec::from_iter(records.filter(|record| !self.is_deleted(record.volume)));
+        let superseded = Vec::from_iter(records.iter().filter_map(|record| record.recovered_from));
+        records.sort_by_key(|record| superseded.contains(&record.volume));
+        records.into_iter()
+    }
+
+    pub fn list_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
+        let record = self.by_name.values().flatten().find(|record| record.volume == volume);
+        record.map(|record| record.nodes.clone()).unwrap_or_default()
+    }
+
+    pub fn insert_if_absent(&mut self, name: &str, record: VolumeRecord) {
+        if !self.by_name.contains_key(name) {
+            self.by_name.insert(name.into(), vec![record]);
+            self.version += 1;
+        }
+    }
+
+    pub fn list_names(&self) -> impl Iterator<Item = &String> {
+        self.by_name.keys()
+    }
+
+    pub fn prune_deleted(&mut self) {
+        self.by_name.retain(|_, records| {
+            records.retain(|record| !self.deleted.contains(&record.volume));
+            !records.is_empty()
+        });
+    }
+}

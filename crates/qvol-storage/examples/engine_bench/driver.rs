@@ -9,7 +9,7 @@ use std::{
 use hdrhistogram::Histogram;
 use qvol_core::{
     BLOCK_SIZE, BlockContent, BlockData, Entry, Epoch, LogIndex, MAX_ENTRY_BLOCKS, Operation,
-    Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
+    Priority, Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
 };
 use qvol_storage::{Backend, Engine, EngineOptions, FileDisk, FileDiskOptions};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -20,6 +20,16 @@ use crate::Arguments;
 /// Data comes from a pool of random blocks, so that making it adds nothing to the measured CPU time.
 const POOL_BLOCKS: u64 = 1021;
 const VERIFIED_READ_COUNT: u64 = 20_000;
+/// Stands for the block of the pool in a discard.
+const NO_POOL_BLOCK: u16 = u16::MAX;
+const LIGHT_WRITE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// In microseconds.
+#[derive(Clone)]
+pub struct Latencies {
+    pub heavy: Histogram<u64>,
+    pub light: Histogram<u64>,
+}
 
 pub struct Driver<'a> {
     arguments: &'a Arguments,
@@ -31,9 +41,16 @@ pub struct Driver<'a> {
     expected: Vec<Vec<(u32, u16)>>,
     last_indexes: Vec<LogIndex>,
     request_count: u64,
+    /// The entries that wait for capacity, and then those that wait for their payload's write.
+    waiting_entries: VecDeque<(u64, Entry, Instant)>,
+    staged_entries: VecDeque<(u64, Entry, Instant)>,
     writes: VecDeque<(WalPosition, u64, LogIndex, Instant)>,
+    /// The requests of the heavy volumes that have not completed.
+    request_depth: usize,
+    /// Absent while a light write runs, or if there is no light writer.
+    next_light_time: Option<Instant>,
     reads: Slab<(u64, Instant)>,
-    latencies: Histogram<u64>,
+    latencies: Latencies,
 }
 
 fn open_engine(path: &Path, arguments: &Arguments) -> Engine<FileDisk> {
@@ -53,18 +70,23 @@ impl<'a> Driver<'a> {
         let mut pool = vec![0; (POOL_BLOCKS + MAX_ENTRY_BLOCKS) as usize * BLOCK_SIZE];
         rng.fill(&mut pool);
         let volume_blocks = arguments.volume_mib as usize * 256;
+        let histogram = Histogram::new(3).expect("3 digits are supported");
         let mut driver = Self {
             arguments,
             engine: open_engine(path, arguments),
             start_time: Instant::now(),
             rng,
             pool: BlockData::new(pool.into()),
-            expected: (0..arguments.volumes).map(|_| vec![(0, 0); volume_blocks]).collect(),
-            last_indexes: vec![0; arguments.volumes as usize],
+            expected: (0..=arguments.volumes).map(|_| vec![(0, 0); volume_blocks]).collect(),
+            last_indexes: vec![0; arguments.volumes as usize + 1],
             request_count: 0,
+            waiting_entries: VecDeque::new(),
+            staged_entries: VecDeque::new(),
             writes: VecDeque::new(),
+            request_depth: 0,
+            next_light_time: None,
             reads: Slab::new(),
-            latencies: Histogram::new(3).expect("3 digits are supported"),
+            latencies: Latencies { heavy: histogram.clone(), light: histogram },
         };
         for volume in 0..arguments.volumes {
             driver.engine.create_replica(ReplicaId(volume)).expect("the replica is new");
@@ -77,23 +99,31 @@ impl<'a> Driver<'a> {
         while arguments.read && driver.engine.get_backlog_bytes() > 0 {
             driver.run_iteration();
         }
+        driver.engine.create_replica(ReplicaId(arguments.volumes)).expect("the replica is new");
+        driver.request_count = 0;
+        driver.next_light_time = arguments.light.then(Instant::now);
         driver
     }
 
-    /// Returns the latencies in microseconds.
-    pub fn run_load(&mut self, duration: Duration) -> Histogram<u64> {
-        self.latencies.reset();
+    pub fn run_load(&mut self, duration: Duration) -> Latencies {
+        self.latencies.heavy.reset();
+        self.latencies.light.reset();
         let deadline = Instant::now() + duration;
         while Instant::now() < deadline {
-            while self.writes.len() + self.reads.len() < self.arguments.depth {
+            while self.request_depth < self.arguments.depth {
                 let (volume, block) = self.draw_request();
                 if self.arguments.read {
                     self.start_read(volume, block, self.arguments.blocks);
+                } else if self.arguments.discard {
+                    self.start_discard(volume, block, self.arguments.blocks);
                 } else {
                     self.start_write(volume, block, self.arguments.blocks);
                 }
             }
-            self.wait_for_depth(self.arguments.depth - 1);
+            self.handle_results();
+            if self.request_depth >= self.arguments.depth {
+                self.run_iteration();
+            }
         }
         self.latencies.clone()
     }
@@ -101,6 +131,10 @@ impl<'a> Driver<'a> {
     /// Returns how long opening took.
     pub fn restart_and_verify(mut self, path: &Path) -> Duration {
         self.wait_for_depth(0);
+        while !self.writes.is_empty() {
+            self.run_iteration();
+        }
+        self.next_light_time = None;
         drop(self.engine);
         self.start_time = Instant::now();
         self.engine = open_engine(path, self.arguments);
@@ -113,6 +147,7 @@ impl<'a> Driver<'a> {
             self.start_read(volume, block, self.arguments.blocks);
             self.wait_for_depth(32);
         }
+        self.start_read(self.arguments.volumes, 0, MAX_ENTRY_BLOCKS);
         self.wait_for_depth(0);
         restart_time
     }
@@ -127,6 +162,8 @@ impl<'a> Driver<'a> {
         self.request_count += 1;
         let slot = if sequential {
             request_count / volumes * group_length + group_index
+        } else if self.arguments.discard {
+            request_count / volumes * 2
         } else if zipf == 0.0 {
             self.rng.u64(..slot_count)
         } else {
@@ -140,38 +177,101 @@ impl<'a> Driver<'a> {
     }
 
     fn start_write(&mut self, volume: u64, first_block: u64, block_count: u64) {
-        self.last_indexes[volume as usize] += 1;
-        let (index, pool_block) = (self.last_indexes[volume as usize], self.rng.u64(..POOL_BLOCKS));
-        for offset in 0..block_count {
-            self.expected[volume as usize][(first_block + offset) as usize] =
-                (index as u32, (pool_block + offset) as u16);
-        }
+        let entry = self.build_write(volume, first_block, block_count);
+        self.request_depth += 1;
+        self.waiting_entries.push_back((volume, entry, Instant::now()));
+    }
+
+    fn start_discard(&mut self, volume: u64, first_block: u64, block_count: u64) {
+        let operation = Operation::Zero { first_block, block_count };
+        let entry = self.build_entry(volume, operation, |_| NO_POOL_BLOCK);
+        self.request_depth += 1;
+        self.waiting_entries.push_back((volume, entry, Instant::now()));
+    }
+
+    fn build_write(&mut self, volume: u64, first_block: u64, block_count: u64) -> Entry {
+        let pool_block = self.rng.u64(..POOL_BLOCKS);
         let data = self.pool.slice(pool_block as usize..(pool_block + block_count) as usize);
-        let entry = Entry {
-            epoch: Epoch::default(),
-            index,
-            operation: Operation::Write { first_block, data },
-        };
+        let operation = Operation::Write { first_block, data };
+        self.build_entry(volume, operation, |offset| (pool_block + offset) as u16)
+    }
+
+    /// `get_pool_block` gives the content at each offset within `operation`.
+    fn build_entry(
+        &mut self,
+        volume: u64,
+        operation: Operation,
+        get_pool_block: impl Fn(u64) -> u16,
+    ) -> Entry {
+        self.last_indexes[volume as usize] += 1;
+        let index = self.last_indexes[volume as usize];
+        for (block, offset) in operation.get_blocks().zip(0..) {
+            self.expected[volume as usize][block as usize] = (index as u32, get_pool_block(offset));
+        }
+        Entry { epoch: Epoch::default(), index, operation }
+    }
+
+    fn append_entry(&mut self, volume: u64, entry: Entry, start_time: Instant) {
+        let index = entry.index;
         self.engine.append_entry(ReplicaId(volume), entry).expect("the engine refused a write");
-        self.writes.push_back((self.engine.request_sync(), volume, index, Instant::now()));
+        self.writes.push_back((self.engine.request_sync(), volume, index, start_time));
+    }
+
+    /// Admits the waiting entries as a shard does.
+    fn admit_entries(&mut self) {
+        let stage_entry = |engine: &mut Engine<_>, volume, entry: &Entry| match &entry.operation {
+            Operation::Write { first_block, data } => {
+                engine.stage_data(ReplicaId(volume), *first_block, data)
+            }
+            Operation::Zero { .. } => true,
+        };
+        if self.engine.get_capacity(Priority::Light) > 0
+            && let Some(start_time) = self.next_light_time.take_if(|time| *time <= Instant::now())
+        {
+            let (volume, block) = (self.arguments.volumes, self.rng.u64(..256));
+            let entry = self.build_write(volume, block, 1);
+            self.engine.set_priority(Priority::Light);
+            self.append_entry(volume, entry, start_time);
+            self.engine.set_priority(Priority::Bulk);
+        }
+        while let Some((volume, entry, start_time)) = (self.staged_entries)
+            .pop_front_if(|(volume, entry, _)| stage_entry(&mut self.engine, *volume, entry))
+        {
+            self.append_entry(volume, entry, start_time);
+        }
+        while self.engine.get_capacity(Priority::Bulk) > 0
+            && let Some((volume, entry, start_time)) = self.waiting_entries.pop_front()
+        {
+            if stage_entry(&mut self.engine, volume, &entry) && self.staged_entries.is_empty() {
+                self.append_entry(volume, entry, start_time);
+            } else {
+                self.staged_entries.push_back((volume, entry, start_time));
+            }
+        }
     }
 
     fn start_read(&mut self, volume: u64, first_block: u64, block_count: u64) {
         let token = self.reads.insert((volume, Instant::now())) as u64;
         let query = Query::Blocks(first_block..first_block + block_count);
+        self.request_depth += 1;
         self.engine.start_query(token, ReplicaId(volume), query);
     }
 
     fn wait_for_depth(&mut self, depth: usize) {
         self.handle_results();
-        while self.writes.len() + self.reads.len() > depth {
+        while self.request_depth > depth {
             self.run_iteration();
         }
     }
 
     fn run_iteration(&mut self) {
+        self.admit_entries();
         self.engine.submit();
-        let timeout = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+        let light_delay = (self.next_light_time)
+            .filter(|_| self.engine.get_capacity(Priority::Light) > 0)
+            .map(|time| time.saturating_duration_since(Instant::now()));
+        let delay = light_delay.unwrap_or(Duration::from_millis(50));
+        let timeout = Timespec::try_from(delay).expect("the delay is short");
         _ = poll(&mut [PollFd::new(self.engine.get_disk(), PollFlags::IN)], Some(&timeout));
         self.engine.complete(self.start_time.elapsed());
         self.handle_results();
@@ -183,7 +283,14 @@ impl<'a> Driver<'a> {
             self.writes.pop_front_if(|write| write.0 <= durable_position)
         {
             self.engine.commit_entries(ReplicaId(volume), index);
-            self.latencies += (now - start_time).as_micros() as u64;
+            let latency = (now - start_time).as_micros() as u64;
+            if volume == self.arguments.volumes {
+                self.latencies.light += latency;
+                self.next_light_time = Some(now + LIGHT_WRITE_INTERVAL);
+            } else {
+                self.latencies.heavy += latency;
+                self.request_depth -= 1;
+            }
         }
         while let Some(event) = self.engine.pop_event() {
             let StorageEvent::QueryCompleted { token, result: Ok(QueryResult::Blocks(runs)) } =
@@ -192,14 +299,15 @@ impl<'a> Driver<'a> {
                 panic!("unexpected event {event:?}");
             };
             let (volume, start_time) = self.reads.remove(token as usize);
-            self.latencies += (now - start_time).as_micros() as u64;
+            self.latencies.heavy += (now - start_time).as_micros() as u64;
+            self.request_depth -= 1;
             for run in runs {
                 let (version, pool_block) =
                     self.expected[volume as usize][run.first_block as usize];
                 let pool_blocks =
                     pool_block.into()..usize::from(pool_block) + run.block_count as usize;
-                let content = match version {
-                    0 => BlockContent::Zero,
+                let content = match (version, pool_block) {
+                    (0, _) | (_, NO_POOL_BLOCK) => BlockContent::Zero,
                     _ => BlockContent::Data(self.pool.slice(pool_blocks)),
                 };
                 assert_eq!((run.version, run.content), (version.into(), content));

@@ -38,6 +38,12 @@ struct Arguments {
     sequential: bool,
     #[arg(long)]
     read: bool,
+    /// Discard every other request's blocks, in order.
+    #[arg(long)]
+    discard: bool,
+    /// Add a volume that writes 4 KiB at depth 1, 10 ms after its last write.
+    #[arg(long)]
+    light: bool,
     /// Start with empty volumes.
     #[arg(long)]
     no_prefill: bool,
@@ -84,7 +90,7 @@ fn main() {
         threads.into_iter().map(|thread| thread.join().expect("an engine failed")).collect()
     });
 
-    let latencies: Histogram<u64> = results.iter().map(|result| result.0.clone()).sum();
+    let latencies: Histogram<u64> = results.iter().map(|result| result.0.heavy.clone()).sum();
     let rate = latencies.len() as f64 / arguments.engines as f64 / arguments.seconds;
     println!(
         "per engine: {rate:.0} requests/s, {:.0} MiB/s, {:.1} us CPU/request; latency p50 {} p99 {} \
@@ -97,4 +103,10 @@ fn main() {
         latencies.max(),
         results.iter().map(|result| result.2).max().unwrap_or_default(),
     );
+    if arguments.light {
+        let latencies: Histogram<u64> = results.iter().map(|result| result.0.light.clone()).sum();
+        let [p50, p99, max] =
+            [0.5, 0.99, 1.0].map(|quantile| latencies.value_at_quantile(quantile));
+        println!("light writer: latency p50 {p50} p99 {p99} max {max} us");
+    }
 }

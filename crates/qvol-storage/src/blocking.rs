@@ -91,6 +91,38 @@ pub fn read_sectors(
     Ok((output, parts))
 }
 
+/// Reads the parts of one large file as [`read_sectors`] does, in a bounded time even if none is readable.
+#[derive(Default)]
+pub struct SectorReader {
+    /// The parts that stayed wholly unreadable for [`FAILURE_TIMEOUT`].
+    lost_part_count: u32,
+}
+
+impl SectorReader {
+    /// Once this many parts are lost, the cause is no outage, and a failed read is not repeated.
+    const MAX_LOST_PART_COUNT: u32 = 2;
+
+    pub fn read_sectors(
+        &mut self,
+        disk: &mut impl Disk,
+        file: FileId,
+        offset: u64,
+        buffer: Buffer,
+    ) -> Result<(Buffer, Vec<Range<usize>>), DiskError> {
+        let whole = 0..buffer.len();
+        if self.lost_part_count < Self::MAX_LOST_PART_COUNT {
+            let (buffer, parts) = read_sectors(disk, file, offset, buffer)?;
+            let unreadable_length: usize = parts.iter().map(Range::len).sum();
+            self.lost_part_count += u32::from(unreadable_length == whole.len());
+            return Ok((buffer, parts));
+        }
+        Ok(match take_buffer(disk.run_blocking(Request::Read { file, offset, buffer }))? {
+            Some(buffer) => (buffer, Vec::new()),
+            None => (Buffer::new(whole.len()), vec![whole]),
+        })
+    }
+}
+
 /// Reads `parts` of `output`, which belongs at `offset`, and splits each that fails. Returns the
 /// ranges that remain unread.
 fn read_parts(

@@ -112,8 +112,8 @@ pub enum Request {
     Sync { file: FileId },
     /// Creates the file if it is missing, adds a zero byte, syncs it, and returns [`Response::Length`].
     GrowAndSync { file: FileId },
-    /// Frees a range, which then reads as zeroes. Succeeds if the file is missing.
-    Punch { file: FileId, offset: u64, length: u64 },
+    /// Frees byte ranges, which then read as zeroes, and syncs the file. Succeeds if it is missing.
+    Punch { file: FileId, ranges: Vec<Range<u64>> },
     /// Creates the file and reserves `length` bytes for it.
     Allocate { file: FileId, length: u64 },
     /// Creates the file if it is missing, and durably allocates `bytes`, so that writes to them need
@@ -126,10 +126,32 @@ pub enum Request {
     Truncate { file: FileId, length: u64 },
     /// Succeeds if the file is missing.
     Remove { file: FileId },
+    /// Frees `length` bytes from the first data at or after `offset`, and returns their end as
+    /// [`Response::Length`]. If there is no such data, it is a [`Request::Remove`].
+    RemoveStep { file: FileId, offset: u64, length: u64 },
     /// Returns [`Response::Space`].
     MeasureSpace,
     /// Completes after `duration`, which wakes the event loop.
     Sleep { duration: Duration },
+}
+
+impl Request {
+    /// Returns the file of a request that has exactly one.
+    pub fn get_file(&self) -> Option<FileId> {
+        match self {
+            Self::Read { file, .. }
+            | Self::Write { file, .. }
+            | Self::Sync { file }
+            | Self::GrowAndSync { file }
+            | Self::Punch { file, .. }
+            | Self::Allocate { file, .. }
+            | Self::Preallocate { file, .. }
+            | Self::Truncate { file, .. }
+            | Self::Remove { file }
+            | Self::RemoveStep { file, .. } => Some(*file),
+            Self::AllocateRanges { .. } | Self::MeasureSpace | Self::Sleep { .. } => None,
+        }
+    }
 }
 
 #[derive(Debug)]

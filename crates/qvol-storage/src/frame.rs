@@ -77,9 +77,16 @@ impl FrameBuilder {
         self.encoded_mutations.len() - old_length
     }
 
-    /// Makes the frame hold all payloads, even those that were placed elsewhere.
+    /// Keeps the last payload out of the frame for good, because it is durable at its placement.
+    pub fn release_last_payload(&mut self) {
+        self.payloads.last_mut().map(std::mem::take);
+    }
+
+    /// Makes the frame hold its payloads, even those that were placed elsewhere.
     pub fn embed_payloads(&mut self) {
-        self.placements.fill(None);
+        for (placement, bytes) in self.placements.iter_mut().zip(&self.payloads) {
+            placement.take_if(|_| !bytes.is_empty());
+        }
     }
 
     /// Replaces `metadata` with that of the frame. The payloads follow at a multiple of `alignment`.

@@ -1,6 +1,9 @@
 //! Tracks the requests in flight. Repeats a read that fails, and confines its error to its pages.
 
-use std::{ops::ControlFlow, time::Duration};
+use std::{
+    ops::{ControlFlow, Deref, DerefMut},
+    time::Duration,
+};
 
 use qvol_core::{BLOCK_SIZE, ReplicaId};
 use slab::Slab;
@@ -8,6 +11,7 @@ use slab::Slab;
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Response,
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
+    flow::{IoClass, IoScheduler},
 };
 
 /// A retry delay of at least this length starts with a *probe*: a read of the WAL, which succeeds
@@ -58,6 +62,8 @@ pub struct ReadSubject {
 
 /// Why an engine started a request.
 pub trait RequestPurpose {
+    /// Matters only for reads and writes.
+    fn get_io_class(&self) -> IoClass;
     fn get_read_subject(&self, file: FileId) -> ReadSubject;
 }
 
@@ -143,13 +149,31 @@ impl Read {
 }
 
 pub struct Io<D, P> {
-    pub disk: D,
+    scheduler: IoScheduler<D>,
     requests: Slab<(P, Option<Read>)>,
+}
+
+impl<D, P> Deref for Io<D, P> {
+    type Target = IoScheduler<D>;
+
+    fn deref(&self) -> &IoScheduler<D> {
+        &self.scheduler
+    }
+}
+
+impl<D, P> DerefMut for Io<D, P> {
+    fn deref_mut(&mut self) -> &mut IoScheduler<D> {
+        &mut self.scheduler
+    }
 }
 
 impl<D: Disk, P: RequestPurpose> Io<D, P> {
     pub fn new(disk: D) -> Self {
-        Self { disk, requests: Slab::new() }
+        Self { scheduler: IoScheduler::new(disk), requests: Slab::new() }
+    }
+
+    pub fn into_disk(self) -> D {
+        self.scheduler.disk
     }
 
     pub fn get_request_count(&self) -> usize {
@@ -173,7 +197,11 @@ impl<D: Disk, P: RequestPurpose> Io<D, P> {
             }
             _ => None,
         };
-        self.disk.start(self.requests.insert((purpose, read)), request);
+        self.scheduler.start(
+            purpose.get_io_class(),
+            self.requests.insert((purpose, read)),
+            request,
+        );
     }
 
     /// A read is repeated only while `may_retry` accepts its replica. While `is_write_back_blocking`, a
@@ -184,7 +212,7 @@ impl<D: Disk, P: RequestPurpose> Io<D, P> {
         is_write_back_blocking: bool,
     ) -> Option<(P, DiskResult)> {
         loop {
-            let (tag, result) = self.disk.pop_completion()?;
+            let (tag, result) = self.scheduler.pop_completion()?;
             let step = match &mut self.requests[tag] {
                 (_, Some(read)) => {
                     let is_blocking = is_write_back_blocking && read.subject.is_write_back;
@@ -193,7 +221,9 @@ impl<D: Disk, P: RequestPurpose> Io<D, P> {
                 (_, None) => ControlFlow::Break(result),
             };
             match step {
-                ControlFlow::Continue(request) => self.disk.start(tag, request),
+                ControlFlow::Continue(request) => {
+                    self.scheduler.start(self.requests[tag].0.get_io_class(), tag, request)
+                }
                 ControlFlow::Break(result) => return Some((self.requests.remove(tag).0, result)),
             }
         }

@@ -11,6 +11,7 @@ mod checkpoint_copies;
 mod disk;
 mod engine;
 mod file_disk;
+mod flow;
 mod format_1;
 mod frame;
 mod io;

@@ -27,6 +27,10 @@ pub enum Placement {
 }
 
 impl Placement {
+    pub fn get_side(self) -> Option<Side> {
+        Side::BOTH.into_iter().find(|&side| self == side.into())
+    }
+
     /// Returns the file, and the block in it, of a payload for `first_block` of `replica`.
     pub fn locate(self, replica: ReplicaId, first_block: u64) -> (FileId, u64) {
         match self {
@@ -60,7 +64,7 @@ pub struct Payload {
 
 impl Payload {
     pub fn get_side(&self) -> Option<Side> {
-        Side::BOTH.into_iter().find(|&side| self.placement == Some(side.into()))
+        self.placement?.get_side()
     }
 
     pub fn get_length(&self) -> usize {
@@ -195,6 +199,8 @@ pub enum ReplicaMutation {
     RaiseMaxVersion(LogIndex),
     /// Only in a checkpoint. See [`qvol_core::Storage::has_mutation_gap`].
     RestoreMutationGap,
+    /// Only in a checkpoint.
+    RestoreUnexaminedBlocks(Box<RangeSet<u64>>),
 }
 
 impl Mutation {

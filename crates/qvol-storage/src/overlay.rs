@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, LogIndex, WalPosition, compute_checksum};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 
 use crate::{
     Side,
@@ -72,6 +72,8 @@ pub struct Overlay {
     /// Blocks with data that bypassed the WAL. The write-back of an earlier generation must not write or
     /// punch that side.
     pub reservations: RangeMap<u64, Side>,
+    /// Blocks that the write-back looks up in the table only to find the unused ones.
+    pub examined: RangeSet<u64>,
 }
 
 impl Overlay {
@@ -111,6 +113,7 @@ impl Overlay {
             self.insert_block(index, block);
         }
         self.reservations.extend(later.reservations);
+        self.examined.extend(later.examined);
     }
 
     /// Applies the overlay to `values`, which belong to `blocks`.
@@ -127,16 +130,25 @@ impl Overlay {
         self.blocks.range(blocks.clone()).for_each(|(&index, block)| apply(index, block));
     }
 
-    /// Returns the first block of `blocks` that is changed or reserved.
+    /// Returns the first block of `blocks` that is changed, reserved or examined.
     pub fn find_first_block(&self, blocks: Range<u64>) -> Option<u64> {
         [
             self.blocks.range(blocks.clone()).next().map(|(&index, _)| index),
             list_overlaps(&self.zeroes, blocks.clone()).next().map(|(range, _)| range.start),
-            list_overlaps(&self.reservations, blocks).next().map(|(range, _)| range.start),
+            list_overlaps(&self.reservations, blocks.clone()).next().map(|(range, _)| range.start),
+            self.examined.overlapping(&blocks).next().map(|range| range.start.max(blocks.start)),
         ]
         .into_iter()
         .flatten()
         .min()
+    }
+
+    /// Returns the ranges of `blocks`, other than discarded ones, that may leave data unused on a side.
+    pub fn list_moved_ranges(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let Range { start, end } = blocks;
+        let examined = self.examined.overlapping(start..end);
+        (list_overlaps(&self.reservations, blocks).map(|(range, _)| range))
+            .chain(examined.map(move |range| range.start.max(start)..range.end.min(end)))
     }
 
     /// Returns the number of changed blocks plus the number of discarded ranges.

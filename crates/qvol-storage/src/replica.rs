@@ -11,8 +11,13 @@ use crate::{
     mutation::{Change, Payload, ReplicaMutation},
     overlay::{Block, Overlay, find_leading_version},
     replica_log::{Generation, ReplicaLog, ReplicaState},
-    table::{EXTENT_PAGES, PAGE_BLOCKS, Summary, SyncedFiles, TablePage, get_pages},
+    table::{EXTENT_BLOCKS, EXTENT_PAGES, PAGE_BLOCKS, Summary, SyncedFiles, TablePage, get_pages},
 };
+
+/// Bounds each side's list of unused blocks, except for whole extents and the last extent that was added.
+const MAX_UNUSED_RANGE_COUNT: usize = 8192;
+/// One write-back examines up to 256 MiB of a replica.
+const EXAMINED_BLOCK_COUNT: u64 = 1 << 16;
 
 /// The table page that has to be read before a lookup can succeed.
 pub struct MissingPage(pub u64);
@@ -39,6 +44,8 @@ pub struct Replica {
     pub may_have_block_file: [bool; 2],
     /// By side: blocks that are still to be punched. Whatever writes to one removes it first.
     pub unused_blocks: [RangeSet<u64>; 2],
+    /// Blocks of which some are unused, but that `unused_blocks` had no room to list.
+    pub unexamined_blocks: RangeSet<u64>,
     /// A write that was to bypass the WAL failed, so data in memory may not be on its side yet.
     pub has_failed_bypass: bool,
 }
@@ -82,6 +89,7 @@ impl ReplicaState for Replica {
             }
             ReplicaMutation::RestoreSummary(summary) => self.summary = *summary,
             ReplicaMutation::RestoreUnusedBlocks(blocks) => self.unused_blocks = *blocks,
+            ReplicaMutation::RestoreUnexaminedBlocks(blocks) => self.unexamined_blocks = *blocks,
             ReplicaMutation::RestoreSyncedFiles(files) => self.synced_files = files,
             _ => {}
         }
@@ -89,8 +97,7 @@ impl ReplicaState for Replica {
 
     fn reserve_placement(&mut self, change: &Change, generation: Generation) {
         if let Some(side) = change.get_payload().and_then(Payload::get_side) {
-            self.use_blocks(side, change.get_blocks());
-            self.get_overlay_mut(generation).reservations.insert(change.get_blocks(), side);
+            self.reserve_blocks(side, change.get_blocks(), generation);
         }
     }
 
@@ -199,6 +206,47 @@ impl Replica {
     pub fn use_blocks(&mut self, side: Side, blocks: Range<u64>) {
         self.may_have_block_file[side as usize] = true;
         self.unused_blocks[side as usize].remove(blocks);
+    }
+
+    /// Keeps the write-back of generations before `generation` from using `blocks` on `side`.
+    pub fn reserve_blocks(&mut self, side: Side, blocks: Range<u64>, generation: Generation) {
+        self.use_blocks(side, blocks.clone());
+        self.get_overlay_mut(generation).reservations.insert(blocks, side);
+    }
+
+    /// Lists `unused`, by side, for punching. If too many ranges wait already, only notes where they
+    /// are: the checkpoint holds the list, and must neither grow without bound nor wait for punches.
+    pub fn add_unused_blocks(&mut self, unused: [RangeSet<u64>; 2]) {
+        for (listed, unused) in self.unused_blocks.iter_mut().zip(unused) {
+            match unused.first().zip(unused.last()) {
+                Some((first, last))
+                    if listed.len() >= MAX_UNUSED_RANGE_COUNT
+                        && first.end - first.start < EXTENT_BLOCKS =>
+                {
+                    self.unexamined_blocks.insert(first.start..last.end);
+                }
+                _ => listed.extend(unused),
+            }
+        }
+    }
+
+    /// The table of a damaged replica is no evidence that a block is unused.
+    pub fn has_blocks_to_examine(&self) -> bool {
+        !self.unexamined_blocks.is_empty() && self.damage.is_none()
+    }
+
+    /// Has the write-back of `generation` look for unused blocks in a few unexamined extents, once all
+    /// listed ones are punched.
+    pub fn schedule_examination(&mut self, generation: Generation) {
+        if !self.has_blocks_to_examine() || !self.unused_blocks.iter().all(RangeSet::is_empty) {
+            return;
+        }
+        let start = self.unexamined_blocks.first().map_or(0, |blocks| blocks.start);
+        let span = start..start + EXAMINED_BLOCK_COUNT;
+        let ranges = self.unexamined_blocks.overlapping(&span);
+        let examined = ranges.map(|blocks| blocks.start..blocks.end.min(span.end)).collect();
+        let index = self.overlays.partition_point(|(other, _)| *other <= generation);
+        self.overlays.insert(index, (generation, Overlay { examined, ..Overlay::default() }));
     }
 
     fn get_page<'a>(

@@ -88,6 +88,7 @@ impl<'a> Driver<'a> {
             reads: Slab::new(),
             latencies: Latencies { heavy: histogram.clone(), light: histogram },
         };
+        driver.engine.create_replica(ReplicaId(arguments.volumes)).expect("the replica is new");
         for volume in 0..arguments.volumes {
             driver.engine.create_replica(ReplicaId(volume)).expect("the replica is new");
             for block in (0..volume_blocks as u64).step_by(64).filter(|_| !arguments.no_prefill) {
@@ -99,7 +100,6 @@ impl<'a> Driver<'a> {
         while arguments.read && driver.engine.get_backlog_bytes() > 0 {
             driver.run_iteration();
         }
-        driver.engine.create_replica(ReplicaId(arguments.volumes)).expect("the replica is new");
         driver.request_count = 0;
         driver.next_light_time = arguments.light.then(Instant::now);
         driver

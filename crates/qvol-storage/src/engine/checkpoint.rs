@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
 
-use super::{Engine, Purpose, write_back::WriteBack};
+use super::{Engine, Purpose, write_back::WriteBack, write_back_failures::WriteBackFailures};
 use crate::{
     Disk, DiskResult, FileId, Request,
     checkpoint_copies::CheckpointHeader,
@@ -48,8 +48,6 @@ pub struct RunningCheckpoint {
     written_copy_count: u8,
     /// Some data may not have been written, so the generation has to be written back again.
     must_retry: bool,
-    /// Set by the write-back's first I/O error: whether errors have lasted too long for another attempt.
-    is_failure_permanent: Option<bool>,
 }
 
 #[derive(Default)]
@@ -71,7 +69,7 @@ pub struct Checkpointer {
     /// Damage that the next checkpoint records, because its WAL record may not be durable by then.
     damage: BTreeMap<ReplicaId, String>,
     retry_time: Duration,
-    write_back_failures: FailureStreak,
+    pub failures: WriteBackFailures,
 }
 
 impl Checkpointer {
@@ -87,13 +85,9 @@ impl Checkpointer {
         }
     }
 
-    /// Records an I/O error of the running write-back. Returns whether such errors count as permanent.
-    pub fn record_write_back_failure(&mut self, now: Duration) -> bool {
-        self.running.as_mut().is_some_and(|running| {
-            *running
-                .is_failure_permanent
-                .get_or_insert_with(|| self.write_back_failures.record_failure(now))
-        })
+    /// Has the open generation written back soon, even if it changes no block.
+    pub fn request_write_back(&mut self, now: Duration) {
+        self.record_change(now, u64::MAX);
     }
 
     pub fn has_closed_generation(&self) -> bool {
@@ -110,8 +104,8 @@ impl Checkpointer {
         self.running.as_ref().and(self.closed.front()).map(|closed| closed.generation)
     }
 
-    pub fn get_dirty_fraction(&self) -> Option<f64> {
-        self.running.as_ref().map(|running| running.write_back.get_dirty_fraction())
+    pub fn is_syncing(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.write_back.is_syncing())
     }
 }
 
@@ -139,6 +133,10 @@ impl<D: Disk> Engine<D> {
             end_position,
             end_weight: self.wal.appended_weight,
         });
+        if checkpointer.closed.len() == 1 {
+            self.credit.start_period(true, self.get_wal_usage());
+        }
+        self.renew_staged_reservations();
     }
 
     pub(super) fn advance_checkpoint(&mut self) {
@@ -160,13 +158,12 @@ impl<D: Disk> Engine<D> {
         };
         let write_back = WriteBack::new(&mut self.state, closed[0].generation, id);
         self.checkpointer.write_back_count += 1;
-        self.reset_credit();
+        self.checkpointer.failures.start_attempt();
         self.checkpointer.running = Some(RunningCheckpoint {
             write_back,
             frame: Vec::new(),
             written_copy_count: 0,
             must_retry: false,
-            is_failure_permanent: None,
         });
     }
 
@@ -185,7 +182,7 @@ impl<D: Disk> Engine<D> {
         if self.checkpointer.running.as_ref().is_none_or(|running| running.must_retry) {
             return self.abort_checkpoint();
         }
-        self.checkpointer.write_back_failures = FailureStreak::default();
+        self.checkpointer.failures = WriteBackFailures::default();
         let closed = &self.checkpointer.closed[0];
         let wal_point = self.wal.get_point(closed.end_sequence, closed.end_position);
         let wal_bytes =
@@ -219,6 +216,10 @@ impl<D: Disk> Engine<D> {
             if let Some(replica) = replica {
                 push(ReplicaMutation::RestoreSummary(Box::new(replica.summary.clone())));
                 push(ReplicaMutation::RestoreUnusedBlocks(Box::new(replica.unused_blocks.clone())));
+                if !replica.unexamined_blocks.is_empty() {
+                    let blocks = Box::new(replica.unexamined_blocks.clone());
+                    push(ReplicaMutation::RestoreUnexaminedBlocks(blocks));
+                }
                 push(ReplicaMutation::RestoreSyncedFiles(replica.synced_files.clone()));
             } else {
                 // The WAL holds the deletion, which already took effect on the files.
@@ -271,8 +272,9 @@ impl<D: Disk> Engine<D> {
         let Some(closed) = self.checkpointer.closed.pop_front() else { return };
         self.wal.release(self.wal.get_point(closed.end_sequence, closed.end_position));
         self.checkpointer.checkpointed_weight = closed.end_weight;
+        self.credit.start_period(self.checkpointer.has_closed_generation(), self.get_wal_usage());
         self.space.request_measurement();
-        self.count_unused_bytes();
+        self.resume_reclaim();
         for replica in self.state.replicas.values_mut() {
             replica.overlays.retain(|(generation, _)| *generation > closed.generation);
         }

@@ -1,7 +1,7 @@
 //! The engine: applies mutations in memory, logs them, and moves them to the files in the background.
 
+mod capacity;
 mod checkpoint;
-mod congestion;
 mod file_check;
 mod log;
 mod memory;
@@ -10,7 +10,9 @@ mod reclaim;
 mod recovery;
 mod space;
 mod sparse;
+mod staging;
 mod write_back;
+mod write_back_failures;
 mod write_back_plan;
 mod write_back_sync;
 
@@ -22,7 +24,7 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockRun, DiskSpace, Entry, Epoch, LogIndex,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, DiskSpace, Entry, Epoch, LogIndex,
     MAX_ENTRY_BLOCKS, Priority, Progress, Query, RecordKey, ReplicaId, Storage, StorageError,
     StorageEvent, WalPosition,
 };
@@ -30,7 +32,6 @@ use slab::Slab;
 
 use self::{
     checkpoint::Checkpointer,
-    congestion::Congestion,
     memory::get_table_page_limit,
     query::{PendingQuery, QueryRead},
     reclaim::Reclaimer,
@@ -41,6 +42,7 @@ use crate::{
     Disk, DiskResult, FileId, Request,
     buffer::{Arena, get_chunk_bytes},
     cache::PageCache,
+    flow::{DeviceState, IoClass, StagedWrite, Stager, WalCredit},
     io::{FailureStreak, Io, ReadSubject, RequestPurpose},
     mutation::{Mutation, ReplicaMutation},
     state::State,
@@ -93,11 +95,9 @@ impl EngineOptions {
 /// Why a request was started.
 enum Purpose {
     Wal(WalWrite),
-    Query(QueryRead),
-    WriteBack {
-        io: WriteBackIo,
-        start_time: Duration,
-    },
+    Stage(StagedWrite),
+    Query(QueryRead, Priority),
+    WriteBack(WriteBackIo),
     Checkpoint,
     MeasureSpace {
         checkpointed_weight: u64,
@@ -111,11 +111,21 @@ enum Purpose {
 }
 
 impl RequestPurpose for Purpose {
+    fn get_io_class(&self) -> IoClass {
+        match self {
+            Self::Wal(write) => write.get_io_class(),
+            Self::Stage(write) => write.class,
+            Self::Query(_, priority) => (*priority).into(),
+            Self::WriteBack(_) | Self::Checkpoint => IoClass::WriteBack,
+            _ => IoClass::Background,
+        }
+    }
+
     fn get_read_subject(&self, file: FileId) -> ReadSubject {
         ReadSubject {
             replica: file.get_replica(),
             is_metadata: matches!(file, FileId::Table(_)),
-            is_write_back: matches!(self, Self::WriteBack { .. }),
+            is_write_back: matches!(self, Self::WriteBack(_)),
         }
     }
 }
@@ -127,22 +137,20 @@ pub struct Engine<D> {
     now: Duration,
     state: State,
     wal: Wal,
-    /// No batch starts before this time. See [`Self::get_batch_delay`].
-    next_batch_time: Duration,
+    credit: WalCredit,
+    stager: Stager,
+    /// Of the calls that follow.
+    priority: Priority,
     /// When the last timer that was started expires.
     timer_deadline: Duration,
     /// Of the writes of the WAL and of the checkpoint.
     log_failures: FailureStreak,
     checkpointer: Checkpointer,
-    congestion: Congestion,
     reclaimer: Reclaimer,
     space: Space,
     queries: Slab<PendingQuery>,
     query_read_bytes: usize,
     prefetching_replicas: BTreeSet<ReplicaId>,
-    /// Files of deleted replicas, to be removed.
-    orphaned_files: Vec<FileId>,
-    is_removing: bool,
     table_cache: PageCache<()>,
     /// Tagged with each block's version and checksum.
     block_cache: PageCache<(LogIndex, u32)>,
@@ -168,19 +176,18 @@ impl<D: Disk> Engine<D> {
             io: Io::new(disk),
             now: Duration::ZERO,
             state,
+            credit: WalCredit::new(wal.get_capacity(), wal.get_full_batch_weight()),
             wal,
-            next_batch_time: Duration::ZERO,
+            stager: Stager::default(),
+            priority: Priority::default(),
             timer_deadline: Duration::ZERO,
             log_failures: FailureStreak::default(),
             checkpointer: Checkpointer::default(),
-            congestion: Congestion::default(),
             reclaimer: Reclaimer::default(),
             space: Space::default(),
             queries: Slab::new(),
             query_read_bytes: 0,
             prefetching_replicas: BTreeSet::new(),
-            orphaned_files: Vec::new(),
-            is_removing: false,
             table_cache: PageCache::new(
                 get_table_page_limit(options.table_cache_bytes as usize),
                 chunk_bytes,
@@ -210,7 +217,7 @@ impl<D: Disk> Engine<D> {
 
     /// Abandons the engine as a crash would.
     pub fn into_disk(self) -> D {
-        self.io.disk
+        self.io.into_disk()
     }
 
     /// Returns the position of the last mutation, without requesting a sync.
@@ -221,6 +228,7 @@ impl<D: Disk> Engine<D> {
     /// Whether unused blocks still wait to be punched.
     pub fn is_reclaiming(&self) -> bool {
         !self.reclaimer.replicas.is_empty()
+            || self.state.replicas.values().any(|replica| replica.has_blocks_to_examine())
     }
 
     /// Returns about how many bytes of mutations no checkpoint covers yet.
@@ -268,9 +276,7 @@ impl<D: Disk> Engine<D> {
     }
 
     fn handle_completions(&mut self) {
-        // Only the write-back's progress frees the WAL, and earns credit.
-        let is_write_back_blocking = self.state.replicas.len() > 1
-            && (self.wal.is_waiting_for_space() || !self.has_credit());
+        let is_write_back_blocking = self.is_write_back_blocking();
         while let Some((purpose, result)) =
             self.io.pop_completion(|id| self.state.needs_intact_files(id), is_write_back_blocking)
         {
@@ -281,10 +287,9 @@ impl<D: Disk> Engine<D> {
     fn handle_completion(&mut self, purpose: Purpose, result: DiskResult) {
         match purpose {
             Purpose::Wal(write) => self.finish_wal_write(write, result),
-            Purpose::Query(read) => self.finish_query_read(read, result),
-            Purpose::WriteBack { io, start_time } => {
-                self.finish_write_back_io(io, start_time, result)
-            }
+            Purpose::Stage(write) => self.finish_staged_write(&write, result),
+            Purpose::Query(read, _) => self.finish_query_read(read, result),
+            Purpose::WriteBack(io) => self.finish_write_back_io(io, result),
             Purpose::Checkpoint => self.finish_checkpoint_write(result),
             Purpose::MeasureSpace { checkpointed_weight } => {
                 self.finish_space_measurement(checkpointed_weight, result);
@@ -296,10 +301,7 @@ impl<D: Disk> Engine<D> {
                 self.space.finish_reserve_file_removal();
                 self.finish_removal(result);
             }
-            Purpose::Remove => {
-                self.is_removing = false;
-                self.finish_removal(result);
-            }
+            Purpose::Remove => self.finish_removal_step(result),
             Purpose::Punch => self.finish_punch(result),
             Purpose::Timer => {}
         }
@@ -354,14 +356,20 @@ impl<D: Disk> Storage for Engine<D> {
         self.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }
 
-    fn get_capacity(&self, _priority: Priority) -> u64 {
-        if self.has_credit_for(1) { self.wal.get_full_batch_weight() } else { 0 }
+    fn set_priority(&mut self, priority: Priority) {
+        self.priority = priority;
+    }
+
+    fn get_capacity(&self, priority: Priority) -> u64 {
+        self.compute_capacity(priority)
+    }
+
+    fn stage_data(&mut self, replica: ReplicaId, first_block: u64, data: &BlockData) -> bool {
+        self.stage_parts(replica, first_block, data)
     }
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
-        let payload_bytes = entry.operation.get_payload_bytes();
-        self.admit_changes(replica, payload_bytes)?;
-        self.spend_credit(payload_bytes);
+        self.admit_changes(replica, entry.operation.get_payload_bytes())?;
         self.append_recovered_entry(replica, entry)
     }
 
@@ -372,8 +380,7 @@ impl<D: Disk> Storage for Engine<D> {
     ) -> Result<(), StorageError> {
         self.admit_changes(replica, 0)?;
         let epoch = entry.epoch;
-        let change = self.prepare_change(replica, entry.into());
-        self.mutate_replica(replica, ReplicaMutation::Append(epoch, change));
+        self.log_change(replica, entry.into(), |change| ReplicaMutation::Append(epoch, change));
         Ok(())
     }
 
@@ -405,18 +412,19 @@ impl<D: Disk> Storage for Engine<D> {
         };
         let payload_bytes = runs.iter().map(get_payload_bytes).sum();
         self.admit_changes(replica, payload_bytes)?;
-        // No debt, so that repairs get only what entries leave.
-        if !self.has_credit_for(payload_bytes) {
+        // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.
+        if self.io.get_device_state() != DeviceState::Healthy
+            && self.get_capacity(Priority::Background) == 0
+            && !self.stager.has_replica(replica)
+        {
             return Err(StorageError::Busy);
         }
-        self.spend_credit(payload_bytes);
         for run in runs.into_iter().filter(|run| run.version > 0) {
             let blocks = run.get_blocks();
             let step = if run.content == BlockContent::Zero { u64::MAX } else { MAX_ENTRY_BLOCKS };
             for start in blocks.clone().step_by(step as usize) {
                 let part = run.slice(start..start.saturating_add(step).min(blocks.end));
-                let change = self.prepare_change(replica, part.into());
-                self.mutate_replica(replica, ReplicaMutation::Repair(change));
+                self.log_change(replica, part.into(), ReplicaMutation::Repair);
             }
         }
         Ok(())
@@ -468,9 +476,9 @@ impl<D: Disk> Storage for Engine<D> {
 
     fn complete(&mut self, now: Duration) {
         self.now = now;
-        self.io.disk.poll(now);
+        self.io.poll(now);
         self.handle_completions();
-        self.detect_stuck_wal();
+        self.credit.advance_time(now, self.io.get_device_state(), self.get_wal_usage());
         self.release_bypassed_data();
         self.release_idle_memory();
         self.limit_caches();
@@ -479,26 +487,22 @@ impl<D: Disk> Storage for Engine<D> {
     fn submit(&mut self) {
         self.advance_checkpoint();
         self.advance_wal();
+        self.advance_staging();
         self.advance_write_back();
-        self.advance_reclaim();
         self.advance_space();
         let mut deleted_replicas = BTreeSet::new();
         while let Some(replica) = self.state.pop_deleted_replica(self.wal.get_durable_position()) {
-            self.orphaned_files.extend(FileId::list_replica_files(replica));
+            FileId::list_replica_files(replica)
+                .into_iter()
+                .for_each(|file| self.reclaimer.add_orphaned_file(file));
             deleted_replicas.insert(replica);
         }
         if !deleted_replicas.is_empty() {
             self.table_cache.remove_replicas(&deleted_replicas);
             self.block_cache.remove_replicas(&deleted_replicas);
         }
-        // One at a time, because removing a large file is slow and disturbs other I/O.
-        if !self.is_removing
-            && let Some(file) = self.orphaned_files.pop()
-        {
-            self.is_removing = true;
-            self.io.start(Purpose::Remove, Request::Remove { file });
-        }
-        self.io.disk.submit();
+        self.advance_reclaim();
+        self.io.submit();
     }
 
     fn suppress_sync_wakeup(&mut self) {

@@ -4,8 +4,8 @@ use std::{mem, ops::Range};
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Query, QueryResult, ReplicaId,
-    StorageError, StorageEvent, compute_checksum,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Priority, Query, QueryResult,
+    ReplicaId, StorageError, StorageEvent, compute_checksum,
 };
 
 use super::{Engine, Purpose};
@@ -34,6 +34,7 @@ pub struct PendingQuery {
     token: Option<u64>,
     replica: ReplicaId,
     query: Query,
+    priority: Priority,
     runs: Vec<BlockRun>,
     next_block: u64,
     read_count: usize,
@@ -107,6 +108,12 @@ impl<D: Disk> Engine<D> {
             token,
             replica,
             query,
+            // Nobody waits for a prefetch.
+            priority: if token.is_some() {
+                self.priority
+            } else {
+                self.priority.max(Priority::Bulk)
+            },
             runs: Vec::new(),
             next_block: 0,
             read_count: 0,
@@ -198,7 +205,8 @@ impl<D: Disk> Engine<D> {
         let buffer = self.io_arena.allocate((blocks.end - blocks.start) as usize * BLOCK_SIZE);
         self.query_read_bytes += buffer.len();
         let request = Request::Read { file, offset: blocks.start * BLOCK_BYTES, buffer };
-        self.io.start(Purpose::Query(read), request);
+        let (QueryRead::Table { query_key, .. } | QueryRead::Blocks { query_key, .. }) = read;
+        self.io.start(Purpose::Query(read, self.queries[query_key].priority), request);
     }
 
     pub(super) fn finish_query_read(&mut self, read: QueryRead, result: DiskResult) {

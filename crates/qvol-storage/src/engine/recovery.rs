@@ -157,7 +157,7 @@ impl<D: Disk> Engine<D> {
     fn assign_files(&mut self, files: &FileLengths) {
         for &file in files.keys() {
             match (file, file.get_replica().map(|id| self.state.replicas.get_mut(&id))) {
-                (_, Some(None)) => self.orphaned_files.push(file),
+                (_, Some(None)) => self.reclaimer.add_orphaned_file(file),
                 (FileId::Blocks(_, side), Some(Some(replica))) => {
                     replica.may_have_block_file[side as usize] = true
                 }
@@ -225,12 +225,11 @@ impl<D: Disk> Engine<D> {
                 if self.checkpointer.has_closed_generation() {
                     self.advance_checkpoint();
                     self.advance_write_back();
-                    self.advance_reclaim();
                 }
                 if self.io.get_request_count() == 0 {
                     break;
                 }
-                self.io.disk.wait_for_completion();
+                self.io.wait_for_completion();
                 self.handle_completions();
             }
             if !self.checkpointer.has_closed_generation() {

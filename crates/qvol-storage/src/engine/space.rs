@@ -113,7 +113,8 @@ impl<D: Disk> Engine<D> {
         }
         self.measure_space_blocking();
         if self.can_allocate_reserve_file() {
-            let result = self.io.disk.run_blocking(self.build_reserve_file_request());
+            let request = self.build_reserve_file_request();
+            let result = self.io.disk.run_blocking(request);
             self.space.finish_reserve_file_allocation(result.is_ok());
         }
     }

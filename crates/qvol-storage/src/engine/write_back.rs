@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -28,8 +27,6 @@ use crate::{
 
 /// Bounds the time that one call of `submit` spends planning.
 const MAX_JOBS_PER_STEP: usize = 64;
-/// A replica's write-back waits while this many of its ranges are still to be punched.
-const MAX_UNUSED_RANGE_COUNT: usize = 8192;
 /// Concurrent allocations contend for the file system's locks.
 const MAX_ALLOCATION_COUNT: usize = 4;
 
@@ -92,8 +89,9 @@ pub struct WriteBack {
     queue: VecDeque<(WriteBackIo, Request)>,
     in_flight_count: usize,
     unsynced: UnsyncedFiles,
-    change_count: usize,
     dirty_count: usize,
+    /// `dirty_count` at the last [`Self::take_progress`].
+    reported_count: usize,
     is_finished: bool,
 }
 
@@ -101,6 +99,7 @@ impl WriteBack {
     pub fn new(state: &mut State, generation: Generation, id: WriteBackId) -> Self {
         let (mut cursors, mut change_count) = (VecDeque::new(), 0);
         for (&id, replica) in &mut state.replicas {
+            replica.schedule_examination(generation);
             if let Some(overlay) = replica.merge_overlays(generation) {
                 cursors.push_back(Cursor {
                     replica: id,
@@ -119,7 +118,7 @@ impl WriteBack {
             queue: VecDeque::new(),
             in_flight_count: 0,
             unsynced: UnsyncedFiles::default(),
-            change_count,
+            reported_count: change_count,
             dirty_count: change_count,
             is_finished: false,
         }
@@ -134,8 +133,12 @@ impl WriteBack {
         self.dirty_count
     }
 
-    pub fn get_dirty_fraction(&self) -> f64 {
-        self.dirty_count as f64 / self.change_count.max(1) as f64
+    /// Returns how many changes were written back since the last result, if at least `min_count`.
+    pub fn take_progress(&mut self, min_count: usize) -> Option<usize> {
+        let count =
+            Some(self.reported_count - self.dirty_count).filter(|count| *count >= min_count)?;
+        self.reported_count = self.dirty_count;
+        Some(count)
     }
 
     /// Whether only the final syncs are left.
@@ -197,10 +200,7 @@ impl<D: Disk> Engine<D> {
             self.advance_cursor(cursor);
         }
         if self.get_write_back().is_syncing() {
-            // The checkpoint no longer lists the punched ranges, so a crash must not restore them.
-            let punched_files = mem::take(&mut self.reclaimer.unsynced_files);
             let write_back = self.get_write_back();
-            punched_files.into_iter().for_each(|file| write_back.unsynced.record_write(file));
             write_back.queue.extend(write_back.unsynced.take_requests().map(|(file, request)| {
                 let replica =
                     file.get_replica().expect("a write-back writes only files of replicas");
@@ -216,25 +216,17 @@ impl<D: Disk> Engine<D> {
             let exists = self.state.replicas.contains_key(&io.replica);
             let request =
                 if exists { request } else { Request::Sleep { duration: <_>::default() } };
-            self.io.start(Purpose::WriteBack { io, start_time: self.now }, request);
+            self.io.start(Purpose::WriteBack(io), request);
         }
         let write_back = self.get_write_back();
         if write_back.get_request_count() == 0 {
-            match write_back.cursors.front().copied() {
-                Some(cursor) if self.must_wait_for_punches(cursor.replica) => {}
-                Some(_) => self.start_timer(self.now),
-                None => {
-                    self.get_write_back().is_finished = true;
-                    self.finish_write_back();
-                }
+            if write_back.cursors.is_empty() {
+                write_back.is_finished = true;
+                self.finish_write_back();
+            } else {
+                self.start_timer(self.now);
             }
         }
-    }
-
-    pub(super) fn must_wait_for_punches(&self, id: ReplicaId) -> bool {
-        self.state.get_replica(id).is_some_and(|replica| {
-            replica.unused_blocks.iter().any(|blocks| blocks.len() >= MAX_UNUSED_RANGE_COUNT)
-        })
     }
 
     fn pop_write_back_request(&mut self) -> Option<(WriteBackIo, Request)> {
@@ -246,16 +238,13 @@ impl<D: Disk> Engine<D> {
 
     /// Starts on the replica's next changed extent, or on what has to precede that.
     fn advance_cursor(&mut self, mut cursor: Cursor) {
-        let must_wait = self.must_wait_for_punches(cursor.replica);
         let Some(replica) = self.state.replicas.get_mut(&cursor.replica) else { return };
         let overlay = get_written_back_overlay(replica);
         let Some(block) = overlay.find_first_block(cursor.next_block..u64::MAX) else { return };
         let write_back =
             &mut self.checkpointer.running.as_mut().expect("a write-back is running").write_back;
         let is_allocated = block < cursor.allocated_end_block;
-        if must_wait
-            || (!is_allocated && write_back.allocating_cursors.len() >= MAX_ALLOCATION_COUNT)
-        {
+        if !is_allocated && write_back.allocating_cursors.len() >= MAX_ALLOCATION_COUNT {
             return write_back.cursors.push_back(cursor);
         }
         if !is_allocated {
@@ -319,21 +308,18 @@ impl<D: Disk> Engine<D> {
         self.advance_job(job_key);
     }
 
-    pub(super) fn finish_write_back_io(
-        &mut self,
-        io: WriteBackIo,
-        start_time: Duration,
-        result: DiskResult,
-    ) {
-        if io.job_key.is_some() {
-            self.congestion.record_latency(self.now.saturating_sub(start_time));
-        } else if self.get_write_back().is_syncing() {
+    pub(super) fn finish_write_back_io(&mut self, io: WriteBackIo, result: DiskResult) {
+        if io.job_key.is_none() && self.get_write_back().is_syncing() {
             self.earn_credit_for_sync();
         }
         self.get_write_back().in_flight_count -= 1;
         let is_retryable =
             result.as_ref().is_err_and(|error| self.handle_write_back_failure(io.replica, error));
         let stage = io.job_key.map(|job_key| self.get_write_back().jobs[job_key].stage);
+        let is_write = matches!(stage, Some(Stage::WritingBlocks | Stage::WritingTable));
+        if result.is_ok() && (is_write || io.synced_file.is_some()) {
+            self.checkpointer.failures.record_success(io.replica, !is_write);
+        }
         let mut table_pages = Vec::new();
         if stage == Some(Stage::ReadingTable) && !is_retryable {
             let pages = io.first_index..io.first_index + io.count as u64;
@@ -373,9 +359,10 @@ impl<D: Disk> Engine<D> {
     /// so it gives up on the replica only to keep that from holding the checkpoint for good.
     fn handle_write_back_failure(&mut self, replica: ReplicaId, error: &DiskError) -> bool {
         self.handle_write_failure(error);
+        let is_blocking = self.is_write_back_blocking();
         if let DiskError::Failed(reason) = error
             && (!self.state.needs_intact_files(replica)
-                || self.checkpointer.record_write_back_failure(self.now))
+                || self.checkpointer.failures.record_failure(replica, self.now, is_blocking))
         {
             self.damage_replica_files(replica, reason.clone());
             return false;
@@ -391,7 +378,7 @@ impl<D: Disk> Engine<D> {
         let change_count = change_count.min(job.change_count);
         job.change_count -= change_count;
         write_back.dirty_count -= change_count;
-        self.earn_credit_for_changes(change_count);
+        self.earn_credit_for_changes();
     }
 
     /// Takes the job through each stage that has no request left.

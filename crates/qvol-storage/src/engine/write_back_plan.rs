@@ -51,8 +51,8 @@ impl ExtentPlan {
         for (block, _) in overlay.blocks.range(blocks.clone()) {
             plan.changed_pages |= get_page_bit(block / PAGE_BLOCKS);
         }
-        for (reserved, _) in list_overlaps(&overlay.reservations, blocks.clone()) {
-            get_pages(&reserved).for_each(|page| plan.changed_pages |= get_page_bit(page));
+        for moved in overlay.list_moved_ranges(blocks.clone()) {
+            get_pages(&moved).for_each(|page| plan.changed_pages |= get_page_bit(page));
         }
         for (zeroes, version) in list_overlaps(&overlay.zeroes, blocks.clone()) {
             let has_room =
@@ -118,8 +118,7 @@ impl ExtentPlan {
                 let write = self.merge_block(replica, table_page, index, block);
                 writes.extend(write.map(|(side, bytes)| (side, index, bytes)));
             }
-            moved_blocks
-                .extend(list_overlaps(&overlay.reservations, blocks).map(|(range, _)| range));
+            moved_blocks.extend(overlay.list_moved_ranges(blocks));
             table_page.seal(replica.id, page, write_back);
         }
         let unused_blocks =
@@ -136,9 +135,13 @@ impl ExtentPlan {
             }));
         }
         used_blocks.into_iter().for_each(|(side, blocks)| replica.use_blocks(side, blocks));
-        for (all_unused, unused) in replica.unused_blocks.iter_mut().zip(unused_blocks) {
-            all_unused.extend(unused);
+        let examined = &get_written_back_overlay(replica).examined;
+        for blocks in
+            examined.intersection(&RangeSet::from_iter([self.get_blocks()])).collect::<Vec<_>>()
+        {
+            replica.unexamined_blocks.remove(blocks);
         }
+        replica.add_unused_blocks(unused_blocks);
         requests
     }
 

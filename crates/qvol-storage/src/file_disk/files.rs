@@ -23,8 +23,8 @@ use rustix::{
 
 use super::{
     convert_error,
-    directory::{Directory, punch_hole},
-    removal::free_gradually,
+    directory::Directory,
+    removal::{free_next_data, punch_durably},
 };
 use crate::{DiskResult, FileId, Request, Response};
 
@@ -166,8 +166,8 @@ impl Files {
                 let result = self.open(file, true).and_then(|open| open.grow_and_sync());
                 return result.map(Response::Length).map_err(|error| convert_error(file, error));
             }
-            Request::Punch { file, offset, length } => {
-                (file, self.run_if_present(file, |handle| punch_hole(handle, offset, length)))
+            Request::Punch { file, ranges } => {
+                (file, self.run_if_present(file, |handle| punch_durably(handle, &ranges)))
             }
             Request::Allocate { file, length } => (file, self.allocate(file, length)),
             Request::Preallocate { file, bytes, keeps_length } => {
@@ -181,6 +181,14 @@ impl Files {
                 (file, self.open(file, false).and_then(|open| open.truncate(length)))
             }
             Request::Remove { file } => (file, self.remove(file)),
+            Request::RemoveStep { file, offset, length } => {
+                let open_file = self.open(file, false);
+                match open_file.and_then(|open| free_next_data(&open.handle, offset, length)) {
+                    Ok(Some(end)) => return Ok(Response::Length(end)),
+                    // After an error, the unlink frees the rest.
+                    _ => (file, self.remove(file)),
+                }
+            }
             Request::MeasureSpace => {
                 return self.measure_space().map_err(|error| convert_error("statvfs", error));
             }
@@ -284,10 +292,6 @@ impl Files {
     }
 
     fn remove(&self, file: FileId) -> io::Result<()> {
-        // The reserve file's space is needed at once. After an error, the unlink frees the rest.
-        if file.get_replica().is_some() {
-            _ = self.run_if_present(file, |handle| free_gradually(handle, thread::sleep));
-        }
         let open_file = lock(&self.open_files).remove(&file);
         ignore_missing(fs::remove_file(self.directory.path.join(file.to_string())))?;
         // Free the blocks here: the last reference to the file may be dropped by the event loop.

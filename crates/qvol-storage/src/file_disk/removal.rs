@@ -4,11 +4,7 @@
 //! the device at once, and other I/O waits behind them. A volume's replicas are all deleted at the
 //! same time, so no quorum hides that. See `journal/stall-tails.md`.
 
-use std::{
-    fs::File,
-    io,
-    time::{Duration, Instant},
-};
+use std::{fs::File, io, ops::Range};
 
 use rustix::{
     fs::{SeekFrom, seek},
@@ -17,25 +13,21 @@ use rustix::{
 
 use super::directory::punch_hole;
 
-const STEP_BYTES: u64 = 4 << 20;
-/// Each step is followed by a pause of this many times its duration.
-const PAUSE_FACTOR: u32 = 3;
+pub fn punch_durably(file: &File, ranges: &[Range<u64>]) -> io::Result<()> {
+    ranges.iter().try_for_each(|bytes| punch_hole(file, bytes.start, bytes.end - bytes.start))?;
+    // A journaled file system would collect the discards of many steps until its next commit.
+    file.sync_data()
+}
 
-/// Punches all data of `file`, and calls `sleep` after each step.
-pub fn free_gradually(file: &File, mut sleep: impl FnMut(Duration)) -> io::Result<()> {
-    let mut offset = 0;
-    loop {
-        let start_time = Instant::now();
-        offset = match seek(file, SeekFrom::Data(offset)) {
-            Err(Errno::NXIO) => return Ok(()),
-            result => result?,
-        };
-        punch_hole(file, offset, STEP_BYTES)?;
-        // A journaled file system would collect the discards of all steps until its next commit.
-        file.sync_data()?;
-        offset += STEP_BYTES;
-        sleep(start_time.elapsed() * PAUSE_FACTOR);
-    }
+/// Punches `length` bytes from the first data at or after `offset`. Returns the offset after them,
+/// or `None` if there is no such data.
+pub fn free_next_data(file: &File, offset: u64, length: u64) -> io::Result<Option<u64>> {
+    let bytes = match seek(file, SeekFrom::Data(offset)) {
+        Err(Errno::NXIO) => return Ok(None),
+        result => result.map(|start| start..start + length)?,
+    };
+    punch_durably(file, std::slice::from_ref(&bytes))?;
+    Ok(Some(bytes.end))
 }
 
 #[cfg(test)]
@@ -44,6 +36,8 @@ mod tests {
 
     use super::*;
 
+    const STEP_BYTES: u64 = 4 << 20;
+
     #[test]
     fn each_step_frees_a_bounded_range_and_holes_take_no_step() {
         let (file, data) = (tempfile::tempfile().unwrap(), vec![1; STEP_BYTES as usize]);
@@ -51,10 +45,11 @@ mod tests {
             file.write_all_at(&data, index * STEP_BYTES).unwrap();
         }
         file.set_len(20_000 * STEP_BYTES).unwrap();
-        let mut remaining_step_counts = Vec::new();
-        let record_step =
-            |_| remaining_step_counts.push(file.metadata().unwrap().blocks() * 512 / STEP_BYTES);
-        free_gradually(&file, record_step).unwrap();
+        let (mut remaining_step_counts, mut offset) = (Vec::new(), 0);
+        while let Some(next_offset) = free_next_data(&file, offset, STEP_BYTES).unwrap() {
+            remaining_step_counts.push(file.metadata().unwrap().blocks() * 512 / STEP_BYTES);
+            offset = next_offset;
+        }
         assert_eq!(remaining_step_counts, [3, 2, 1, 0]);
     }
 }

@@ -18,7 +18,8 @@ impl DeviceCosts {
     pub(super) fn get_time(&self, request: &Request) -> Duration {
         let byte_count = match request {
             Request::Sleep { .. } | Request::MeasureSpace => return Duration::ZERO,
-            Request::Punch { .. } => return self.punch_time,
+            Request::Punch { ranges, .. } => return self.punch_time * ranges.len() as u32,
+            Request::RemoveStep { .. } => return self.punch_time,
             Request::Read { buffer, .. } => buffer.len(),
             Request::Write { buffers, .. } => buffers.iter().map(|buffer| buffer.len()).sum(),
             _ => 0,

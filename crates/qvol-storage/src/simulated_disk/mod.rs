@@ -81,6 +81,16 @@ impl SimulatedFile {
         }
     }
 
+    /// `request_number` decides which syncs make it durable.
+    fn punch(&mut self, byte_ranges: &[Range<u64>], request_number: u64) {
+        for bytes in byte_ranges {
+            let pages = bytes.start / BLOCK_BYTES..bytes.end / BLOCK_BYTES;
+            for (index, bytes) in self.pages.extract_if(pages, |_, _| true) {
+                self.unsynced.entry(index).or_default().push((request_number, Some(bytes)));
+            }
+        }
+    }
+
     /// Reads whole sectors, even unreadable ones.
     fn read(&self, offset: u64, output: &mut [u8]) {
         if offset.is_multiple_of(BLOCK_BYTES) {
@@ -345,14 +355,20 @@ impl SimulatedDisk {
                 file.length += 1;
                 return Ok(Response::Length(file.length));
             }
-            Request::Punch { file, offset, length } => {
-                if let Some(file) = self.files.get_mut(&file) {
-                    let pages = offset / BLOCK_BYTES..(offset + length) / BLOCK_BYTES;
-                    for (index, bytes) in file.pages.extract_if(pages, |_, _| true) {
-                        let earlier = (self.completed_count, Some(bytes));
-                        file.unsynced.entry(index).or_default().push(earlier);
-                    }
+            Request::Punch { file, ranges } => {
+                let content = self.files.get_mut(&file);
+                content.into_iter().for_each(|content| content.punch(&ranges, start_number));
+                self.execute(Request::Sync { file }, start_number)?;
+            }
+            Request::RemoveStep { file, offset, length } => {
+                if let Some(content) = self.files.get_mut(&file)
+                    && let Some((index, _)) = content.pages.range(offset / BLOCK_BYTES..).next()
+                {
+                    let bytes = index * BLOCK_BYTES..index * BLOCK_BYTES + length;
+                    content.punch(std::slice::from_ref(&bytes), start_number);
+                    return Ok(Response::Length(bytes.end));
                 }
+                self.files.remove(&file);
             }
             Request::Allocate { file, length } => {
                 if length > self.get_free_bytes() {
@@ -472,6 +488,7 @@ impl Disk for SimulatedDisk {
             Request::Sleep { .. } | Request::MeasureSpace => Duration::ZERO,
             Request::Sync { .. }
             | Request::GrowAndSync { .. }
+            | Request::Punch { .. }
             | Request::Write { is_durable: true, .. } => {
                 self.sync_delay + self.queue_operations(SYNC_STAGE_COUNT)
             }

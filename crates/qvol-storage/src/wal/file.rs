@@ -8,7 +8,7 @@ use rangemap::RangeSet;
 use super::{Ring, replay::Replay, scan::RingScan, stamp::build_filler};
 use crate::{
     Buffer, Disk, DiskError, FileId, MIN_WAL_BYTES, OpenError, Request, Response,
-    blocking::{read_sectors, run_with_retries},
+    blocking::{SectorReader, run_with_retries},
     buffer::Arena,
     replica_log::ReplicaState,
 };
@@ -45,10 +45,11 @@ pub fn read_ring(
 ) -> Result<RangeSet<u64>, OpenError> {
     let step = (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
     let (mut window, mut unreadable_ranges) = (Buffer::new(step as usize), RangeSet::new());
+    let mut reader = SectorReader::default();
     for offset in (0..ring.capacity).step_by(step as usize) {
         let buffer = window.split_to(step.min(ring.capacity - offset) as usize);
         let parts;
-        (window, parts) = read_sectors(disk, FileId::Wal, offset, buffer)?;
+        (window, parts) = reader.read_sectors(disk, FileId::Wal, offset, buffer)?;
         unreadable_ranges
             .extend(parts.iter().map(|part| offset + part.start as u64..offset + part.end as u64));
         consume(&window)?;

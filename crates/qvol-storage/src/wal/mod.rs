@@ -16,6 +16,7 @@ use self::stamp::{BODY_SIZE, Stamp, get_stamped_length, write_sectors};
 use crate::{
     FileId, Request, SECTOR_SIZE,
     buffer::Arena,
+    flow::IoClass,
     frame::{DecodeError, FrameBuilder},
     mutation::Mutation,
 };
@@ -103,7 +104,18 @@ pub enum WalWrite {
     },
     Frame {
         sequence: u64,
+        is_light: bool,
     },
+}
+
+impl WalWrite {
+    pub fn get_io_class(self) -> IoClass {
+        if matches!(self, Self::Frame { is_light: true, .. }) {
+            IoClass::Light
+        } else {
+            IoClass::Log
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -124,7 +136,10 @@ struct Batch {
     replicas: Vec<ReplicaId>,
     /// The file, first block and data of each payload that bypasses the frame.
     bypasses: Vec<(FileId, u64, Bytes)>,
+    /// Without the staged payloads.
     weight: u64,
+    /// A light guest waits for it.
+    is_light: bool,
     position: WalPosition,
     /// Set with the frame's location in the ring.
     offset: u64,
@@ -152,8 +167,6 @@ pub struct Wal {
     metadata: Vec<u8>,
     /// The weight of all mutations and batch headers since the engine was opened.
     pub appended_weight: u64,
-    /// The part of `appended_weight` whose writing has started.
-    pub started_weight: u64,
 }
 
 impl Wal {
@@ -172,7 +185,6 @@ impl Wal {
             previous_replicas: Vec::new(),
             metadata: Vec::new(),
             appended_weight: 0,
-            started_weight: 0,
         }
     }
 
@@ -188,7 +200,6 @@ impl Wal {
         (self.durable_position, self.position) = (head.position, head.position);
         self.previous_replicas = replicas;
         self.appended_weight = head.offset - self.checkpointed.offset;
-        self.started_weight = self.appended_weight;
     }
 
     pub fn get_capacity(&self) -> u64 {
@@ -215,8 +226,23 @@ impl Wal {
         self.durable_sequence
     }
 
-    /// Returns the position of `mutation`.
+    /// Says that a light guest waits for the next mutation.
+    pub fn mark_light(&mut self) {
+        self.open_batch.is_light = true;
+    }
+
+    /// Returns the position of `mutation`. If its payload has a placement, the batch waits until that
+    /// is written, and so do all later batches.
     pub fn append(&mut self, mutation: &Mutation) -> WalPosition {
+        self.push_mutation(mutation, false)
+    }
+
+    /// As [`Self::append`], for a payload that is durable at its placement already.
+    pub fn append_staged(&mut self, mutation: &Mutation) -> WalPosition {
+        self.push_mutation(mutation, true)
+    }
+
+    fn push_mutation(&mut self, mutation: &Mutation, is_staged: bool) -> WalPosition {
         let batch = &mut self.open_batch;
         let mut weight = batch.builder.push(mutation) as u64 + MUTATION_OVERHEAD_BYTES;
         if batch.weight == 0 {
@@ -228,6 +254,11 @@ impl Wal {
             let payload = change.get_payload();
             weight += payload.map_or(BLOCK_BYTES, |payload| payload.bytes.len() as u64);
             match payload.map(|payload| (&payload.bytes, payload.placement)) {
+                Some((bytes, Some(_))) if is_staged => {
+                    batch.builder.release_last_payload();
+                    weight -= bytes.len() as u64;
+                    self.appended_weight += bytes.len() as u64;
+                }
                 Some((bytes, Some(placement))) => {
                     let (file, first_block) = placement.locate(replica, change.first_block);
                     batch.bypasses.push((file, first_block, bytes.clone()));
@@ -256,11 +287,7 @@ impl Wal {
         self.queue.iter().chain([&self.open_batch]).map(|batch| batch.weight).sum()
     }
 
-    pub fn has_full_batch_waiting(&self) -> bool {
-        self.appended_weight - self.started_weight >= self.get_full_batch_weight()
-    }
-
-    /// Whether the next batch did not fit in the ring at the last [`Self::write_frames`].
+    /// Whether the next batch did not fit in the ring at the last [`Self::start_writes`].
     pub fn is_waiting_for_space(&self) -> bool {
         self.queue.front().is_some_and(|batch| batch.stage == Stage::Bypassing(0))
     }
@@ -302,19 +329,37 @@ impl Wal {
             && self.queue[0].position >= self.requested_position
     }
 
-    /// Whether [`Self::start_batch`] has something to start.
-    pub fn has_startable_batch(&self) -> bool {
+    /// Starts the batches that are due, and writes their frames in order, as far as the ring has room.
+    pub fn start_writes(
+        &mut self,
+        now: Duration,
+        arena: &mut Arena,
+        mut start_write: impl FnMut(WalWrite, Request),
+    ) {
+        while self.has_startable_batch() {
+            self.start_batch(&mut start_write);
+        }
+        self.write_frames(now, arena, start_write);
+    }
+
+    fn has_startable_batch(&self) -> bool {
         let is_requested = self.open_batch.weight > 0
             && self.requested_position
                 > self.queue.back().map_or(self.durable_position, |batch| batch.position);
-        let may_overlap = self.open_batch.weight >= MIN_OVERLAPPING_BATCH_BYTES;
-        (is_requested && self.queue.len() <= usize::from(may_overlap))
+        // Light guests share one batch at a time, but do not wait for the end of any other.
+        let max_started_count =
+            if self.open_batch.is_light && !self.queue.iter().any(|batch| batch.is_light) {
+                MAX_STARTED_BATCH_COUNT
+            } else {
+                1 + usize::from(self.open_batch.weight >= MIN_OVERLAPPING_BATCH_BYTES)
+            };
+        (is_requested && self.queue.len() < max_started_count)
             || (self.queue.iter().take(MAX_STARTED_BATCH_COUNT))
                 .any(|batch| batch.stage == Stage::Waiting)
     }
 
-    /// Starts the next batch with its bypass writes, and returns its weight.
-    pub fn start_batch(&mut self, mut start_write: impl FnMut(WalWrite, Request)) -> u64 {
+    /// Starts the next batch with its bypass writes.
+    fn start_batch(&mut self, mut start_write: impl FnMut(WalWrite, Request)) {
         let index = self.queue.iter().position(|batch| batch.stage == Stage::Waiting);
         let index = index.unwrap_or_else(|| {
             self.close_batch();
@@ -333,12 +378,9 @@ impl Wal {
             write_count += 1;
         }
         batch.stage = Stage::Bypassing(write_count);
-        self.started_weight += batch.weight;
-        batch.weight
     }
 
-    /// Writes the frames of started batches, in order, as far as the ring has room.
-    pub fn write_frames(
+    fn write_frames(
         &mut self,
         now: Duration,
         arena: &mut Arena,
@@ -358,7 +400,10 @@ impl Wal {
                 (batch.offset % self.ring.capacity, vec![batch.sectors.clone()]);
             let request = Request::Write { file: FileId::Wal, offset, buffers, is_durable: true };
             start_write(
-                WalWrite::Frame { sequence: self.durable_sequence + index as u64 },
+                WalWrite::Frame {
+                    sequence: self.durable_sequence + index as u64,
+                    is_light: batch.is_light,
+                },
                 request,
             );
         }

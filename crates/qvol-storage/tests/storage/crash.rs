@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::Range, panic::RefUnwindSafe, thread, time:
 
 use fastrand::Rng;
 use qvol_core::{
-    BLOCK_BYTES, BlockContent, BlockRun, Entry, LogIndex, MemoryStorage, Query, QueryResult,
-    RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+    BLOCK_BYTES, BlockContent, BlockRun, Entry, LogIndex, MemoryStorage, Operation, Priority,
+    Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
 };
 use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::{RangeMap, RangeSet};
@@ -142,6 +142,8 @@ pub struct Scenario<M: Machine> {
     /// Per seed, so that runs differ in how often writes collide and how long tails grow.
     hot_block_count: u64,
     commit_percent: u32,
+    /// Writes whose data is staged, and that are appended later or never. Absent if none is staged.
+    staged_calls: Option<Vec<(ReplicaId, Call)>>,
 }
 
 fn build_simulated_scenario(seed: u64, error_count: u32) -> Scenario<SimulatedMachine> {
@@ -169,6 +171,7 @@ impl<M: Machine> Scenario<M> {
             calls: Vec::new(),
             reads: BTreeMap::new(),
             next_id: 0,
+            staged_calls: None,
         }
     }
 
@@ -230,6 +233,43 @@ impl<M: Machine> Scenario<M> {
             let query = Query::Blocks(read.blocks.clone());
             read.history.push(query_model(&mut self.model, replica, query));
         }
+    }
+
+    /// Returns whether the data of `call` is ready.
+    fn stage_data(&mut self, replica: ReplicaId, call: &Call) -> bool {
+        match call {
+            Call::Append(Entry { operation: Operation::Write { first_block, data }, .. })
+            | Call::Repair(BlockRun { first_block, content: BlockContent::Data(data), .. }) => {
+                self.harness.stage_data(replica, *first_block, data)
+            }
+            _ => true,
+        }
+    }
+
+    /// Stages most calls, and makes or abandons a random one of those that are staged.
+    fn call_with_staging(&mut self, replica: ReplicaId, call: Call) {
+        let Some(mut staged_calls) = self.staged_calls.take() else {
+            return self.call(replica, call);
+        };
+        self.harness.set_priority([Priority::Light, Priority::Bulk][self.rng.usize(..2)]);
+        if self.rng.u8(..8) == 0 || self.stage_data(replica, &call) {
+            self.call(replica, call);
+        } else {
+            staged_calls.push((replica, call));
+        }
+        if !staged_calls.is_empty() && self.rng.bool() {
+            let (replica, call) = staged_calls.swap_remove(self.rng.usize(..staged_calls.len()));
+            let exists = self.model.get_progress(replica).is_some();
+            match self.rng.u8(..16) {
+                0 => {}
+                number if number > 1 && !self.stage_data(replica, &call) => {
+                    staged_calls.push((replica, call));
+                }
+                _ if exists => self.call(replica, call),
+                _ => {}
+            }
+        }
+        self.staged_calls = Some(staged_calls);
     }
 
     fn start_read(&mut self, replica: ReplicaId) {
@@ -365,7 +405,7 @@ impl<M: Machine> Scenario<M> {
                 250..500 => (0..self.rng.u8(1..12)).for_each(|_| self.harness.run_step()),
                 _ => {
                     let call = self.draw_call(replica);
-                    self.call(replica, call);
+                    self.call_with_staging(replica, call);
                 }
             }
             self.check_reads();
@@ -397,6 +437,15 @@ pub fn run_seeds(default_count: u64, run_seed: impl Fn(u64) + Sync + RefUnwindSa
 #[test]
 fn state_after_a_crash_is_a_prefix_of_the_mutations() {
     run_seeds(DEFAULT_SEED_COUNT, |seed| build_simulated_scenario(seed, 0).run(false));
+}
+
+#[test]
+fn staged_data_changes_no_state_until_its_mutation() {
+    run_seeds(DEFAULT_SEED_COUNT / 2, |seed| {
+        let mut scenario = build_simulated_scenario(seed, u32::from(seed % 4 == 0));
+        scenario.staged_calls = Some(Vec::new());
+        scenario.run(seed % 4 == 1);
+    });
 }
 
 #[test]

@@ -276,7 +276,8 @@ fn damaged_table_damages_that_replica_and_can_be_salvaged() {
 fn zeroed_table_page_is_not_mistaken_for_unwritten_blocks() {
     let punch = |disk: &mut SimulatedDisk| {
         let file = FileId::Table(FIRST);
-        disk.run_blocking(Request::Punch { file, offset: 0, length: PAGE_BYTES }).unwrap();
+        disk.run_blocking(Request::Punch { file, ranges: Vec::from_iter(Some(0..PAGE_BYTES)) })
+            .unwrap();
     };
     let harness = create_checkpointed().restart(punch);
     assert_damage(harness, &[FIRST]);

@@ -124,7 +124,8 @@ fn migration_on_a_full_disk_uses_the_reserve_file() {
     let mut disk = load_sample(1, 0);
     // A copy that keeps holes allocates none of the WAL's unused space.
     let (file, length) = (FileId::Wal, 1 << 19);
-    disk.run_blocking(Request::Punch { file, offset: length, length }).unwrap();
+    disk.run_blocking(Request::Punch { file, ranges: Vec::from_iter(Some(length..2 * length)) })
+        .unwrap();
     disk.run_blocking(Request::Sync { file }).unwrap();
     disk.run_blocking(Request::Allocate { file: FileId::Reserve, length: 1 << 20 }).unwrap();
     disk.set_capacity(disk.get_used_bytes() + (64 << 10));

@@ -8,6 +8,7 @@ mod filtered_disk;
 mod format;
 mod harness;
 mod io_errors;
+mod isolation;
 mod old_files;
 mod open;
 mod overwrites;

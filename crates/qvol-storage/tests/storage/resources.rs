@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use qvol_core::{
-    BlockContent, BlockRun, Extent, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError,
+    BlockContent, BlockRun, Extent, Priority, Query, QueryResult, RecordKey, ReplicaId, Storage,
+    StorageError,
 };
 use qvol_storage::{Engine, EngineOptions, OpenError, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::RangeSet;
@@ -111,15 +112,19 @@ fn writers_that_outrun_the_write_back_are_slowed_without_a_stall() {
     let (mut rng, mut index) = (fastrand::Rng::with_seed(1), 0);
     let mut longest_sync = Duration::ZERO;
     for _ in 0..100 {
+        let start_time = harness.now;
         for _ in 0..256 {
             let block = rng.u64(..1 << 18);
             index += 1;
+            if harness.get_capacity(Priority::Bulk) == 0 {
+                harness.request_sync();
+                harness.run_until(|harness| harness.get_capacity(Priority::Bulk) > 0);
+            }
             harness
                 .append_entry(FIRST, build_entry(index, build_write(block..block + 1, 0)))
                 .unwrap();
         }
         harness.commit_entries(FIRST, index);
-        let start_time = harness.now;
         harness.sync();
         longest_sync = longest_sync.max(harness.now - start_time);
     }

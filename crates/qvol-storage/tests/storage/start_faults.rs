@@ -47,6 +47,30 @@ fn outage_of_some_seconds_at_any_point_of_a_start_costs_nothing() {
 }
 
 #[test]
+fn start_on_a_wholly_unreadable_wal_takes_under_30_s() {
+    const READ_TIME: Duration = Duration::from_millis(2);
+    let options = EngineOptions { wal_bytes: 64 << 20, ..EngineOptions::for_simulation() };
+    let mut harness = Harness::create(options);
+    harness.write(FIRST, 0..1, 1);
+    harness.checkpoint();
+    let (mut disk, elapsed) = (harness.engine.into_disk(), Cell::new(Duration::ZERO));
+    let filter = |request: &Request| {
+        let is_failing = matches!(request, Request::Read { file: FileId::Wal, .. });
+        let duration = match request {
+            Request::Sleep { duration } => *duration,
+            _ => READ_TIME * u32::from(is_failing),
+        };
+        elapsed.update(|elapsed| elapsed + duration);
+        fail_if(is_failing)
+    };
+    assert_eq!(
+        Harness::open(FilteredDisk::new(&mut disk, filter), options).damaged,
+        [FIRST, SECOND]
+    );
+    assert!(elapsed.get() < Duration::from_secs(30), "the start took {:?}", elapsed.get());
+}
+
+#[test]
 fn start_on_a_full_disk_uses_the_reserve_file_to_record_a_loss() {
     let defects: [fn(&mut SimulatedDisk); 2] =
         [|disk| disk.remove_file(FileId::Table(FIRST)), |disk| corrupt_frame(disk, 1, 30)];

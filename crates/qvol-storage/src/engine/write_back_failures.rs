@@ -1,0 +1,59 @@
+//! Decides when the write-back gives up on a replica whose files fail.
+//!
+//! That puts the replica in doubt, so an outage of the whole device must not cause it. But until then
+//! the replica holds the checkpoint of all others.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use qvol_core::ReplicaId;
+
+use crate::io::FailureStreak;
+
+/// A replica's errors are its own after this many attempts in a row, if other files worked between them.
+const MIN_LOCAL_ATTEMPT_COUNT: u32 = 4;
+
+/// The failures since the last write-back that succeeded.
+#[derive(Default)]
+pub struct WriteBackFailures {
+    streak: FailureStreak,
+    /// Set by the attempt's first error: whether errors have lasted too long for another attempt.
+    is_permanent: Option<bool>,
+    /// For each replica that failed in this attempt, and in the previous one: in how many in a row.
+    attempt_counts: [BTreeMap<ReplicaId, u32>; 2],
+    /// Whether a write, and a sync, of another file has succeeded since the attempt's first error.
+    has_device_worked: [bool; 2],
+}
+
+impl WriteBackFailures {
+    pub fn start_attempt(&mut self) {
+        let last_counts = mem::take(&mut self.attempt_counts[0]);
+        let has_device_worked = mem::take(&mut self.has_device_worked) == [true; 2];
+        self.attempt_counts[1] = if has_device_worked { last_counts } else { BTreeMap::new() };
+        self.is_permanent = None;
+    }
+
+    /// Follows a write or a sync of a file of `replica`.
+    pub fn record_success(&mut self, replica: ReplicaId, is_sync: bool) {
+        if self.attempt_counts.iter().all(|counts| !counts.contains_key(&replica)) {
+            self.has_device_worked[usize::from(is_sync)] |= self.is_permanent.is_some();
+        }
+    }
+
+    /// Follows a write of the WAL.
+    pub fn record_device_success(&mut self) {
+        self.has_device_worked = [self.is_permanent.is_some(); 2];
+    }
+
+    /// Follows a failed write of the WAL or the checkpoint.
+    pub fn record_device_failure(&mut self) {
+        self.attempt_counts = <_>::default();
+    }
+
+    /// Returns whether to give up on `replica`. `is_blocking` says that other replicas' writes wait.
+    pub fn record_failure(&mut self, replica: ReplicaId, now: Duration, is_blocking: bool) -> bool {
+        let attempt_count = self.attempt_counts[1].get(&replica).map_or(1, |count| count + 1);
+        self.attempt_counts[0].insert(replica, attempt_count);
+        *self.is_permanent.get_or_insert_with(|| self.streak.record_failure(now))
+            || (is_blocking && attempt_count >= MIN_LOCAL_ATTEMPT_COUNT)
+    }
+}

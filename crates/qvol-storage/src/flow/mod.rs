@@ -1,0 +1,16 @@
+//! Flow control below the `Storage` trait. It depends on no engine's layout.
+//!
+//! [`IoScheduler`] divides the device, and [`WalCredit`] the WAL's space. [`Stager`] keeps large
+//! payloads out of the WAL's order. See `journal/device-scheduler.md`.
+
+mod credit;
+mod scheduler;
+mod staging;
+mod window;
+
+pub use self::{
+    credit::{WalCredit, WalUsage},
+    scheduler::{FreeStep, IoClass, IoScheduler},
+    staging::{StagedWrite, Stager, StagingKey},
+    window::DeviceState,
+};

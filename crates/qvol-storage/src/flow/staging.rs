@@ -1,0 +1,168 @@
+//! Large payloads that are written ahead of the mutations that name them.
+//!
+//! The WAL is ordered, so a batch that waited for a payload would hold up every later batch. A staged
+//! payload is durable before it is logged. It is no part of the state, so a crash loses nothing.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use qvol_core::{BLOCK_BYTES, ReplicaId};
+
+use super::IoClass;
+use crate::{Request, mutation::Placement};
+
+/// Bounds the memory of payloads that are never logged (64 MiB).
+const MAX_PAYLOAD_COUNT: usize = 256;
+/// Adjacent payloads are written together up to this size, because each write flushes the device.
+const MAX_WRITE_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StagingKey {
+    pub replica: ReplicaId,
+    first_block: u64,
+    /// Of the caller's bytes. Checksums could be equal for different data.
+    address: usize,
+    length: usize,
+}
+
+impl StagingKey {
+    pub fn new(replica: ReplicaId, first_block: u64, source: &Bytes) -> Self {
+        Self { replica, first_block, address: source.as_ptr().addr(), length: source.len() }
+    }
+
+    fn get_blocks(&self) -> Range<u64> {
+        self.first_block..self.first_block + self.length as u64 / BLOCK_BYTES
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Waiting,
+    Writing,
+    Durable,
+}
+
+struct Staged {
+    /// Keeps other data from getting the key's address.
+    _source: Bytes,
+    /// The aligned copy.
+    bytes: Bytes,
+    placement: Placement,
+    class: IoClass,
+    stage: Stage,
+    /// It was staged before the current generation.
+    is_old: bool,
+}
+
+/// One request's payloads.
+pub struct StagedWrite {
+    pub class: IoClass,
+    /// Not empty, and of one replica.
+    pub keys: Vec<StagingKey>,
+}
+
+#[derive(Default)]
+pub struct Stager {
+    payloads: BTreeMap<StagingKey, Staged>,
+    /// In order of arrival. It may include payloads that were written together with an earlier one.
+    waiting_keys: VecDeque<StagingKey>,
+    /// Of the payloads that are not durable.
+    pending_bytes: u64,
+}
+
+impl Stager {
+    pub fn get_pending_bytes(&self) -> u64 {
+        self.pending_bytes
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.payloads.len() < MAX_PAYLOAD_COUNT
+    }
+
+    /// Whether enough payloads are pending to refill a `window` of the device.
+    pub fn is_backlogged(&self, window: u64) -> bool {
+        self.pending_bytes >= window + MAX_WRITE_BYTES
+    }
+
+    pub fn has_replica(&self, replica: ReplicaId) -> bool {
+        self.payloads.keys().any(|key| key.replica == replica)
+    }
+
+    /// Returns `None` if the payload is not staged.
+    pub fn is_durable(&self, key: StagingKey) -> Option<bool> {
+        self.payloads.get(&key).map(|staged| staged.stage == Stage::Durable)
+    }
+
+    /// `bytes` is an aligned copy of `source`. The caller keeps `placement` from any other use.
+    pub fn insert(
+        &mut self,
+        key: StagingKey,
+        source: Bytes,
+        bytes: Bytes,
+        placement: Placement,
+        class: IoClass,
+    ) {
+        let (stage, is_old) = (Stage::Waiting, false);
+        self.payloads
+            .insert(key, Staged { _source: source, bytes, placement, class, stage, is_old });
+        self.waiting_keys.push_back(key);
+        self.pending_bytes += key.length as u64;
+    }
+
+    /// Removes a durable payload, and returns its aligned bytes and where they are.
+    pub fn take_payload(&mut self, key: StagingKey) -> Option<(Bytes, Placement)> {
+        self.is_durable(key).filter(|is_durable| *is_durable)?;
+        self.payloads.remove(&key).map(|staged| (staged.bytes, staged.placement))
+    }
+
+    /// Returns the next write, of at most half of `window` unless it has only one payload.
+    pub fn pop_write(&mut self, window: u64) -> Option<(StagedWrite, Request)> {
+        let is_waiting = |staged: &Staged| staged.stage == Stage::Waiting;
+        let first_key = std::iter::from_fn(|| self.waiting_keys.pop_front())
+            .find(|key| self.payloads.get(key).is_some_and(is_waiting))?;
+        let Staged { placement, class, .. } = self.payloads[&first_key];
+        let (file, first_block) = placement.locate(first_key.replica, first_key.first_block);
+        let (mut keys, mut buffers, mut length) = (Vec::new(), Vec::new(), 0);
+        for (key, staged) in self.payloads.range_mut(first_key..) {
+            let location = staged.placement.locate(key.replica, key.first_block);
+            let is_adjacent = key.replica == first_key.replica
+                && location == (file, first_block + length / BLOCK_BYTES);
+            length += key.length as u64;
+            let fits = keys.is_empty() || length <= MAX_WRITE_BYTES.min(window / 2);
+            if !(is_adjacent && fits && is_waiting(staged)) {
+                break;
+            }
+            staged.stage = Stage::Writing;
+            keys.push(*key);
+            buffers.push(staged.bytes.clone());
+        }
+        let offset = first_block * BLOCK_BYTES;
+        Some((
+            StagedWrite { class, keys },
+            Request::Write { file, offset, buffers, is_durable: true },
+        ))
+    }
+
+    /// A payload that failed is dropped, so its mutation carries it.
+    pub fn finish_write(&mut self, write: &StagedWrite, is_success: bool) {
+        for key in &write.keys {
+            self.pending_bytes -= key.length as u64;
+            match self.payloads.get_mut(key) {
+                Some(staged) if is_success => staged.stage = Stage::Durable,
+                _ => _ = self.payloads.remove(key),
+            }
+        }
+    }
+
+    /// Drops the durable payloads that a whole generation has not logged. Returns the others, whose
+    /// placements stay in use.
+    pub fn start_generation(&mut self) -> impl Iterator<Item = (ReplicaId, Range<u64>, Placement)> {
+        self.payloads.retain(|_, staged| {
+            !std::mem::replace(&mut staged.is_old, true) || staged.stage != Stage::Durable
+        });
+        self.payloads.iter().map(|(key, staged)| (key.replica, key.get_blocks(), staged.placement))
+    }
+}

@@ -4,10 +4,24 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{
     Channel, Counters, DiskId, Endpoint, Epoch, Event, Incarnation, IncidentKind, Member, Message,
-    NodeId, ReplicaRequest, Settings, VolumeId, deferred::DeferredMessages,
-    discovery::directory::Directory, discovery::peers::Peers, discovery::routes::Routes,
-    discovery::search::Searches, incident::Incidents,
+    NodeId, ReplicaRequest, Settings, VolumeId,
+    deferred::DeferredMessages,
+    discovery::directory::Directory,
+    discovery::peers::Peers,
+    discovery::routes::Routes,
+    discovery::search::Searches,
+    flow::{DeadlineQueue, PeerLatencies},
+    incident::Incidents,
 };
+
+/// What waits for an exact time. Everything else runs at the next tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    /// A hedge or a retransmission.
+    Controller(VolumeId),
+    /// The deferred messages to this peer leave.
+    Batch(Endpoint),
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
@@ -26,6 +40,8 @@ pub(crate) struct Context {
     pub routes: Routes,
     pub searches: Searches,
     pub peers: Peers,
+    pub latencies: PeerLatencies,
+    pub deadlines: DeadlineQueue<Timer>,
     /// The start and the end of each write since the last tick, for the resync throttles of the shards.
     pub commit_times: Vec<[Duration; 2]>,
     /// The process started with replicas on its disks.
@@ -48,6 +64,8 @@ impl Context {
             id,
             incarnation: Incarnation(rng.u64(..)),
             disk: DiskId::default(),
+            latencies: PeerLatencies::new(settings.failure_timeout),
+            deadlines: DeadlineQueue::default(),
             settings,
             now: Duration::ZERO,
             unix_time: 0,
@@ -90,16 +108,23 @@ impl Context {
 
     /// Sends `message` to another node with the next one on [`Channel::Data`], or after a delay.
     pub fn defer(&mut self, to: Endpoint, message: Message) {
-        if !self.incidents.is_blocked(&message)
-            && self.deferred.push(to, message, self.now + self.settings.third_copy_delay)
-        {
-            self.send_deferred(to);
+        if self.incidents.is_blocked(&message) {
+            return;
+        }
+        match self.deferred.push_message(to, message, self.now) {
+            Some(opened_at) => {
+                let deadline = opened_at + self.settings.third_copy_delay;
+                self.deadlines.set_deadline(Timer::Batch(to), Some(deadline));
+            }
+            None => self.send_deferred(to),
         }
     }
 
     pub fn send_deferred(&mut self, to: Endpoint) {
-        let messages = self.deferred.take_batch(to).into_iter();
-        self.events.extend(messages.map(|message| Event::Send { to, message }));
+        if let Some(messages) = self.deferred.take_batch(to, self.now) {
+            self.deadlines.set_deadline(Timer::Batch(to), None);
+            self.events.extend(messages.into_iter().map(|message| Event::Send { to, message }));
+        }
     }
 
     pub fn send_to_replica(

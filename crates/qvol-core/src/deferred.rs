@@ -1,58 +1,62 @@
-//! Messages that wait for others to the same peer, and the timers of the commits that do without them.
+//! Messages that wait for others to the same peer.
 //!
 //! To the protocol this is only a slow link: the messages keep their order, and none is dropped.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use crate::{Endpoint, Message, VolumeId};
+use crate::{Endpoint, Message};
 
 /// A larger batch saves little more, and delays the urgent messages behind it on a slow link.
 const MAX_BATCH_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Batch {
-    due_at: Duration,
+    opened_at: Duration,
     bytes: usize,
     messages: Vec<Message>,
+    /// From the first message of the previous batch to its departure.
+    previous: Option<RangeInclusive<Duration>>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DeferredMessages {
     batches: BTreeMap<Endpoint, Batch>,
-    /// When each volume's controller stops waiting for a commit without its deferred member, or for a
-    /// confirmation from the members that it asked.
-    pub hedge_timers: BTreeSet<(Duration, VolumeId)>,
 }
 
 impl DeferredMessages {
-    /// Returns whether the batch for `to` is full.
-    pub fn push(&mut self, to: Endpoint, message: Message, due_at: Duration) -> bool {
-        let batch =
-            self.batches.entry(to).or_insert(Batch { due_at, bytes: 0, messages: Vec::new() });
+    /// Returns when the batch for `to` got its first message, or `None` if it is now full.
+    pub fn push_message(
+        &mut self,
+        to: Endpoint,
+        message: Message,
+        now: Duration,
+    ) -> Option<Duration> {
+        let batch = self.batches.entry(to).or_default();
+        if batch.messages.is_empty() {
+            batch.opened_at = now;
+        }
         batch.bytes += message.estimate_bytes();
         batch.messages.push(message);
-        batch.bytes >= MAX_BATCH_BYTES
+        (batch.bytes < MAX_BATCH_BYTES).then_some(batch.opened_at)
     }
 
-    pub fn take_batch(&mut self, to: Endpoint) -> Vec<Message> {
-        self.batches.remove(&to).map(|batch| batch.messages).unwrap_or_default()
+    pub fn take_batch(&mut self, to: Endpoint, now: Duration) -> Option<Vec<Message>> {
+        let batch = self.batches.get_mut(&to).filter(|batch| !batch.messages.is_empty())?;
+        let previous = Some(batch.opened_at..=now);
+        Some(std::mem::replace(batch, Batch { previous, ..Batch::default() }).messages)
     }
 
-    pub fn find_due_peer(&self, now: Duration) -> Option<Endpoint> {
-        self.batches.iter().find_map(|(node, batch)| (batch.due_at <= now).then_some(*node))
+    /// Returns when a message for `to` from `queued_at` left, if it was in the last batch that has.
+    pub fn find_departure(&self, to: Endpoint, queued_at: Duration) -> Option<Duration> {
+        let previous = self.batches.get(&to)?.previous.as_ref()?;
+        previous.contains(&queued_at).then_some(*previous.end())
     }
 
-    pub fn pop_due_hedge(&mut self, now: Duration) -> Option<VolumeId> {
-        self.hedge_timers.first().filter(|(due_at, _)| *due_at <= now)?;
-        self.hedge_timers.pop_first().map(|(_, volume)| volume)
+    pub fn list_peers(&self) -> Vec<Endpoint> {
+        self.batches.keys().copied().collect()
     }
 
-    pub fn get_deadline(&self) -> Duration {
-        let hedge_at = self.hedge_timers.first().map(|(due_at, _)| *due_at);
-        let deadlines = self.batches.values().map(|batch| batch.due_at).chain(hedge_at);
-        deadlines.min().unwrap_or(Duration::MAX)
+    pub fn retain_peers(&mut self, is_needed: impl Fn(Endpoint) -> bool) {
+        self.batches.retain(|peer, batch| !batch.messages.is_empty() || is_needed(*peer));
     }
 }

@@ -26,9 +26,6 @@ pub(crate) const STARTUP_GRACE: Duration = Duration::from_secs(10);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
 
-/// A reply is late after this many times the latency of the last.
-pub(crate) const HEDGE_FACTOR: u32 = 3;
-
 /// Retries at once, then at doubling intervals up to a cap.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Backoff {
@@ -38,6 +35,15 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     const MIN_INTERVAL: Duration = from_millis(20);
+
+    /// Makes the first attempt due after `timeout`, which is also the first interval.
+    pub fn after(now: Duration, timeout: Duration) -> Self {
+        Self { due_at: now + timeout, interval: timeout }
+    }
+
+    pub fn get_due_time(&self) -> Duration {
+        self.due_at
+    }
 
     /// Returns whether an attempt is due, and if so schedules the next.
     pub fn try_attempt(&mut self, now: Duration, max_interval: Duration) -> bool {

@@ -1,5 +1,11 @@
 //! The mechanisms that divide disks and links among volumes, and that decide when a peer is late.
 
+mod deadline_queue;
+mod latency;
 mod scheduler;
 
 pub use self::scheduler::{Backlog, Scheduler};
+pub(crate) use self::{
+    deadline_queue::DeadlineQueue,
+    latency::{Exchange, LatencyEstimator, PeerLatencies},
+};

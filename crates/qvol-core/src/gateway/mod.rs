@@ -167,13 +167,13 @@ impl Gateway {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.clock.to_uptime(self.get_next_tick().min(self.context.deferred.get_deadline()))
+        self.clock.to_uptime(self.get_next_tick().min(self.context.deadlines.get_next_deadline()))
     }
 
     /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.
     pub fn poll(&mut self) {
         self.run_timers();
-        self.run_deferral_timers();
+        self.run_deadlines();
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.handle_message(self.context.id.into(), message);
@@ -325,6 +325,9 @@ impl Gateway {
     /// [`Gateway::is_stopped`], for a second or two at most.
     pub fn start_shutdown(&mut self) {
         self.context.is_stopping = true;
+        for peer in self.context.deferred.list_peers() {
+            self.context.send_deferred(peer);
+        }
         self.frontend.preferred_controller = None;
         self.hand_over_controllers(0);
     }

@@ -7,7 +7,8 @@ use super::{
     gossip::{HEARTBEAT_ROUNDS, is_turn_of},
 };
 use crate::{
-    Epoch, Message, VolumeConfig, VolumeId,
+    Endpoint, Epoch, Message, VolumeConfig, VolumeId,
+    context::{Context, Timer},
     gateway::candidate::Candidate,
     gateway::controller::Controller,
     timing::{FAST_TICK, IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
@@ -82,14 +83,12 @@ impl Gateway {
         }
     }
 
-    pub(super) fn run_deferral_timers(&mut self) {
-        let context = &mut self.context;
-        let horizon = if context.is_stopping { Duration::MAX } else { context.now };
-        while let Some(node) = context.deferred.find_due_peer(horizon) {
-            context.send_deferred(node);
-        }
-        while let Some(volume) = context.deferred.pop_due_hedge(context.now) {
-            self.dirty_controllers.insert(volume);
+    pub(super) fn run_deadlines(&mut self) {
+        while let Some(timer) = self.context.deadlines.pop_due(self.context.now) {
+            match timer {
+                Timer::Controller(volume) => _ = self.dirty_controllers.insert(volume),
+                Timer::Batch(peer) => self.context.send_deferred(peer),
+            }
         }
     }
 
@@ -104,6 +103,10 @@ impl Gateway {
             self.shard_calls.remove_abandoned(&self.context);
             self.locate_orphans();
             self.context.routes.remove_idle(self.context.now);
+            let Context { id, peers, latencies, deferred, .. } = &mut self.context;
+            let is_needed = |peer: Endpoint| peer.node == *id || peers.contains(peer.node);
+            latencies.retain_peers(is_needed);
+            deferred.retain_peers(is_needed);
         }
         if self.context.is_stopping {
             self.hand_over_controllers(round as usize);

@@ -12,6 +12,7 @@ mod divergence;
 mod doubt;
 mod durability;
 mod idle;
+mod latency;
 mod membership;
 mod names;
 mod only_copies;

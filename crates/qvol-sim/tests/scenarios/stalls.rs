@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use crate::cluster::*;
 
-type Fault = fn(&mut Cluster, NodeIndex);
+pub type Fault = fn(&mut Cluster, NodeIndex);
 
-const MACHINE_FAULTS: [Fault; 4] = [
+pub const MACHINE_FAULTS: [Fault; 4] = [
     |cluster, node| cluster.crash(node),
     |cluster, node| cluster.cut_power(node),
     |cluster, node| cluster.set_paused(node, true),
     |cluster, node| _ = cluster.partition(&[node], ANY),
 ];
 
-const DISK_FAULTS: [Fault; 3] = [
+pub const DISK_FAULTS: [Fault; 3] = [
     |cluster, node| cluster.set_disk_stalled(node, true),
     |cluster, node| {
         cluster.set_disk_conditions(

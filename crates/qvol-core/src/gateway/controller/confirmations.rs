@@ -4,20 +4,25 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{
-    ranking::Ranking,
-    replication::{Follower, Group, Replication},
+    ranking::choose_member,
+    replication::{Group, Replication},
 };
 use crate::{
     Member, ReplicaRequest,
     context::Context,
-    timing::{Backoff, HEDGE_FACTOR, LEASE_INTERVAL, from_millis},
+    flow::Exchange,
+    timing::{Backoff, LEASE_INTERVAL},
 };
 
 /// With one, a read also waits for the round before its own. More only add packets.
 const MAX_ROUNDS_IN_FLIGHT: u64 = 2;
-/// A member confirms from memory, so a round is late long before a read from its disk would be.
-const MIN_HEDGE_DELAY: Duration = from_millis(5);
-const MAX_HEDGE_DELAY: Duration = from_millis(25);
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct MemberRounds {
+    confirmed_round: u64,
+    /// The round whose answer is the next latency sample, and when it was first sent.
+    timed: Option<(u64, Duration)>,
+}
 
 /// A round serves every read that arrived since the one before was sent.
 #[derive(Clone, Debug, Default, Hash)]
@@ -25,14 +30,11 @@ pub(super) struct Confirmations {
     requested_round: u64,
     sent_round: u64,
     confirmed_round: u64,
-    /// The last round that each member has confirmed.
-    member_rounds: BTreeMap<Member, u64>,
-    /// When the rounds in flight began, or last made progress.
-    waiting_since: Duration,
-    /// How long the last round took to make progress.
-    latency: Duration,
-    is_hedged: bool,
+    members: BTreeMap<Member, MemberRounds>,
+    /// The quorum that the last round went to at first.
     asked: Vec<Member>,
+    /// How long the rounds in flight may make no progress before every member is asked.
+    hedge_delay: Duration,
     backoff: Backoff,
 }
 
@@ -51,93 +53,83 @@ impl Confirmations {
         self.confirmed_round < self.requested_round
     }
 
-    pub fn record_confirmation(&mut self, member: Member, round: u64) {
-        let last_round = self.member_rounds.entry(member).or_default();
-        *last_round = round.max(*last_round);
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (self.confirmed_round < self.sent_round).then(|| self.backoff.get_due_time())
+    }
+
+    pub fn record_confirmation(&mut self, context: &mut Context, member: Member, round: u64) {
+        let rounds = self.members.entry(member).or_default();
+        rounds.confirmed_round = round.max(rounds.confirmed_round);
+        // The answer to a later round shows that the timed one was lost.
+        let timed = rounds.timed.take_if(|(timed, _)| *timed <= round).filter(|it| it.0 == round);
+        let latency = timed.map(|(_, sent_at)| context.get_elapsed(sent_at));
+        context.latencies.record_reply(member, Exchange::Confirm, latency, context.now);
     }
 
     pub fn remove_former_members(&mut self, group: &Group) {
-        self.member_rounds.retain(|member, _| group.find_index(*member).is_some());
+        self.members.retain(|member, _| group.find_index(*member).is_some());
     }
 
-    fn has_confirmed(&self, follower: &Follower, round: u64) -> bool {
-        self.member_rounds.get(&follower.get_member()).is_some_and(|last| *last >= round)
-    }
-
-    fn restart_timer(&mut self, now: Duration) {
-        self.waiting_since = now;
-        self.is_hedged = false;
-        self.backoff.reset();
-    }
-
-    /// When the other members are asked too, unless that has happened or no round is in flight.
-    pub fn get_hedge_time(&self) -> Option<Duration> {
-        let delay = (self.latency * HEDGE_FACTOR).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
-        (self.confirmed_round < self.sent_round && !self.is_hedged)
-            .then_some(self.waiting_since + delay)
+    fn has_confirmed(&self, member: Member, round: u64) -> bool {
+        self.members.get(&member).is_some_and(|rounds| rounds.confirmed_round >= round)
     }
 
     /// Finishes the rounds that a quorum has confirmed, and sends what is due.
-    pub fn flush(
-        &mut self,
-        context: &mut Context,
-        replication: &Replication,
-        ranking: &mut Ranking,
-    ) {
+    pub fn flush(&mut self, context: &mut Context, replication: &Replication) {
         let group = replication.get_group();
         if let Some(round) = (self.confirmed_round + 1..=self.sent_round)
-            .rfind(|round| group.has_quorum(|follower| self.has_confirmed(follower, *round)))
+            .rfind(|round| group.has_quorum(|it| self.has_confirmed(it.get_member(), *round)))
         {
             self.confirmed_round = round;
-            self.latency = context.get_elapsed(self.waiting_since);
-            self.restart_timer(context.now);
+            self.backoff = Backoff::after(context.now, self.hedge_delay);
         }
         if self.requested_round > self.sent_round
             && self.sent_round - self.confirmed_round < MAX_ROUNDS_IN_FLIGHT
         {
-            self.start_round(context, replication, ranking);
+            self.start_round(context, replication);
         }
-        if self.get_hedge_time().is_some_and(|time| time <= context.now) {
-            self.is_hedged = true;
-            self.retransmit_round(context, group, ranking);
+        if self.get_deadline().is_some() && self.backoff.try_attempt(context.now, LEASE_INTERVAL) {
+            self.hedge_round(context, group);
         }
     }
 
     /// Asks only as many members as make a quorum, the most responsive first.
-    fn start_round(&mut self, context: &mut Context, replication: &Replication, ranking: &Ranking) {
-        let (group, round) = (replication.get_group(), self.sent_round + 1);
+    fn start_round(&mut self, context: &mut Context, replication: &Replication) {
+        let group = replication.get_group();
+        self.sent_round += 1;
         self.asked.clear();
-        while !group.has_quorum(|follower| self.asked.contains(&follower.get_member()))
-            && let Some(follower) = (group.get_followers().iter())
-                .filter(|follower| !self.asked.contains(&follower.get_member()))
-                .min_by_key(|follower| ranking.get_rank(context, replication, follower))
+        let mut next = choose_member(context, replication, Exchange::Confirm, &self.asked);
+        while let Some(member) = next
+            && !group.has_quorum(|follower| self.asked.contains(&follower.get_member()))
         {
-            self.asked.push(follower.get_member());
-            group.send_request(context, follower.get_member(), ReplicaRequest::Confirm { round });
+            self.asked.push(member);
+            self.ask_member(context, group, member);
+            next = choose_member(context, replication, Exchange::Confirm, &self.asked);
         }
-        if self.confirmed_round == self.sent_round {
-            self.restart_timer(context.now);
+        let get_latency = |member| context.latencies.get(member, Exchange::Confirm);
+        let alternative = next.map(get_latency).unwrap_or_default();
+        let delays = self.asked.iter().map(|it| get_latency(*it).get_hedge_delay(&alternative));
+        self.hedge_delay = delays.max().unwrap_or(LEASE_INTERVAL);
+        if self.confirmed_round + 1 == self.sent_round {
+            self.backoff = Backoff::after(context.now, self.hedge_delay);
         }
-        self.sent_round = round;
     }
 
-    /// Asks every member that has not confirmed a late round, unless they were asked just now.
-    pub fn retransmit_round(
-        &mut self,
-        context: &mut Context,
-        group: &Group,
-        ranking: &mut Ranking,
-    ) {
-        let round = self.sent_round;
-        if !self.is_hedged || !self.backoff.try_attempt(context.now, LEASE_INTERVAL) {
-            return;
-        }
-        for follower in group.get_followers().iter().filter(|it| !self.has_confirmed(it, round)) {
-            let member = follower.get_member();
-            if self.asked.contains(&member) {
-                ranking.set_overdue_at(member, Some(context.now));
+    /// Asks every member that has not confirmed the last round.
+    fn hedge_round(&mut self, context: &mut Context, group: &Group) {
+        for member in group.get_followers().iter().map(|follower| follower.get_member()) {
+            if !self.has_confirmed(member, self.sent_round) {
+                if self.asked.contains(&member) {
+                    context.latencies.record_timeout(member, Exchange::Confirm, context.now);
+                }
+                self.ask_member(context, group, member);
             }
-            group.send_request(context, member, ReplicaRequest::Confirm { round });
         }
+    }
+
+    fn ask_member(&mut self, context: &mut Context, group: &Group, member: Member) {
+        let round = self.sent_round;
+        self.members.entry(member).or_default().timed.get_or_insert((round, context.now));
+        group.send_request(context, member, ReplicaRequest::Confirm { round });
     }
 }

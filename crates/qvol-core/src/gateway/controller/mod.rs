@@ -33,7 +33,10 @@ use self::{
 use crate::{
     AttachmentId, AttachmentReport, Channel, ControllerMessage, Epoch, FrontendMessage, IoReply,
     Location, Member, NodeId, QueryResult, ReplicaReply, SessionAddress, VolumeCall, VolumeConfig,
-    VolumeState, VolumeStatus, context::Context, gateway::candidate::Takeover,
+    VolumeState, VolumeStatus,
+    context::{Context, Timer},
+    flow::Exchange,
+    gateway::candidate::Takeover,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -48,8 +51,6 @@ pub(crate) struct Controller {
     calls: Calls,
     activity: Activity,
     health: Health,
-    /// The controller's entry in the node's hedge timers.
-    hedge_at: Option<Duration>,
 }
 
 impl Controller {
@@ -66,7 +67,6 @@ impl Controller {
             calls: Calls::default(),
             activity: Activity::new(context.now),
             health: Health::new(context.now),
-            hedge_at: None,
         }
     }
 
@@ -110,7 +110,7 @@ impl Controller {
 
     fn is_busy(&self) -> bool {
         self.is_writing()
-            || !self.reads.is_empty()
+            || self.reads.get_count() > 0
             || self.confirmations.is_pending()
             || !self.replication.get_group().is_settled()
     }
@@ -152,8 +152,7 @@ impl Controller {
         let Some(index) = index else { return self.handle_retained_reply(context, member, reply) };
         match replication.handle_reply(context, index, reply) {
             Some(ReplicaReply::Confirmed { round }) => {
-                self.confirmations.record_confirmation(member, round);
-                reads.ranking.set_overdue_at(member, None);
+                self.confirmations.record_confirmation(context, member, round);
             }
             Some(ReplicaReply::QueryResult { token, is_complete, result }) => {
                 reads.handle_result(context, replication, member, token, is_complete, result);
@@ -203,7 +202,7 @@ impl Controller {
             match (channel, is_up) {
                 _ if member.node != node => {}
                 (Channel::Data, false) => {
-                    self.reads.ranking.record_slow(member, context.now);
+                    context.latencies.record_timeout(member, Exchange::Confirm, context.now);
                     self.replication.handle_link_down(context, index);
                 }
                 (Channel::Control, _) => {
@@ -362,9 +361,14 @@ impl Controller {
         }
         self.advance_commit(context);
         self.writes.admit_writes(context, &mut self.replication, &mut self.reads);
-        self.send_write_replies(context);
-        self.flush_confirmations(context);
-        self.set_hedge_timer(context);
+        self.confirmations.flush(context, &self.replication);
+        let read_deadline = self.reads.retry_late_reads(context, &self.replication, &self.sessions);
+        self.finish_patches(context);
+        self.send_confirmed_replies(context);
+        let commit_deadline = self.replication.hedge_commit(context);
+        let deadline = [read_deadline, commit_deadline, self.confirmations.get_deadline()];
+        let timer = Timer::Controller(self.get_config().volume);
+        context.deadlines.set_deadline(timer, deadline.into_iter().flatten().min());
         if self.replication.get_group().is_changing_members() || self.calls.get_count() > 0 {
             self.advance_changes(context);
         }
@@ -402,7 +406,7 @@ impl Controller {
             self.membership.enter_joint(&self.replication);
         }
         self.confirmations.remove_former_members(self.replication.get_group());
-        self.reads.ranking.remove_former_members(self.replication.get_group());
+
         for attachment in Vec::from_iter(self.sessions.list_reports().map(|(id, _)| id)) {
             self.send_status(context, attachment);
         }
@@ -412,10 +416,10 @@ impl Controller {
     }
 
     /// Answers the reads and handshakes whose round a quorum has confirmed.
-    fn flush_confirmations(&mut self, context: &mut Context) {
+    fn send_confirmed_replies(&mut self, context: &mut Context) {
         let Self { replication, confirmations, reads, sessions, role, .. } = self;
         let group = replication.get_group();
-        confirmations.flush(context, replication, &mut reads.ranking);
+
         for (attachment, reply) in reads.take_replies(confirmations) {
             sessions.send_message(context, group, attachment, reply);
         }
@@ -424,18 +428,6 @@ impl Controller {
         {
             let message = ControllerMessage::Numbered { token, number };
             sessions.send_message(context, group, attachment, message);
-        }
-    }
-
-    fn set_hedge_timer(&mut self, context: &mut Context) {
-        let hedge_at = self.replication.hedge_commit(context);
-        let hedge_at = hedge_at.into_iter().chain(self.confirmations.get_hedge_time()).min();
-        if hedge_at != self.hedge_at {
-            let (timers, volume) = (&mut context.deferred.hedge_timers, self.get_config().volume);
-            if let Some(old_hedge_at) = std::mem::replace(&mut self.hedge_at, hedge_at) {
-                timers.remove(&(old_hedge_at, volume));
-            }
-            timers.extend(hedge_at.map(|hedge_at| (hedge_at, volume)));
         }
     }
 
@@ -454,10 +446,6 @@ impl Controller {
     pub fn tick_fast(&mut self, context: &mut Context, elapsed: Duration, pacing_nodes: &[NodeId]) {
         if self.is_busy() {
             self.replication.tick(context, elapsed, self.writes.has_queued(), pacing_nodes);
-            self.reads.tick(context, &self.replication, &self.sessions);
-            self.finish_patches(context);
-            let group = self.replication.get_group();
-            self.confirmations.retransmit_round(context, group, &mut self.reads.ranking);
             self.flush(context);
         }
     }
@@ -470,6 +458,7 @@ impl Controller {
         if self.health.update_state(context, &self.replication) == VolumeState::Unavailable {
             self.role.presence.restart_timers(context.now);
         }
+        self.reads.remove_lost_requests(context);
         self.sessions.remove_expired(context, self.replication.get_group());
         self.check_clients(context);
         self.membership.track_health(context, self.replication.get_group());

@@ -1,35 +1,28 @@
 //! Reads the committed blocks: from one complete replica, or else merged from a quorum.
 
+mod hedging;
 mod merge;
 mod read;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use self::{
+    hedging::Hedging,
     merge::{cut_extents, cut_segments},
     read::{Outcome, Purpose, Read, list_repair_sources},
 };
 use super::{
     confirmations::Confirmations,
-    ranking::Ranking,
-    replication::{Follower, Group, Replication},
+    ranking::choose_member,
+    replication::{Group, Replication},
     sessions::Sessions,
 };
 use crate::{
     AttachmentId, BlockContent, BlockData, BlockRun, ControllerMessage, IoError, IoReply,
-    MAX_ENTRY_BLOCKS, Member, Patch, Query, QueryResult, ReadKind,
-    context::Context,
-    get_covering_blocks, is_overlapping,
-    timing::{HEDGE_FACTOR, RETRANSMIT_INTERVAL, from_millis},
+    MAX_ENTRY_BLOCKS, Member, Patch, Query, QueryResult, ReadKind, context::Context,
+    flow::Exchange, get_covering_blocks, is_overlapping,
 };
 
-/// Each time that a read has waited this long, one more member is asked. The wait is longer while
-/// all answers are slow, as under overload, which hedging would add to.
-const HEDGE_DELAY: Duration = from_millis(25);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// A burst of reads is late before any answer has shown its latency. So hedges in flight are limited
-/// to 1 MiB, except for reads that have waited for `MAX_HEDGE_DELAY`.
-const MAX_HEDGED_BLOCKS: u64 = 256;
 /// Beyond these, a read is dropped: its frontend retries, and the next scrub finds a block again.
 const MAX_READ_COUNT: usize = 4096;
 const MAX_READ_COUNT_FOR_REPAIR: usize = 1024;
@@ -60,19 +53,20 @@ struct HeldReply {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Reads {
+    /// By token, and so oldest first. They have asked one member, and only the oldest has a timer.
     pending: BTreeMap<u64, Read>,
+    /// Those that have asked several members, each with its deadline.
+    hedged: BTreeMap<u64, (Read, Duration)>,
+    hedging: Hedging,
     /// These wait until a quorum has confirmed their round.
     held: Vec<HeldReply>,
     finished_patches: Vec<FinishedPatch>,
-    pub ranking: Ranking,
-    /// A moving average of the time in which members answer a read.
-    latency: Duration,
     failed_count: u64,
 }
 
 impl Reads {
-    pub fn is_empty(&self) -> bool {
-        self.pending.is_empty()
+    pub fn get_count(&self) -> usize {
+        self.pending.len() + self.hedged.len()
     }
 
     pub fn get_failed_count(&self) -> u64 {
@@ -84,7 +78,7 @@ impl Reads {
             matches!(read.purpose, Purpose::Client { attachment: other, number: other_number, .. }
                 if (other, other_number) == (attachment, number))
         };
-        self.pending.values().any(is_same)
+        self.pending.values().chain(self.hedged.values().map(|(read, _)| read)).any(is_same)
             || self
                 .held
                 .iter()
@@ -98,7 +92,7 @@ impl Reads {
         confirmations: &mut Confirmations,
         ClientRead { attachment, number, kind, bytes }: ClientRead,
     ) {
-        if self.pending.len() + self.held.len() >= MAX_READ_COUNT {
+        if self.get_count() + self.held.len() >= MAX_READ_COUNT {
             return;
         }
         let blocks = get_covering_blocks(bytes.start, bytes.end - bytes.start);
@@ -138,8 +132,14 @@ impl Reads {
         for finished in self.finished_patches.extract_if(.., |it| is_affected(&it.patch)) {
             take_patch(finished.number, finished.patch);
         }
-        let is_cancelled = |_: &u64, read: &mut Read| matches!(&read.purpose, Purpose::Patch { patch, .. } if is_affected(patch));
-        for (_, read) in self.pending.extract_if(.., is_cancelled) {
+        let is_cancelled = |read: &Read| match &read.purpose {
+            Purpose::Patch { patch, .. } => is_affected(patch),
+            _ => false,
+        };
+        let pending =
+            self.pending.extract_if(.., |_, read| is_cancelled(read)).map(|(_, read)| read);
+        let hedged = self.hedged.extract_if(.., |_, (read, _)| is_cancelled(read));
+        for read in pending.chain(hedged.map(|(_, (read, _))| read)) {
             if let Purpose::Patch { number, patch } = read.purpose {
                 take_patch(number, patch);
             }
@@ -155,7 +155,7 @@ impl Reads {
     ) {
         let end = blocks.end.min(replication.get_config().get_block_count());
         for first_block in (blocks.start..end).step_by(MAX_ENTRY_BLOCKS as usize) {
-            if self.pending.len() >= MAX_READ_COUNT_FOR_REPAIR || !replication.is_serving() {
+            if self.get_count() >= MAX_READ_COUNT_FOR_REPAIR || !replication.is_serving() {
                 break;
             }
             let query = Query::Blocks(first_block..end.min(first_block + MAX_ENTRY_BLOCKS));
@@ -176,27 +176,21 @@ impl Reads {
         let mut read = Read::new(context, config.clone(), commit_index, query, purpose);
         let member = match read.purpose {
             Purpose::Repair { suspects, .. } => Some(suspects[0]),
-            _ => self.choose_member(context, replication, &read),
+            _ => choose_member(context, replication, Exchange::Read, &read.asked),
         };
         if let Some(member) = member {
             read.ask_member(context, member);
         }
-        self.pending.insert(read.token, read);
+        self.insert_hedged(context, replication, read);
     }
 
-    /// Returns the best member that `read` has not asked yet.
-    fn choose_member(
-        &self,
-        context: &Context,
-        replication: &Replication,
-        read: &Read,
-    ) -> Option<Member> {
-        let candidates = (replication.get_group().get_followers().iter())
-            .filter(|follower| !follower.is_lost() && !read.asked.contains(&follower.get_member()));
-        let get_rank = |follower: &&Follower| {
-            (!follower.is_complete(context), self.ranking.get_rank(context, replication, follower))
-        };
-        candidates.min_by_key(get_rank).map(Follower::get_member)
+    fn take_read(&mut self, token: u64) -> Option<Read> {
+        self.pending.remove(&token).or_else(|| Some(self.hedged.remove(&token)?.0))
+    }
+
+    fn insert_hedged(&mut self, context: &Context, replication: &Replication, read: Read) {
+        let deadline = self.hedging.get_deadline(context, replication, &read);
+        self.hedged.insert(read.token, (read, deadline));
     }
 
     pub fn handle_result(
@@ -208,10 +202,9 @@ impl Reads {
         is_complete: bool,
         result: QueryResult,
     ) {
-        let Some(mut read) = self.pending.remove(&token) else { return };
-        let is_last_asked = read.asked.last() == Some(&member);
-        let asked_at = if is_last_asked { read.asked_at } else { read.first_asked_at };
-        self.latency = (self.latency * 3 + context.get_elapsed(asked_at).min(MAX_HEDGE_DELAY)) / 4;
+        let oldest = self.pending.values().next().filter(|read| read.token == token);
+        self.hedging.record_reply(context, member, token, oldest);
+        let Some(mut read) = self.take_read(token) else { return };
         if !is_complete {
             replication.record_incomplete(member, read.commit_index);
         }
@@ -240,7 +233,7 @@ impl Reads {
         token: u64,
         runs: Vec<BlockRun>,
     ) {
-        if let Some(mut read) = self.pending.remove(&token) {
+        if let Some(mut read) = self.take_read(token) {
             read.add_retained_reply(member, runs);
             self.advance_read(context, replication, read, None);
         }
@@ -266,7 +259,9 @@ impl Reads {
                 self.finish_read(read.purpose, Err(IoError::Corrupt));
             }
             None => {
-                while let Some(member) = self.choose_member(context, replication, &read) {
+                while let Some(member) =
+                    choose_member(context, replication, Exchange::Read, &read.asked)
+                {
                     read.ask_member(context, member);
                 }
                 self.pending.insert(read.token, read);
@@ -308,65 +303,74 @@ impl Reads {
         })
     }
 
-    pub fn tick(&mut self, context: &mut Context, replication: &Replication, sessions: &Sessions) {
-        let group = replication.get_group();
-        let delay = (self.latency * HEDGE_FACTOR).min(MAX_HEDGE_DELAY);
-        let hedged = self.pending.values().filter(|read| read.is_hedged());
-        let mut hedged_blocks: u64 = hedged.map(Read::count_data_blocks).sum();
-        let is_late = |_: &u64, read: &mut Read| {
-            let waiting_time = context.get_elapsed(read.asked_at);
-            let follower = read.asked.last().and_then(|member| group.find_follower(*member));
-            let Some(follower) = follower.filter(|follower| follower.is_reachable(context)) else {
-                return waiting_time >= delay.min(HEDGE_DELAY);
-            };
-            // A member that does not even confirm from memory is not waiting for its disk. But its
-            // confirmation may be behind the data of reads, so their latency still counts.
-            let is_overdue = self.ranking.is_overdue(context, follower.get_member());
-            if waiting_time < if is_overdue { delay } else { delay.max(HEDGE_DELAY) } {
-                return false;
-            }
-            if read.asked.len() == 1 && waiting_time < MAX_HEDGE_DELAY {
-                hedged_blocks += read.count_data_blocks();
-                return hedged_blocks <= MAX_HEDGED_BLOCKS;
-            }
-            true
-        };
-        for (_, read) in self.pending.extract_if(.., is_late).collect::<Vec<_>>() {
-            let is_needed = match read.purpose {
-                Purpose::Client { attachment, .. } => sessions.contains(attachment),
-                Purpose::Repair { started_at, .. } => {
-                    context.get_elapsed(started_at) <= REPAIR_TIMEOUT
-                }
-                Purpose::Patch { .. } => true,
-            };
-            if is_needed {
-                self.hedge_read(context, replication, read);
+    /// Hedges or repeats the reads that are late, and returns when the next one is.
+    pub fn retry_late_reads(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        sessions: &Sessions,
+    ) -> Option<Duration> {
+        let mut next_deadline = Duration::MAX;
+        let due = self.hedged.extract_if(.., |_, (_, deadline)| *deadline <= context.now);
+        for (token, (read, deadline)) in Vec::from_iter(due) {
+            if let Some(limit) = self.hedging.find_limit(context, replication, &read) {
+                next_deadline = next_deadline.min(limit);
+                self.hedged.insert(token, (read, deadline));
+            } else {
+                self.retry_read(context, replication, sessions, read);
             }
         }
+        while let Some(oldest) = self.pending.first_entry() {
+            let deadline = Some(self.hedging.get_deadline(context, replication, oldest.get()))
+                .filter(|deadline| *deadline > context.now)
+                .or_else(|| self.hedging.find_limit(context, replication, oldest.get()));
+            if let Some(deadline) = deadline {
+                next_deadline = next_deadline.min(deadline);
+                break;
+            }
+            let read = oldest.remove();
+            self.retry_read(context, replication, sessions, read);
+        }
+        let deadlines =
+            self.hedged.values().map(|(_, deadline)| *deadline).filter(|it| *it > context.now);
+        deadlines.chain([next_deadline]).min().filter(|_| self.get_count() > 0)
     }
 
     /// Asks one more member, or all of them again.
-    fn hedge_read(&mut self, context: &mut Context, replication: &Replication, mut read: Read) {
+    fn retry_read(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        sessions: &Sessions,
+        mut read: Read,
+    ) {
         let group = replication.get_group();
-        if let Some(member) = self.choose_member(context, replication, &read) {
-            for late in read.asked.iter().filter(|asked| !read.has_reply(**asked)) {
-                self.ranking.record_slow(*late, context.now);
-            }
-            context.counters.reads_hedged += 1;
-            read.ask_member(context, member);
-        } else if context.get_elapsed(read.asked_at) >= RETRANSMIT_INTERVAL {
-            if group.get_committed_config().is_some_and(|it| it.version != read.config.version) {
-                // The old members may be gone, and their replies do not count under the new config.
-                return self.start_read(context, replication, read.query, read.purpose);
-            }
+        let is_abandoned = match read.purpose {
+            Purpose::Client { attachment, .. } => !sessions.contains(attachment),
+            Purpose::Repair { started_at, .. } => context.get_elapsed(started_at) > REPAIR_TIMEOUT,
+            Purpose::Patch { .. } => false,
+        };
+        if is_abandoned {
+            return;
+        }
+        if let Some(member) = choose_member(context, replication, Exchange::Read, &read.asked) {
+            self.hedging.hedge_read(context, &mut read, member);
+            self.insert_hedged(context, replication, read);
+        } else if group.get_committed_config().is_some_and(|it| it.version != read.config.version) {
+            // The old members may be gone, and their replies do not count under the new config.
+            self.start_read(context, replication, read.query, read.purpose);
+        } else {
             for follower in group.get_followers().iter().filter(|follower| !follower.is_lost()) {
                 if !read.has_reply(follower.get_member()) {
                     read.ask_member(context, follower.get_member());
                 }
             }
             read.asked_at = context.now;
-            return self.advance_read(context, replication, read, None);
+            self.advance_read(context, replication, read, None);
         }
-        self.pending.insert(read.token, read);
+    }
+
+    pub fn remove_lost_requests(&mut self, context: &Context) {
+        self.hedging.remove_lost_requests(context);
     }
 }

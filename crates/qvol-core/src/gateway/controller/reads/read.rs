@@ -46,7 +46,7 @@ pub(super) struct Read {
     /// A quorum of this config held every write through `commit_index` before any member was asked.
     pub config: Arc<VolumeConfig>,
     pub asked: Vec<Member>,
-    pub first_asked_at: Duration,
+
     pub asked_at: Duration,
     replies: Vec<MemberReply>,
     retained_asked_at: Option<Duration>,
@@ -74,7 +74,7 @@ impl Read {
             commit_index,
             config,
             asked: Vec::new(),
-            first_asked_at: context.now,
+
             asked_at: context.now,
             replies: Vec::new(),
             retained_asked_at: None,
@@ -94,11 +94,6 @@ impl Read {
 
     pub fn has_reply(&self, member: Member) -> bool {
         self.replies.iter().any(|reply| reply.member == member)
-    }
-
-    /// Whether it waits for the first reply from several members.
-    pub fn is_hedged(&self) -> bool {
-        self.asked.len() > 1 && self.replies.is_empty()
     }
 
     pub fn ask_member(&mut self, context: &mut Context, member: Member) {

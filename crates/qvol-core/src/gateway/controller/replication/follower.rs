@@ -221,6 +221,15 @@ impl Follower {
             && self.in_flight.get(&index).is_none_or(|it| context.get_elapsed(it.sent_at) > timeout)
     }
 
+    pub(super) fn get_sent_at(&self, index: LogIndex) -> Option<Duration> {
+        self.in_flight.get(&index).map(|sent| sent.sent_at)
+    }
+
+    /// Whether a commit has done without the member, which still has that entry in flight.
+    pub(super) fn is_behind(&self, commit_index: LogIndex) -> bool {
+        self.get_first_in_flight().is_some_and(|(index, _)| index <= commit_index)
+    }
+
     /// Returns the lowest index that is sent and not acknowledged, and when it was sent.
     pub(super) fn get_first_in_flight(&self) -> Option<(LogIndex, Duration)> {
         self.in_flight.first_key_value().map(|(index, sent)| (*index, sent.sent_at))

@@ -18,6 +18,7 @@ use crate::{
     ConfigVersion, Entry, Lease, Location, LogIndex, Member, Message, NodeId, Operation,
     ReplicaReply, ReplicaReport, ReplicaRequest, VolumeConfig,
     context::Context,
+    flow::Exchange,
     incident::check_invariant,
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
@@ -117,7 +118,7 @@ impl Replication {
     }
 
     fn push_entry(&mut self, context: &mut Context, entry: Entry, number: Option<u64>) {
-        self.deferral.plan_entry(context, &self.group, entry.index);
+        self.deferral.plan_entry(context, &self.group, &self.log);
         let is_allocating = entry.operation.get_payload_bytes() > 0;
         for index in 0..self.group.get_followers().len() {
             let follower = &mut self.group.get_followers_mut()[index];
@@ -244,6 +245,15 @@ impl Replication {
         let follower = &mut self.group.get_followers_mut()[follower_index];
         let is_first_ack = follower.config_version.epoch != version.epoch;
         follower.config_version = follower.config_version.max(version);
+        if let Some(sent_at) = indexes.first().and_then(|range| follower.get_sent_at(range.start)) {
+            let latency = self.deferral.measure_latency(context, follower.get_member(), sent_at);
+            context.latencies.record_reply(
+                follower.get_member(),
+                Exchange::Write,
+                latency,
+                context.now,
+            );
+        }
         for range in indexes {
             follower.record_ack(range.start..range.end.min(self.log.get_last_index() + 1));
         }
@@ -379,7 +389,6 @@ impl Replication {
         }
         let commit_index = self.log.get_commit_index();
         if commit_index > old_commit_index {
-            self.deferral.finish_probe(context, &self.group, commit_index);
             for follower in self.group.get_followers_mut() {
                 follower.acknowledged.remove(0..commit_index + 1);
             }
@@ -407,7 +416,7 @@ impl Replication {
 
     /// Sends the deferred entries if a commit is late, or else returns when it will be.
     pub fn hedge_commit(&mut self, context: &mut Context) -> Option<Duration> {
-        self.deferral.hedge_commit(context, &self.log)
+        self.deferral.hedge_commit(context, &self.group, &self.log)
     }
 
     /// Returns the hosts that set this volume's rate, if that rate keeps its quorum busy right now.

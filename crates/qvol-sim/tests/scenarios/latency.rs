@@ -1,0 +1,97 @@
+//! Timeouts follow the measured latency: short beside a failed member, and long under overload.
+
+use std::time::Duration;
+
+use crate::{
+    cluster::*,
+    stalls::{DISK_FAULTS, Fault, MACHINE_FAULTS},
+};
+
+const BLOCK_COUNT: u64 = 4096;
+
+fn build_workload(queue_depth: usize, max_think_millis: u64, large_percent: u32) -> Workload {
+    let (max_think_time, hot_block_count) = (from_millis(max_think_millis), BLOCK_COUNT);
+    Workload { queue_depth, max_think_time, large_percent, hot_block_count, ..Workload::default() }
+}
+
+/// Returns the longest wait of a guest on `controller`, through `fault` on `node` and its end.
+fn measure_stall(
+    workload: &Workload,
+    controller: NodeIndex,
+    fault: Fault,
+    node: NodeIndex,
+) -> Duration {
+    let options = build_options();
+    let mut cluster = Cluster::new(options, BLOCK_COUNT * 4096);
+    let client = cluster.attach_writer(controller);
+    let first_request = cluster.list_requests().len();
+    cluster.set_workload(client, Some(workload.clone()));
+    cluster.run_for(from_millis(230));
+    fault(&mut cluster, node);
+    cluster.run_for(from_millis(1500));
+    cluster.restore_all();
+    cluster.run_for(from_millis(700));
+    cluster.stop_workload(client);
+    cluster.check_no_request_failed();
+    cluster.check_history();
+    let requests = cluster.list_requests()[first_request..].iter();
+    requests.map(|request| request.finished_at.unwrap() - request.submitted_at).max().unwrap()
+}
+
+fn check_cost_of_failed_members(workload: &Workload) {
+    for controller in [A, E] {
+        let control = measure_stall(workload, controller, |_, _| {}, A);
+        let machine_faults = MACHINE_FAULTS.map(|fault| (fault, false));
+        let faults = machine_faults.into_iter().chain(DISK_FAULTS.map(|fault| (fault, true)));
+        for (index, (fault, spares_guest)) in faults.enumerate() {
+            for node in [A, B, C].into_iter().filter(|node| spares_guest || *node != controller) {
+                let stall = measure_stall(workload, controller, fault, node);
+                assert!(
+                    stall <= control + from_millis(25),
+                    "fault {index} on n{node}, controller n{controller}: {stall:?} after {control:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_failed_member_costs_a_light_guest_at_most_25_ms() {
+    check_cost_of_failed_members(&build_workload(2, 10, 0));
+}
+
+#[test]
+fn a_slow_disk_does_not_delay_the_reads_that_follow_the_first() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    let latency = from_millis(20);
+    cluster.set_disk_conditions(A, DiskConditions { latency, ..Default::default() });
+    let start_time = cluster.get_time();
+    (0..5000).for_each(|_| _ = cluster.read(client, X));
+    let mean = (cluster.get_time() - start_time) / 5000;
+    assert!(mean < from_millis(1), "{mean:?}");
+
+    cluster.restore_all();
+    cluster.run_for(from_millis(1500));
+    let remote_reads = cluster.intercept(Action::Watch, ANY, &[B, C], match_request!(Query { .. }));
+    (0..10).for_each(|_| _ = cluster.read(client, X));
+    assert_eq!(cluster.get_matches(remote_reads).len(), 0);
+}
+
+#[test]
+fn a_volume_profits_from_the_timeout_of_another() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let first = cluster.attach_writer(A);
+    let volume = cluster.create_volumes(16 * 4096, &[vec![A, B, C]])[0];
+    let second = cluster.add_client(A, volume);
+    for client in [first, second] {
+        cluster.write(client, X);
+    }
+    cluster.run_for(from_millis(300));
+    cluster.set_disk_stalled(A, true);
+    for client in [first, second] {
+        cluster.read(client, X);
+    }
+    assert_eq!(cluster.get_counters(A).reads_hedged, 1);
+}

@@ -7,8 +7,8 @@ use std::{
 };
 
 use qvol_core::{
-    HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT, REPLICA_COUNT, ReplicaCondition,
-    VolumeState,
+    ClosedListener, HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT, REPLICA_COUNT,
+    ReplicaCondition, ShardState, VolumeState,
 };
 
 use crate::{survey::Survey, *};
@@ -62,9 +62,9 @@ impl Problem {
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
             | StateLost | InvariantViolated | NameConflict | DuplicateNode => Severity::Critical,
-            HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | ReplacementSuspended
-            | StoreUnavailable | WriterDisplaced | TooManyFences | DrainBlocked
-            | LeftoverVolume | VolumeDegraded => Severity::Warning,
+            HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | DiskUnavailable
+            | ListenerClosed | ReplacementSuspended | StoreUnavailable | WriterDisplaced
+            | TooManyFences | DrainBlocked | LeftoverVolume | VolumeDegraded => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
@@ -253,6 +253,27 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
             .into_iter()
             .map(|(kind, cause, action)| Problem::new(kind, format!("host {node}"), cause, action))
             .collect();
+    for (slot, state) in &status.shards {
+        let cause = match state {
+            ShardState::Running => continue,
+            ShardState::Opening => "is not open yet",
+            ShardState::Hung => "hangs",
+        };
+        problems.push(Problem::new(
+            ProblemKind::DiskUnavailable,
+            format!("host {node}"),
+            format!("its disk {slot} {cause}, so the replicas there do not answer"),
+            "if this lasts, see its log and the kernel's, and repair or replace the disk".into(),
+        ));
+    }
+    for ClosedListener { setting, error } in &status.closed_listeners {
+        problems.push(Problem::new(
+            ProblemKind::ListenerClosed,
+            format!("host {node}"),
+            error.clone(),
+            format!("free that address, or change `{setting}`; the node keeps trying"),
+        ));
+    }
     for attachment in &status.attachments {
         let name = &attachment.name;
         if attachment.is_displaced {

@@ -36,5 +36,5 @@ pub use diagnosis::{diagnose_drain, diagnose_volume};
 pub use error::*;
 pub use recovery::{AbandonmentPlan, CopyReport, RecoveryPlan, RecoveryReport};
 pub use report::*;
-pub use server::{ServerOptions, serve};
+pub use server::{FutureListener, ServerOptions, serve};
 pub use uri::{Bus, Endpoint, GuestDisk};

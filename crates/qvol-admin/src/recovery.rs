@@ -355,6 +355,6 @@ fn describe_copies(survey: &Survey, copies: &[(NodeId, &ReplicaStatus)]) -> Vec<
 }
 
 fn list_lost_nodes(survey: &Survey, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
-    let nodes = nodes.into_iter().filter(|node| !survey.answers.contains_key(node));
+    let nodes = nodes.into_iter().filter(|node| !survey.has_listed_replicas(*node));
     nodes.map(|node| survey.get_name(node)).collect()
 }

@@ -1,6 +1,6 @@
 //! The listeners: the whole API behind mutual TLS, and optionally its read-only part in plain HTTP.
 
-use std::{io, sync::Arc};
+use std::{io, net::TcpListener, pin::Pin, sync::Arc};
 
 use qvol_catalog::Catalog;
 use qvol_core::{LoopMetrics, NodeClient};
@@ -12,14 +12,17 @@ use crate::{api, cluster::Cluster, latency::LatencyHistory, listener, page::Stat
 /// Each survey of 600 hosts holds tens of megabytes.
 const MAX_CONCURRENT_SURVEYS: usize = 4;
 
+/// A listener that may not be open yet.
+pub type FutureListener = Pin<Box<dyn Future<Output = TcpListener> + Send>>;
+
 pub struct ServerOptions {
     pub node: Arc<dyn NodeClient>,
     pub catalog: Catalog,
-    pub listener: std::net::TcpListener,
+    pub listener: FutureListener,
     /// The host's.
     pub credentials: Credentials,
     /// Serves the status page, its JSON and the metrics to anyone, in plain HTTP.
-    pub read_only_listener: Option<std::net::TcpListener>,
+    pub read_only_listener: Option<FutureListener>,
     pub get_loop_metrics: Arc<dyn Fn() -> LoopMetrics + Send + Sync>,
 }
 
@@ -49,7 +52,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
     let (full_router, read_only_router) = api::build_routers(&service);
     let serve_read_only = async {
         match options.read_only_listener {
-            Some(socket) => listener::serve_plaintext(socket, read_only_router).await,
+            Some(socket) => listener::serve_plaintext(socket.await, read_only_router).await,
             None => Ok(()),
         }
     };
@@ -57,6 +60,8 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         service.latency.sample_forever(&*service.get_loop_metrics).await;
         Ok(())
     };
-    let serve_api = listener::serve_tls(options.listener, full_router, options.credentials);
+    let serve_api = async {
+        listener::serve_tls(options.listener.await, full_router, options.credentials).await
+    };
     tokio::try_join!(serve_api, serve_read_only, sample_latency).map(drop)
 }

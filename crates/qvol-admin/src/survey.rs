@@ -8,7 +8,7 @@ use std::{
 
 use qvol_core::{
     CatalogCopy, HostInfo, HostStatus, Member, MemberState, NodeId, ReplicaCondition,
-    ReplicaStatus, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
+    ReplicaStatus, ShardState, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
 };
 
 use crate::{names::NameGroup, *};
@@ -41,6 +41,18 @@ impl Survey {
         self.catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone())
     }
 
+    /// Whether `node` has answered for all its disks, so that it lacks any replica that it did not list.
+    pub(crate) fn has_listed_replicas(&self, node: NodeId) -> bool {
+        self.answers.get(&node).is_some_and(HostStatus::has_all_disks)
+    }
+
+    /// A host also answers while the disk of `member` is not open or hangs.
+    fn has_shard_answered(&self, member: Member) -> bool {
+        self.answers.get(&member.node).is_some_and(|host| {
+            host.shards.get(&member.slot).is_none_or(|state| *state == ShardState::Running)
+        })
+    }
+
     /// Returns the volumes that are not known to be deleted, sorted by name.
     pub fn list_volumes(&self) -> Vec<SurveyedVolume> {
         self.merge_volumes(|_| true)
@@ -69,7 +81,8 @@ impl Survey {
 
     /// A name is unknown only if every host has answered, and they are enough to hold a volume.
     pub fn build_lookup_error(&self, name: &str) -> ApiError {
-        let (host_count, answer_count) = (self.catalog.hosts.len(), self.answers.len());
+        let host_count = self.catalog.hosts.len();
+        let answer_count = self.answers.values().filter(|host| host.has_all_disks()).count();
         let cause = if answer_count < host_count {
             let missing_count = host_count - answer_count;
             format!("{missing_count} of {host_count} hosts did not answer; see `qvol status`")
@@ -179,7 +192,7 @@ impl Survey {
         status: &VolumeStatus,
         replicas: &[ReplicaReport],
     ) -> (VolumeState, Option<Duration>) {
-        let has_quorum = status.config.has_quorum(|member| self.answers.contains_key(&member.node));
+        let has_quorum = status.config.has_quorum(|member| self.has_shard_answered(member));
         let is_incomplete = |replica: &ReplicaReport| replica.state != ReplicaState::Complete;
         match status.state {
             VolumeState::Unavailable => (status.state, Some(status.state_age)),
@@ -202,7 +215,7 @@ impl Survey {
         let controller_view = controller
             .and_then(|status| status.members.iter().find(|status| status.member == member))
             .map(|status| status.state);
-        let has_answered = self.answers.contains_key(&member.node);
+        let has_answered = self.has_shard_answered(member);
         let is_voter = config.has_voter(member.replica);
         let fault = match (own_status.map(|status| &status.condition), controller_view) {
             _ if !has_answered => None,
@@ -245,7 +258,7 @@ impl Survey {
             node: self.get_name(*node),
             role: ReplicaRole::Voter,
             state: ReplicaState::Unreachable,
-            fault: self.answers.contains_key(node).then_some(ReplicaFault::Lost),
+            fault: self.has_listed_replicas(*node).then_some(ReplicaFault::Lost),
             allocated_bytes: None,
             resync: None,
         });

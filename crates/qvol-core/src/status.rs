@@ -32,6 +32,7 @@ pub struct HostStatus {
     pub incidents: Vec<Incident>,
     /// The names under which this node hears from two live processes.
     pub duplicate_peers: Vec<String>,
+    pub closed_listeners: Vec<ClosedListener>,
     pub counters: Counters,
 }
 
@@ -40,6 +41,14 @@ impl HostStatus {
     pub fn has_all_disks(&self) -> bool {
         !self.shards.values().any(|state| *state == ShardState::Opening)
     }
+}
+
+/// An optional listener that the node cannot open, and keeps trying to.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClosedListener {
+    /// Its key in the config.
+    pub setting: String,
+    pub error: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -11,6 +11,10 @@ use std::{
 
 use qvol_core::{CatalogCopy, compute_checksum};
 
+pub const CATALOG_FILE: &str = "catalog";
+/// Holds the last working address of each host name.
+pub const ADDRESS_FILE: &str = "addresses";
+
 /// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
 const MAGIC: &[u8] = b"qvolcat2";
 /// Release 0.1.0 saved no rivals.

@@ -5,52 +5,59 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
-    io, thread,
+    io,
+    net::TcpListener,
+    thread,
     time::SystemTime,
 };
 
-use qvol_core::{CatalogCopy, MemoryStorage, NodeOptions, Role};
+use qvol_core::{CatalogCopy, GatewayOptions, Role};
 use qvol_transport::LinkOptions;
 
-use crate::{EventLoop, Options};
+use crate::{Host, NbdOptions, Options};
 
 pub struct FallbackFrontend {
     options: Options,
 }
 
 impl FallbackFrontend {
-    /// Shares the listeners of `options`, and starts nothing yet.
-    pub fn prepare(options: &Options) -> io::Result<Self> {
-        let seed = RandomState::new().hash_one(options.node.seed);
+    /// Shares the listeners of `nbd`, and starts nothing yet.
+    pub fn prepare(
+        gateway: &GatewayOptions,
+        links: &LinkOptions,
+        nbd: &NbdOptions,
+    ) -> io::Result<Self> {
+        let seed = RandomState::new().hash_one(gateway.seed);
         let instance = format!("duplicate-{seed:016x}");
-        let credentials = options.links.credentials.clone();
+        let (credentials, seeds) = (links.credentials.clone(), links.seeds.clone());
         let id =
             credentials.get_identity().get_node_id(Some(&instance)).map_err(io::Error::other)?;
         let role = Role::Frontend { id, preferred_controller: None };
-        let (catalog, evidence) = Default::default();
-        let settings = options.node.settings.clone();
-        let start_time = options.node.start_time;
-        let seeds = options.links.seeds.clone();
         let options = Options {
-            node: NodeOptions { role, settings, seed, start_time, catalog, evidence },
+            gateway: GatewayOptions { role, seed, ..gateway.clone() },
             links: LinkOptions { credentials, instance: Some(instance), listener: None, seeds },
-            nbd: options.nbd.try_clone()?,
-            catalog_cache: None,
-            marker: None,
+            nbd: nbd.try_clone()?,
+            cache_directory: None,
         };
         Ok(Self { options })
     }
 
+    pub fn share_tcp_listener(&mut self, listener: &TcpListener) {
+        self.options.nbd.tcp_listener = listener.try_clone().ok();
+    }
+
     /// The frontend runs until the process exits.
-    pub fn start(mut self, catalog: CatalogCopy) -> io::Result<()> {
-        self.options.node.catalog = catalog;
-        self.options.node.start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let run_frontend = move || {
-            let event_loop = EventLoop::new(self.options, MemoryStorage::default(), None);
-            if let Err(error) = event_loop.and_then(EventLoop::run) {
-                tracing::error!(%error, "the fallback frontend has stopped; restart this process");
-            }
+    pub fn start(mut self, catalog: CatalogCopy) {
+        tracing::error!(
+            "a newer process has this name, so the NBD clients reconnect to a frontend with another \
+             id; stop one of the two processes"
+        );
+        self.options.gateway.catalog = catalog;
+        self.options.gateway.start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let log_error = |error: io::Error| {
+            tracing::error!(%error, "the fallback frontend has stopped; restart this process");
         };
-        thread::Builder::new().name("fallback".into()).spawn(run_frontend).map(drop)
+        let run_frontend = move || Host::new(self.options).and_then(Host::run).map_err(log_error);
+        _ = thread::Builder::new().name("fallback".into()).spawn(run_frontend).map_err(log_error);
     }
 }

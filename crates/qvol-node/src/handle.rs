@@ -1,7 +1,9 @@
-//! How other threads reach the event loop.
+//! How other threads reach the gateway.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
+    mem,
+    net::TcpListener,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
@@ -10,7 +12,7 @@ use std::{
 };
 
 use mio::Waker;
-use qvol_core::{Call, CallError, CallResult, LoopMetrics, NodeClient, NodeId};
+use qvol_core::{Call, CallError, CallResult, ClosedListener, LoopMetrics, NodeClient, NodeId};
 
 /// Bounds the queued calls, and separately those in progress. A status query calls every host.
 pub(crate) const MAX_CALL_COUNT: usize = 16_384;
@@ -41,9 +43,17 @@ pub(crate) struct QueuedCall {
 }
 
 #[derive(Default)]
+pub(crate) struct Requests {
+    pub calls: VecDeque<QueuedCall>,
+    pub is_shutdown_requested: bool,
+    pub nbd_listener: Option<TcpListener>,
+    /// All of them, by setting.
+    pub closed_listeners: BTreeMap<String, ClosedListener>,
+}
+
+#[derive(Default)]
 struct Mailbox {
-    calls: VecDeque<QueuedCall>,
-    is_shutdown_requested: bool,
+    requests: Requests,
     is_closed: bool,
     metrics: LoopMetrics,
 }
@@ -55,7 +65,7 @@ struct Shared {
     iteration_count: AtomicU64,
 }
 
-/// Reaches an [`crate::EventLoop`] from any thread. No method waits for the loop.
+/// Reaches the gateway of a [`crate::Host`] from any thread. No method waits for the loop.
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>);
 
@@ -70,14 +80,32 @@ impl Handle {
         self.lock_mailbox().metrics.clone()
     }
 
-    /// For the watchdog: grows at least once a second unless the loop is hung.
+    /// For the watchdog: grows at least once a second unless the gateway's thread is hung.
     pub fn get_iteration_count(&self) -> u64 {
         self.0.iteration_count.load(Ordering::Relaxed)
     }
 
     /// Makes the loop hand over its controllers and return, within a few seconds.
     pub fn request_shutdown(&self) {
-        self.lock_mailbox().is_shutdown_requested = true;
+        self.lock_mailbox().requests.is_shutdown_requested = true;
+        self.wake_loop();
+    }
+
+    /// Serves NBD on a TCP listener that could not be opened at the start.
+    pub fn add_nbd_listener(&self, listener: TcpListener) {
+        self.lock_mailbox().requests.nbd_listener = Some(listener);
+        self.wake_loop();
+    }
+
+    /// Makes the status report why the listener of `setting` cannot be opened, or stop doing so.
+    pub fn set_listener_error(&self, setting: &str, error: Option<String>) {
+        let listeners = &mut self.lock_mailbox().requests.closed_listeners;
+        match error {
+            Some(error) => {
+                listeners.insert(setting.into(), ClosedListener { setting: setting.into(), error })
+            }
+            None => listeners.remove(setting),
+        };
         self.wake_loop();
     }
 
@@ -89,10 +117,10 @@ impl Handle {
         self.lock_mailbox().metrics = metrics;
     }
 
-    /// Returns the queued calls, and whether a shutdown was requested.
-    pub(crate) fn take_requests(&self) -> (VecDeque<QueuedCall>, bool) {
-        let mut mailbox = self.lock_mailbox();
-        (std::mem::take(&mut mailbox.calls), mailbox.is_shutdown_requested)
+    pub(crate) fn take_requests(&self) -> Requests {
+        let requests = &mut self.lock_mailbox().requests;
+        let closed_listeners = requests.closed_listeners.clone();
+        mem::replace(requests, Requests { closed_listeners, ..Requests::default() })
     }
 
     /// Fails the queued calls and all later ones.
@@ -105,7 +133,7 @@ impl Handle {
         self.0.mailbox.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn wake_loop(&self) {
+    pub(crate) fn wake_loop(&self) {
         if let Err(error) = self.0.waker.wake() {
             tracing::error!(%error, "cannot wake the event loop");
         }
@@ -127,12 +155,12 @@ impl NodeClient for Handle {
         let mut mailbox = self.lock_mailbox();
         if mailbox.is_closed {
             drop(mailbox);
-        } else if mailbox.calls.len() == MAX_CALL_COUNT {
+        } else if mailbox.requests.calls.len() == MAX_CALL_COUNT {
             drop(mailbox);
             callback.complete(Err(build_overload_error()));
         } else {
-            mailbox.calls.push_back(QueuedCall { call, timeout, callback });
-            let is_first = mailbox.calls.len() == 1;
+            mailbox.requests.calls.push_back(QueuedCall { call, timeout, callback });
+            let is_first = mailbox.requests.calls.len() == 1;
             drop(mailbox);
             if is_first {
                 self.wake_loop();

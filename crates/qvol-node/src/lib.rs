@@ -1,19 +1,25 @@
-//! The event loop of `qvol node` and `qvol attach`.
+//! The threads of `qvol node` and `qvol attach`.
 //!
-//! One thread joins the protocol, the disk, the peer links and the NBD clients, and takes each input
-//! as far as it can go before it sleeps. This crate does not depend on the catalog's store, so I/O
-//! cannot come to depend on it.
+//! A [`Host`] runs the gateway and each of its [`Shards`] in an event loop of its own, so a disk can
+//! stall only its own shard. This crate does not depend on the catalog's store, so I/O cannot come to
+//! depend on it.
 #![deny(unsafe_code)]
 
 mod catalog_cache;
 mod clients;
 mod event_loop;
 mod fallback;
+mod gateway_actor;
 mod handle;
+mod host;
 mod idle_cores;
 mod marker_files;
 mod options;
+mod shard_actor;
+mod shards;
 
-pub use event_loop::EventLoop;
+pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE};
 pub use handle::Handle;
+pub use host::Host;
 pub use options::{MarkerOptions, NbdOptions, Options};
+pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards};

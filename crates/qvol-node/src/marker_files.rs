@@ -37,11 +37,15 @@ pub fn load_evidence(options: &MarkerOptions) -> io::Result<DiskEvidence> {
             )
             .ok()
     });
+    let wal_identity = Some(read_wal_identity(options)?);
+    Ok(DiskEvidence { markers: markers.collect(), wal_identity })
+}
+
+pub fn read_wal_identity(options: &MarkerOptions) -> io::Result<WalIdentity> {
     let wal = fs::metadata(&options.wal_path)?;
     let birth_time =
         wal.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
-    let wal_identity = Some(WalIdentity { inode: wal.ino(), birth_time });
-    Ok(DiskEvidence { markers: markers.collect(), wal_identity })
+    Ok(WalIdentity { inode: wal.ino(), birth_time })
 }
 
 fn read_marker(path: &Path) -> io::Result<DiskMarker> {
@@ -97,7 +101,7 @@ impl MarkerWriter {
         }
     }
 
-    /// The node must send nothing after this.
+    /// The shard must send nothing after this.
     pub fn save_clean_stop(mut self, position: DiskPosition) {
         self.save_durably(DiskMarker { position, is_clean_stop: true });
     }

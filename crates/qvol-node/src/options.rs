@@ -1,4 +1,4 @@
-//! What the wiring passes to an event loop.
+//! What the wiring passes to a host.
 
 use std::{
     collections::BTreeSet, io, net::TcpListener, os::unix::net::UnixListener, path::PathBuf,
@@ -6,19 +6,17 @@ use std::{
 };
 
 use ipnet::IpNet;
-use qvol_core::NodeOptions;
+use qvol_core::GatewayOptions;
 use qvol_transport::LinkOptions;
 use rustls::ServerConfig;
 
 pub struct Options {
-    /// An intact `catalog_cache` replaces `node.catalog`.
-    pub node: NodeOptions,
+    /// An intact copy in `cache_directory` replaces `gateway.catalog`. `gateway.slots` is ignored.
+    pub gateway: GatewayOptions,
     pub links: LinkOptions,
     pub nbd: NbdOptions,
-    /// The file that keeps the catalog across restarts. A standalone frontend has none.
-    pub catalog_cache: Option<PathBuf>,
-    /// Supplies `node.evidence`. A standalone frontend has none.
-    pub marker: Option<MarkerOptions>,
+    /// Keeps the catalog and the hosts' addresses across restarts. A standalone frontend has none.
+    pub cache_directory: Option<PathBuf>,
 }
 
 pub struct MarkerOptions {

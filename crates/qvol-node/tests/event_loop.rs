@@ -10,10 +10,10 @@ use std::{
 };
 
 use qvol_core::{
-    Call, CallError, CallResult, CatalogCopy, HostCall, MemoryStorage, NodeClient, NodeId,
-    NodeOptions, Reply, Role, Settings, VolumeId, VolumeLocation,
+    Call, CallError, CallResult, CatalogCopy, GatewayOptions, HostCall, NodeClient, NodeId, Reply,
+    Role, Settings, VolumeId, VolumeLocation,
 };
-use qvol_node::{EventLoop, Handle, NbdOptions, Options};
+use qvol_node::{Handle, Host, NbdOptions, Options};
 use qvol_transport::{
     LinkOptions,
     credentials::{self, Authority, Credentials},
@@ -34,13 +34,13 @@ fn start_loop(directory: &Path, nbd: NbdOptions) -> (Handle, JoinHandle<()>) {
     let credentials = Credentials::load(&directory.join("credentials")).unwrap();
     let id = credentials.get_identity().get_node_id(Some("test")).unwrap();
     let options = Options {
-        node: NodeOptions {
+        gateway: GatewayOptions {
             role: Role::Frontend { id, preferred_controller: None },
             settings: Settings::default(),
             seed: 1,
             start_time: Duration::ZERO,
             catalog: CatalogCopy::default(),
-            evidence: Default::default(),
+            slots: Vec::new(),
         },
         links: LinkOptions {
             credentials,
@@ -49,14 +49,13 @@ fn start_loop(directory: &Path, nbd: NbdOptions) -> (Handle, JoinHandle<()>) {
             seeds: Vec::new(),
         },
         nbd,
-        catalog_cache: Some(directory.join("catalog")),
-        marker: None,
+        cache_directory: Some(directory.into()),
     };
     let (sender, receiver) = mpsc::channel();
     let thread = thread::spawn(move || {
-        let event_loop = EventLoop::new(options, MemoryStorage::default(), None).unwrap();
-        sender.send(event_loop.get_handle()).unwrap();
-        event_loop.run().unwrap();
+        let host = Host::new(options).unwrap();
+        sender.send(host.get_handle()).unwrap();
+        host.run().unwrap();
     });
     (receiver.recv().unwrap(), thread)
 }

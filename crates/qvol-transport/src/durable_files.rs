@@ -25,13 +25,13 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
 }
 
 /// Replaces `path` atomically, and creates its directory if need be.
-pub fn write_atomically(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+pub fn write_atomically(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(&path);
     create_directory(directory, PUBLIC_DIRECTORY_MODE)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.as_file().set_permissions(Permissions::from_mode(mode))?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(content.as_ref())?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
     File::open(directory)?.sync_all()

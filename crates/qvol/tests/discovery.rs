@@ -11,7 +11,6 @@ use std::{
 };
 
 use common::*;
-use serde_json::Value;
 
 const MAX_OPEN_TIME: Duration = Duration::from_secs(5);
 const WRITE_OLD: &str = "write -P 1 0 4k";
@@ -39,19 +38,13 @@ fn assert_read_in_time(uri: &str, read: &str) {
 }
 
 fn wait_until_cached(cluster: &TestCluster, node: &str) {
-    let path = cluster.get_node(node).data_dir;
+    let path = cluster.get_cache_directory(node);
     wait_until("the node has saved a catalog that lists the volume", || {
         let entries = fs::read_dir(&path).unwrap().flatten();
         let mut caches = entries.filter(|it| it.file_name().to_string_lossy().contains("catalog"));
         caches
             .any(|it| fs::read(it.path()).is_ok_and(|bytes| bytes.windows(4).any(|w| w == b"disk")))
     });
-}
-
-fn find_problem(cluster: &TestCluster, kind: &str) -> Option<Value> {
-    let output = cluster.build_command(&["status", "--json"]).output().unwrap();
-    let status: Value = serde_json::from_slice(&output.stdout).unwrap();
-    status["problems"].as_array().unwrap().iter().find(|problem| problem["kind"] == kind).cloned()
 }
 
 #[test]
@@ -69,8 +62,8 @@ fn leftover_of_a_deleted_volume_does_not_hide_its_successor() {
     cluster.control_nodes("start", &["node3"]);
     assert_read_in_time(&cluster.get_uri("node3", "disk"), READ_NEW);
     assert_eq!(cluster.show_volume("disk")["state"], "degraded");
-    assert!(find_problem(&cluster, "leftover_volume").is_some());
-    assert_eq!(find_problem(&cluster, "name_conflict"), None);
+    assert!(cluster.find_problem("leftover_volume").is_some());
+    assert_eq!(cluster.find_problem("name_conflict"), None);
 }
 
 #[test]
@@ -148,7 +141,7 @@ fn restored_store_does_not_return_a_name_to_retired_hosts() {
     for node in ["node1", "node4"] {
         assert_read_in_time(&cluster.get_uri(node, "disk"), READ_NEW);
     }
-    assert_eq!(find_problem(&cluster, "name_conflict"), None);
+    assert_eq!(cluster.find_problem("name_conflict"), None);
 }
 
 #[test]
@@ -190,7 +183,7 @@ fn old_majority_that_returns_after_a_recovery_blocks_only_the_plain_name() {
 
     cluster.control_nodes("start", &["node5"]);
     assert_read_in_time(&cluster.get_uri("node5", "disk"), READ_NEW);
-    let leftover = find_problem(&cluster, "leftover_volume").unwrap();
+    let leftover = cluster.find_problem("leftover_volume").unwrap();
     assert_contains(leftover["action"].as_str().unwrap(), &old_id);
 
     // The cached catalog of node6 knows only the old volume.
@@ -205,7 +198,7 @@ fn old_majority_that_returns_after_a_recovery_blocks_only_the_plain_name() {
 
     cluster.run_dev(&["store", "restore"]);
     let delete = ["volume", "delete", "disk", "--id", &old_id];
-    let conflict = find_problem(&cluster, "name_conflict").unwrap();
+    let conflict = cluster.find_problem("name_conflict").unwrap();
     assert_contains(conflict["action"].as_str().unwrap(), &format!("`qvol {}`", delete.join(" ")));
     wait_until("the delete succeeds", || {
         cluster.build_command(&delete).output().unwrap().status.success()
@@ -213,7 +206,7 @@ fn old_majority_that_returns_after_a_recovery_blocks_only_the_plain_name() {
     for node in ["node1", "node4", "node6"] {
         assert_read_in_time(&cluster.get_uri(node, "disk"), READ_NEW);
     }
-    assert_eq!(find_problem(&cluster, "name_conflict"), None);
+    assert_eq!(cluster.find_problem("name_conflict"), None);
 }
 
 #[test]

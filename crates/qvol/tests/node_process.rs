@@ -4,6 +4,7 @@ mod common;
 
 use std::{
     fs,
+    net::{TcpListener, TcpStream},
     os::{
         fd::OwnedFd,
         unix::net::{UnixDatagram, UnixListener},
@@ -144,6 +145,51 @@ fn node_is_ready_without_the_store_and_feeds_the_watchdog_only_while_its_loop_ru
     });
     trace_main_thread(libc::PTRACE_DETACH);
     assert_contains(&receive_message(WAIT_TIMEOUT).unwrap(), "WATCHDOG=1");
+}
+
+#[test]
+fn node_serves_without_its_optional_listeners_and_opens_them_later() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "1MiB", &[]);
+    cluster.control_nodes("stop", &["node3"]);
+    let node = &cluster.get_dev_status()["nodes"][2];
+    let listeners = ["admin", "nbd", "status"].map(|name| {
+        let address = node[format!("{name}_address")].as_str().unwrap();
+        (name, address, TcpListener::bind(address).unwrap())
+    });
+    let mut process = cluster.spawn("blocked", &mut build_node_command(&cluster, "node3", ""));
+    wait_until("the node is ready", || {
+        assert!(process.is_running(), "{}", process.read_log());
+        process.read_log().contains("the node is ready")
+    });
+    run_qemu_io(&cluster.get_uri("node3", "disk"), &["write -P 1 0 4k"]);
+
+    // node1 answers, and has asked node3.
+    for (name, address, listener) in listeners {
+        let problem = cluster.find_problem("listener_closed").unwrap();
+        assert_contains(problem["cause"].as_str().unwrap(), &format!("`{name}_listen`"));
+        drop(listener);
+        wait_until("the listener is open", || {
+            cluster.find_problem("listener_closed").is_none_or(|it| it["cause"] != problem["cause"])
+        });
+        TcpStream::connect(address).unwrap();
+    }
+    run_qemu_io(&cluster.get_tcp_uri("node3", "disk"), &["read -P 1 0 4k"]);
+}
+
+#[test]
+fn catalog_in_the_data_directory_is_imported() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "1MiB", &[]);
+    let path = cluster.get_cache_directory("node1").join("catalog");
+    let has_volume = || fs::read(&path).is_ok_and(|it| it.windows(4).any(|it| it == b"disk"));
+    wait_until("the catalog is saved", has_volume);
+    cluster.run_dev(&["store", "stall"]);
+    cluster.control_nodes("kill", &ALL_NODES[..3]);
+    fs::rename(&path, cluster.get_node("node1").data_dir.join("catalog")).unwrap();
+    cluster.control_nodes("start", &["node1"]);
+    assert!(has_volume());
+    assert_contains(&cluster.run(&["host", "list"]), "node3");
 }
 
 #[test]

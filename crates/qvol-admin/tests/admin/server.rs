@@ -60,9 +60,9 @@ impl TestServer {
         let options = ServerOptions {
             node: node.clone(),
             catalog: Catalog::start(&store_config, cluster, catalog_node).unwrap(),
-            listener,
+            listener: Box::pin(async { listener }),
             credentials: issue_credentials(&directory, Role::Host),
-            read_only_listener: Some(read_only_listener),
+            read_only_listener: Some(Box::pin(async { read_only_listener })),
             // Each call finds one more write of 2 ms.
             get_loop_metrics: Arc::new(move || {
                 let mut metrics = loop_metrics.lock().unwrap();

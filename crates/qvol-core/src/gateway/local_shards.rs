@@ -96,6 +96,10 @@ impl LocalShards {
         Self { by_slot: slots.iter().map(|slot| (*slot, None)).collect(), has_new_election: false }
     }
 
+    pub fn set_slots(&mut self, slots: &[Slot]) {
+        self.by_slot = slots.iter().map(|it| (*it, self.by_slot.remove(it).flatten())).collect();
+    }
+
     /// Returns false, and applies nothing, if an earlier update is missing.
     pub fn apply_update(
         &mut self,

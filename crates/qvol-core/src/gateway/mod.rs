@@ -28,9 +28,9 @@ use self::{
     rivals::Rivals, shard_calls::ShardCalls, timers::Timers,
 };
 use crate::{
-    CallResult, CatalogCopy, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, Endpoint,
-    HostInfo, Incident, IoError, IoReply, IoRequest, Message, NodeId, OpenError, OpenedVolume,
-    Part, Settings, Slot, VolumeId, VolumeSelector,
+    CallResult, CatalogCopy, Channel, ClientCheck, ClientId, CloseKind, ClosedListener,
+    ConnectionId, Endpoint, HostInfo, Incident, IoError, IoReply, IoRequest, Message, NodeId,
+    OpenError, OpenedVolume, Part, Settings, Slot, VolumeId, VolumeSelector,
     clock::Clock,
     context::Context,
     discovery::{directory::Directory, search::Overlay},
@@ -112,6 +112,7 @@ pub struct Gateway {
     overlay: Overlay,
     timers: Timers,
     duplicate_peers: Vec<NodeId>,
+    closed_listeners: Vec<ClosedListener>,
     clock: Clock,
 }
 
@@ -149,6 +150,7 @@ impl Gateway {
             rivals: Rivals::default(),
             timers: Timers::default(),
             duplicate_peers: Vec::new(),
+            closed_listeners: Vec::new(),
             clock: Clock::new(start_time),
         }
     }
@@ -341,6 +343,16 @@ impl Gateway {
     /// Only sets what the status reports.
     pub fn set_duplicate_peers(&mut self, peers: Vec<NodeId>) {
         self.duplicate_peers = peers;
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_closed_listeners(&mut self, listeners: Vec<ClosedListener>) {
+        self.closed_listeners = listeners;
+    }
+
+    /// Replaces [`GatewayOptions::slots`], when a shard has been started or stopped.
+    pub fn set_slots(&mut self, slots: &[Slot]) {
+        self.shards.set_slots(slots);
     }
 
     pub fn list_incidents(&self) -> Vec<Incident> {

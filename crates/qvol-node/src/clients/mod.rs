@@ -14,13 +14,17 @@ mod stream;
 use std::{
     collections::{BTreeSet, VecDeque},
     io,
+    net::TcpListener,
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
+use ipnet::IpNet;
 use mio::{Registry, Token, event::Event};
 use qvol_core::{ClientCheck, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError};
 use qvol_transport::credentials::Credentials;
+use rustls::ServerConfig;
 use slab::Slab;
 
 use self::{
@@ -57,6 +61,8 @@ impl ExportPolicy {
 pub struct Clients {
     registry: Registry,
     listeners: Vec<Listener>,
+    /// Taken by the TCP listener.
+    tcp_access: Option<(Vec<IpNet>, Option<Arc<ServerConfig>>)>,
     connections: Slab<Connection>,
     /// The connections that have something to read or send, or that are blocked.
     scheduled: VecDeque<usize>,
@@ -81,19 +87,10 @@ impl Clients {
         writer_timeout: Duration,
         registry: &Registry,
     ) -> io::Result<Self> {
-        let NbdOptions { allowed_networks, tls_config: tls, .. } = options;
-        let unix_socket = options.unix_listener.map(ListenerSocket::Unix);
-        let tcp_socket = options.tcp_listener.map(|socket| ListenerSocket::Tcp {
-            socket,
-            allowed_networks,
-            tls,
-        });
-        let listeners = (unix_socket.into_iter().chain(tcp_socket).zip(FIRST_LISTENER_TOKEN..))
-            .map(|(socket, token)| Listener::register(socket, registry, Token(token)))
-            .collect::<io::Result<_>>()?;
-        Ok(Self {
+        let mut clients = Self {
             registry: registry.try_clone()?,
-            listeners,
+            listeners: Vec::new(),
+            tcp_access: Some((options.allowed_networks, options.tls_config)),
             connections: Slab::new(),
             scheduled: VecDeque::new(),
             policy: ExportPolicy {
@@ -109,7 +106,25 @@ impl Clients {
             needs_poll: false,
             is_accepting: true,
             metrics: LoopMetrics::default(),
-        })
+        };
+        if let Some(socket) = options.unix_listener {
+            clients.add_listener(ListenerSocket::Unix(socket))?;
+        }
+        if let Some(socket) = options.tcp_listener {
+            clients.add_tcp_listener(socket)?;
+        }
+        Ok(clients)
+    }
+
+    pub fn add_tcp_listener(&mut self, socket: TcpListener) -> io::Result<()> {
+        let (allowed_networks, tls) = self.tcp_access.take().ok_or(io::ErrorKind::AlreadyExists)?;
+        self.add_listener(ListenerSocket::Tcp { socket, allowed_networks, tls })
+    }
+
+    fn add_listener(&mut self, socket: ListenerSocket) -> io::Result<()> {
+        let token = Token(FIRST_LISTENER_TOKEN + self.listeners.len());
+        self.listeners.push(Listener::register(socket, &self.registry, token)?);
+        Ok(())
     }
 
     /// Returns the metrics, with those of the links and of the loop at zero.

@@ -63,8 +63,10 @@ impl PeerProcesses {
             self.refused_at.insert(node, now);
             return None;
         }
-        if process != *current {
-            *replaced = std::mem::replace(current, process).map(|(_, incarnation)| incarnation);
+        // A process may learn its birth time after its first hello.
+        let previous = std::mem::replace(current, process).map(|(_, incarnation)| incarnation);
+        if previous != Some(incarnation) {
+            *replaced = previous;
             std::mem::take(admission).is_replaced.store(true, Ordering::Relaxed);
         }
         Some(admission.clone())

@@ -37,7 +37,8 @@ pub struct Router {
 
 #[derive(Default)]
 struct State {
-    birth_time: Duration,
+    /// Unknown until a disk has answered, and then the lowest rank.
+    birth_time: Option<Duration>,
     /// `HOST:PORT`. A frontend has none.
     addresses: HashMap<NodeId, String>,
     resolver: Resolver,
@@ -49,7 +50,7 @@ impl Router {
     pub(super) fn new(credentials: Credentials, instance: Option<String>) -> io::Result<Self> {
         let id = credentials.get_identity().get_node_id(instance.as_deref());
         let id = id.map_err(io::Error::other)?;
-        let birth_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let birth_time = instance.as_ref().and_then(|_| std::time::UNIX_EPOCH.elapsed().ok());
         Ok(Self {
             id,
             credentials,
@@ -64,10 +65,11 @@ impl Router {
         self.id
     }
 
-    /// Makes a replacement machine outrank its predecessor, whichever of them starts first. Call
-    /// this before the first connection.
-    pub fn set_birth_time(&self, birth_time: Duration) {
-        self.lock_state().birth_time = birth_time;
+    /// A host is as old as its oldest disk. So a replacement machine outranks its predecessor,
+    /// whichever of them starts first.
+    pub fn record_disk_birth_time(&self, birth_time: Duration) {
+        let known = &mut self.lock_state().birth_time;
+        *known = Some(birth_time.min(known.unwrap_or(birth_time)));
     }
 
     /// Keeps the addresses of host names in `path`, so that a start needs no DNS. `text` is what
@@ -97,7 +99,7 @@ impl Router {
             to,
             channel,
             incarnation: self.incarnation,
-            birth_time: self.lock_state().birth_time,
+            birth_time: self.lock_state().birth_time.unwrap_or_default(),
             instance: self.instance.clone(),
             is_refusal: false,
         }

@@ -3,8 +3,8 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use qvol_core::{Call, MemoryStorage, NodeClient, NodeId, Reply};
-use qvol_node::{EventLoop, Handle, NbdOptions, Options};
+use qvol_core::{Call, NodeClient, NodeId, Reply};
+use qvol_node::{Handle, Host, NbdOptions, Options};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Role},
@@ -49,7 +49,7 @@ impl AttachArgs {
             None => config.load_credentials(Role::Frontend)?,
         };
         let (log_monitor, _log_guard) = logging::start_logging(&config.node);
-        let listeners = NbdListeners::open(&self.socket, None)?;
+        let listeners = NbdListeners::open(&self.socket)?;
 
         // A frontend that restarts keeps its id, and so succeeds itself as the writer at once.
         let socket = self.socket.canonicalize().context("cannot resolve --socket")?;
@@ -60,7 +60,7 @@ impl AttachArgs {
         let preferred_controller = self.node.as_deref().map(NodeId::from_name);
         let role = qvol_core::Role::Frontend { id, preferred_controller };
         let options = Options {
-            node: runtime::build_node_options(role, &config.node),
+            gateway: runtime::build_gateway_options(role, &config.node),
             links: LinkOptions {
                 credentials: credentials.clone(),
                 instance: Some(instance),
@@ -74,16 +74,15 @@ impl AttachArgs {
                 is_read_only: self.read_only,
                 ..NbdOptions::default()
             },
-            catalog_cache: None,
-            marker: None,
+            cache_directory: None,
         };
-        let event_loop = EventLoop::new(options, MemoryStorage::default(), None)?;
-        let node = event_loop.get_handle();
+        let host = Host::new(options)?;
+        let node = host.get_handle();
         let check = warn_if_host_is_unknown(node.clone(), self.node);
         Supervisor { node, credentials, log_monitor }.spawn(check)?;
         tracing::info!(socket = %socket.display(), %id, "the frontend is ready");
         runtime::notify_ready();
-        event_loop.run()?;
+        host.run()?;
         Ok(())
     }
 }

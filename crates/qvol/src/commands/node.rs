@@ -1,25 +1,31 @@
 //! `qvol node`: runs a host.
 
-use std::{os::fd::AsRawFd, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use qvol_admin::ServerOptions;
 use qvol_catalog::Catalog;
-use qvol_core::HostInfo;
-use qvol_node::{EventLoop, MarkerOptions, NbdOptions, Options};
+use qvol_core::{HostInfo, Slot};
+use qvol_node::{Handle, Host, MarkerOptions, NbdOptions, Options, ShardError};
 use qvol_transport::{
     LinkOptions,
-    credentials::{Credentials, Role},
+    credentials::{Credentials, Identity, Role},
 };
+use tokio::sync::oneshot;
 
 use crate::{
     config::{Config, NodeConfig},
     runtime::{
-        self, Supervisor, disk,
-        listeners::{NbdListeners, bind_tcp},
+        self, Supervisor,
+        cache_directory::prepare_cache_directory,
+        disk::{self, DataDirectory},
+        listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
     },
 };
+
+/// A node whose disk hangs or fails reports that it is ready after this time, or systemd would kill it.
+const MAX_READY_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -43,18 +49,20 @@ impl NodeArgs {
         let host = config.get_node(&identity.name);
         let (log_monitor, _log_guard) = logging::start_logging(host);
 
-        // The disk's lock comes first, so that a second node never touches the first one's socket.
-        let storage = disk::open_storage(host, identity.cluster, self.format_if_empty)?;
-        let nbd_listeners = NbdListeners::open(&host.nbd_socket, host.nbd_listen)?;
-        let admin_listener = bind_tcp(host.admin_listen, "admin_listen")?;
-        let status_listener = host.status_listen.map(|address| bind_tcp(address, "status_listen"));
+        // The peer port comes first, so that a second node never touches the first one's socket.
+        let peer_listener = bind_tcp(host.peer_listen, "peer_listen").or_else(|_| {
+            disk::wait_until_unlocked(host)?;
+            bind_tcp(host.peer_listen, "peer_listen")
+        })?;
+        let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
+        let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
         let role = qvol_core::Role::Host(describe_host(&identity.name, host));
         let options = Options {
-            node: runtime::build_node_options(role, host),
+            gateway: runtime::build_gateway_options(role, host),
             links: LinkOptions {
                 credentials: credentials.clone(),
                 instance: None,
-                listener: Some(bind_tcp(host.peer_listen, "peer_listen")?),
+                listener: Some(peer_listener),
                 seeds: config.seeds.clone(),
             },
             nbd: NbdOptions {
@@ -64,44 +72,81 @@ impl NodeArgs {
                 tls_config: Some(credentials.build_nbd_server_config()),
                 ..NbdOptions::default()
             },
-            catalog_cache: Some(host.data_directory.join("catalog")),
-            marker: Some(MarkerOptions {
-                directory: host.state_directory.join(&identity.name),
-                wal_path: host.data_directory.join("wal"),
-            }),
+            cache_directory: Some(prepare_cache_directory(host, &identity)),
         };
-        let disk_descriptor = storage.get_disk().as_raw_fd();
-        let event_loop = EventLoop::new(options, storage, Some(disk_descriptor))?;
+        let process = Host::new(options)?;
+        let node = process.get_handle();
 
-        let node = event_loop.get_handle();
+        let (start_sender, start_receiver) = oneshot::channel();
+        let (error_sender, mut error_receiver) = oneshot::channel();
+        let gateway = node.clone();
+        let on_start = move |result: Result<(), ShardError>| match result {
+            Ok(()) => _ = start_sender.send(()),
+            Err(error) => {
+                _ = error_sender.send(error);
+                gateway.request_shutdown();
+            }
+        };
+        let (cluster, may_format) = (identity.cluster, self.format_if_empty);
+        let directory = DataDirectory { config: host.clone(), cluster, may_format };
+        let marker = MarkerOptions {
+            directory: host.state_directory.join(&identity.name),
+            wal_path: host.data_directory.join("wal"),
+        };
+        process.get_shards().start_shard(Slot::default(), directory, Some(marker), on_start)?;
+
         let client = Arc::new(node.clone());
         let store = config.store.to_catalog_config();
         let server = ServerOptions {
             catalog: Catalog::start(&store, identity.cluster, client.clone())
                 .context("invalid [store] in the config")?,
             node: client.clone(),
-            listener: admin_listener,
+            listener: bind_optional_tcp(host.admin_listen, "admin_listen", &node),
             credentials: credentials.clone(),
-            read_only_listener: status_listener.transpose()?,
+            read_only_listener: (host.status_listen)
+                .map(|address| bind_optional_tcp(address, "status_listen", &node)),
             get_loop_metrics: Arc::new(move || client.get_metrics()),
         };
-        Supervisor { node, credentials, log_monitor }.spawn(async {
+        let serve_admin = async {
             if let Err(error) = qvol_admin::serve(server).await {
                 tracing::error!(%error, "the admin API has stopped");
             }
+        };
+        let open_nbd_port = open_nbd_port(nbd_address, node.clone());
+        Supervisor { node, credentials, log_monitor }.spawn(async {
+            tokio::join!(serve_admin, open_nbd_port, report_readiness(start_receiver, identity));
         })?;
 
-        tracing::info!(
-            name = identity.name,
-            cluster = %identity.cluster,
-            version = env!("CARGO_PKG_VERSION"),
-            "the node is ready"
-        );
-        runtime::notify_ready();
-        event_loop.run()?;
+        process.run()?;
+        if let Ok(error) = error_receiver.try_recv() {
+            return Err(anyhow::Error::from_boxed(error));
+        }
         tracing::info!("the node has stopped");
         Ok(())
     }
+}
+
+fn open_nbd_port(address: Option<SocketAddr>, node: Handle) -> impl Future<Output = ()> {
+    let listener = address.map(|address| bind_optional_tcp(address, "nbd_listen", &node));
+    async move {
+        if let Some(listener) = listener {
+            node.add_nbd_listener(listener.await);
+        }
+    }
+}
+
+/// Guests are served meanwhile. `shard_start` closes without a value if the start has failed.
+async fn report_readiness(shard_start: oneshot::Receiver<()>, identity: Identity) {
+    if let Ok(Err(_)) = tokio::time::timeout(MAX_READY_DELAY, shard_start).await {
+        return;
+    }
+    tracing::info!(
+        name = identity.name,
+        cluster = %identity.cluster,
+        version = env!("CARGO_PKG_VERSION"),
+        "the node is ready"
+    );
+    runtime::notify_ready();
 }
 
 fn describe_host(name: &str, host: &NodeConfig) -> HostInfo {

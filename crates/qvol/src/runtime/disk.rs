@@ -1,28 +1,79 @@
 //! Opens and formats a node's data directory.
 
-use std::fs;
+use std::{
+    fs,
+    os::fd::{AsRawFd, RawFd},
+    path::Path,
+};
 
 use anyhow::{Context, bail, ensure};
 use qvol_core::ClusterId;
-use qvol_storage::{Engine, FileDisk, OpenError};
+use qvol_node::{DiskOpenError, DiskOpener};
+use qvol_storage::{DiskError, Engine, FileDisk, OpenError};
 use qvol_transport::durable_files;
+use rustix::io::Errno;
 
 use crate::{config::NodeConfig, files};
 
 /// Names the cluster whose replicas the directory holds.
 pub const CLUSTER_FILE: &str = "cluster-id";
 
+pub struct DataDirectory {
+    pub config: NodeConfig,
+    pub cluster: ClusterId,
+    pub may_format: bool,
+}
+
+impl DiskOpener for DataDirectory {
+    type Storage = Engine<FileDisk>;
+
+    fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
+        let engine = open_storage(&self.config, self.cluster, self.may_format).map_err(
+            |error| match error.downcast_ref().is_some_and(is_device_failure) {
+                true => DiskOpenError::Unavailable(error.into()),
+                false => DiskOpenError::Refused(error.into()),
+            },
+        )?;
+        let descriptor = engine.get_disk().as_raw_fd();
+        Ok((engine, Some(descriptor)))
+    }
+}
+
+/// Whether `error` is the disk's fault, and not that of the config or of the directory's content.
+fn is_device_failure(error: &OpenError) -> bool {
+    match error {
+        OpenError::Disk(DiskError::Failed(_)) | OpenError::WriteBackFailed => true,
+        // A file system remounts itself read-only after an error.
+        OpenError::Directory { cause, .. } => matches!(
+            Errno::from_io_error(cause),
+            Some(Errno::IO | Errno::NXIO | Errno::NODEV | Errno::ROFS | Errno::UCLEAN)
+        ),
+        _ => false,
+    }
+}
+
+/// Waits briefly for an exiting node to release the data directory, and fails if one still holds it.
+pub fn wait_until_unlocked(config: &NodeConfig) -> Result<(), OpenError> {
+    match FileDisk::open(&config.data_directory, config.get_disk_options(false)) {
+        Err(error @ OpenError::Locked(_)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// A file that does not parse is damaged, which is no reason to keep the replicas from serving.
+pub fn read_cluster_id(data_directory: &Path) -> Option<ClusterId> {
+    fs::read_to_string(data_directory.join(CLUSTER_FILE)).ok()?.trim().parse().ok()
+}
+
 /// Locks and recovers the data directory. With `may_format`, an empty one is formatted first.
-pub fn open_storage(
+fn open_storage(
     config: &NodeConfig,
     cluster: ClusterId,
     may_format: bool,
 ) -> anyhow::Result<Engine<FileDisk>> {
     let directory = &config.data_directory;
     let cluster_path = directory.join(CLUSTER_FILE);
-    // A file that does not parse is damaged, which is no reason to keep the replicas from serving.
-    let recorded_cluster: Option<ClusterId> =
-        fs::read_to_string(&cluster_path).ok().and_then(|text| text.trim().parse().ok());
+    let recorded_cluster = read_cluster_id(directory);
     if let Some(recorded_cluster) = recorded_cluster {
         ensure!(
             recorded_cluster == cluster,
@@ -31,12 +82,14 @@ pub fn open_storage(
             cluster_path.display()
         );
     }
-    if may_format {
+    // A failed disk answers neither way.
+    let is_missing = || directory.try_exists().is_ok_and(|is_present| !is_present);
+    if may_format && is_missing() {
         durable_files::create_directory(directory, 0o700)
             .with_context(|| format!("cannot create the data directory {}", directory.display()))?;
     }
     let disk = match FileDisk::open(directory, config.get_disk_options(may_format)) {
-        Err(error) if matches!(error, OpenError::NotFormatted(_)) || !directory.exists() => bail!(
+        Err(error) if matches!(error, OpenError::NotFormatted(_)) || is_missing() => bail!(
             "the data directory {} is missing or not formatted; check that its disk is mounted, or, \
              if the disk is new or was wiped, run `qvol format`",
             directory.display()

@@ -12,15 +12,20 @@ use std::{
         },
     },
     path::Path,
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
+use qvol_admin::FutureListener;
+use qvol_node::Handle;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 /// Every peer or guest may connect at once after a power cut. Linux caps this at `somaxconn`.
 const BACKLOG: i32 = 4096;
 /// Whoever can connect to the socket can write every volume.
 const SOCKET_MODE: u32 = 0o660;
+/// How soon a node opens an optional listener once its address is free.
+const REBIND_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct NbdListeners {
@@ -29,9 +34,9 @@ pub struct NbdListeners {
 }
 
 impl NbdListeners {
-    /// Takes the sockets of systemd's socket activation, and binds those that it did not pass.
-    /// Call this once.
-    pub fn open(socket_path: &Path, tcp_address: Option<SocketAddr>) -> anyhow::Result<Self> {
+    /// Takes the sockets of systemd's socket activation, and binds the Unix socket unless it was
+    /// passed. Call this once.
+    pub fn open(socket_path: &Path) -> anyhow::Result<Self> {
         let mut listeners = Self::default();
         for descriptor in sd_notify::listen_fds()? {
             // SAFETY: LISTEN_FDS gives this process the descriptor, and only this loop claims it.
@@ -42,10 +47,6 @@ impl NbdListeners {
             let listener = bind_unix(socket_path)
                 .with_context(|| format!("cannot listen on {}", socket_path.display()))?;
             listeners.unix = Some(listener);
-        }
-        if listeners.tcp.is_none() {
-            listeners.tcp =
-                tcp_address.map(|address| bind_tcp(address, "nbd_listen")).transpose()?;
         }
         Ok(listeners)
     }
@@ -79,6 +80,27 @@ pub fn bind_tcp(address: SocketAddr, key: &str) -> anyhow::Result<TcpListener> {
     net::listen(&listener, BACKLOG)?;
     listener.set_nonblocking(true)?;
     Ok(listener)
+}
+
+/// Binds a listener without which `node` can still serve its guests. The first attempt is made at
+/// once. After a failure, which the node's status reports, the future makes more.
+pub fn bind_optional_tcp(address: SocketAddr, key: &'static str, node: &Handle) -> FutureListener {
+    let node = node.clone();
+    let try_bind = move || {
+        let result = bind_tcp(address, key).map_err(|error| format!("{error:#}"));
+        node.set_listener_error(key, result.as_ref().err().cloned());
+        result
+    };
+    let mut result = try_bind().inspect_err(|error| tracing::error!("{error}; retrying"));
+    Box::pin(async move {
+        loop {
+            match result {
+                Ok(listener) => return listener,
+                Err(_) => tokio::time::sleep(REBIND_INTERVAL).await,
+            }
+            result = try_bind().inspect(|_| tracing::info!(%address, "opened `{key}`"));
+        }
+    })
 }
 
 /// Replaces the socket file of an exited process, and nothing else.

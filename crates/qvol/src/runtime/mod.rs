@@ -1,5 +1,6 @@
 //! What `qvol node` and `qvol attach` share: process limits, logs, sockets and supervision.
 
+pub mod cache_directory;
 pub mod disk;
 mod heap;
 pub mod listeners;
@@ -12,7 +13,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use qvol_core::{CatalogCopy, NodeOptions, Role};
+use qvol_core::{CatalogCopy, GatewayOptions, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::supervisor::{Supervisor, notify_ready};
@@ -35,15 +36,15 @@ pub fn raise_open_files_limit(minimum: u64) -> anyhow::Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
-pub fn build_node_options(role: Role, config: &NodeConfig) -> NodeOptions {
+pub fn build_gateway_options(role: Role, config: &NodeConfig) -> GatewayOptions {
     let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    NodeOptions {
+    GatewayOptions {
         role,
         settings: config.get_settings(),
         // The standard library keys this hasher from the kernel's random source.
         seed: RandomState::new().hash_one(start_time),
         start_time,
         catalog: CatalogCopy::default(),
-        evidence: Default::default(),
+        slots: Vec::new(),
     }
 }

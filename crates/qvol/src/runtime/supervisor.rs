@@ -7,6 +7,7 @@ use qvol_transport::credentials::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credent
 use sd_notify::NotifyState;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
+    task::spawn_blocking,
     time::{sleep, timeout},
 };
 
@@ -79,25 +80,29 @@ async fn notify_watchdog(node: Handle, watchdog_timeout: Duration) {
     }
 }
 
-/// Reloads on SIGHUP, and when the files differ from those last loaded.
+/// Reloads on SIGHUP, and when the files differ from those last loaded. Another thread reads them, so
+/// that a hung disk does not starve the watchdog.
 async fn reload_credentials(mut hangup: Signal, credentials: Credentials) {
-    let directory = credentials.get_directory();
-    let read_files = || {
+    let read_files = |credentials: &Credentials| {
         [CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE]
-            .map(|name| fs::read(directory.join(name)).ok())
+            .map(|name| fs::read(credentials.get_directory().join(name)).ok())
     };
-    let mut loaded_files = read_files();
+    let mut loaded_files = None;
+    let mut is_requested = false;
     loop {
-        let is_requested = timeout(CREDENTIALS_CHECK_INTERVAL, hangup.recv()).await.is_ok();
-        let files = read_files();
-        if is_requested || files != loaded_files {
-            match credentials.reload() {
-                Ok(()) => {
-                    tracing::info!("reloaded the certificates");
-                    loaded_files = files;
+        let credentials = credentials.clone();
+        let reload_if_changed = move || {
+            let files = read_files(&credentials);
+            if is_requested || loaded_files.as_ref().is_some_and(|loaded| *loaded != files) {
+                if let Err(error) = credentials.reload() {
+                    tracing::error!(%error, "keeping the previous certificates");
+                    return loaded_files;
                 }
-                Err(error) => tracing::error!(%error, "keeping the previous certificates"),
+                tracing::info!("reloaded the certificates");
             }
-        }
+            Some(files)
+        };
+        loaded_files = spawn_blocking(reload_if_changed).await.unwrap_or_default();
+        is_requested = timeout(CREDENTIALS_CHECK_INTERVAL, hangup.recv()).await.is_ok();
     }
 }

@@ -162,6 +162,19 @@ impl TestCluster {
         self.list_nodes().into_iter().find(|node| node.name == name).expect("no such node")
     }
 
+    /// Returns the directory in which `node` keeps its copy of the catalog.
+    pub fn get_cache_directory(&self, node: &str) -> PathBuf {
+        let entries = fs::read_dir(self.get_directory().join("state").join(node)).unwrap();
+        entries.map(|entry| entry.unwrap().path()).find(|path| path.is_dir()).unwrap()
+    }
+
+    /// Returns the first problem of this kind in `qvol status`.
+    pub fn find_problem(&self, kind: &str) -> Option<serde_json::Value> {
+        let output = self.build_command(&["status", "--json"]).output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        status["problems"].as_array().unwrap().iter().find(|it| it["kind"] == kind).cloned()
+    }
+
     /// Returns the URI of `volume` on the Unix socket of `node`.
     pub fn get_uri(&self, node: &str, volume: &str) -> String {
         format_unix_uri(&self.get_node(node).nbd_socket, volume)

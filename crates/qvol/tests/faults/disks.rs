@@ -161,8 +161,8 @@ fn damaged_block_table_loses_no_write() {
 
 #[test]
 fn damaged_catalog_cache_loses_no_write() {
-    run_damaged_majority(3, Damage::Partial, |_, directory, _| {
-        damage_files(directory, "catalog", 16)
+    run_damaged_majority(3, Damage::Partial, |scenario, _, _| {
+        damage_files(&scenario.get_cache_directory("node2"), "catalog", 16)
     });
 }
 

@@ -12,6 +12,7 @@ mod failover;
 mod guest_fences;
 mod guest_succession;
 mod guests;
+mod host_disk;
 mod injection;
 mod late_writes;
 mod membership;

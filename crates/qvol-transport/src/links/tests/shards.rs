@@ -114,6 +114,7 @@ fn restart_of_a_peer_closes_its_connections_to_every_shard() {
     deliver_between(&mut nodes, 0, 4, build_data_message(1, 10));
     let [mut old, _, _, mut b, mut b0, _] = nodes;
     let mut restarted = cluster.start_host("a");
+    restarted.links.get_router().record_disk_birth_time(Duration::from_secs(1));
     restarted.learn_address(&b);
     deliver(&mut restarted, &mut b, 2);
     run_until([&mut b0], |[b0]| b0.get_connection_count() == 0);

@@ -1,0 +1,253 @@
+//! Joins the gateway, the NBD clients and the calls of other threads. Nothing here waits for a disk.
+
+use std::{
+    io, mem,
+    ops::ControlFlow,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use qvol_core::{CatalogCopy, Event, Gateway, GatewayOptions, LoopMetrics};
+use qvol_transport::{LinkEvent, Links};
+use slab::Slab;
+
+use crate::{
+    Handle, Shards,
+    catalog_cache::{CATALOG_FILE, CatalogWriter},
+    clients::{self, Clients},
+    event_loop::{Actor, Iteration, METRICS_INTERVAL, WAKER_TOKEN},
+    fallback::FallbackFrontend,
+    handle::{Callback, MAX_CALL_COUNT, build_overload_error},
+};
+
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps a handover to an unreachable host from delaying a restart.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// If reading the inputs takes longer, the process was probably paused, and the events are stale.
+const MAX_EVENT_AGE: Duration = Duration::from_millis(2);
+
+const _: () = assert!(clients::TOKENS.end <= WAKER_TOKEN.0);
+
+pub(crate) struct GatewayActor {
+    gateway: Gateway,
+    clients: Clients,
+    handle: HandleGuard,
+    shards: Shards,
+    /// The calls in progress, by token.
+    callbacks: Slab<Callback>,
+    catalog_writer: Option<CatalogWriter>,
+    /// `None` once it has started.
+    fallback: Option<FallbackFrontend>,
+    /// The catalog whose addresses the links have.
+    linked_catalog: CatalogCopy,
+    has_requests: bool,
+    /// Until when a serial writer's next request or acknowledgement is expected.
+    poll_deadline: Duration,
+    uptime: Duration,
+    next_metrics_time: Duration,
+    next_housekeeping_time: Duration,
+    shutdown_deadline: Option<Duration>,
+}
+
+/// Fails the calls of other threads once the gateway is gone, however it ended.
+struct HandleGuard(Handle);
+
+impl Drop for HandleGuard {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl GatewayActor {
+    pub fn new(
+        options: GatewayOptions,
+        clients: Clients,
+        handle: Handle,
+        shards: Shards,
+        cache_directory: Option<PathBuf>,
+        fallback: FallbackFrontend,
+    ) -> io::Result<Self> {
+        let catalog_path = cache_directory.map(|directory| directory.join(CATALOG_FILE));
+        Ok(Self {
+            gateway: Gateway::new(options),
+            clients,
+            handle: HandleGuard(handle),
+            shards,
+            callbacks: Slab::new(),
+            catalog_writer: catalog_path.map(CatalogWriter::start).transpose()?,
+            fallback: Some(fallback),
+            linked_catalog: CatalogCopy::default(),
+            has_requests: true,
+            poll_deadline: Duration::ZERO,
+            uptime: Duration::ZERO,
+            next_metrics_time: Duration::ZERO,
+            next_housekeeping_time: HOUSEKEEPING_INTERVAL,
+            shutdown_deadline: None,
+        })
+    }
+
+    pub fn get_handle(&self) -> &Handle {
+        &self.handle.0
+    }
+
+    /// Closes the clients' sockets, fails the calls, and then saves the catalog.
+    pub fn finish(self) {
+        drop((self.clients, self.fallback, self.handle, self.callbacks));
+        if let Some(writer) = self.catalog_writer {
+            writer.finish(self.gateway.get_catalog());
+        }
+    }
+
+    fn handle_requests(&mut self) {
+        let requests = self.handle.0.take_requests();
+        self.gateway.set_closed_listeners(requests.closed_listeners.into_values().collect());
+        if let Some(listener) = requests.nbd_listener {
+            if let Some(fallback) = &mut self.fallback {
+                fallback.share_tcp_listener(&listener);
+            }
+            if let Err(error) = self.clients.add_tcp_listener(listener) {
+                tracing::error!(%error, "cannot serve NBD over TCP");
+            }
+        }
+        for mut queued in requests.calls {
+            if self.callbacks.len() == MAX_CALL_COUNT {
+                queued.callback.complete(Err(build_overload_error()));
+                continue;
+            }
+            let token = self.callbacks.insert(queued.callback);
+            self.gateway.start_call(token as u64, queued.call, queued.timeout);
+        }
+        if requests.is_shutdown_requested && self.shutdown_deadline.is_none() {
+            self.shutdown_deadline = Some(self.uptime + SHUTDOWN_TIMEOUT);
+            self.clients.stop_accepting();
+            self.gateway.start_shutdown();
+        }
+    }
+
+    fn handle_gateway_events(&mut self, links: &mut Links) {
+        let (gateway, now) = (&mut self.gateway, self.uptime);
+        let mut has_completion = false;
+        while let Some(event) = gateway.pop_event() {
+            match event {
+                Event::Send { to, message } => links.send(to, message),
+                Event::Opened { connection, result } => {
+                    let size_bytes = result.map(|opened| opened.size_bytes);
+                    self.clients.finish_open(connection, size_bytes, gateway);
+                }
+                Event::Close { connection } => self.clients.close_superseded(connection, gateway),
+                Event::Probe { connection } => self.clients.start_probe(connection, gateway),
+                Event::CheckClients(check) => self.clients.check_clients(check, gateway),
+                Event::Completed { connection, cookie, result } => {
+                    has_completion = true;
+                    self.clients.complete_request(connection, cookie, result, gateway, now);
+                }
+                Event::CallCompleted { token, result } => {
+                    if let Some(mut callback) = self.callbacks.try_remove(token as usize) {
+                        callback.complete(result);
+                    }
+                }
+                Event::CatalogChanged => {
+                    if let Some(writer) = &mut self.catalog_writer {
+                        writer.mark_changed();
+                    }
+                }
+            }
+        }
+        if has_completion {
+            self.poll_deadline = now + self.shards.get_poll_time();
+        }
+    }
+
+    fn update_addresses(&mut self, links: &mut Links) {
+        let hosts = &self.gateway.get_catalog().hosts;
+        if !Arc::ptr_eq(hosts, &self.linked_catalog.hosts) {
+            links.set_addresses(hosts.iter().map(|(id, host)| (*id, &host.peer_address[..])));
+            self.linked_catalog.hosts = hosts.clone();
+        }
+    }
+
+    /// These tasks wake the loop only once a second. They run more often if it is awake anyway.
+    fn run_periodic_tasks(&mut self, links: &Links, instant: Instant) {
+        let (router, now) = (links.get_router(), self.uptime);
+        if now >= self.next_housekeeping_time {
+            self.next_housekeeping_time = now + HOUSEKEEPING_INTERVAL;
+            self.clients.run_housekeeping(&mut self.gateway);
+            self.gateway.set_duplicate_peers(router.list_duplicate_peers(instant));
+        }
+        self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
+        if let Some(fallback) = self.fallback.take_if(|_| router.was_refused_as_duplicate()) {
+            self.clients.stop_serving(&mut self.gateway);
+            fallback.start(self.gateway.get_catalog().clone());
+        }
+        if let Some(writer) = &mut self.catalog_writer {
+            writer.save_if_due(now, self.gateway.get_catalog());
+        }
+        let own_metrics = links.get_metrics();
+        let mut metrics = LoopMetrics {
+            iteration_count: self.handle.0.get_iteration_count(),
+            ..self.clients.get_metrics()
+        };
+        self.shards.report_gateway_bytes(metrics.request_memory_bytes + own_metrics.queued_bytes);
+        for link_metrics in self.shards.list_link_metrics().into_iter().chain([own_metrics]) {
+            metrics.link_count += link_metrics.connection_count;
+            metrics.link_failure_count += link_metrics.failed_connections;
+            metrics.dropped_message_count += link_metrics.dropped_messages;
+        }
+        self.handle.0.publish_metrics(metrics);
+    }
+}
+
+impl Actor for GatewayActor {
+    fn handle_event(&mut self, event: &mio::event::Event) {
+        match event.token() {
+            WAKER_TOKEN => self.has_requests = true,
+            _ => self.clients.handle_event(event),
+        }
+    }
+
+    fn run_iteration(
+        &mut self,
+        links: &mut Links,
+        &Iteration { instant, uptime, has_more_events }: &Iteration,
+    ) -> ControlFlow<(), Duration> {
+        self.uptime = uptime;
+        self.gateway.set_time(uptime);
+        let has_requests = mem::take(&mut self.has_requests);
+        if has_requests {
+            self.gateway.set_slots(&self.shards.list_slots());
+        }
+        if uptime >= self.next_metrics_time {
+            self.run_periodic_tasks(links, instant);
+        }
+        self.clients.receive(&mut self.gateway, uptime);
+        links.receive(instant, |event| match event {
+            LinkEvent::Message { from, message } => self.gateway.handle_message(from, message),
+            LinkEvent::Up { peer, channel } => self.gateway.handle_link_up(peer, channel),
+            LinkEvent::Down { peer, channel } => self.gateway.handle_link_down(peer, channel),
+        });
+        // After the mail, so that a call sees what a shard has published before it.
+        if has_requests {
+            self.handle_requests();
+        }
+        if has_more_events || instant.elapsed() > MAX_EVENT_AGE {
+            self.clients.probe_hangups(&mut self.gateway);
+        }
+        self.gateway.poll();
+        self.update_addresses(links);
+        self.handle_gateway_events(links);
+        links.flush(instant);
+        let client_timeout = self.clients.flush(&mut self.gateway, uptime);
+        self.handle.0.count_iteration();
+
+        if self.shutdown_deadline.is_some_and(|at| self.gateway.is_stopped() || uptime >= at) {
+            return ControlFlow::Break(());
+        }
+        let deadline = self.gateway.get_deadline().min(self.next_housekeeping_time);
+        ControlFlow::Continue(deadline.min(uptime.saturating_add(client_timeout)))
+    }
+
+    fn get_poll_time(&self) -> Duration {
+        self.poll_deadline.saturating_sub(self.uptime)
+    }
+}

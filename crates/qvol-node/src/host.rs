@@ -1,0 +1,72 @@
+//! A process's gateway and its shards, from start to stop.
+
+use std::io;
+
+use qvol_transport::Links;
+
+use crate::{
+    Handle, Options, Shards,
+    catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog},
+    clients::Clients,
+    event_loop::EventLoop,
+    fallback::FallbackFrontend,
+    gateway_actor::GatewayActor,
+};
+
+/// `qvol attach` is a host without shards.
+pub struct Host {
+    event_loop: EventLoop,
+    gateway: GatewayActor,
+    shards: Shards,
+}
+
+impl Host {
+    /// Reads no data directory. Start the shards that the host begins with before [`Host::run`].
+    pub fn new(mut options: Options) -> io::Result<Self> {
+        if let Some(directory) = &options.cache_directory
+            && let Some(catalog) = load_catalog(&directory.join(CATALOG_FILE))
+        {
+            options.gateway.catalog = catalog;
+        }
+        let Options { gateway, links, nbd, cache_directory } = options;
+        let fallback = FallbackFrontend::prepare(&gateway, &links, &nbd)?;
+        let credentials = links.credentials.clone();
+        let (event_loop, waker) = EventLoop::new(|it, tokens| Links::new(links, it, tokens))?;
+        let router = event_loop.get_links().get_router().clone();
+        let id = gateway.role.get_id();
+        if id != router.get_id() {
+            return Err(io::Error::other(format!(
+                "the node's id is {id}, but its certificate was issued for {}; check the node's name",
+                router.get_id()
+            )));
+        }
+        if let Some(path) = cache_directory.as_ref().map(|it| it.join(ADDRESS_FILE)) {
+            let text = std::fs::read_to_string(&path).unwrap_or_default();
+            router.open_address_file(path, &text);
+        }
+        let handle = Handle::new(id, waker);
+        let shards = Shards::new(router, gateway.settings.clone(), handle.clone());
+        let timeout = gateway.settings.writer_timeout;
+        let clients = Clients::new(nbd, credentials, timeout, event_loop.get_registry())?;
+        let gateway =
+            GatewayActor::new(gateway, clients, handle, shards.clone(), cache_directory, fallback)?;
+        Ok(Self { event_loop, gateway, shards })
+    }
+
+    pub fn get_handle(&self) -> Handle {
+        self.gateway.get_handle().clone()
+    }
+
+    pub fn get_shards(&self) -> Shards {
+        self.shards.clone()
+    }
+
+    /// Runs the gateway on the calling thread until [`Handle::request_shutdown`] has taken effect.
+    /// Every socket is closed before it waits for the disks.
+    pub fn run(mut self) -> io::Result<()> {
+        let result = self.event_loop.run(&mut self.gateway);
+        self.gateway.finish();
+        self.shards.stop_all();
+        result
+    }
+}

@@ -1,0 +1,147 @@
+//! Joins a shard, its disk and its marker. Any call here may wait for that disk.
+
+use std::{
+    ops::ControlFlow,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use qvol_core::{Shard, Storage};
+use qvol_transport::{LinkEvent, LinkMetrics, Links};
+
+use crate::{
+    event_loop::{Actor, Iteration, METRICS_INTERVAL},
+    marker_files::MarkerWriter,
+};
+
+/// What a shard's thread shares with the others, apart from messages.
+#[derive(Default)]
+pub(crate) struct ShardMonitor {
+    is_stop_requested: AtomicBool,
+    poll_micros: AtomicU64,
+    /// This shard's share of the memory that the gateway holds, which its caches must make up for.
+    gateway_bytes: AtomicU64,
+    link_metrics: Mutex<LinkMetrics>,
+}
+
+impl ShardMonitor {
+    /// Takes effect in the shard's next iteration.
+    pub fn request_stop(&self) {
+        self.is_stop_requested.store(true, Relaxed);
+    }
+
+    pub fn is_stop_requested(&self) -> bool {
+        self.is_stop_requested.load(Relaxed)
+    }
+
+    pub fn get_poll_time(&self) -> Duration {
+        Duration::from_micros(self.poll_micros.load(Relaxed))
+    }
+
+    pub fn set_gateway_bytes(&self, bytes: u64) {
+        self.gateway_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn get_link_metrics(&self) -> LinkMetrics {
+        *self.lock_link_metrics()
+    }
+
+    fn lock_link_metrics(&self) -> MutexGuard<'_, LinkMetrics> {
+        self.link_metrics.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub(crate) struct ShardActor<S> {
+    shard: Shard<S>,
+    marker_writer: Option<MarkerWriter>,
+    monitor: Arc<ShardMonitor>,
+    /// Called once the gateway has been sent the shard's state.
+    on_serving: Option<Box<dyn FnOnce()>>,
+    next_metrics_time: Duration,
+}
+
+impl<S: Storage> ShardActor<S> {
+    pub fn new(
+        shard: Shard<S>,
+        marker_writer: Option<MarkerWriter>,
+        monitor: Arc<ShardMonitor>,
+        on_serving: Box<dyn FnOnce()>,
+    ) -> Self {
+        let (on_serving, next_metrics_time) = (Some(on_serving), Duration::ZERO);
+        Self { shard, marker_writer, monitor, on_serving, next_metrics_time }
+    }
+
+    /// Records the clean stop, and closes the disk. The links must be closed.
+    pub fn finish(self) {
+        if let Some((writer, position)) = self.marker_writer.zip(self.shard.get_disk_position()) {
+            writer.save_clean_stop(position);
+        }
+    }
+
+    fn send_messages(&mut self, links: &mut Links, iteration: &Iteration) {
+        if let Some(writer) = &mut self.marker_writer
+            && let Some(position) = self.shard.get_disk_position()
+        {
+            writer.save_start(position);
+        }
+        while let Some((to, message)) = self.shard.pop_message() {
+            links.send(to, message);
+        }
+        links.flush(iteration.instant);
+    }
+
+    fn run_periodic_tasks(&mut self, links: &Links) {
+        if let Some(writer) = &mut self.marker_writer {
+            if let Some(position) = self.shard.get_disk_position() {
+                writer.save_progress(position);
+            }
+            self.shard.set_marker_state(writer.get_state());
+        }
+        let metrics = links.get_metrics();
+        *self.monitor.lock_link_metrics() = metrics;
+        let buffer_bytes = self.monitor.gateway_bytes.load(Relaxed) + metrics.queued_bytes;
+        self.shard.get_storage_mut().report_buffer_bytes(buffer_bytes as usize);
+    }
+}
+
+impl<S: Storage> Actor for ShardActor<S> {
+    /// Every iteration collects the disk's completions, and looks for a request to stop.
+    fn handle_event(&mut self, _: &mio::event::Event) {}
+
+    fn run_iteration(
+        &mut self,
+        links: &mut Links,
+        iteration: &Iteration,
+    ) -> ControlFlow<(), Duration> {
+        self.shard.set_time(iteration.uptime);
+        if iteration.uptime >= self.next_metrics_time {
+            self.next_metrics_time = iteration.uptime + METRICS_INTERVAL;
+            self.run_periodic_tasks(links);
+        }
+        links.receive(iteration.instant, |event| match event {
+            LinkEvent::Message { from, message } => self.shard.handle_message(from, message),
+            LinkEvent::Down { peer, channel } => self.shard.handle_link_down(peer, channel),
+            LinkEvent::Up { .. } => {}
+        });
+        // Replies go first, because a submission to the disk can block.
+        self.shard.start_poll();
+        self.monitor.poll_micros.store(self.shard.get_poll_time().as_micros() as u64, Relaxed);
+        self.send_messages(links, iteration);
+        self.shard.finish_poll();
+        self.send_messages(links, iteration);
+        if let Some(on_serving) = self.on_serving.take() {
+            on_serving();
+        }
+        match self.monitor.is_stop_requested() {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(self.shard.get_deadline()),
+        }
+    }
+
+    fn get_poll_time(&self) -> Duration {
+        self.shard.get_poll_time()
+    }
+}

@@ -1,0 +1,223 @@
+//! Starts and stops the threads of a host's shards.
+
+use std::{
+    collections::BTreeMap,
+    error::Error,
+    hash::{BuildHasher, RandomState},
+    io,
+    os::fd::RawFd,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread::{self, JoinHandle},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use mio::{Interest, Token, Waker, unix::SourceFd};
+use qvol_core::{DiskEvidence, Settings, Shard, ShardOptions, Slot, Storage};
+use qvol_transport::{LinkMetrics, Links, Router};
+
+use crate::{
+    Handle, MarkerOptions,
+    event_loop::EventLoop,
+    marker_files::{MarkerWriter, load_evidence, read_wal_identity},
+    shard_actor::{ShardActor, ShardMonitor},
+};
+
+const DISK_TOKEN: Token = Token(0);
+/// Keeps a dead disk from costing CPU and log lines, and finds a repaired one soon.
+const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
+
+pub type ShardError = Box<dyn Error + Send + Sync>;
+
+/// Opens one shard's disk, on that shard's thread.
+pub trait DiskOpener: Send + 'static {
+    type Storage: Storage;
+
+    /// Also returns the storage's descriptor, which is readable when disk completions wait.
+    fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError>;
+}
+
+pub enum DiskOpenError {
+    /// The device fails. The shard stays silent, and tries again.
+    Unavailable(ShardError),
+    /// An operator has to act, as on a directory that is unformatted or of a later version.
+    Refused(ShardError),
+}
+
+/// The shards of a [`crate::Host`], reachable from any thread.
+#[derive(Clone)]
+pub struct Shards(Arc<Shared>);
+
+struct Shared {
+    router: Arc<Router>,
+    settings: Settings,
+    gateway: Handle,
+    /// Never locked while waiting for a shard.
+    threads: Mutex<BTreeMap<Slot, ShardThread>>,
+}
+
+struct ShardThread {
+    monitor: Arc<ShardMonitor>,
+    waker: Waker,
+    thread: JoinHandle<()>,
+}
+
+impl Shards {
+    pub(crate) fn new(router: Arc<Router>, settings: Settings, gateway: Handle) -> Self {
+        Self(Arc::new(Shared { router, settings, gateway, threads: Mutex::default() }))
+    }
+
+    /// Returns at once. The new thread calls `on_start` when the shard serves, or with the reason why
+    /// it never will. Until [`Shards::stop_shard`], the gateway assumes that the disk holds replicas.
+    pub fn start_shard(
+        &self,
+        slot: Slot,
+        opener: impl DiskOpener,
+        marker: Option<MarkerOptions>,
+        on_start: impl FnOnce(Result<(), ShardError>) + Send + 'static,
+    ) -> io::Result<()> {
+        let mut threads = self.lock_threads();
+        if threads.contains_key(&slot) {
+            return Err(io::Error::other(format!("slot {slot} already has a shard")));
+        }
+        let (router, settings) = (self.0.router.clone(), self.0.settings.clone());
+        // Here, so that peers which dial while the disk opens need no second handshake.
+        let (event_loop, waker) =
+            EventLoop::new(|it, tokens| Links::for_shard(router.clone(), slot, it, tokens))?;
+        let monitor = Arc::new(ShardMonitor::default());
+        let launch = ShardLaunch { slot, router, settings, marker, monitor: monitor.clone() };
+        let run_shard = move || launch.run(event_loop, opener, on_start);
+        let thread = thread::Builder::new().name(format!("shard-{slot}")).spawn(move || {
+            // A panic is a bug and not a disk's fault, so a restart serves better than a silent shard.
+            if catch_unwind(AssertUnwindSafe(run_shard)).is_err() {
+                std::process::exit(101);
+            }
+        })?;
+        threads.insert(slot, ShardThread { monitor, waker, thread });
+        self.0.gateway.wake_loop();
+        Ok(())
+    }
+
+    /// Waits until the shard has closed its disk, which a hung disk delays without bound.
+    pub fn stop_shard(&self, slot: Slot) {
+        let Some(shard) = self.lock_threads().remove(&slot) else { return };
+        shard.request_stop();
+        _ = shard.thread.join();
+        self.0.gateway.wake_loop();
+    }
+
+    pub fn list_slots(&self) -> Vec<Slot> {
+        self.lock_threads().keys().copied().collect()
+    }
+
+    /// A hung disk does not keep the others from stopping cleanly.
+    pub(crate) fn stop_all(&self) {
+        self.lock_threads().values().for_each(ShardThread::request_stop);
+        self.list_slots().into_iter().for_each(|slot| self.stop_shard(slot));
+    }
+
+    /// Is zero unless a shard serves a guest that waits for each write.
+    pub(crate) fn get_poll_time(&self) -> Duration {
+        self.lock_threads().values().map(|it| it.monitor.get_poll_time()).max().unwrap_or_default()
+    }
+
+    pub(crate) fn list_link_metrics(&self) -> Vec<LinkMetrics> {
+        self.lock_threads().values().map(|shard| shard.monitor.get_link_metrics()).collect()
+    }
+
+    /// Divides the memory that the gateway holds among the shards' budgets.
+    pub(crate) fn report_gateway_bytes(&self, bytes: u64) {
+        let threads = self.lock_threads();
+        threads.values().for_each(|it| it.monitor.set_gateway_bytes(bytes / threads.len() as u64));
+    }
+
+    fn lock_threads(&self) -> MutexGuard<'_, BTreeMap<Slot, ShardThread>> {
+        self.0.threads.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl ShardThread {
+    fn request_stop(&self) {
+        self.monitor.request_stop();
+        self.thread.thread().unpark();
+        // Without the wake-up, the shard stops at its next tick.
+        _ = self.waker.wake();
+    }
+}
+
+/// What a shard's thread starts from.
+struct ShardLaunch {
+    slot: Slot,
+    router: Arc<Router>,
+    settings: Settings,
+    marker: Option<MarkerOptions>,
+    monitor: Arc<ShardMonitor>,
+}
+
+impl ShardLaunch {
+    fn run(
+        mut self,
+        event_loop: EventLoop,
+        mut opener: impl DiskOpener,
+        on_start: impl FnOnce(Result<(), ShardError>) + 'static,
+    ) {
+        let slot = self.slot;
+        self.publish_birth_time();
+        let result = loop {
+            match opener.open_storage() {
+                Ok((storage, descriptor)) => {
+                    break self.build_shard(&event_loop, storage, descriptor);
+                }
+                Err(DiskOpenError::Refused(error)) => break Err(error),
+                Err(DiskOpenError::Unavailable(error)) => {
+                    tracing::error!(%slot, %error, "cannot open a disk; repair or replace it");
+                }
+            }
+            thread::park_timeout(REOPEN_INTERVAL);
+            if self.monitor.is_stop_requested() {
+                return;
+            }
+        };
+        let (shard, marker_writer) = match result {
+            Ok(opened) => opened,
+            Err(error) => return on_start(Err(error)),
+        };
+        let on_serving = Box::new(|| on_start(Ok(())));
+        let mut actor = ShardActor::new(shard, marker_writer, self.monitor, on_serving);
+        event_loop.run(&mut actor).expect("epoll_wait fails only on invalid arguments");
+        actor.finish();
+    }
+
+    fn build_shard<S: Storage>(
+        &mut self,
+        event_loop: &EventLoop,
+        storage: S,
+        descriptor: Option<RawFd>,
+    ) -> Result<(Shard<S>, Option<MarkerWriter>), ShardError> {
+        if let Some(descriptor) = descriptor {
+            let registry = event_loop.get_registry();
+            registry.register(&mut SourceFd(&descriptor), DISK_TOKEN, Interest::READABLE)?;
+        }
+        // Opening may have formatted the disk.
+        self.publish_birth_time();
+        let evidence = self.marker.as_ref().map_or(Ok(DiskEvidence::default()), load_evidence)?;
+        let start_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let options = ShardOptions {
+            node: self.router.get_id(),
+            slot: self.slot,
+            settings: self.settings.clone(),
+            seed: RandomState::new().hash_one(start_time),
+            start_time,
+            evidence,
+        };
+        let shard = Shard::new(options, storage)?;
+        Ok((shard, self.marker.take().map(MarkerWriter::start).transpose()?))
+    }
+
+    fn publish_birth_time(&self) {
+        let wal = self.marker.as_ref().and_then(|marker| read_wal_identity(marker).ok());
+        if let Some(birth_time) = wal.and_then(|wal| wal.birth_time) {
+            self.router.record_disk_birth_time(birth_time);
+        }
+    }
+}

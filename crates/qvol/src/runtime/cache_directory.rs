@@ -1,0 +1,55 @@
+//! Where a node keeps the catalog and its peers' addresses, which it needs before any disk is open.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use qvol_node::{ADDRESS_FILE, CATALOG_FILE};
+use qvol_transport::{credentials::Identity, durable_files};
+use rustix::fs::{Access, access};
+
+use super::disk::read_cluster_id;
+use crate::config::NodeConfig;
+
+/// Keeps a hung disk from stopping the first start. The seeds then supply the catalog.
+const IMPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns a directory in the state directory or, if that is not writable, the data directory.
+pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> PathBuf {
+    // A state directory outlives the disks, so the host may have been in another cluster.
+    let directory = config.state_directory.join(&identity.name).join(identity.cluster.to_string());
+    let result = durable_files::create_directory(&directory, 0o700);
+    if let Err(error) = result.and_then(|()| Ok(access(&directory, Access::WRITE_OK)?)) {
+        tracing::warn!(
+            path = %directory.display(), %error,
+            "keeping the catalog in the data directory, so a start waits for that disk; check \
+             `state_directory`"
+        );
+        return config.data_directory.clone();
+    }
+    if !directory.join(CATALOG_FILE).exists() {
+        let (from, to, cluster) = (config.data_directory.clone(), &directory, identity.cluster);
+        let (sender, receiver) = mpsc::channel();
+        thread::spawn(move || {
+            sender.send((read_cluster_id(&from) == Some(cluster)).then(|| read_files(&from)))
+        });
+        let files = receiver.recv_timeout(IMPORT_TIMEOUT).ok().flatten().unwrap_or_default();
+        for (name, bytes) in files {
+            if let Err(error) = durable_files::write_atomically(&to.join(name), &bytes, 0o600) {
+                tracing::warn!(name, %error, "cannot copy a file to the state directory");
+            }
+        }
+    }
+    directory
+}
+
+/// Returns the files that release 0.1.0 kept in `data_directory`. The catalog marks a whole import,
+/// so it is last.
+fn read_files(data_directory: &Path) -> Vec<(&'static str, Vec<u8>)> {
+    let read_file = |name| Some((name, fs::read(data_directory.join(name)).ok()?));
+    [ADDRESS_FILE, CATALOG_FILE].into_iter().filter_map(read_file).collect()
+}

@@ -1,0 +1,192 @@
+//! The disk of the guests' own host hangs or dies. Their majorities are elsewhere.
+
+use std::{
+    fs::{self, File},
+    os::unix::{fs::symlink, net::UnixDatagram},
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+
+use qvol_check::check::{Endpoint, LoadOptions};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use tempfile::TempDir;
+
+use crate::{common::*, injection::check_root, scenario::*};
+
+const HOST: &str = "node4";
+
+/// A file system on a loop device, whose image is on another. Freezing that one hangs the device.
+struct LoopDisk {
+    directory: TempDir,
+}
+
+impl LoopDisk {
+    /// Moves the calling thread, with what it starts from now on, into a new mount namespace.
+    fn create() -> Option<Self> {
+        if !check_root() {
+            return None;
+        }
+        if !Path::new("/dev/loop-control").exists() {
+            report_skipped("loop devices");
+            return None;
+        }
+        // SAFETY: only unsharing the descriptor table is unsound, and `FILES` is not set.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+        let disk = Self { directory: TempDir::new().unwrap() };
+        disk.run("mount --make-rprivate /");
+        for (image, mount, mebibytes) in [("image", "outer", 1024), ("outer/image", "inner", 900)] {
+            File::create(disk.get_path(image)).unwrap().set_len(mebibytes << 20).unwrap();
+            fs::create_dir(disk.get_path(mount)).unwrap();
+            disk.run(&format!("mkfs.ext4 -q -b 4096 {image}"));
+            disk.run(&format!("mount -o loop {image} {mount}"));
+        }
+        Some(disk)
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn build_command(&self, script: &str) -> Command {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("PATH=$PATH:/usr/sbin:/sbin; {script}")]);
+        command.current_dir(&self.directory);
+        command
+    }
+
+    fn run(&self, script: &str) {
+        run_command(&mut self.build_command(script));
+    }
+
+    /// Returns a cluster in which [`HOST`] is stopped, and has this disk. The first volume has no
+    /// replica there, and the second has one.
+    fn start_scenario(&self) -> Scenario {
+        let placements: &[&[&str]] = &[&REPLICA_NODES, &["node1", "node2", HOST]];
+        let options = ScenarioOptions { node_count: 4, placements, ..ScenarioOptions::default() };
+        let scenario = Scenario::start(options);
+        scenario.control_nodes("stop", &[HOST]);
+        let data_directory = scenario.get_node(HOST).data_dir;
+        self.run(&format!("mv '{}' inner/data && sync -f inner", data_directory.display()));
+        symlink(self.get_path("inner/data"), data_directory).unwrap();
+        scenario
+    }
+
+    fn hang(&self) -> Hang<'_> {
+        self.run("fsfreeze --freeze outer");
+        Hang(self)
+    }
+}
+
+impl Drop for LoopDisk {
+    fn drop(&mut self) {
+        _ = self.build_command("umount --lazy inner outer").output();
+    }
+}
+
+/// Drop this before the processes that use the disk, which cannot exit meanwhile.
+struct Hang<'a>(&'a LoopDisk);
+
+impl Drop for Hang<'_> {
+    fn drop(&mut self) {
+        _ = self.0.build_command("fsfreeze --unfreeze outer").output();
+    }
+}
+
+/// Starts [`HOST`] as systemd does, and returns the socket of its notifications.
+fn spawn_host(scenario: &Scenario) -> (TestProcess, UnixDatagram) {
+    let notify_path = scenario.get_directory().join("notify");
+    let socket = UnixDatagram::bind(&notify_path).unwrap();
+    let mut command = scenario.build_command(&["node", "--credentials"]);
+    command.arg(scenario.get_node(HOST).credentials_dir);
+    command.env("NOTIFY_SOCKET", &notify_path).env("WATCHDOG_USEC", "5000000");
+    let mut process = scenario.spawn("host", &mut command);
+    let nbd_socket = scenario.get_node(HOST).nbd_socket;
+    wait_until("the node listens", || {
+        assert!(process.is_running(), "{}", process.read_log());
+        std::os::unix::net::UnixStream::connect(&nbd_socket).is_ok()
+    });
+    (process, socket)
+}
+
+fn assert_watchdog_is_fed(socket: &UnixDatagram) {
+    let mut buffer = [0; 256];
+    socket.set_nonblocking(true).unwrap();
+    while socket.recv(&mut buffer).is_ok() {}
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    while !buffer.starts_with(b"WATCHDOG=1") {
+        socket.recv(&mut buffer).expect("the watchdog is not fed");
+    }
+}
+
+#[test]
+fn hung_disk_stalls_neither_the_guests_of_its_host_nor_the_watchdog() {
+    let Some(disk) = LoopDisk::create() else { return };
+    let scenario = disk.start_scenario();
+    let (_host, notifications) = spawn_host(&scenario);
+    scenario.wait_until_all_healthy();
+    let uris = scenario.list_node_uris(HOST);
+    // With few tags, submissions soon sleep in the kernel.
+    disk.run("echo 4 > /sys/block/$(basename $(findmnt -no SOURCE inner))/queue/nr_requests");
+    let options = LoadOptions { block_skew: 0.0, ..build_load_options() };
+    let load = scenario.start_load(&Endpoint::list_writers(&uris), options);
+    scenario.wait_for_controllers(HOST);
+    assert_serving(&load);
+
+    let hang = disk.hang();
+    let phase = assert_serving_for(&load, OUTAGE_DURATION);
+    eprintln!("longest stall: {:?}", phase.longest_stall);
+    assert!(phase.longest_stall < OUTAGE_DURATION / 2, "{phase:?}");
+    assert_watchdog_is_fed(&notifications);
+    drop(hang);
+    scenario.wait_until_all_healthy();
+    stop_load(load);
+    scenario.control_nodes("kill", &["node1"]);
+    scenario.verify_history(HOST);
+}
+
+/// Checks that [`HOST`], which has started without its disk, serves and later uses the disk again.
+fn check_service_until_repair(
+    scenario: &Scenario,
+    notifications: &UnixDatagram,
+    repair: impl FnOnce(),
+) {
+    let uris = scenario.list_node_uris(HOST);
+    let load = scenario.start_writers(&uris);
+    assert_watchdog_is_fed(notifications);
+    let problem = scenario.find_problem("disk_unavailable").expect("status is silent");
+    assert_eq!(problem["subject"], "host node4");
+    let replica = &scenario.show_volume("disk1")["replicas"][2];
+    assert_eq!((&replica["node"], &replica["state"]), (&HOST.into(), &"unreachable".into()));
+    assert!(replica["fault"].is_null(), "{replica}");
+    repair();
+    scenario.wait_until_all_healthy();
+    assert_eq!(scenario.find_problem("disk_unavailable"), None);
+    assert_eq!(scenario.get_counter(HOST, "replicas_lost"), 0);
+    stop_load(load);
+    scenario.control_nodes("kill", &["node1"]);
+    scenario.verify_history(HOST);
+}
+
+#[test]
+fn node_that_starts_on_a_hung_disk_serves_its_guests() {
+    let Some(disk) = LoopDisk::create() else { return };
+    let scenario = disk.start_scenario();
+    // Declared before the hang, so that it is dropped after it.
+    let host;
+    let hang = disk.hang();
+    host = spawn_host(&scenario);
+    check_service_until_repair(&scenario, &host.1, || drop(hang));
+}
+
+#[test]
+fn node_that_starts_on_a_dead_disk_serves_its_guests() {
+    let Some(disk) = LoopDisk::create() else { return };
+    let scenario = disk.start_scenario();
+    disk.run("xfs_io -x -c 'shutdown -f' inner");
+    let (_host, notifications) = spawn_host(&scenario);
+    check_service_until_repair(&scenario, &notifications, || {
+        disk.run("umount --lazy inner && mount -o loop outer/image inner");
+    });
+}

@@ -165,6 +165,13 @@ class Turn:
     #: What `fill_extents` wrote, the same on every volume.
     extents: list[Request] = field(default_factory=list)
 
+    def count_scattered_writes(self) -> int:
+        """Vitastor has room for few. qvol gets more, since its WAL would absorb those."""
+        is_qvol = self.system.role == "qvol"
+        return (
+            self.data_mib * MIB // (2 * BLOCK_BYTES if is_qvol else SMALL_EXTENT_BYTES)
+        )
+
     def fill_extents(self, extent_bytes: int) -> None:
         self.extents.extend(list_extents(self.data_mib, extent_bytes))
         self.replay_extents("write")
@@ -177,9 +184,7 @@ class Turn:
 
 
 def run_first_writes(turn: Turn) -> Figures:
-    # qvol's WAL would absorb the number of writes for which Vitastor has room.
-    is_qvol = turn.system.role == "qvol"
-    count = turn.data_mib * MIB // (2 * BLOCK_BYTES if is_qvol else SMALL_EXTENT_BYTES)
+    count = turn.count_scattered_writes()
     requests = {volume: list_scattered_blocks(count) for volume in turn.volumes}
     figures = measure_requests(turn.system, "write", requests, {})
     replay_requests(turn.system, "read", requests, {})
@@ -238,7 +243,7 @@ def run_life_cycle(turn: Turn, is_random: bool, is_fragmented: bool) -> Figures:
     extents = list_extents(turn.data_mib, LARGE_EXTENT_BYTES)
     if is_fragmented:
         # Half of them anywhere, and half where the life cycle will write.
-        count = turn.data_mib * MIB // SMALL_EXTENT_BYTES // 2
+        count = turn.count_scattered_writes() // 2
         blocks = list_scattered_blocks(count)
         blocks += random.sample(split_extents(extents, BLOCK_BYTES), count)
         scattered = {volume: random.sample(blocks, len(blocks)) for volume in volumes}

@@ -90,3 +90,7 @@ A dial to a silent host fails after 5 s, so with 4 of 200 hosts up a search took
 
 A base neighbor answers for free, since it passes each broadcast back. A wider one replies with an empty batch. Echoing the batch instead would keep each wide edge
 in use for as long as anyone searches.
+
+The simulated power loss of 600 hosts, one run each, before and after this and the repeated name search: 272 and 271 connections a host (at most 694 and 690), and writable
+after a median of 2.41 and 2.43 s (at most 2.96 and 3.14 s). That simulation charges a handshake no CPU, and the storm of real processes was not run.
+With 4 or 12 of 1,500 simulated hosts up, a search took 1.4 s, and 2.7 s on a host that had just started.

@@ -55,3 +55,9 @@ the choices that the models left open.
 
 The `writer_role` scenarios need an interface that 0.1.0 lacks. So 19 rules were switched off one at a time instead. Three went
 unnoticed at first: the writer generation on a write, and the floor after NBD_CMD_DISC and after a death. Each now fails a scenario.
+
+## The kernel's client
+
+Run once by hand, in a QEMU guest with Debian's 6.1 kernel, nbd-client 3.24 and a local cluster, on a Unix socket with two connections. It kept the role
+against a waiting rival, through the kill of a replica's host and through a 6 s pause of its own node. With a rival during such a pause, its
+reads and writes then failed with EPERM, and a new kernel client wrote at once.

@@ -49,6 +49,8 @@ pub(super) struct Replica {
     pub is_damaged: bool,
     /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
     pub is_contradicted: bool,
+    /// An adopted config has shown a rollback, and the replica may hold writes that the others lack.
+    pub needs_comparison: bool,
     pub durable_complete_index: LogIndex,
     /// See [`crate::ReplicaVersion::refusal_count`].
     pub refusal_count: u64,
@@ -77,6 +79,7 @@ impl Replica {
             outage_promise: None,
             is_damaged: false,
             is_contradicted: false,
+            needs_comparison: false,
             durable_complete_index: 0,
             refusal_count: 0,
             resync: None,
@@ -368,6 +371,7 @@ impl Replica {
             return;
         }
         context.needs_update = true;
+        self.needs_comparison |= self.has_missed_rollback(disk, &config);
         self.record.config = Some(config);
         self.is_contradicted = false;
         self.save(disk);

@@ -16,11 +16,18 @@ impl Replica {
             return true;
         }
         // A stale replica is otherwise indistinguishable from one that has the lost writes.
-        let list_witnessed = |node| disk.witnesses.list_all(node);
-        own.has_voter(self.id)
-            && config.rollbacks.shows_rollback_since(&own.rollbacks, list_witnessed)
+        self.has_missed_rollback(disk, config)
             && (!config.has_member(self.id)
                 || (disk.storage.get_tail(self.id).iter())
                     .any(|entry| config.find_epoch(entry.index) != Some(entry.epoch)))
+    }
+
+    /// Whether `config` shows that the volume went on from a rolled-back disk since this voter's own.
+    pub fn has_missed_rollback(&self, disk: &Disk<impl Storage>, config: &VolumeConfig) -> bool {
+        let list_witnessed = |node| disk.witnesses.list_all(node);
+        self.record.config.as_ref().is_some_and(|own| {
+            own.has_voter(self.id)
+                && config.rollbacks.shows_rollback_since(&own.rollbacks, list_witnessed)
+        })
     }
 }

@@ -267,6 +267,12 @@ impl<S: Storage> ReplicaSet<S> {
         self.disk.save_witnesses();
         self.delete_expired_pending_replicas(context.now);
         self.recheck_corrupt_blocks(context);
+        for replica in self.replicas.values_mut() {
+            if replica.has_controller(context.now) && std::mem::take(&mut replica.needs_comparison)
+            {
+                self.scrubber.request_full_comparison(replica.id);
+            }
+        }
     }
 
     /// Handles the storage's events, then the replies whose sync has finished. Returns whether there

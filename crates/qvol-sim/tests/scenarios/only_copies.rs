@@ -95,6 +95,18 @@ fn a_replaced_holder_is_kept_although_its_commits_are_in_the_history() {
 }
 
 #[test]
+fn a_holder_that_returns_as_a_member_restores_the_write_without_a_witness() {
+    run_divergent_scenario(3, |cluster| {
+        let value = lose_write_below_the_commit_index(cluster);
+        // More starts than a disk's history holds.
+        outlast_evidence_of_a(cluster, 70);
+        cluster.restore_all();
+        cluster.run_for(TIMEOUT);
+        assert_eq!(cluster.read_via(B, X), value);
+    });
+}
+
+#[test]
 fn a_replaced_holder_is_kept_although_the_history_no_longer_reaches_its_commits() {
     run_divergent_scenario(5, |cluster| {
         let isolation = cluster.partition(&[B], &[D, E]);

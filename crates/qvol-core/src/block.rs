@@ -123,6 +123,15 @@ pub struct Entry {
     pub operation: Operation,
 }
 
+/// What an entry takes of a credit besides its data. It bounds the number of discards in flight.
+pub const ENTRY_OVERHEAD_BYTES: usize = 512;
+
+impl Entry {
+    pub fn get_credit_bytes(&self) -> usize {
+        self.operation.get_payload_bytes() + ENTRY_OVERHEAD_BYTES
+    }
+}
+
 /// The value of the blocks in a [`BlockRun`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum BlockContent {

@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub latencies: PeerLatencies,
     pub deadlines: DeadlineQueue<Timer>,
+    /// The controllers that hold entries for a member without credit, as of the last slow tick.
+    pub buffering_volume_count: usize,
     /// The start and the end of each write since the last tick, for the resync throttles of the shards.
     pub commit_times: Vec<[Duration; 2]>,
     /// The process started with replicas on its disks.
@@ -80,6 +82,7 @@ impl Context {
             directory,
             routes: Routes::default(),
             peers: Peers::default(),
+            buffering_volume_count: 0,
             commit_times: Vec::new(),
             is_restarted: false,
             is_stopping: false,

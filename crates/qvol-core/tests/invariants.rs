@@ -192,6 +192,7 @@ fn run_takeover(
             ReplicaRequest::Configure(config) => ReplicaReply::Ack {
                 version: config.version,
                 indexes: Vec::from_iter(Some(1..100)),
+                credit: Default::default(),
                 disk_position: DiskPosition {
                     disk: DiskId(1),
                     boot_number: 1,

@@ -3,8 +3,10 @@
 mod deadline_queue;
 mod latency;
 mod scheduler;
+mod window;
 
 pub use self::scheduler::{Backlog, Scheduler};
+pub(crate) use self::window::DelayWindow;
 pub(crate) use self::{
     deadline_queue::DeadlineQueue,
     latency::{Exchange, LatencyEstimator, PeerLatencies},

@@ -45,12 +45,9 @@ impl Gateway {
         }
         let context = &mut self.context;
         context.needs_fast_tick = false;
-        // A longer gap is this process's own delay, and no member's fault.
-        let elapsed = (now - std::mem::replace(&mut self.timers.fast_at, now)).min(FAST_TICK * 2);
-        let pacing_nodes: Vec<_> =
-            self.controllers.values().flat_map(Controller::list_pacing_nodes).collect();
+        self.timers.fast_at = now;
         for controller in self.controllers.values_mut() {
-            controller.tick_fast(context, elapsed, &pacing_nodes);
+            controller.tick_fast(context);
         }
         self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
 
@@ -62,9 +59,11 @@ impl Gateway {
             return;
         }
         self.timers.slow_at = Some(now);
+        context.buffering_volume_count =
+            self.controllers.values().filter(|it| Controller::is_buffering(it)).count();
         self.controllers.retain(|_, controller| {
             if is_lease_due || !controller.is_idle() {
-                controller.tick_slow(context, elapsed);
+                controller.tick_slow(context);
             }
             !controller.is_finished(context)
         });

@@ -248,6 +248,7 @@ pub enum ReplicaReply {
         version: ConfigVersion,
         indexes: Vec<Range<LogIndex>>,
         disk_position: DiskPosition,
+        credit: Credit,
     },
     Report(ReplicaReport),
     /// The replica has cut an idle lease to the usual length.
@@ -302,6 +303,18 @@ pub struct Promise {
     pub witnessed: Vec<(NodeId, DiskPosition)>,
 }
 
+/// How much a replica takes, and where its entries spend their time. See `docs/flow-control.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Credit {
+    /// The controller sends no new entry while those that are unacknowledged have this many bytes.
+    pub bytes: u32,
+    /// How long the acknowledged entries waited for their turn. In a report, how long the shard's
+    /// next entry has.
+    pub queue_time: Duration,
+    /// How long the storage has recently taken to make an entry durable, for any replica.
+    pub service_time: Duration,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub commit_index: LogIndex,
@@ -312,6 +325,9 @@ pub struct ReplicaReport {
     pub is_full: bool,
     /// The disk is not keeping up, or has just refused an entry.
     pub is_stalled: bool,
+    /// The highest index that waits for its turn at the disk, or 0.
+    pub queued_index: LogIndex,
+    pub credit: Credit,
     /// The replica knows of a corrupt block, and no repair or overwrite of it is known to be durable.
     pub has_corrupt_blocks: bool,
     /// Above the config's count if the replica has learned that it went on from a rollback.
@@ -527,6 +543,14 @@ impl Message {
                 | Self::FindStoredName { .. }
                 | Self::StartSearch(_)
         )
+    }
+}
+
+impl ReplicaReport {
+    /// Whether entry `index`, unless it is lost or acknowledged, is on a disk that makes progress,
+    /// or waits for its turn there.
+    pub(crate) fn has_queued(&self, index: LogIndex) -> bool {
+        !self.is_stalled && self.queued_index >= index
     }
 }
 

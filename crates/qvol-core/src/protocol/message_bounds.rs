@@ -1,8 +1,8 @@
 //! Checks the counters in a peer's message once, so that no role's arithmetic on them overflows.
 
 use crate::{
-    AttachmentReport, ClientId, ControllerMessage, FrontendMessage, HostCall, MAX_CLIENT_COUNT,
-    MAX_COUNTER, Message, NameAnswer, ReplicaReply, ReplicaRequest, VolumeConfig,
+    AttachmentReport, ClientId, ControllerMessage, Credit, FrontendMessage, HostCall,
+    MAX_CLIENT_COUNT, MAX_COUNTER, Message, NameAnswer, ReplicaReply, ReplicaRequest, VolumeConfig,
 };
 
 impl Message {
@@ -77,6 +77,10 @@ fn get_max_request_counter(request: &ReplicaRequest) -> u64 {
     }
 }
 
+fn get_max_credit_counter(credit: &Credit) -> u64 {
+    credit.queue_time.max(credit.service_time).as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
 fn get_max_reply_counter(reply: &ReplicaReply) -> u64 {
     match reply {
         ReplicaReply::PreVote { promised, config, .. }
@@ -88,8 +92,11 @@ fn get_max_reply_counter(reply: &ReplicaReply) -> u64 {
             indexes.into_iter().fold(get_max_config_counter(&promise.config), u64::max)
         }
         ReplicaReply::Report(report) => {
-            report.commit_index.max(report.complete_index).max(report.durable_complete_index)
+            [report.commit_index, report.complete_index, report.durable_complete_index]
+                .into_iter()
+                .fold(get_max_credit_counter(&report.credit), u64::max)
         }
+        ReplicaReply::Ack { credit, .. } => get_max_credit_counter(credit),
         _ => 0,
     }
 }

@@ -11,9 +11,9 @@ use super::{
     serial_writes::SerialWrites,
 };
 use crate::{
-    BlockContent, BlockRun, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS, Message,
-    NodeId, Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply,
-    ReplicaReport, ReplicaRequest, Storage, VolumeConfig,
+    BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS,
+    Message, NodeId, Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId,
+    ReplicaReply, ReplicaReport, ReplicaRequest, Storage, VolumeConfig, Weight,
     incident::check_invariant,
     is_valid_range,
     timing::{ORPHAN_DELAY, from_millis},
@@ -125,6 +125,10 @@ impl Replica {
 
     pub fn has_controller(&self, now: Duration) -> bool {
         self.is_intact() && self.has_served && now < self.lease_expiry
+    }
+
+    pub fn get_weight(&self) -> Weight {
+        self.record.config.as_ref().map(|config| config.limits.weight).unwrap_or_default()
     }
 
     pub fn get_address(&self) -> ReplicaAddress {
@@ -258,7 +262,7 @@ impl Replica {
     ) {
         // The accepted entries belong to the old epoch, and must be acknowledged under it.
         self.flush_acks(context, disk);
-        disk.entry_queue.drop_entries(self.id, LogIndex::MAX);
+        disk.writes.release_replica(self.id);
         context.needs_update = true;
         self.record.promised = epoch;
         self.has_served = false;
@@ -481,12 +485,9 @@ impl Replica {
             self.has_served = true;
             self.is_contradicted = false;
             self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
-        } else if disk.entry_queue.contains(self.id, lease.commit_index + 1) {
-            // The controller waits for this disk, and a successor would only start that wait again.
-            self.extend_lease(context);
         }
         // The controller no longer waits for these.
-        disk.entry_queue.drop_entries(self.id, lease.commit_index);
+        disk.writes.drop_entries(self.id, lease.commit_index);
         disk.storage.commit_entries(self.id, lease.commit_index);
         let (commit_index, complete_index) = disk.get_indexes(self.id);
         let min_index = lease.commit_index.max(complete_index).max(self.reported_commit_index);
@@ -520,7 +521,7 @@ impl Replica {
         Some(ReplicaReply::Report(report))
     }
 
-    pub fn build_report(&self, context: &Context, disk: &Disk<impl Storage>) -> ReplicaReport {
+    pub fn build_report(&self, context: &Context, disk: &mut Disk<impl Storage>) -> ReplicaReport {
         let (commit_index, complete_index) = disk.get_indexes(self.id);
         ReplicaReport {
             commit_index,
@@ -529,6 +530,14 @@ impl Replica {
             allocated_bytes: disk.storage.get_allocated_bytes(self.id),
             is_full: disk.storage.get_space().is_full,
             is_stalled: disk.is_stalled(context),
+            queued_index: disk
+                .writes
+                .find_held_indexes(self.id)
+                .map_or(0, |indexes| *indexes.end()),
+            credit: Credit {
+                queue_time: disk.writes.get_queue_time(context.now),
+                ..disk.writes.grant_credit(self.id)
+            },
             has_corrupt_blocks: self.has_corrupt_blocks(disk),
             rollback_count: self.record.rollback_count,
         }
@@ -555,7 +564,7 @@ impl Replica {
         let scan_bytes =
             if let Query::Changes { max_bytes, .. } = query { Some(max_bytes) } else { None };
         let owner = QueryOwner::Peer { node, address, token, is_complete, scan_bytes };
-        disk.start_query(context, self.id, query, owner);
+        disk.start_query(context, self.id, self.get_weight(), query, owner);
     }
 
     /// Asks the controller to repair the corrupt blocks among `runs`.

@@ -13,7 +13,7 @@ use crate::{
     MarkerState, Message, NodeId, RecordError, ReplicaReply, Reply, Settings, ShardUpdate, Slot,
     Storage,
     clock::Clock,
-    timing::{FAST_TICK, HOUSEKEEPING_INTERVAL, SLOW_TICK},
+    timing::{HOUSEKEEPING_INTERVAL, SLOW_TICK},
 };
 
 #[derive(Clone, Debug)]
@@ -44,7 +44,6 @@ pub struct Shard<S> {
     /// These leave before other messages, so that the gateway knows of a change before its reply.
     updates: VecDeque<ShardUpdate>,
     marker_state: MarkerState,
-    fast_tick_at: Duration,
     next_slow_tick_at: Duration,
     next_housekeeping_at: Duration,
 }
@@ -63,7 +62,6 @@ impl<S: Storage> Shard<S> {
             publisher: Publisher::default(),
             updates: VecDeque::new(),
             marker_state: MarkerState::default(),
-            fast_tick_at: Duration::ZERO,
             next_slow_tick_at: Duration::ZERO,
             next_housekeeping_at: HOUSEKEEPING_INTERVAL,
         };
@@ -81,7 +79,7 @@ impl<S: Storage> Shard<S> {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.clock.to_uptime(self.get_next_tick().min(self.replicas.get_deadline()))
+        self.clock.to_uptime(self.next_slow_tick_at.min(self.replicas.get_deadline()))
     }
 
     /// Returns for how long polling, instead of sleeping, would shorten a guest's wait.
@@ -193,25 +191,12 @@ impl<S: Storage> Shard<S> {
         self.replicas.into_storage()
     }
 
-    fn get_next_tick(&self) -> Duration {
-        let fast_tick_at = self.context.needs_fast_tick.then(|| self.fast_tick_at + FAST_TICK);
-        fast_tick_at.map_or(self.next_slow_tick_at, |at| at.min(self.next_slow_tick_at))
-    }
-
     fn run_timers(&mut self) {
-        let now = self.context.now;
-        if !self.context.needs_fast_tick {
-            self.fast_tick_at = now;
-        }
-        if now < self.get_next_tick() {
-            return;
-        }
-        let context = &mut self.context;
-        (context.needs_fast_tick, self.fast_tick_at) = (false, now);
-        self.replicas.tick(context);
+        let (now, context) = (self.context.now, &mut self.context);
         if now < self.next_slow_tick_at {
             return;
         }
+        self.replicas.tick(context);
         (context.needs_update, self.next_slow_tick_at) = (true, now + SLOW_TICK);
         if now >= self.next_housekeeping_at {
             self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;

@@ -126,7 +126,7 @@ impl<S: Storage> ReplicaSet<S> {
         let mut replica = Replica::new(id, record, context.now);
         replica.is_new = true;
 
-        self.disk.entry_queue.drop_entries(id, LogIndex::MAX);
+        self.disk.writes.release_replica(id);
         self.disk.storage.clear_damage(id, replica.record.recovery_index);
         if self.replicas[&id].is_damaged {
             // No client could overwrite these, and they would hold up each learner.

@@ -43,8 +43,6 @@ pub(super) struct Context {
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     /// The resync throttle takes them in each poll.
     pub latency_samples: Vec<LatencySample>,
-    /// Set by a part that waits on a timer finer than the slow tick.
-    pub needs_fast_tick: bool,
     /// The gateway should learn of a change before the next slow tick.
     pub needs_update: bool,
     /// A serial writer is waiting for this shard, or is about to be.
@@ -72,7 +70,6 @@ impl Context {
             incidents: Incidents::default(),
             hosts: Arc::default(),
             latency_samples: Vec::new(),
-            needs_fast_tick: false,
             needs_update: true,
             poll_until: Duration::ZERO,
             outbox: VecDeque::new(),

@@ -9,20 +9,20 @@ use std::{
 
 use super::{
     context::Context,
-    entry_queue::EntryQueue,
+    read_queue::ReadQueue,
     records::{NodeRecord, save_record},
+    write_queue::WriteQueue,
 };
 use crate::{
     BlockRun, ConfigVersion, DiskPosition, Endpoint, LogIndex, Message, Query, RecordKey,
-    ReplicaAddress, ReplicaId, Storage, VolumeConfig, WalPosition, timing::from_millis,
+    ReplicaAddress, ReplicaId, Storage, VolumeConfig, WalPosition, Weight, timing::from_millis,
     witness::Witnesses,
 };
 
-/// Beyond these, a request goes unanswered, and its sender retries or asks another replica.
+/// Beyond this, a request goes unanswered, and its sender retries or asks another replica.
 const MAX_SYNC_WAITERS: usize = 1 << 16;
-const MAX_QUERY_COUNT: usize = 4096;
-/// A disk that has not finished a sync, or has kept an entry queued, for this long gets no resync, and
-/// only the entries that a quorum needs.
+/// A disk that has not finished a sync for this long gets no resync, and only the entries that a
+/// quorum needs.
 const STALL_TIMEOUT: Duration = from_millis(500);
 /// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`.
 const SLOW_DURATION: Duration = Duration::from_secs(1);
@@ -98,7 +98,8 @@ pub(super) struct Disk<S> {
     pub record: NodeRecord,
     pub witnesses: Witnesses,
     pub queries: BTreeMap<u64, QueryOwner>,
-    pub entry_queue: EntryQueue,
+    pub writes: WriteQueue,
+    pub reads: ReadQueue,
     /// The last durable position that the protocol relies on. Saving witnesses does not advance
     /// it, or idle peers would keep each other's disks busy for ever.
     published_position: Option<WalPosition>,
@@ -115,7 +116,8 @@ impl<S: Storage> Disk<S> {
             record,
             witnesses,
             queries: BTreeMap::new(),
-            entry_queue: EntryQueue::default(),
+            writes: WriteQueue::default(),
+            reads: ReadQueue::default(),
             published_position: None,
             sync_waiters: VecDeque::new(),
             slow_until: Duration::ZERO,
@@ -188,29 +190,30 @@ impl<S: Storage> Disk<S> {
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
-        let sync_started_at = self.sync_waiters.front().map(|waiter| waiter.started_at);
-        let mut start_times =
-            sync_started_at.into_iter().chain(self.entry_queue.list_start_times());
-        start_times.any(|start_time| context.get_elapsed(start_time) > STALL_TIMEOUT)
+        let waiter = self.sync_waiters.front();
+        waiter.is_some_and(|waiter| context.get_elapsed(waiter.started_at) > STALL_TIMEOUT)
     }
 
     pub fn is_slow(&self, context: &Context) -> bool {
-        context.now < self.slow_until || self.is_stalled(context)
+        context.now < self.slow_until
+            || self.is_stalled(context)
+            || self.writes.get_queue_time(context.now) > STALL_TIMEOUT
     }
 
-    /// Returns false, and starts nothing, if too many queries are running.
+    /// Returns false, and starts nothing, if the replica has too many queries.
     pub fn start_query(
         &mut self,
         context: &mut Context,
         replica: ReplicaId,
+        weight: Weight,
         query: Query,
         owner: QueryOwner,
     ) -> bool {
-        let has_room = self.queries.len() < MAX_QUERY_COUNT;
+        let token = context.allocate_token();
+        let has_room =
+            self.reads.push_query((token, replica, query), weight, &self.storage, context.now);
         if has_room {
-            let token = context.allocate_token();
             self.queries.insert(token, owner);
-            self.storage.start_query(token, replica, query);
         }
         has_room
     }

@@ -222,6 +222,7 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub(super) fn delete_replicas(&mut self, predicate: impl Fn(&Replica) -> bool) {
         for (id, _) in self.replicas.extract_if(.., |_, replica| predicate(replica)) {
+            self.disk.writes.release_replica(id);
             self.disk.storage.delete_replica(id);
             self.disk.storage.delete_record(RecordKey::Replica(id));
             self.disk.storage.request_sync();

@@ -3,16 +3,19 @@
 mod acceptor;
 mod actor;
 mod admission;
+mod background;
 mod commands;
 mod comparison;
 mod context;
+mod credit_pool;
 mod disk;
+mod disk_queue;
 mod divergence;
-mod entry_queue;
 mod leases;
 mod lifecycle;
 mod majority_probes;
 mod publisher;
+mod read_queue;
 mod records;
 mod resync;
 mod retention;
@@ -20,6 +23,7 @@ mod rollback_check;
 mod scrub;
 mod serial_writes;
 mod throttle;
+mod write_queue;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,7 +36,7 @@ pub use self::comparison::VersionList;
 pub use self::records::RecordError;
 use self::{
     acceptor::Replica,
-    admission::QueuedScan,
+    background::QueuedScan,
     context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
     records::{NodeRecord, Records},
@@ -234,19 +238,22 @@ impl<S: Storage> ReplicaSet<S> {
 
     /// Queues the acknowledgements and starts the background work that this poll made due.
     pub fn flush(&mut self, context: &mut Context) {
-        self.run_queued_entries(context);
+        self.run_waiting_work(context);
         while let Some(id) = self.dirty.pop_first() {
             if let Some(replica) = self.replicas.get_mut(&id) {
                 replica.flush_acks(context, &mut self.disk);
             }
         }
         let limits = self.get_resync_limits(context);
+        self.disk.writes.set_min_background_rate(limits.min_rate.as_u64());
+        self.disk.reads.set_min_background_rate(limits.min_rate.as_u64());
         self.throttle.adjust_rate(context.now, &mut context.latency_samples, limits);
         self.needs_admission |= self.next_admission_at.take_if(|at| *at <= context.now).is_some();
         if std::mem::take(&mut self.needs_admission) {
             self.admit_resyncs(context);
-            self.advance_scrub(context);
         }
+        self.advance_scrub(context);
+        self.disk.reads.start_due_queries(&mut self.disk.storage, context.now);
     }
 
     pub fn submit_io(&mut self, context: &Context) {
@@ -254,7 +261,11 @@ impl<S: Storage> ReplicaSet<S> {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.next_admission_at.into_iter().chain(self.disk.resume_at).min().unwrap_or(Duration::MAX)
+        [self.next_admission_at, self.scrubber.get_deadline(), self.disk.resume_at]
+            .into_iter()
+            .flatten()
+            .min()
+            .unwrap_or(Duration::MAX)
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -297,6 +308,8 @@ impl<S: Storage> ReplicaSet<S> {
                 }
             }
         }
+        let durable_position = self.disk.storage.get_durable_position();
+        self.disk.writes.finish_synced_work(durable_position, self.replicas.len(), context.now);
         while let Some((action, started_at)) = self.disk.pop_synced(context) {
             has_completions = true;
             self.run_synced_action(context, action, started_at);
@@ -334,7 +347,8 @@ impl<S: Storage> ReplicaSet<S> {
                     self.disk.wait_for_next_step(context, started_at);
                 }
                 if let Some(disk_position) = self.disk.get_published_position() {
-                    let reply = ReplicaReply::Ack { version, indexes, disk_position };
+                    let credit = self.disk.writes.grant_credit(id);
+                    let reply = ReplicaReply::Ack { version, indexes, disk_position, credit };
                     context.send(address.epoch, Message::FromReplica(address, reply));
                 }
             }
@@ -347,7 +361,7 @@ impl<S: Storage> ReplicaSet<S> {
             AfterSync::MarkDurablyComplete { index, .. } => {
                 replica.durable_complete_index = index;
                 let address = replica.get_address();
-                let reply = ReplicaReply::Report(replica.build_report(context, &self.disk));
+                let reply = ReplicaReply::Report(replica.build_report(context, &mut self.disk));
                 context.send(address.epoch, Message::FromReplica(address, reply));
             }
             AfterSync::Send { to, message } => context.send(to, message),
@@ -366,6 +380,7 @@ impl<S: Storage> ReplicaSet<S> {
             context.counters.corrupt_blocks_found +=
                 corrupt.map(|run| run.block_count).sum::<u64>();
         }
+        self.disk.reads.finish_query(token, context.now);
         match self.disk.queries.remove(&token) {
             Some(QueryOwner::Peer { node, address, token, is_complete, scan_bytes }) => {
                 self.needs_admission |= scan_bytes.is_some();

@@ -8,6 +8,7 @@ use super::{
     disk::{AfterSync, Disk},
     records::ResyncCursor,
     throttle::{Direction, Throttle},
+    write_queue::ReceivedChunk,
 };
 use crate::{
     BLOCK_BYTES, BlockRun, Lease, Member, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
@@ -185,11 +186,11 @@ impl Replica {
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        source: ReplicaId,
-        is_complete: bool,
-        runs: Vec<BlockRun>,
-        next_block: u64,
+        ReceivedChunk { token, source, is_complete, runs, next_block, .. }: ReceivedChunk,
     ) {
+        if self.resync.as_ref().and_then(|resync| resync.get_requested_bytes(token)).is_none() {
+            return;
+        }
         self.report_corrupt_blocks(context, &runs);
         self.record_corrupt_blocks(disk, &runs);
         let Some(resync) = &mut self.resync else { return };

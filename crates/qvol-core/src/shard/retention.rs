@@ -79,7 +79,7 @@ impl Replica {
             });
             let tail_runs = tail.map(BlockRun::from).collect();
             let owner = QueryOwner::Repair { node, address, token, config, tail_runs };
-            disk.start_query(context, self.id, Query::Blocks(blocks), owner);
+            disk.start_query(context, self.id, self.get_weight(), Query::Blocks(blocks), owner);
         }
         None
     }

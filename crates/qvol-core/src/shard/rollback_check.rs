@@ -91,13 +91,7 @@ impl<S: Storage> ReplicaSet<S> {
     ) {
         let is_checked = self.rollback_check.is_checked(context, from);
         if is_checked && !self.rollback_check.is_starting() {
-            return match request {
-                ReplicaRequest::Scan { .. } => self.queue_scan(context, from, address, request),
-                ReplicaRequest::Append { entry, commit_index } => {
-                    self.admit_entry(context, from, address, entry, commit_index);
-                }
-                _ => self.run_request(context, from, address, request),
-            };
+            return self.admit_request(context, from, address, request);
         }
         if !is_checked {
             self.rollback_check.ask_witness(context, from.node);

@@ -19,10 +19,8 @@ use crate::{
     Storage, StorageError, is_valid_range,
 };
 
-/// The background scrub reads at most one chunk in each slow tick.
-const CHUNK_BYTES: u32 = 1 << 20;
-/// An idle scrubber saves up at most this much of its rate.
-const MAX_BURST: Duration = Duration::from_millis(20);
+/// No larger than a guest's read, for which a light guest may have to wait too.
+const CHUNK_BYTES: u32 = (MAX_ENTRY_BLOCKS * BLOCK_BYTES) as u32;
 /// The pause before each pass. It keeps the scrubber out of a boot storm, and small hosts idle.
 const PASS_DELAY: Duration = Duration::from_secs(300);
 /// The time that repairs get before their chunk is scanned again.
@@ -143,6 +141,11 @@ impl Scrubber {
         }
     }
 
+    /// Returns when the next chunk is due, unless one is running.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (self.running.is_none() && !self.jobs.is_empty()).then(|| self.budget.get_available_time())
+    }
+
     pub fn has_requested_job(&self, replica: ReplicaId) -> bool {
         let mut jobs = self.jobs.iter().chain(self.running.as_ref().map(|(job, _)| job));
         jobs.any(|job| job.is_requested && job.replica == replica)
@@ -176,7 +179,7 @@ impl Replica {
             let (first_block, complete_index) = (blocks.start, disk.get_indexes(self.id).1);
             let owner =
                 QueryOwner::Comparison { node, address, token, first_block, complete_index };
-            disk.start_query(context, self.id, build_query(blocks), owner);
+            disk.start_query(context, self.id, self.get_weight(), build_query(blocks), owner);
         }
     }
 }
@@ -212,7 +215,14 @@ impl<S: Storage> ReplicaSet<S> {
         }
         let (copy_count, complete_index) =
             (replica.repair.copy_count, self.disk.get_indexes(replica.id).1);
-        if self.disk.start_query(context, job.replica, build_query(blocks), QueryOwner::Scrubber) {
+        if self.disk.start_query(
+            context,
+            job.replica,
+            replica.get_weight(),
+            build_query(blocks),
+            QueryOwner::Scrubber,
+        ) {
+            scrubber.budget.postpone(context.now);
             scrubber.running = Some((job, Step::Reading { copy_count, complete_index }));
         }
     }
@@ -241,10 +251,7 @@ impl<S: Storage> ReplicaSet<S> {
             true => self.get_resync_limits(context).max_rate,
             false => context.settings.scrub_rate,
         };
-        self.scrubber.budget.postpone(context.now.saturating_sub(MAX_BURST));
         self.scrubber.budget.charge(bytes.max(BLOCK_BYTES), rate.as_u64());
-        self.needs_admission |= job.is_requested;
-        context.needs_fast_tick |= job.is_requested;
         let corrupt_count =
             runs.iter().filter(|run| run.is_corrupt()).map(|run| run.block_count).sum();
         let Some(peer) = peer else {
@@ -313,7 +320,6 @@ impl<S: Storage> ReplicaSet<S> {
         if (1..=MAX_RETRY_COUNT).contains(&job.retry_count) {
             job.defect_count = None;
         }
-        self.needs_admission |= job.is_requested;
         self.scrubber.finish_chunk(context.now, job, next_block, corrupt_count + outdated_count);
     }
 }

@@ -45,6 +45,10 @@ impl ByteBudget {
         now >= self.available_at
     }
 
+    pub fn get_available_time(&self) -> Duration {
+        self.available_at
+    }
+
     pub fn postpone(&mut self, time: Duration) {
         self.available_at = self.available_at.max(time);
     }

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use qvol_core::{Channel, Message};
+use qvol_core::{Channel, Message, VolumeId, Weight, flow::Scheduler};
 
 use super::{NodeIndex, Task, World};
 use crate::{Action, Envelope, RuleId, from_millis, input::Input, random::Draw};
 
 const MIN_REDIAL_DELAY: Duration = from_millis(20);
 const MAX_REDIAL_DELAY: Duration = from_millis(1000);
+
+/// A machine's messages that wait for its network interface. Its connections share that fairly, and
+/// so do the volumes on a connection.
+pub(super) type SendQueue = Scheduler<(NodeIndex, Channel, Option<VolumeId>), Envelope>;
 
 /// One end of a connection.
 #[derive(Default)]
@@ -119,14 +123,36 @@ impl World {
             return self.trace(format_args!("n{from} -x n{to} {:?}", envelope.message));
         }
 
+        let machine = &mut self.machines[from];
+        if !machine.send_queue.is_empty() || now < machine.send_end_time {
+            if machine.send_queue.is_empty() {
+                self.queue.schedule(machine.send_end_time, Task::Transmit(from));
+            }
+            let flow = (to, channel, envelope.message.get_flow());
+            let cost = envelope.message.estimate_bytes() as u64;
+            return machine.send_queue.push(flow, Weight::default(), cost, envelope);
+        }
+        self.transmit_message(envelope);
+    }
+
+    pub(super) fn transmit_next_message(&mut self, node: NodeIndex) {
+        let Some((_, envelope)) = self.machines[node].send_queue.pop() else { return };
+        self.transmit_message(envelope);
+        if !self.machines[node].send_queue.is_empty() {
+            self.queue.schedule(self.machines[node].send_end_time, Task::Transmit(node));
+        }
+    }
+
+    fn transmit_message(&mut self, envelope: Envelope) {
+        let (now, conditions) = (self.get_time(), self.link_conditions);
+        let (from, to, channel) = (envelope.from, envelope.to, envelope.message.get_channel());
         let transfer_time = conditions.get_transfer_time(envelope.message.estimate_bytes());
-        let send_time = self.machines[from].send_end_time.max(now);
-        self.machines[from].send_end_time = send_time + transfer_time;
+        self.machines[from].send_end_time = now + transfer_time;
         // Only the receiver's own backlog is charged to it. A slow sender must not delay others.
         let receiver = &mut self.machines[to];
         receiver.receive_end_time =
             receiver.receive_end_time.max(now) + transfer_time * receiver.receive_slowdown;
-        let mut arrival = receiver.receive_end_time.max(send_time + transfer_time)
+        let mut arrival = receiver.receive_end_time
             + conditions.latency[channel as usize]
             + self.rng.draw_duration(conditions.jitter);
         if let Some(link) = self.get_link(from, to, channel) {

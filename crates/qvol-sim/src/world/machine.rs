@@ -10,7 +10,11 @@ use qvol_core::{
     ReplicaReply, Role,
 };
 
-use super::{ClientIndex, NodeIndex, Task, World, links::Link, markers::Markers};
+use super::{
+    ClientIndex, NodeIndex, Task, World,
+    links::{Link, SendQueue},
+    markers::Markers,
+};
 use crate::{
     DiskConditions,
     disk::{Image, Observation, ObservedStorage},
@@ -54,7 +58,8 @@ pub(super) struct Machine {
     pub clients: Vec<ClientIndex>,
     /// By token.
     pub unanswered_calls: BTreeSet<usize>,
-    /// When the network interface has finished its backlog.
+    pub send_queue: SendQueue,
+    /// When the network interface has finished what it has started.
     pub send_end_time: Duration,
     pub receive_end_time: Duration,
     /// The machine receives this many times slower than the links' rate.
@@ -79,6 +84,7 @@ impl Machine {
             poll_time: DEFAULT_POLL_TIME,
             clients: Vec::new(),
             unanswered_calls: BTreeSet::new(),
+            send_queue: SendQueue::default(),
             send_end_time: Duration::ZERO,
             receive_end_time: Duration::ZERO,
             receive_slowdown: 1,

@@ -65,6 +65,8 @@ impl Default for WorldOptions {
 
 enum Task {
     Poll(NodeIndex),
+    /// The machine's network interface has become free.
+    Transmit(NodeIndex),
     Deliver(Envelope),
     Input(NodeIndex, Input),
     Connect(ClientIndex),
@@ -206,6 +208,7 @@ impl World {
         while !condition(self) {
             match self.queue.pop_until(deadline) {
                 Some(Task::Poll(node)) => self.poll_node(node),
+                Some(Task::Transmit(node)) => self.transmit_next_message(node),
                 Some(Task::Deliver(envelope)) => self.deliver_message(envelope),
                 Some(Task::Input(node, input)) => self.push_input(node, input),
                 Some(Task::Connect(client)) => self.connect_client(client),

@@ -16,7 +16,7 @@ mod sessions;
 mod writer_role;
 mod writes;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use self::{
     calls::{CallTarget, Calls},
@@ -139,8 +139,9 @@ impl Controller {
         followers.iter().map(|follower| follower.get_member().node).collect()
     }
 
-    pub fn list_pacing_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.replication.list_pacing_nodes()
+    /// Whether entries wait for a member's credit.
+    pub fn is_buffering(&self) -> bool {
+        self.get_followers().iter().any(Follower::is_buffering)
     }
 
     /// Takes a reply that `member` sent under this controller's epoch.
@@ -442,18 +443,18 @@ impl Controller {
         calls.advance(context, &self.confirmations, &mut target);
     }
 
-    /// Runs the timers of pending requests. `elapsed` is the time since the last call.
-    pub fn tick_fast(&mut self, context: &mut Context, elapsed: Duration, pacing_nodes: &[NodeId]) {
+    /// Runs the timers of pending requests.
+    pub fn tick_fast(&mut self, context: &mut Context) {
         if self.is_busy() {
-            self.replication.tick(context, elapsed, self.writes.has_queued(), pacing_nodes);
+            self.replication.tick(context);
             self.flush(context);
         }
     }
 
     /// Runs the timers that matter to an idle volume too.
-    pub fn tick_slow(&mut self, context: &mut Context, elapsed: Duration) {
+    pub fn tick_slow(&mut self, context: &mut Context) {
         if !self.is_busy() {
-            self.replication.tick(context, elapsed, false, &[]);
+            self.replication.tick(context);
         }
         if self.health.update_state(context, &self.replication) == VolumeState::Unavailable {
             self.role.presence.restart_timers(context.now);

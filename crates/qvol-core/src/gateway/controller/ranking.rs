@@ -20,6 +20,7 @@ pub(super) fn choose_member(
             !follower.is_reachable(context),
             context.latencies.get(member, Exchange::Confirm).is_late(context.now),
             latency.is_late(context.now),
+            follower.is_buffering(),
             latency.get_grade(context.now),
             replication.get_deferred_member() == Some(member),
             member.node.0 ^ context.id.0,

@@ -112,7 +112,7 @@ impl Writes {
         let must_wait_for_space = is_any_full
             && !group.has_quorum(|follower| !follower.is_full() && follower.is_reachable(context));
         let mut waiting = Vec::new();
-        while replication.can_append()
+        while replication.can_append(context)
             && let Some((number, write)) = self.queued.pop_front()
         {
             let config = replication.get_config();

@@ -1,32 +1,19 @@
-//! What a controller knows of one member, and the member's send window.
+//! What a controller knows of one member.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use rangemap::RangeSet;
 
-use super::log::{MAX_UNCOMMITTED_BYTES, get_entry_cost};
+use super::send_window::SendWindow;
 use crate::{
-    ConfigVersion, Entry, LogIndex, Member, MemberState, ReplicaReport,
+    ConfigVersion, LogIndex, Member, MemberState, ReplicaReport,
     context::Context,
+    flow::Exchange,
     timing::{Backoff, IDLE_LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
 
-/// Twice what can be uncommitted, so only a member that lags behind the quorum fills its window.
-const WINDOW_BYTES: usize = 2 * MAX_UNCOMMITTED_BYTES;
-/// The window of a member that has kept the quorum waiting. It absorbs a pause of a healthy member.
-const MAX_WINDOW_BYTES: usize = 3 * WINDOW_BYTES;
-/// The longest that an idle quorum waits for one member's window. See journal/backpressure.md.
-const MAX_BLOCKING_TIME: Duration = from_millis(50);
-/// A member that has acknowledged nothing for this long is not waited for at all.
-const MAX_SILENCE: Duration = from_millis(100);
 /// A skipped member rests at least this long, so that a slow one rarely holds up a guest.
-const SKIP_DURATION: Duration = from_millis(500);
-
-#[derive(Clone, Copy, Debug, Hash)]
-struct SentEntry {
-    bytes: usize,
-    sent_at: Duration,
-}
+pub(super) const SKIP_DURATION: Duration = from_millis(500);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Follower {
@@ -48,16 +35,7 @@ pub(crate) struct Follower {
     pub(super) skipped_until: Option<Duration>,
     /// The member is stale until it reports being complete through this index.
     pub(super) missed_index: LogIndex,
-    /// Time that an idle quorum has recently waited for this member's window.
-    blocking_time: Duration,
-    in_flight: BTreeMap<LogIndex, SentEntry>,
-    in_flight_bytes: usize,
-    /// From [`WINDOW_BYTES`] to [`MAX_WINDOW_BYTES`].
-    window_bytes: usize,
-    /// Whether it has acknowledged an entry since the last tick.
-    has_acknowledged: bool,
-    /// The last tick at which it had.
-    acknowledged_at: Duration,
+    pub(super) window: SendWindow,
 }
 
 impl Follower {
@@ -74,12 +52,7 @@ impl Follower {
             acknowledged: RangeSet::new(),
             skipped_until: None,
             missed_index: commit_index,
-            blocking_time: Duration::ZERO,
-            in_flight: BTreeMap::new(),
-            in_flight_bytes: 0,
-            window_bytes: WINDOW_BYTES,
-            has_acknowledged: false,
-            acknowledged_at: Duration::ZERO,
+            window: SendWindow::default(),
         }
     }
 
@@ -179,106 +152,55 @@ impl Follower {
         }
     }
 
-    pub(super) fn is_window_full(&self) -> bool {
-        self.in_flight_bytes >= self.window_bytes
+    /// Whether entries wait for the member's credit.
+    pub fn is_buffering(&self) -> bool {
+        self.window.is_buffering()
     }
 
-    /// Whether the member's acknowledgements set the volume's rate.
-    pub(super) fn is_pacing(&self) -> bool {
-        self.has_acknowledged && self.is_window_full()
-    }
-
-    /// Whether the member lags by its largest window, and so has to be skipped.
-    pub(super) fn is_window_exhausted(&self) -> bool {
-        self.in_flight_bytes >= MAX_WINDOW_BYTES
-    }
-
-    /// Opens the window fully, until the next tick, if the member has kept an idle quorum waiting
-    /// for too long. After that, acknowledgements shrink it again.
-    pub(super) fn tick_window(&mut self, now: Duration, elapsed: Duration, is_quorum_idle: bool) {
-        if std::mem::take(&mut self.has_acknowledged) {
-            self.acknowledged_at = now;
-        }
-        if self.is_following() && self.is_window_full() && is_quorum_idle {
-            let is_silent = self
-                .get_first_in_flight()
-                .is_some_and(|(_, sent_at)| now >= sent_at.max(self.acknowledged_at) + MAX_SILENCE);
-            self.blocking_time += if is_silent { MAX_BLOCKING_TIME } else { elapsed };
-        } else {
-            // Mild backpressure may take up to three quarters of the time.
-            self.blocking_time = self.blocking_time.saturating_sub(elapsed * 3);
-        }
-        if self.blocking_time >= MAX_BLOCKING_TIME {
-            self.blocking_time = MAX_BLOCKING_TIME;
-            self.window_bytes = MAX_WINDOW_BYTES;
-        }
+    /// Returns from when the member counts as silent. Acknowledgements of the gateway's other volumes
+    /// postpone that, since the volumes take turns on the link.
+    pub(super) fn get_silence_start(&self, context: &Context) -> Option<Duration> {
+        let acknowledged_at = context.latencies.get(self.member, Exchange::Write).get_replied_at();
+        Some(self.window.get_ack_due_time()?.max(acknowledged_at.unwrap_or_default()))
     }
 
     /// Whether the member lacks entry `index`, and it is not on its way.
     pub(super) fn needs_entry(&self, context: &Context, index: LogIndex) -> bool {
         let timeout = RETRANSMIT_INTERVAL * (1 + u32::from(self.is_stalled()));
         !self.has_acknowledged(index)
-            && self.in_flight.get(&index).is_none_or(|it| context.get_elapsed(it.sent_at) > timeout)
+            && !self.window.is_pending(index, context.now.saturating_sub(timeout))
     }
 
-    pub(super) fn get_sent_at(&self, index: LogIndex) -> Option<Duration> {
-        self.in_flight.get(&index).map(|sent| sent.sent_at)
-    }
-
-    /// Whether a commit has done without the member, which still has that entry in flight.
+    /// Whether a commit has done without the member, which has yet to acknowledge that entry.
     pub(super) fn is_behind(&self, commit_index: LogIndex) -> bool {
-        self.get_first_in_flight().is_some_and(|(index, _)| index <= commit_index)
+        self.window.get_first_index().is_some_and(|index| index <= commit_index)
     }
 
-    /// Returns the lowest index that is sent and not acknowledged, and when it was sent.
-    pub(super) fn get_first_in_flight(&self) -> Option<(LogIndex, Duration)> {
-        self.in_flight.first_key_value().map(|(index, sent)| (*index, sent.sent_at))
-    }
-
-    pub(super) fn record_sent(&mut self, entry: &Entry, now: Duration) {
-        let bytes = get_entry_cost(entry);
-        if self.in_flight.insert(entry.index, SentEntry { bytes, sent_at: now }).is_none() {
-            self.in_flight_bytes += bytes;
-        }
-    }
-
-    pub(super) fn record_ack(&mut self, indexes: Range<LogIndex>) {
+    pub(super) fn record_ack(&mut self, indexes: Range<LogIndex>, now: Duration) {
         if !indexes.is_empty() {
-            self.forget_in_flight(indexes.clone());
+            self.window.record_ack(indexes.clone(), now);
             self.acknowledged.insert(indexes);
-            self.has_acknowledged = true;
         }
     }
 
-    /// Stops waiting for the committed entries in flight, which a resync replaces if they are lost.
+    /// Stops sending the committed entries and waiting for them. A resync replaces those it misses.
     pub(super) fn abandon_committed(&mut self, commit_index: LogIndex) {
-        if self.get_first_in_flight().is_some_and(|(index, _)| index <= commit_index) {
-            self.missed_index = commit_index;
-            self.forget_in_flight(0..commit_index + 1);
+        if self.is_behind(commit_index) {
+            self.missed_index = self.missed_index.max(commit_index);
+            self.window.forget_entries(0..commit_index + 1);
         }
     }
 
     /// Treats everything in flight as lost, so that the uncommitted part is sent again.
     pub(super) fn rewind(&mut self, commit_index: LogIndex) {
         self.abandon_committed(commit_index);
-        self.forget_in_flight(0..LogIndex::MAX);
-    }
-
-    fn forget_in_flight(&mut self, indexes: Range<LogIndex>) {
-        for (_, sent) in self.in_flight.extract_if(indexes, |_, _| true) {
-            // Writes go on at three quarters of the member's rate until it has caught up.
-            if self.blocking_time < MAX_BLOCKING_TIME {
-                let window_bytes = self.window_bytes.min(self.in_flight_bytes) - sent.bytes / 4;
-                self.window_bytes = window_bytes.max(WINDOW_BYTES);
-            }
-            self.in_flight_bytes -= sent.bytes;
-        }
+        self.window.forget_entries(0..LogIndex::MAX);
     }
 
     pub(super) fn skip(&mut self, context: &mut Context, commit_index: LogIndex) {
         context.counters.members_skipped += u64::from(self.is_following());
         self.skipped_until = Some(context.now + SKIP_DURATION);
-        self.blocking_time = Duration::ZERO;
         self.abandon_committed(commit_index);
+        self.missed_index = self.missed_index.max(self.window.clear_buffer());
     }
 }

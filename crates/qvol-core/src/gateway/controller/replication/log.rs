@@ -7,12 +7,6 @@ use crate::{Entry, LogIndex, context::Context, is_overlapping};
 /// Bounds the tails, and with them the work of a takeover.
 pub(super) const MAX_UNCOMMITTED_BYTES: usize = 4 << 20;
 
-/// Returns what `entry` counts against a limit. The overhead bounds the number of discards.
-pub(super) fn get_entry_cost(entry: &Entry) -> usize {
-    const OVERHEAD_BYTES: usize = 512;
-    entry.operation.get_payload_bytes() + OVERHEAD_BYTES
-}
-
 #[derive(Clone, Debug, Hash)]
 pub(super) struct PendingEntry {
     pub entry: Entry,
@@ -67,13 +61,13 @@ impl Log {
     }
 
     pub(super) fn push_entry(&mut self, pending: PendingEntry) {
-        self.bytes += get_entry_cost(&pending.entry);
+        self.bytes += pending.entry.get_credit_bytes();
         self.entries.push_back(pending);
     }
 
     pub(super) fn commit_entry(&mut self, now: Duration) -> Option<PendingEntry> {
         let pending = self.entries.pop_front()?;
-        self.bytes -= get_entry_cost(&pending.entry);
+        self.bytes -= pending.entry.get_credit_bytes();
         (self.commit_index, self.committed_at) = (self.commit_index + 1, now);
         Some(pending)
     }

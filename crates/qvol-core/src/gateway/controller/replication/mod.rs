@@ -4,6 +4,7 @@ mod deferral;
 mod follower;
 mod group;
 mod log;
+mod send_window;
 #[cfg(test)]
 pub(super) mod tests;
 
@@ -11,11 +12,13 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use self::{
     deferral::Deferral,
+    follower::SKIP_DURATION,
     log::{Log, PendingEntry},
+    send_window::get_buffer_limit,
 };
 pub(super) use self::{follower::Follower, group::Group};
 use crate::{
-    ConfigVersion, Entry, Lease, Location, LogIndex, Member, Message, NodeId, Operation,
+    ConfigVersion, Credit, Entry, Lease, Location, LogIndex, Member, Message, Operation,
     ReplicaReply, ReplicaReport, ReplicaRequest, VolumeConfig,
     context::Context,
     flow::Exchange,
@@ -25,6 +28,12 @@ use crate::{
 
 /// The longest that an entry waits for a quorum before skipped members get it too.
 const MAX_COMMIT_DELAY: Duration = from_millis(25);
+/// Writes wait no longer for a silent member, and fill its buffer instead. Once that is full, a
+/// silence of four times this skips the member. A shorter one is often a busy CPU's.
+const MAX_SILENCE: Duration = from_millis(25);
+/// A device is slow if it takes this much more than four times as long as the quorum's. A saturated
+/// one never does, because its shard keeps its queue short.
+const SLOW_DEVICE_MARGIN: Duration = from_millis(10);
 
 /// Whether one controller may propose `new` after `old`.
 fn is_valid_step(old: &VolumeConfig, new: &VolumeConfig) -> bool {
@@ -47,6 +56,8 @@ pub(super) struct Replication {
     /// The last index of earlier epochs. Nothing is served until it is committed.
     cut: LogIndex,
     deferral: Deferral,
+    /// When a quorum last had the first uncommitted entry, durable or waiting for its turn.
+    queued_at: Duration,
     /// A member has shown a config of a later epoch.
     is_deposed: bool,
 }
@@ -64,6 +75,7 @@ impl Replication {
             log: Log::new(commit_index, context.now),
             cut: commit_index + recovered.len() as u64,
             deferral: Deferral::default(),
+            queued_at: Duration::ZERO,
             is_deposed: false,
         };
         replication.retransmit_config(context);
@@ -97,18 +109,24 @@ impl Replication {
 
     /// Progress, not mere connectivity, keeps candidates away: a quorum answers, and it commits.
     pub fn has_progress(&self, context: &Context) -> bool {
-        let delay = self.log.get_commit_delay(context).max(self.group.get_config_delay(context));
+        // A successor's entries would wait in the same queues.
+        let delay = (self.log.get_commit_delay(context).min(context.get_elapsed(self.queued_at)))
+            .max(self.group.get_config_delay(context));
         self.is_serving()
             && !context.incidents.is_stopped(self.get_config().volume)
             && self.group.has_quorum(|follower| follower.is_reachable(context))
             && delay < context.settings.failure_timeout
     }
 
-    /// Whether the windows have room for another entry.
-    pub fn can_append(&self) -> bool {
-        let is_blocking =
-            |follower: &Follower| follower.is_following() && follower.is_window_full();
-        self.log.has_room() && !self.group.get_followers().iter().any(is_blocking)
+    /// Whether a quorum has credit for another entry, and every other member room in its buffer.
+    pub fn can_append(&self, context: &Context) -> bool {
+        let limit_bytes = get_buffer_limit(context.buffering_volume_count);
+        let is_blocking = |follower: &Follower| {
+            follower.is_following() && follower.window.is_blocking(limit_bytes)
+        };
+        self.log.has_room()
+            && !self.group.get_followers().iter().any(is_blocking)
+            && self.group.has_quorum(|follower| follower.window.has_credit())
     }
 
     /// Gives the writer's request `number` the next index.
@@ -131,12 +149,28 @@ impl Replication {
         self.log.push_entry(PendingEntry { entry, appended_at: context.now, number });
     }
 
+    /// Sends `entry` as soon as the member has credit for it.
     fn send_entry(&mut self, context: &mut Context, follower_index: usize, entry: Entry) {
+        let window = &mut self.group.get_followers_mut()[follower_index].window;
+        if let Some(entry) = window.push_entry(entry, context.now) {
+            self.send_append(context, follower_index, entry);
+        }
+    }
+
+    fn send_buffered_entries(&mut self, context: &mut Context, follower_index: usize) {
+        while let Some(entry) =
+            self.group.get_followers_mut()[follower_index].window.pop_entry(context.now)
+        {
+            self.send_append(context, follower_index, entry);
+        }
+    }
+
+    fn send_append(&self, context: &mut Context, follower_index: usize, entry: Entry) {
         let (volume, epoch) = (self.get_config().volume, self.group.get_epoch());
-        let follower = &mut self.group.get_followers_mut()[follower_index];
-        follower.record_sent(&entry, context.now);
-        let member = follower.get_member();
-        let request = ReplicaRequest::Append { entry, commit_index: self.log.get_commit_index() };
+        let member = self.group.get_followers()[follower_index].get_member();
+        // The later entries of a member that is behind would look like holes.
+        let commit_index = self.log.get_commit_index().min(entry.index);
+        let request = ReplicaRequest::Append { entry, commit_index };
         let is_deferred = self.deferral.get_member() == Some(member);
         let send = if is_deferred { Context::defer } else { Context::send };
         send(context, member.into(), Message::for_member(volume, epoch, member, request));
@@ -222,8 +256,8 @@ impl Replication {
                 follower.refused_since.get_or_insert(context.now);
                 self.is_deposed |= config.version.epoch > epoch;
             }
-            ReplicaReply::Ack { version, indexes, .. } => {
-                self.handle_ack(context, follower_index, version, indexes)
+            ReplicaReply::Ack { version, indexes, credit, .. } => {
+                self.handle_ack(context, follower_index, version, indexes, credit)
             }
             ReplicaReply::Report(report) => self.handle_report(context, follower_index, report),
             ReplicaReply::NeedsConfig => {
@@ -241,22 +275,28 @@ impl Replication {
         follower_index: usize,
         version: ConfigVersion,
         indexes: Vec<Range<LogIndex>>,
+        credit: Credit,
     ) {
         let follower = &mut self.group.get_followers_mut()[follower_index];
         let is_first_ack = follower.config_version.epoch != version.epoch;
         follower.config_version = follower.config_version.max(version);
-        if let Some(sent_at) = indexes.first().and_then(|range| follower.get_sent_at(range.start)) {
+        follower.window.set_credit(credit);
+        if let Some(sent_at) =
+            indexes.first().and_then(|range| follower.window.get_sent_at(range.start))
+        {
             let latency = self.deferral.measure_latency(context, follower.get_member(), sent_at);
             context.latencies.record_reply(
                 follower.get_member(),
                 Exchange::Write,
-                latency,
+                latency.map(|latency| latency.saturating_sub(credit.queue_time)),
                 context.now,
             );
         }
         for range in indexes {
-            follower.record_ack(range.start..range.end.min(self.log.get_last_index() + 1));
+            follower
+                .record_ack(range.start..range.end.min(self.log.get_last_index() + 1), context.now);
         }
+        self.send_buffered_entries(context, follower_index);
         if is_first_ack && self.is_serving() {
             self.resume_follower(context, follower_index);
         }
@@ -271,13 +311,37 @@ impl Replication {
         let follower = &mut self.group.get_followers_mut()[follower_index];
         let had_hole = follower.has_hole();
         follower.report = Some(report);
-        if report.is_stalled {
+        follower.window.record_report(&report, context.now);
+        let has_new_hole = follower.has_hole() && !had_hole;
+        let is_rested = follower.skipped_until.is_some_and(|until| context.now >= until);
+        let index = self.log.get_commit_index() + 1;
+        let has_queued =
+            |follower: &Follower| follower.report.is_some_and(|it| it.has_queued(index));
+        if report.has_queued(index)
+            && self.group.has_quorum(|other| other.has_acknowledged(index) || has_queued(other))
+        {
+            self.queued_at = context.now;
+        }
+        // What a slow device can do is left to the volumes that have no majority without it.
+        let is_overloaded =
+            report.credit.queue_time > SKIP_DURATION && self.has_slow_device(follower_index);
+        if report.is_stalled || is_overloaded {
             self.skip_follower(context, follower_index);
-        } else if follower.skipped_until.is_some_and(|until| context.now >= until) {
+        } else if is_rested {
             self.resume_follower(context, follower_index);
-        } else if follower.has_hole() && !had_hole {
+        } else if has_new_hole {
             self.send_lease(context, follower_index);
         }
+        self.send_buffered_entries(context, follower_index);
+    }
+
+    fn has_slow_device(&self, follower_index: usize) -> bool {
+        let service_time = self.group.get_followers()[follower_index].window.get_service_time();
+        service_time > SLOW_DEVICE_MARGIN
+            && self.group.has_quorum(|other| {
+                other.is_following()
+                    && 4 * other.window.get_service_time() + SLOW_DEVICE_MARGIN < service_time
+            })
     }
 
     /// A read has found that `member` lacks a write through `index`.
@@ -311,6 +375,7 @@ impl Replication {
             follower.skip(context, self.log.get_commit_index());
         } else {
             follower.abandon_committed(self.log.get_commit_index());
+            self.send_buffered_entries(context, follower_index);
         }
     }
 
@@ -325,8 +390,7 @@ impl Replication {
             return;
         }
         // A lease can overtake entries, which would then look like holes and start a resync.
-        let last_delivered =
-            follower.get_first_in_flight().map_or(u64::MAX, |(index, _)| index - 1);
+        let last_delivered = follower.window.get_first_index().map_or(u64::MAX, |index| index - 1);
         let lease = Lease {
             has_progress: self.has_progress(context),
             is_idle: follower.is_idle(),
@@ -419,35 +483,33 @@ impl Replication {
         self.deferral.hedge_commit(context, &self.group, &self.log)
     }
 
-    /// Returns the hosts that set this volume's rate, if that rate keeps its quorum busy right now.
-    pub fn list_pacing_nodes(&self) -> impl Iterator<Item = NodeId> {
-        let is_pacing = |follower: &&Follower| !self.log.is_empty() && follower.is_pacing();
-        let followers = self.group.get_followers().iter();
-        followers.filter(is_pacing).map(|follower| follower.get_member().node)
+    /// Lets a member that is silent or has a slow device fall behind. Returns whether it is so far
+    /// behind that it has to be skipped. One that is only saturated sets the volume's rate instead.
+    fn update_lag(&mut self, context: &Context, follower_index: usize) -> bool {
+        let is_slow = self.has_slow_device(follower_index);
+        let follower = &mut self.group.get_followers_mut()[follower_index];
+        let silence =
+            context.get_elapsed(follower.get_silence_start(context).unwrap_or(context.now));
+        let window = &mut follower.window;
+        if is_slow || silence >= MAX_SILENCE {
+            window.open_buffer();
+        }
+        let is_overdue = window.get_first_in_flight().is_some_and(|(index, sent_at)| {
+            let since = if is_slow { sent_at } else { sent_at.max(window.get_advanced_at()) };
+            index <= self.log.get_commit_index()
+                && context.get_elapsed(since) > context.settings.failure_timeout
+        });
+        is_overdue
+            || (window.is_buffer_full(get_buffer_limit(context.buffering_volume_count))
+                && (is_slow || silence >= 4 * MAX_SILENCE))
     }
 
-    /// `pacing_nodes` has the result of [`Self::list_pacing_nodes`] for all controllers of this node.
-    pub fn tick(
-        &mut self,
-        context: &mut Context,
-        elapsed: Duration,
-        has_queued_writes: bool,
-        pacing_nodes: &[NodeId],
-    ) {
+    pub fn tick(&mut self, context: &mut Context) {
         let is_stuck = self.log.get_commit_delay(context) > MAX_COMMIT_DELAY;
-        // While entries are uncommitted, the quorum is busy too, and a skip would gain little.
-        let is_quorum_idle = self.log.is_empty() && has_queued_writes;
         for index in 0..self.group.get_followers().len() {
+            let must_skip = self.update_lag(context, index);
             let follower = &mut self.group.get_followers_mut()[index];
-            // Volumes that share a saturated member take turns, so each one alone looks idle.
-            let is_shared = pacing_nodes.contains(&follower.get_member().node);
-            follower.tick_window(context.now, elapsed, is_quorum_idle && !is_shared);
-            let is_overdue =
-                follower.get_first_in_flight().is_some_and(|(first_index, sent_at)| {
-                    first_index <= self.log.get_commit_index()
-                        && context.get_elapsed(sent_at) > context.settings.failure_timeout
-                });
-            if is_overdue || follower.is_window_exhausted() {
+            if must_skip {
                 self.skip_follower(context, index);
             } else if is_stuck && follower.is_reachable(context) {
                 // The quorum may need this member, even if it is skipped or full.

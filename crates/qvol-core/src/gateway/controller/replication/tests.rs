@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    CatalogCopy, Epoch, IncidentKind, ReplicaId, Settings, VolumeId,
+    CatalogCopy, Epoch, IncidentKind, NodeId, ReplicaId, Settings, VolumeId,
     discovery::directory::Directory,
 };
 
@@ -18,7 +18,13 @@ fn acknowledge_all(
 ) {
     for index in follower_indexes {
         let version = replication.get_config().version;
-        replication.handle_ack(context, *index, version, Vec::from_iter(Some(1..u64::MAX)));
+        replication.handle_ack(
+            context,
+            *index,
+            version,
+            Vec::from_iter(Some(1..u64::MAX)),
+            Credit::default(),
+        );
     }
 }
 

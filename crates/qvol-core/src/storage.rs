@@ -251,8 +251,5 @@ pub trait Storage {
     fn complete(&mut self, now: Duration);
     /// Starts all disk I/O that is due, without blocking. The node calls it at the end of each poll.
     fn submit(&mut self);
-    /// A hint that the requested syncs need not wake the caller before its next
-    /// [`Storage::complete`]. Other work still does.
-    fn suppress_sync_wakeup(&mut self) {}
     fn pop_event(&mut self) -> Option<StorageEvent>;
 }

@@ -183,8 +183,6 @@ pub trait Disk {
     fn submit(&mut self);
     /// Collects finished requests without blocking.
     fn poll(&mut self, now: Duration);
-    /// A hint that no completion needs to wake the caller before its next [`Disk::poll`].
-    fn suppress_wakeup(&mut self) {}
     fn pop_completion(&mut self) -> Option<(usize, DiskResult)>;
 
     /// Runs `request` to completion. Only [`crate::Engine::open`] calls this and the methods below.

@@ -276,10 +276,6 @@ impl Storage for ObservedStorage {
         self.observe_durability();
     }
 
-    fn suppress_sync_wakeup(&mut self) {
-        self.backend.suppress_sync_wakeup();
-    }
-
     fn pop_event(&mut self) -> Option<StorageEvent> {
         self.event_poll_count += 1;
         assert!(self.event_poll_count < 100_000, "a poll does not end");

@@ -505,12 +505,6 @@ impl<D: Disk> Storage for Engine<D> {
         self.io.submit();
     }
 
-    fn suppress_sync_wakeup(&mut self) {
-        if self.io.get_request_count() == 1 && self.wal.is_writing_last_frame() {
-            self.io.disk.suppress_wakeup();
-        }
-    }
-
     fn pop_event(&mut self) -> Option<StorageEvent> {
         self.events.pop_front()
     }

@@ -109,12 +109,6 @@ impl Disk for FileDisk {
         }
     }
 
-    fn suppress_wakeup(&mut self) {
-        if let Some(ring) = &mut self.ring {
-            ring.suppress_wakeup();
-        }
-    }
-
     fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
         self.completions.pop_front()
     }

@@ -100,14 +100,9 @@ impl Ring {
         }
     }
 
-    /// Completions do not signal the eventfd until the next [`Self::collect_completions`].
-    pub fn suppress_wakeup(&mut self) {
-        self.ring.completion().disable_eventfd();
-    }
-
     /// Has the kernel post its pending completions. Every later one signals the eventfd.
     fn post_completions(&mut self) {
-        self.suppress_wakeup();
+        self.ring.completion().disable_eventfd();
         while self.ring.submission().taskrun() {
             let old_count = self.ring.completion().len();
             self.enter_kernel();

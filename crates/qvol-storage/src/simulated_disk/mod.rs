@@ -151,7 +151,6 @@ pub struct SimulatedDisk {
     costs: DeviceCosts,
     /// When the device has paid the `costs` of all requests so far.
     busy_end: Duration,
-    is_wakeup_suppressed: bool,
     /// By deadline, then in order of submission.
     pending: BTreeMap<(Duration, u64), (usize, PendingRequest)>,
     completions: VecDeque<(usize, DiskResult)>,
@@ -194,7 +193,6 @@ impl SimulatedDisk {
             queue_end: Duration::ZERO,
             costs: DeviceCosts::default(),
             busy_end: Duration::ZERO,
-            is_wakeup_suppressed: false,
             pending: BTreeMap::new(),
             completions: VecDeque::new(),
             started_count: 0,
@@ -210,7 +208,7 @@ impl SimulatedDisk {
 
     /// Returns when the next request completes, on the clock that [`Disk::poll`] is given.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        let first = self.pending.first_key_value().filter(|_| !self.is_wakeup_suppressed);
+        let first = self.pending.first_key_value();
         first.map(|((deadline, _), _)| self.stall_end.max(*deadline))
     }
 
@@ -512,14 +510,10 @@ impl Disk for SimulatedDisk {
     fn submit(&mut self) {}
 
     fn poll(&mut self, now: Duration) {
-        (self.now, self.is_wakeup_suppressed) = (now, false);
+        self.now = now;
         while self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
             self.complete_next_request();
         }
-    }
-
-    fn suppress_wakeup(&mut self) {
-        self.is_wakeup_suppressed = true;
     }
 
     fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {

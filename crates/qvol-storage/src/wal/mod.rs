@@ -322,13 +322,6 @@ impl Wal {
         self.checkpointed = point;
     }
 
-    /// Whether one frame is being written, and makes all requested mutations durable.
-    pub fn is_writing_last_frame(&self) -> bool {
-        self.queue.len() == 1
-            && self.queue[0].stage == Stage::Writing
-            && self.queue[0].position >= self.requested_position
-    }
-
     /// Starts the batches that are due, and writes their frames in order, as far as the ring has room.
     pub fn start_writes(
         &mut self,

@@ -70,17 +70,16 @@ fn thread_backend_writes_restarts_discards_and_deletes() {
 }
 
 #[test]
-fn a_suppressed_wakeup_loses_no_completion_and_ends_at_the_next_poll() {
+fn no_completion_or_wakeup_is_lost_whether_or_not_the_caller_is_late() {
     let directory = create_directory();
     let mut disk = FileDisk::open(directory.path(), MAY_FORMAT).unwrap();
     // More than the kernel posts in one call.
     const REQUEST_COUNT: usize = 100;
-    for is_suppressed in [true, false] {
+    for is_late in [true, false] {
         let duration = Duration::from_millis(5);
         (0..REQUEST_COUNT).for_each(|tag| disk.start(tag, Request::Sleep { duration }));
         disk.submit();
-        if is_suppressed {
-            disk.suppress_wakeup();
+        if is_late {
             thread::sleep(duration * 4);
         }
         let mut completed_count = 0;

@@ -1,13 +1,17 @@
 //! The host-wide limit on the memory that NBD requests and unsent replies hold.
 //!
 //! A volume may hold a fraction of what is still free. Volumes without a quorum and clients that do
-//! not read therefore get ever smaller shares, and leave room for the others.
+//! not read therefore get ever smaller shares, and leave room for the others. A few *oversized*
+//! requests can still take nearly all of it. So such a request is admitted only while its volume
+//! answers, and its connection is closed if it stalls while another is starved.
 
 use std::{cell::Cell, rc::Rc};
 
-const HOST_LIMIT_BYTES: usize = 512 << 20;
+const HOST_LIMIT_BYTES: usize = 256 << 20;
 /// A volume's share is 16 MiB on an idle host: over 10 ms of a 10 Gb link.
-const SHARE_DIVISOR: usize = 32;
+const SHARE_DIVISOR: usize = 16;
+/// Larger requests are oversized. They leave twice this much free.
+pub const MAX_REGULAR_REQUEST_BYTES: usize = 5 << 20;
 
 /// The bytes that a host or a volume holds. Clones share the count.
 pub type Usage = Rc<Cell<usize>>;
@@ -29,14 +33,20 @@ impl Account {
         self.volume.clone()
     }
 
+    pub fn get_held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
     pub fn can_admit(&self, bytes: usize) -> bool {
         let free_bytes = HOST_LIMIT_BYTES.saturating_sub(self.host.get());
         if self.held_bytes == 0 {
-            // One request of any size, even beside stuck connections to the same volume. It takes
-            // at most half of what is free, and its volume at most half of the limit.
-            self.volume.get() + 2 * bytes <= free_bytes
+            // One request of any size, even beside stuck connections to the same volume. Its
+            // volume takes at most half of the limit.
+            let max_margin = 2 * MAX_REGULAR_REQUEST_BYTES + self.volume.get();
+            self.volume.get() + bytes + bytes.min(max_margin) <= free_bytes
         } else {
-            self.volume.get() + bytes <= free_bytes / SHARE_DIVISOR
+            // The square makes `n` stuck volumes leave about 16/n of the limit, and not (15/16)^n.
+            self.volume.get() + bytes <= free_bytes.pow(2) / HOST_LIMIT_BYTES / SHARE_DIVISOR
         }
     }
 

@@ -36,6 +36,8 @@ pub enum CloseReason {
     Superseded,
     #[error("the hosts refuse this process as a duplicate, so the client must reconnect")]
     DuplicateProcess,
+    #[error("a large request has stalled, and other connections need its memory")]
+    Evicted,
     #[error(transparent)]
     Protocol(#[from] ProtocolError),
     #[error(transparent)]
@@ -117,6 +119,10 @@ impl Connection {
             Phase::Serving(requests) => Some((requests.id, &requests.account)),
             _ => None,
         }
+    }
+
+    pub fn get_requests(&self) -> Option<&Requests> {
+        if let Phase::Serving(requests) = &self.phase { Some(requests) } else { None }
     }
 
     /// Says what an end without NBD_CMD_DISC proves.
@@ -377,6 +383,9 @@ impl Connection {
     /// Called once a second. Counting the calls, and not the clock, spares the clients of a node
     /// that was paused. Time spent waiting for the cluster does not count.
     pub fn count_second(&mut self) -> Result<(), CloseReason> {
+        if let Phase::Serving(requests) = &mut self.phase {
+            requests.count_second();
+        }
         let is_waiting_for_client = match self.phase {
             Phase::Negotiating | Phase::StartingTls | Phase::Closing => true,
             Phase::Serving(_) => self.is_draining && !self.output.is_empty(),

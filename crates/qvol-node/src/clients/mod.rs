@@ -47,6 +47,9 @@ pub const TOKENS: Range<usize> = 0..FIRST_LISTENER_TOKEN + 2;
 /// A flood of connections must not hold up the requests of the established ones.
 const MAX_ACCEPTS_PER_ITERATION: usize = 32;
 
+/// Longer than a failover, and than the largest request takes on a link of 100 Mb/s.
+const MIN_EVICTION_SECONDS: u32 = 4;
+
 pub struct ExportPolicy {
     allowed_volumes: Option<BTreeSet<String>>,
     is_read_only: bool,
@@ -261,6 +264,22 @@ impl Clients {
                 self.close_connection(index, &reason, node);
             }
         }
+        for index in self.select_evictions() {
+            self.close_connection(index, &CloseReason::Evicted, node);
+        }
+    }
+
+    /// Returns one stalled connection to close for each that is starved of memory.
+    fn select_evictions(&self) -> Vec<usize> {
+        let serving = (self.connections.iter())
+            .filter_map(|(index, connection)| Some((index, connection.get_requests()?)));
+        let starved_count = serving.clone().filter(|(_, requests)| requests.is_starved()).count();
+        let mut stalled = Vec::from_iter(
+            serving.filter(|(_, requests)| requests.get_stalled_seconds() >= MIN_EVICTION_SECONDS),
+        );
+        // Those that wait for their clients go before those that wait for their volumes.
+        stalled.sort_by_key(|(_, requests)| !requests.is_idle());
+        stalled.into_iter().take(starved_count).map(|(index, _)| index).collect()
     }
 
     pub fn check_clients(&mut self, check: ClientCheck, node: &mut Gateway) {

@@ -11,12 +11,26 @@ use qvol_nbd::{
 };
 use slab::Slab;
 
-use super::{budget::Account, probe::Probe};
+use super::{
+    budget::{Account, MAX_REGULAR_REQUEST_BYTES},
+    probe::Probe,
+};
 
 /// Charged on top of a request's data, for its state here and in the protocol.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
 /// A deeper queue gains no throughput, and delays the other volumes.
 const MAX_PENDING_COUNT: usize = 256;
+
+/// Beyond the keys of `Requests::pending`.
+const LIVENESS_CHECK_COOKIE: u64 = u64::MAX;
+
+/// A query that the volume must answer before an oversized request takes memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LivenessCheck {
+    Due,
+    Running,
+    Passed,
+}
 
 struct PendingRequest {
     header: RequestHeader,
@@ -48,6 +62,9 @@ pub struct Requests {
     charged_bytes: usize,
     /// The volume was deleted before the handshake, so every request fails.
     is_deleted: bool,
+    liveness_check: LivenessCheck,
+    /// For how long the connection has held more than a regular request and completed none.
+    stalled_seconds: u32,
 }
 
 impl Requests {
@@ -62,6 +79,8 @@ impl Requests {
             pending: Slab::new(),
             charged_bytes: 0,
             is_deleted,
+            liveness_check: LivenessCheck::Due,
+            stalled_seconds: 0,
         }
     }
 
@@ -75,7 +94,28 @@ impl Requests {
     }
 
     pub fn can_admit(&self, bytes: usize) -> bool {
-        self.has_room() && self.account.can_admit(bytes)
+        self.has_room() && bytes <= self.get_max_charge() && self.account.can_admit(bytes)
+    }
+
+    fn get_max_charge(&self) -> usize {
+        let is_answering = self.is_deleted || self.liveness_check == LivenessCheck::Passed;
+        if is_answering { usize::MAX } else { MAX_REGULAR_REQUEST_BYTES }
+    }
+
+    /// Whether only the memory of other connections keeps the next request from starting.
+    pub fn is_starved(&self) -> bool {
+        matches!(self.wait, Wait::Budget(bytes) if self.account.get_held_bytes() == 0
+            && bytes <= self.get_max_charge()
+            && !self.account.can_admit(bytes))
+    }
+
+    pub fn count_second(&mut self) {
+        let is_oversized = self.account.get_held_bytes() > MAX_REGULAR_REQUEST_BYTES;
+        self.stalled_seconds = if is_oversized { self.stalled_seconds + 1 } else { 0 };
+    }
+
+    pub fn get_stalled_seconds(&self) -> u32 {
+        self.stalled_seconds
     }
 
     pub fn update_account(&mut self, output: &Output) {
@@ -92,12 +132,21 @@ impl Requests {
     ) -> Result<(), ProtocolError> {
         self.wait = loop {
             let (mut charge, has_room) = (0, self.has_room());
+            let max_charge = self.get_max_charge();
             let decoded = self.session.decode_request(input, |data_bytes| {
                 charge = data_bytes + REQUEST_OVERHEAD_BYTES;
-                has_room && self.account.can_admit(charge)
+                has_room && charge <= max_charge && self.account.can_admit(charge)
             })?;
             if decoded == Decoded::Blocked {
+                if charge > max_charge && self.liveness_check == LivenessCheck::Due {
+                    self.liveness_check = LivenessCheck::Running;
+                    let query = IoRequest::Extents { offset: 0, length: 1 };
+                    node.submit_request(self.id, LIVENESS_CHECK_COOKIE, query);
+                }
                 break Wait::Budget(charge);
+            }
+            if charge > MAX_REGULAR_REQUEST_BYTES {
+                self.liveness_check = LivenessCheck::Due;
             }
             self.charged_bytes += charge;
             match decoded {
@@ -171,7 +220,11 @@ impl Requests {
         metrics: &mut LoopMetrics,
         now: Duration,
     ) -> Option<IoRequest> {
+        if cookie == LIVENESS_CHECK_COOKIE {
+            self.liveness_check = LivenessCheck::Passed;
+        }
         let pending = self.pending.get_mut(cookie as usize)?;
+        self.stalled_seconds = 0;
         if result.is_ok() && pending.unwritten_zero_bytes > 0 {
             return Some(pending.take_zero_write());
         }

@@ -182,6 +182,54 @@ fn stuck_clients_hold_bounded_memory_and_starve_nobody() {
     assert!(peak_field.parse::<u64>().unwrap() < 1 << 20, "peak of {peak_field} KiB");
 }
 
+/// Opens 14 more volumes on `stuck_nodes`, kills `killed_names`, and sends each volume `bytes`. Then
+/// the largest requests of a healthy volume must complete.
+fn check_largest_requests_beside(
+    stuck_nodes: &str,
+    killed_names: &[&str],
+    bytes: &[u8],
+) -> (TestCluster, Vec<RawClient>) {
+    let cluster = TestCluster::start(&[]);
+    cluster.create_volume("healthy", "64MiB", &["node1", "node2", "node3"]);
+    cluster.run(&["volume", "create", "v", "--size=64MiB", "--count=14", "--nodes", stuck_nodes]);
+    let node = cluster.get_node("node1");
+    let open_volume = |number| RawClient::open(&node, Transport::Unix, &format!("v-{number}"));
+    let mut stuck_clients = Vec::from_iter((1..=14).map(open_volume));
+    if !killed_names.is_empty() {
+        cluster.control_nodes("kill", killed_names);
+    }
+    stuck_clients.iter_mut().for_each(|client| client.send_bytes(bytes));
+    // Lets the node admit all that it will.
+    thread::sleep(Duration::from_millis(500));
+
+    let mut client = RawClient::open(&node, Transport::Unix, "healthy");
+    assert_eq!(client.run_request(&encode_write(0, 7, MAX_PAYLOAD_BYTES)), 0);
+    assert_eq!(client.run_request(&encode_header(CMD_READ, 0, MAX_PAYLOAD_BYTES)), 0);
+    assert!(client.receive_bytes(MAX_PAYLOAD_BYTES as usize).iter().all(|byte| *byte == 7));
+    (cluster, stuck_clients)
+}
+
+#[test]
+fn largest_reads_without_a_majority_delay_no_other_volume_and_complete_later() {
+    let read = encode_header(CMD_READ, 0, MAX_PAYLOAD_BYTES);
+    let (cluster, mut stuck_clients) =
+        check_largest_requests_beside("node1,node4,node5", &["node4", "node5"], &read);
+    cluster.control_nodes("start", &["node4"]);
+    thread::scope(|scope| {
+        for client in &mut stuck_clients {
+            scope.spawn(|| {
+                assert_eq!(client.receive_bytes(16 + MAX_PAYLOAD_BYTES as usize)[4..8], [0; 4]);
+            });
+        }
+    });
+}
+
+#[test]
+fn partly_sent_writes_do_not_starve_another_volume() {
+    let write = encode_write(0, 1, MAX_PAYLOAD_BYTES);
+    check_largest_requests_beside("node1,node2,node3", &[], &write[..4096]);
+}
+
 #[test]
 fn node_out_of_descriptors_sleeps_and_later_accepts() {
     let (_cluster, node) = start_cluster();

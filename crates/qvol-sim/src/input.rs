@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use qvol_core::{
-    Call, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, IoRequest, Message, Node,
-    NodeId, Storage, VolumeSelector,
+    Call, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, Endpoint, Gateway, IoRequest,
+    Message, NodeId, Part, Slot, VolumeSelector,
 };
 
 #[derive(Debug)]
 pub(crate) enum Input {
-    Message(NodeId, Message),
+    Message {
+        from: Endpoint,
+        to: Part,
+        message: Message,
+    },
+    /// The connections to the gateway and to the shard of a peer come and go together.
     LinkUp(NodeId, Channel),
     LinkDown(NodeId, Channel),
     Open(ConnectionId, VolumeSelector, ClientId),
@@ -24,27 +29,33 @@ pub(crate) enum Input {
 }
 
 impl Input {
-    pub fn deliver_to(self, node: &mut Node<impl Storage>) {
+    pub fn deliver_to(self, gateway: &mut Gateway) {
         match self {
-            Self::Message(from, message) => node.handle_message(from, message),
-            Self::LinkUp(peer, channel) => node.handle_link_up(peer, channel),
-            Self::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
+            Self::Message { from, message, .. } => gateway.handle_message(from, message),
+            Self::LinkUp(peer, channel) => gateway.handle_link_up(peer.into(), channel),
+            Self::LinkDown(peer, channel) => {
+                gateway.handle_link_down(peer.into(), channel);
+                if channel != Channel::Control {
+                    gateway.handle_link_down(Endpoint::shard(peer, Slot::default()), channel);
+                }
+            }
             Self::Open(connection, selector, client) => {
-                node.open_connection(connection, selector, client)
+                gateway.open_connection(connection, selector, client)
             }
             Self::Request(connection, cookie, request) => {
-                node.submit_request(connection, cookie, request)
+                gateway.submit_request(connection, cookie, request)
             }
-            Self::Close(connection, kind) => node.close_connection(connection, kind),
-            Self::FinishProbe(connection) => node.finish_probe(connection),
-            Self::AnswerCheck(check, dead_clients) => node.answer_client_check(check, |client| {
-                dead_clients.iter().any(|dead| dead.may_be(client))
-            }),
+            Self::Close(connection, kind) => gateway.close_connection(connection, kind),
+            Self::FinishProbe(connection) => gateway.finish_probe(connection),
+            Self::AnswerCheck(check, dead_clients) => gateway
+                .answer_client_check(check, |client| {
+                    dead_clients.iter().any(|dead| dead.may_be(client))
+                }),
             Self::SetSilent(connection, is_silent) => {
-                node.set_connection_silent(connection, is_silent)
+                gateway.set_connection_silent(connection, is_silent)
             }
-            Self::Call(token, call, timeout) => node.start_call(token, call, timeout),
-            Self::Shutdown => node.start_shutdown(),
+            Self::Call(token, call, timeout) => gateway.start_call(token, call, timeout),
+            Self::Shutdown => gateway.start_shutdown(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::Message;
+use qvol_core::{Message, Part};
 
 use crate::{NodeIndex, from_micros, random::Draw};
 
@@ -16,6 +16,8 @@ pub const ANY: &[NodeIndex] = &[];
 pub struct Envelope {
     pub from: NodeIndex,
     pub to: NodeIndex,
+    /// Of the sender and of the receiver.
+    pub parts: [Part; 2],
     pub message: Message,
 }
 

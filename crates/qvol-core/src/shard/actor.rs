@@ -9,7 +9,7 @@ use super::{
     publisher::Publisher,
 };
 use crate::{
-    CallResult, Channel, DiskEvidence, DiskPosition, Endpoint, GatewayUpdate, HostCall,
+    CallResult, Channel, DiskEvidence, DiskPosition, Endpoint, GatewayUpdate, HostCall, Incident,
     MarkerState, Message, NodeId, RecordError, ReplicaReply, Reply, Settings, ShardUpdate, Slot,
     Storage,
     clock::Clock,
@@ -177,6 +177,11 @@ impl<S: Storage> Shard<S> {
     /// Only sets what the status reports.
     pub fn set_marker_state(&mut self, state: MarkerState) {
         self.marker_state = state;
+    }
+
+    /// The gateway learns of these too, and reports them.
+    pub fn list_incidents(&self) -> Vec<Incident> {
+        self.context.incidents.list_all()
     }
 
     pub fn get_storage(&self) -> &S {

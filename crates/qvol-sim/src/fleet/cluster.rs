@@ -308,11 +308,17 @@ impl Fleet {
             match input {
                 Delivery::Node(input) => {
                     end_time += match &input {
-                        Input::Message(_, message) => get_cpu_time(message.estimate_bytes()),
+                        Input::Message { message, .. } => get_cpu_time(message.estimate_bytes()),
                         Input::Request(..) => get_cpu_time(BLOCK_SIZE),
                         _ => Duration::ZERO,
                     };
-                    input.deliver_to(node);
+                    match input {
+                        Input::Message { from, message, .. } => {
+                            node.handle_message(from.node, message)
+                        }
+                        Input::LinkDown(peer, channel) => node.handle_link_down(peer, channel),
+                        _ => input.deliver_to(node),
+                    }
                 }
                 Delivery::StoreResult(token, result) => {
                     agent.handle_store_result(token, result);
@@ -434,7 +440,12 @@ impl Fleet {
         let link = self.get_link(from, to, channel).expect("the sender runs");
         link.last_arrival = link.last_arrival.max(arrival);
         let arrival = link.last_arrival;
-        self.schedule_input(arrival, to, Input::Message(self.hosts[from].id, message));
+        let from = self.hosts[from].id.into();
+        self.schedule_input(
+            arrival,
+            to,
+            Input::Message { from, to: qvol_core::Part::Gateway, message },
+        );
     }
 }
 

@@ -46,6 +46,13 @@ impl Run {
             Fault::StalledDisk => {
                 self.apply_disk_fault(host, DiskConditions { is_stalled: true, ..disk })
             }
+            Fault::HungShard => {
+                if self.rng.draw_percent(30) {
+                    self.world.crash(host);
+                    self.world.start_node(host);
+                }
+                self.apply_node_fault(host, |world| world.set_shard_hung(host, true));
+            }
             Fault::FullDisk => {
                 self.apply_disk_fault(host, DiskConditions { is_full: true, ..disk })
             }

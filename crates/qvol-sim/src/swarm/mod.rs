@@ -155,6 +155,7 @@ impl Run {
 
     fn inject_faults(&mut self) {
         let end_time = self.world.get_time() + self.plan.fault_duration;
+        let mut hang_time = Some(end_time - self.rng.draw_duration(self.plan.fault_duration));
         while self.world.get_time() < end_time {
             let gap = self.rng.draw_scale(self.plan.min_fault_gap, self.plan.max_fault_gap);
             if self.rng.draw_percent(self.plan.targeted_fault_percent) {
@@ -164,6 +165,10 @@ impl Run {
                 self.run_for(delay);
             } else {
                 self.run_for(gap);
+            }
+            if hang_time.take_if(|time| *time <= self.world.get_time()).is_some() {
+                self.summary.fault_count += 1;
+                self.inject_fault(Fault::HungShard);
             }
             self.summary.fault_count += 1;
             if self.rng.draw_percent(self.plan.disk_fault_percent) {

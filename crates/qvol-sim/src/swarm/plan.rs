@@ -21,6 +21,8 @@ pub enum Fault {
     CpuStarvation,
     SlowDisk,
     StalledDisk,
+    /// The shard's thread stops, or its disk does not open after a restart, while the gateway runs.
+    HungShard,
     FullDisk,
     Isolation,
     /// Between random sets of nodes, which need not cover the cluster, and maybe one way.
@@ -160,6 +162,7 @@ impl Plan {
                 replace_delay: Duration::from_secs(rng.draw_item(&[2, 5, 600])),
                 ..Settings::default()
             },
+            max_thread_delay: rng.draw_item(&[from_micros(20), from_micros(500), from_millis(5)]),
             ..WorldOptions::default()
         };
         let max_latency = rng.draw_item(&[from_micros(100), from_millis(1), from_millis(10)]);

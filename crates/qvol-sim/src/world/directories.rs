@@ -49,7 +49,7 @@ impl World {
         let storage = self.get_storage_mut(node)?;
         let (image, position) = (storage.backend.copy_image(), storage.request_sync());
         let machine = &self.machines[node];
-        let published = machine.process.as_ref()?.node.get_disk_position();
+        let published = machine.process.as_ref()?.shard.get_disk_position();
         Some(DiskSnapshot {
             node,
             image,

@@ -18,7 +18,7 @@ impl World {
         let machine = &mut self.machines[node];
         machine.unanswered_calls.clear();
         if let Some(process) = machine.process.take() {
-            machine.image = Some(process.node.into_storage().backend.into_image());
+            machine.image = Some(process.shard.into_storage().backend.into_image());
             self.trace(format_args!("n{node} stops"));
             for client in self.machines[node].clients.clone() {
                 self.abandon_connection(client);
@@ -40,11 +40,14 @@ impl World {
         self.push_input(node, Input::Shutdown);
         self.try_run_until(SHUTDOWN_TIMEOUT, |world| {
             let process = world.machines[node].process.as_ref();
-            process.is_none_or(|process| process.inbox.is_empty() && process.node.is_stopped())
+            process.is_none_or(|process| {
+                process.gateway_thread.inbox.is_empty() && process.gateway.is_stopped()
+            })
         });
         let machine = &mut self.machines[node];
-        let process = machine.process.as_ref().filter(|process| !process.is_paused);
-        if let Some(position) = process.and_then(|process| process.node.get_disk_position()) {
+        let process =
+            machine.process.as_ref().filter(|it| !it.is_paused && !it.shard_thread.is_hung);
+        if let Some(position) = process.and_then(|process| process.shard.get_disk_position()) {
             machine.markers.save(DiskMarker { position, is_clean_stop: true });
         }
         self.crash(node);
@@ -64,7 +67,7 @@ impl World {
             && std::mem::replace(&mut process.is_paused, is_paused) != is_paused
         {
             self.trace(format_args!("n{node} is_paused={is_paused}"));
-            self.schedule_poll(node, self.get_time());
+            self.wake_threads(node);
         }
     }
 
@@ -118,6 +121,7 @@ impl World {
         self.set_disk_conditions(node, DiskConditions::default());
         self.set_poll_time(node, None);
         self.set_paused(node, false);
+        self.set_shard_hung(node, false);
         self.start_node(node);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{Channel, Message, VolumeId, Weight, flow::Scheduler};
+use qvol_core::{Channel, Endpoint, Message, Part, VolumeId, Weight, flow::Scheduler};
 
 use super::{NodeIndex, Task, World};
 use crate::{Action, Envelope, RuleId, from_millis, input::Input, random::Draw};
@@ -105,7 +105,13 @@ impl World {
         }
     }
 
-    pub(super) fn send_message(&mut self, from: NodeIndex, to: NodeIndex, message: Message) {
+    pub(super) fn send_message(
+        &mut self,
+        from: NodeIndex,
+        to: NodeIndex,
+        parts: [Part; 2],
+        message: Message,
+    ) {
         assert_ne!(from, to, "a node sent itself {message:?}");
         assert!(
             self.is_host(from) || message.is_allowed_from_frontend(),
@@ -113,7 +119,7 @@ impl World {
         );
         let (now, conditions) = (self.get_time(), self.link_conditions);
         let channel = message.get_channel();
-        let envelope = Envelope { from, to, message };
+        let envelope = Envelope { from, to, parts, message };
         let is_redialing =
             self.get_link(from, to, channel).is_some_and(|link| now < link.redial_at);
         if !self.rules.admit(&envelope)
@@ -169,7 +175,7 @@ impl World {
         self.queue.schedule(arrival, Task::Deliver(envelope));
     }
 
-    pub(super) fn deliver_message(&mut self, Envelope { from, to, message }: Envelope) {
+    pub(super) fn deliver_message(&mut self, Envelope { from, to, parts, message }: Envelope) {
         let channel = message.get_channel();
         let Some(is_up) = self.get_link(to, from, channel).map(|link| link.is_up) else {
             return self.refuse_connection(from, to, channel);
@@ -189,7 +195,8 @@ impl World {
         }
         self.record_sender(from, to);
         self.trace(format_args!("n{from} -> n{to} {message:?}"));
-        self.push_input(to, Input::Message(self.get_node_id(from), message));
+        let from = Endpoint { node: self.get_node_id(from), part: parts[0] };
+        self.push_input(to, Input::Message { from, to: parts[1], message });
     }
 
     fn refuse_connection(&mut self, from: NodeIndex, to: NodeIndex, channel: Channel) {

@@ -1,4 +1,4 @@
-//! One machine, and the iteration of its node's event loop.
+//! One machine, and the process of its node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,39 +6,34 @@ use std::{
 };
 
 use qvol_core::{
-    CatalogCopy, Channel, Event, IncidentKind, Message, Node, NodeId, NodeOptions, ReplicaId,
-    ReplicaReply, Role,
+    CatalogCopy, Channel, Event, Gateway, GatewayOptions, NodeId, ReplicaId, Role, Shard,
+    ShardOptions, Slot,
 };
 
 use super::{
-    ClientIndex, NodeIndex, Task, World,
+    ClientIndex, NodeIndex, World,
     links::{Link, SendQueue},
     markers::Markers,
+    threads::{SHARD, Thread},
 };
 use crate::{
     DiskConditions,
     disk::{Image, Observation, ObservedStorage},
     from_micros,
-    input::Input,
 };
 
 /// The wall clock at the start of every run, since 1970.
 const UNIX_START_TIME: Duration = Duration::from_secs(1_800_000_000);
-/// Polls at one instant beyond which a node is taken to be spinning.
-const MAX_IDLE_POLL_COUNT: u32 = 1000;
 pub(super) const DEFAULT_POLL_TIME: Duration = from_micros(5);
 
 pub(super) struct Process {
-    pub node: Node<ObservedStorage>,
-    pub inbox: Vec<Input>,
+    pub gateway: Gateway,
+    /// That of a standalone frontend only holds an empty disk, and never runs.
+    pub shard: Shard<ObservedStorage>,
+    pub gateway_thread: Thread,
+    pub shard_thread: Thread,
     pub links: BTreeMap<(NodeIndex, Channel), Link>,
     pub is_paused: bool,
-    started_at: Duration,
-    /// The one scheduled [`Task::Poll`] that counts.
-    poll_at: Option<Duration>,
-    busy_until: Duration,
-    /// Consecutive polls that had no input and left the node's deadline in the past.
-    idle_poll_count: u32,
 }
 
 pub(super) struct Machine {
@@ -53,7 +48,7 @@ pub(super) struct Machine {
     pub catalog: CatalogCopy,
     pub markers: Markers,
     pub disk_conditions: DiskConditions,
-    /// The CPU time of one iteration. Inputs that arrive meanwhile form the next batch.
+    /// The CPU time of one iteration of a thread. Inputs that arrive meanwhile form the next batch.
     pub poll_time: Duration,
     pub clients: Vec<ClientIndex>,
     /// By token.
@@ -69,10 +64,7 @@ pub(super) struct Machine {
 impl Machine {
     pub fn new(role: Role, image: Box<dyn Image>, catalog: CatalogCopy) -> Self {
         Self {
-            id: match &role {
-                Role::Host(host) => host.get_id(),
-                Role::Frontend { id, .. } => *id,
-            },
+            id: role.get_id(),
             role,
             process: None,
             image: Some(image),
@@ -100,28 +92,36 @@ impl World {
         let Some(image) = machine.image.take() else { return };
         let mut backend = image.open(self.options.engine);
         backend.set_conditions(machine.disk_conditions);
-        let options = NodeOptions {
+        let (seed, slot) = (self.rng.u64(..), Slot::default());
+        let gateway_options = GatewayOptions {
             role: machine.role.clone(),
             settings: self.options.settings.clone(),
-            seed: self.rng.u64(..),
+            seed,
             start_time: UNIX_START_TIME + now,
             catalog: machine.catalog.clone(),
+            slots: Vec::from_iter(matches!(machine.role, Role::Host(_)).then_some(slot)),
+        };
+        let shard_options = ShardOptions {
+            node: machine.id,
+            slot,
+            settings: self.options.settings.clone(),
+            seed: !seed,
+            start_time: UNIX_START_TIME + now,
             evidence: machine.markers.build_evidence(),
         };
+        let shard = Shard::new(shard_options, ObservedStorage::new(backend));
         machine.has_power = true;
         machine.start_count += 1;
         machine.process = Some(Box::new(Process {
-            node: Node::new(options, ObservedStorage::new(backend)).expect("the records decode"),
-            inbox: Vec::new(),
+            gateway: Gateway::new(gateway_options),
+            shard: shard.expect("the records decode"),
+            gateway_thread: Thread::default(),
+            shard_thread: Thread::default(),
             links: BTreeMap::new(),
             is_paused: false,
-            started_at: now,
-            poll_at: None,
-            busy_until: now,
-            idle_poll_count: 0,
         }));
         self.trace(format_args!("n{node} starts"));
-        self.schedule_poll(node, now);
+        self.wake_threads(node);
         for client in self.machines[node].clients.clone() {
             self.schedule_connection(client);
         }
@@ -133,76 +133,20 @@ impl World {
 
     /// Returns the number of a running node's start, once that is durable.
     pub fn get_boot_number(&self, node: NodeIndex) -> Option<u64> {
-        Some(self.machines[node].process.as_ref()?.node.get_disk_position()?.boot_number)
+        Some(self.machines[node].process.as_ref()?.shard.get_disk_position()?.boot_number)
     }
 
     pub(crate) fn get_storage(&self, node: NodeIndex) -> Option<&ObservedStorage> {
-        Some(self.machines[node].process.as_ref()?.node.get_storage())
+        Some(self.machines[node].process.as_ref()?.shard.get_storage())
     }
 
     /// Also wakes the node, so that it sees the change.
     pub(crate) fn get_storage_mut(&mut self, node: NodeIndex) -> Option<&mut ObservedStorage> {
-        self.schedule_poll(node, self.get_time());
-        Some(self.machines[node].process.as_mut()?.node.get_storage_mut())
+        self.schedule_poll(node, SHARD, self.get_time());
+        Some(self.machines[node].process.as_mut()?.shard.get_storage_mut())
     }
 
-    pub(super) fn push_input(&mut self, node: NodeIndex, input: Input) {
-        if let Some(process) = &mut self.machines[node].process {
-            process.inbox.push(input);
-            self.schedule_poll(node, self.get_time());
-        }
-    }
-
-    pub(super) fn schedule_poll(&mut self, node: NodeIndex, time: Duration) {
-        let Some(process) = &mut self.machines[node].process else { return };
-        let time = time.max(process.busy_until).max(self.queue.get_time());
-        if !process.is_paused && process.poll_at.is_none_or(|scheduled| time < scheduled) {
-            process.poll_at = Some(time);
-            self.queue.schedule(time, Task::Poll(node));
-        }
-    }
-
-    pub(super) fn poll_node(&mut self, index: NodeIndex) {
-        let now = self.get_time();
-        let machine = &mut self.machines[index];
-        let Some(process) = &mut machine.process else { return };
-        if process.poll_at.take_if(|scheduled| *scheduled == now).is_none() || process.is_paused {
-            return;
-        }
-        let node = &mut process.node;
-        node.get_storage_mut().world_time = now;
-        node.set_time(now - process.started_at);
-        let has_input = !process.inbox.is_empty();
-        process.inbox.drain(..).for_each(|input| input.deliver_to(node));
-        node.poll();
-        for incident in node.list_incidents() {
-            assert!(incident.kind != IncidentKind::InvariantViolated, "n{index}: {incident:?}");
-            self.late_discovery.get_or_insert(incident);
-        }
-        let observations = std::mem::take(&mut node.get_storage_mut().observations);
-        if let Some(position) = node.get_disk_position() {
-            machine.markers.save_progress(position, now);
-        }
-        let events: Vec<Event> = std::iter::from_fn(|| node.pop_event()).collect();
-        let deadline = process.started_at + node.get_deadline();
-        let completion = node.get_storage().backend.get_next_completion();
-        process.idle_poll_count =
-            if has_input || deadline > now { 0 } else { process.idle_poll_count + 1 };
-        assert!(process.idle_poll_count < MAX_IDLE_POLL_COUNT, "n{index} never sleeps");
-        process.busy_until = now + machine.poll_time;
-
-        let summary = now.as_nanos() as u64 ^ (index as u64) << 48 ^ (events.len() as u64) << 40;
-        self.digest = (self.digest ^ summary).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
-        self.schedule_poll(index, completion.map_or(deadline, |time| time.min(deadline)));
-        for (replica, observation) in observations {
-            self.handle_observation(index, replica, observation);
-        }
-        for event in events {
-            self.handle_event(index, event);
-        }
-    }
-
-    fn handle_observation(
+    pub(super) fn handle_observation(
         &mut self,
         node: NodeIndex,
         replica: ReplicaId,
@@ -230,12 +174,7 @@ impl World {
         };
         let Some(event) = event else { return };
         match event {
-            Event::Send { to, message } => {
-                if let Message::FromReplica(address, ReplicaReply::Promise(_)) = &message {
-                    self.ledger.check_promise(address);
-                }
-                self.send_message(node, self.find_receiver(node, to.node), message);
-            }
+            Event::Send { .. } => unreachable!("its thread sends a message"),
             Event::Opened { connection, result } => self.handle_opened(connection, result),
             Event::Completed { connection, cookie, result } => {
                 self.handle_completed(connection, cookie as usize, result);
@@ -249,7 +188,7 @@ impl World {
             Event::CatalogChanged => {
                 let machine = &mut self.machines[node];
                 if let (Some(process), Role::Host(_)) = (&machine.process, &machine.role) {
-                    machine.catalog = process.node.get_catalog().clone();
+                    machine.catalog = process.gateway.get_catalog().clone();
                 }
             }
         }

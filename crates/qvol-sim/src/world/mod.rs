@@ -9,6 +9,7 @@ mod machine;
 mod markers;
 mod namesake;
 mod proxies;
+mod threads;
 mod volumes;
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
@@ -17,7 +18,7 @@ pub use admin::CallToken;
 pub use clients::ClientIndex;
 pub use directories::DiskSnapshot;
 use qvol_core::{
-    CallResult, CatalogCopy, ConnectionId, HostInfo, Incident, NodeId, Role, Settings,
+    CallResult, CatalogCopy, ConnectionId, HostInfo, Incident, NodeId, Part, Role, Settings,
 };
 use qvol_storage::EngineOptions;
 pub use volumes::{Volume, VolumeIndex};
@@ -41,6 +42,8 @@ pub struct WorldOptions {
     /// For [`StorageKind::Engine`].
     pub engine: EngineOptions,
     pub settings: Settings,
+    /// A message between a gateway and its shard takes up to this long.
+    pub max_thread_delay: Duration,
     /// Turns off the invariants over entries, whose memory grows with each write.
     pub skips_entry_checks: bool,
     /// Prints every event to standard error.
@@ -57,6 +60,7 @@ impl Default for WorldOptions {
             storage: StorageKind::Model,
             engine: EngineOptions::for_simulation(),
             settings: Settings::default(),
+            max_thread_delay: crate::from_micros(20),
             skips_entry_checks: false,
             is_tracing: false,
         }
@@ -64,11 +68,17 @@ impl Default for WorldOptions {
 }
 
 enum Task {
-    Poll(NodeIndex),
     /// The machine's network interface has become free.
     Transmit(NodeIndex),
+    Poll(NodeIndex, Part),
     Deliver(Envelope),
     Input(NodeIndex, Input),
+    /// From the other thread of the process that the machine started as its `start_count`th.
+    LocalInput {
+        node: NodeIndex,
+        start_count: usize,
+        input: Input,
+    },
     Connect(ClientIndex),
     Generate(ClientIndex),
     /// The keepalives of a held connection time out.
@@ -207,10 +217,15 @@ impl World {
         let deadline = self.get_time() + timeout;
         while !condition(self) {
             match self.queue.pop_until(deadline) {
-                Some(Task::Poll(node)) => self.poll_node(node),
                 Some(Task::Transmit(node)) => self.transmit_next_message(node),
+                Some(Task::Poll(node, part)) => self.poll_thread(node, part),
                 Some(Task::Deliver(envelope)) => self.deliver_message(envelope),
                 Some(Task::Input(node, input)) => self.push_input(node, input),
+                Some(Task::LocalInput { node, start_count, input }) => {
+                    if self.machines[node].start_count == start_count {
+                        self.push_input(node, input);
+                    }
+                }
                 Some(Task::Connect(client)) => self.connect_client(client),
                 Some(Task::Generate(client)) => self.generate_request(client),
                 Some(Task::Silence(connection)) => self.report_silence(connection),

@@ -113,6 +113,6 @@ impl World {
         let Some(process) = &mut self.machines[node].process else { return Vec::new() };
         let is_request =
             |input: &mut Input| matches!(input, Input::Request(other, ..) if *other == id);
-        process.inbox.extract_if(.., is_request).collect()
+        process.gateway_thread.inbox.extract_if(.., is_request).collect()
     }
 }

@@ -11,6 +11,7 @@ mod departures;
 mod divergence;
 mod doubt;
 mod durability;
+mod hung_shards;
 mod idle;
 mod latency;
 mod membership;

@@ -1,0 +1,113 @@
+//! A shard's thread hangs in its disk, or the disk does not open, while the gateway runs.
+
+use qvol_core::{Call, CallError, HostCall, ShardState, Slot, VolumeSelector};
+
+use crate::cluster::*;
+
+fn get_shard_state(cluster: &mut Cluster, node: NodeIndex) -> ShardState {
+    cluster.get_host_status(node).shards[&Slot(0)]
+}
+
+fn restart_without_disk(cluster: &mut Cluster, node: NodeIndex) {
+    cluster.restart(node);
+    cluster.set_shard_hung(node, true);
+}
+
+#[test]
+fn a_hung_disk_on_the_guests_own_host_costs_at_most_100_ms() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.set_workload(client, Some(Workload::default()));
+        cluster.run_for(from_millis(230));
+        let (start_time, epoch_count) = (cluster.get_time(), cluster.count_epochs(VOLUME));
+        cluster.set_shard_hung(A, true);
+        cluster.run_for(from_millis(6000));
+        assert_eq!(get_shard_state(cluster, A), ShardState::Hung);
+        cluster.set_shard_hung(A, false);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(get_shard_state(cluster, A), ShardState::Running);
+        cluster.stop_workload(client);
+        cluster.check_no_request_failed();
+        let requests = cluster.list_requests().iter();
+        assert!(requests.filter(|request| request.submitted_at > start_time).count() > 100);
+        assert!(
+            cluster.get_longest_stall() <= from_millis(100),
+            "{:?}",
+            cluster.get_longest_stall()
+        );
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    });
+}
+
+#[test]
+fn a_host_whose_disk_does_not_open_serves_guests_and_keeps_its_replica() {
+    run_scenario(|cluster| {
+        cluster.publish_catalog();
+        cluster.run_for(from_millis(100));
+        let member = cluster.get_member(C);
+        let lost = cluster.intercept(Action::Watch, &[C], ANY, match_reply!(Lost));
+        let heartbeats =
+            cluster.intercept(Action::Watch, &[C], &[B], |it| matches!(it, Message::Heartbeat(_)));
+        restart_without_disk(cluster, C);
+        let client = cluster.attach_writer(C);
+        let value = cluster.write(client, X);
+        assert_eq!(cluster.read(client, X), value);
+        cluster.run_for(from_millis(5000));
+        assert_eq!(get_shard_state(cluster, C), ShardState::Opening);
+        assert!(cluster.get_matches(heartbeats).len() >= 2);
+
+        cluster.set_shard_hung(C, false);
+        cluster.wait_until_healthy(VOLUME);
+        assert!(cluster.get_matches(lost).is_empty());
+        assert!(cluster.get_config(VOLUME).voters.contains(&member));
+    });
+}
+
+#[test]
+fn hosts_whose_disks_are_not_open_deny_no_volume() {
+    run_scenario(|cluster| {
+        let (volume, name) = (cluster.get_config(VOLUME).volume, &cluster.get_config(VOLUME).name);
+        let selector = VolumeSelector::from(name.as_str());
+        let name_hashes = [qvol_core::compute_name_hash(name)].into();
+        cluster.list_nodes().for_each(|node| cluster.crash(node));
+        cluster.list_nodes().for_each(|node| cluster.start_node(node));
+        [A, B, C].into_iter().for_each(|node| cluster.set_shard_hung(node, true));
+        for call in [HostCall::ListCopies(volume), HostCall::FindReplicas(name_hashes)] {
+            assert_eq!(cluster.call_host(A, call), Err(CallError::Timeout));
+        }
+        let lookup = cluster.start_call(D, Call::FindVolume(selector));
+        assert_eq!(cluster.wait_for_call(lookup), Err(CallError::Timeout));
+    });
+}
+
+#[test]
+fn a_hung_shard_stops_vouching_for_a_dead_controller() {
+    run_scenario(|cluster| {
+        cluster.set_shard_hung(B, true);
+        cluster.cut_power(A);
+        cluster.run_for(from_millis(1100));
+        assert!(cluster.get_host_status(B).replicas[0].controller_absence.is_some());
+    });
+}
+
+/// Only the disk of B has seen the later state of C.
+#[test]
+fn a_witness_whose_disk_opens_late_still_shows_a_rollback() {
+    run_scenario(|cluster| {
+        cluster.partition(&[A, D, E], ANY);
+        let snapshot = cluster.take_snapshot(C).unwrap();
+        cluster.restart(C);
+        cluster.run_for(from_millis(4000));
+        restart_without_disk(cluster, B);
+        cluster.restore_snapshot(snapshot);
+        let reports = cluster
+            .intercept(Action::Watch, &[B], &[C], |it| matches!(it, Message::WitnessReport(_)));
+        cluster.start_node(C);
+        cluster.wait_for_match(reports);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 0);
+        cluster.set_shard_hung(B, false);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+    });
+}

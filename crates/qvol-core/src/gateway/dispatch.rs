@@ -195,7 +195,7 @@ impl Gateway {
     }
 
     /// Sends `message` to each local shard with a replica of `volume`.
-    fn send_to_holders(&mut self, volume: VolumeId, message: &Message) {
+    pub(super) fn send_to_holders(&mut self, volume: VolumeId, message: &Message) {
         for slot in self.shards.find_slots(|summary| summary.status.volume == volume) {
             self.context.send(Endpoint::shard(self.context.id, slot), message.clone());
         }

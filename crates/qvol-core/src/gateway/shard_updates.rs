@@ -2,8 +2,8 @@
 
 use super::Gateway;
 use crate::{
-    DiskPosition, Endpoint, GatewayUpdate, HostInfo, Message, NodeId, ShardUpdate, Slot,
-    VolumeLocation, timing::ORPHAN_DELAY,
+    DiskPosition, Endpoint, GatewayUpdate, HostInfo, Location, Message, NodeId, ShardUpdate, Slot,
+    VolumeConfig, VolumeLocation, timing::ORPHAN_DELAY,
 };
 
 impl Gateway {
@@ -65,14 +65,22 @@ impl Gateway {
 
     /// Asks for the location of each local replica that has no controller, which may retire it.
     pub(super) fn locate_orphans(&mut self) {
-        let context = &mut self.context;
-        for config in self.shards.list_orphans(context, ORPHAN_DELAY) {
+        for config in self.shards.list_orphans(&self.context, ORPHAN_DELAY) {
+            let (context, volume) = (&mut self.context, config.volume);
+            // The shard has missed the deletion, about which this gateway asks nobody again.
+            if let Some(route) = context.routes.get(volume).filter(|route| route.is_deleted) {
+                let config = route.config.clone().filter(|config| config.is_deleted);
+                let config = config.unwrap_or_else(|| VolumeConfig::for_deletion(volume).into());
+                let location = Location { config, is_committed: true, has_controller: false };
+                self.send_to_holders(volume, &Message::Location(location));
+                continue;
+            }
             context.routes.add_hint(&VolumeLocation::from(&*config), context.now);
             let listed = context.directory.get_catalog().volumes.get(&config.name);
-            if let Some(hint) = listed.filter(|hint| hint.volume == config.volume) {
+            if let Some(hint) = listed.filter(|hint| hint.volume == volume) {
                 context.routes.add_hint(hint, context.now);
             }
-            context.locate_volume(config.volume);
+            context.locate_volume(volume);
         }
     }
 }

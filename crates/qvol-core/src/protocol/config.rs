@@ -120,6 +120,11 @@ impl VolumeConfig {
         Self { volume, name, size_bytes, voters, ..Self::default() }
     }
 
+    /// Returns the tombstone of a deleted volume whose last config is unknown.
+    pub(crate) fn for_deletion(volume: VolumeId) -> Self {
+        Self { volume, is_deleted: true, ..Self::default() }
+    }
+
     pub fn get_block_count(&self) -> u64 {
         self.size_bytes.div_ceil(BLOCK_SIZE as u64)
     }

@@ -139,7 +139,7 @@ impl<S: Storage> ReplicaSet<S> {
     }
 
     fn record_volume_deletion(&mut self, volume: VolumeId) {
-        self.save_tombstone(&VolumeConfig { volume, is_deleted: true, ..VolumeConfig::default() });
+        self.save_tombstone(&VolumeConfig::for_deletion(volume));
         self.delete_replicas(|replica| replica.record.volume == volume);
     }
 

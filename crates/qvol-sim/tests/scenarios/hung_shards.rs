@@ -98,8 +98,10 @@ fn a_witness_whose_disk_opens_late_still_shows_a_rollback() {
         let snapshot = cluster.take_snapshot(C).unwrap();
         cluster.restart(C);
         cluster.run_for(from_millis(4000));
-        restart_without_disk(cluster, B);
         cluster.restore_snapshot(snapshot);
+        // The new gateway of B must not get the last heartbeat of C.
+        cluster.run_for(from_millis(10));
+        restart_without_disk(cluster, B);
         let reports = cluster
             .intercept(Action::Watch, &[B], &[C], |it| matches!(it, Message::WitnessReport(_)));
         cluster.start_node(C);
@@ -110,4 +112,16 @@ fn a_witness_whose_disk_opens_late_still_shows_a_rollback() {
         cluster.run_for(from_millis(3000));
         assert_eq!(cluster.get_counters(C).replicas_lost, 1);
     });
+}
+
+#[test]
+fn a_disk_that_opens_after_its_gateway_saw_a_deletion_deletes_its_replica() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    cluster.publish_catalog();
+    cluster.run_for(from_millis(100));
+    restart_without_disk(cluster, C);
+    crate::commands::delete_volume(cluster, C);
+    cluster.run_for(from_millis(1000));
+    cluster.set_shard_hung(C, false);
+    cluster.wait_until_replica_count(VOLUME, 0);
 }

@@ -24,6 +24,7 @@ from pathlib import Path
 from chart import draw_chart
 from disks import (
     MKFS_COMMANDS,
+    add_data_directory_option,
     create_turn_directory,
     describe_file_system,
     mount_loop_file_system,
@@ -117,12 +118,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--nodes", type=int, default=REPLICA_COUNT, help="qvol nodes (default: 3)")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="qvol node settings")
-    add(
-        "--data-directory",
-        type=Path,
-        default=Path("/var/tmp"),
-        help="on the disk to measure (default: /var/tmp)",
-    )
+    add_data_directory_option(parser)
     add(
         "--loop",
         choices=MKFS_COMMANDS,

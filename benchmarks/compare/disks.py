@@ -1,5 +1,6 @@
 """The file system under test, and the files that stand in for the OSDs' disks."""
 
+import argparse
 import json
 import os
 import tempfile
@@ -20,6 +21,15 @@ MKFS_COMMANDS = {
 }
 #: Covers BlueStore's labels, and Vitastor's journal and metadata.
 DEVICE_HEADER_MIB = 256
+
+
+def add_data_directory_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--data-directory",
+        type=Path,
+        default=Path("/var/tmp"),
+        help="on the disk to measure (default: /var/tmp)",
+    )
 
 
 def prepare_device_file(path: Path, size_mib: int) -> None:

@@ -24,7 +24,7 @@ from dataclasses import asdict
 from pathlib import Path
 from threading import Timer
 
-from disks import create_turn_directory, describe_file_system
+from disks import add_data_directory_option, create_turn_directory, describe_file_system
 from figures import (
     EVENT_COUNTERS,
     Figures,
@@ -86,12 +86,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=int, default=8, help="of each neighbour (default: 8)")
     add("--discard-mib", type=int, default=1024, help="volume to trim (default: 1024)")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="node settings")
-    add(
-        "--data-directory",
-        type=Path,
-        default=Path("/var/tmp"),
-        help="on the disk to measure (default: /var/tmp)",
-    )
+    add_data_directory_option(parser)
     add(
         "--output-directory",
         type=Path,

@@ -170,7 +170,7 @@ impl ShardLaunch {
                 }
                 Err(DiskOpenError::Refused(error)) => break Err(error),
                 Err(DiskOpenError::Unavailable(error)) => {
-                    tracing::error!(%slot, %error, "cannot open a disk; repair or replace it");
+                    tracing::error!(%slot, %error, "cannot open a disk; retrying");
                 }
             }
             thread::park_timeout(REOPEN_INTERVAL);

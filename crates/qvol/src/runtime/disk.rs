@@ -43,6 +43,8 @@ impl DiskOpener for DataDirectory {
 fn is_device_failure(error: &OpenError) -> bool {
     match error {
         OpenError::Disk(DiskError::Failed(_)) | OpenError::WriteBackFailed => true,
+        // A running node would hold the peer port too, so this is a predecessor whose I/O hangs.
+        OpenError::Locked(_) => true,
         // A file system remounts itself read-only after an error.
         OpenError::Directory { cause, .. } => matches!(
             Errno::from_io_error(cause),

@@ -2,14 +2,21 @@
 
 use std::{
     fs::{self, File},
-    os::unix::{fs::symlink, net::UnixDatagram},
+    os::unix::{
+        fs::symlink,
+        net::{UnixDatagram, UnixStream},
+        process::CommandExt,
+    },
     path::{Path, PathBuf},
-    process::Command,
+    process::{Child, Command, Stdio},
     time::Duration,
 };
 
 use qvol_check::check::{Endpoint, LoadOptions};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::{
+    process::Signal,
+    thread::{UnshareFlags, unshare_unsafe},
+};
 use tempfile::TempDir;
 
 use crate::{common::*, injection::check_root, scenario::*};
@@ -72,9 +79,11 @@ impl LoopDisk {
         scenario
     }
 
-    fn hang(&self) -> Hang<'_> {
+    /// The hang also ends by itself, so that a failed test can reap its processes.
+    fn hang(&self) -> Hang {
         self.run("fsfreeze --freeze outer");
-        Hang(self)
+        let script = format!("timeout {} cat; fsfreeze --unfreeze outer", WAIT_TIMEOUT.as_secs());
+        Hang(self.build_command(&script).stdin(Stdio::piped()).process_group(0).spawn().unwrap())
     }
 }
 
@@ -85,17 +94,19 @@ impl Drop for LoopDisk {
 }
 
 /// Drop this before the processes that use the disk, which cannot exit meanwhile.
-struct Hang<'a>(&'a LoopDisk);
+struct Hang(Child);
 
-impl Drop for Hang<'_> {
+impl Drop for Hang {
     fn drop(&mut self) {
-        _ = self.0.build_command("fsfreeze --unfreeze outer").output();
+        // This closes its standard input.
+        _ = self.0.wait();
     }
 }
 
 /// Starts [`HOST`] as systemd does, and returns the socket of its notifications.
 fn spawn_host(scenario: &Scenario) -> (TestProcess, UnixDatagram) {
     let notify_path = scenario.get_directory().join("notify");
+    _ = fs::remove_file(&notify_path);
     let socket = UnixDatagram::bind(&notify_path).unwrap();
     let mut command = scenario.build_command(&["node", "--credentials"]);
     command.arg(scenario.get_node(HOST).credentials_dir);
@@ -104,7 +115,7 @@ fn spawn_host(scenario: &Scenario) -> (TestProcess, UnixDatagram) {
     let nbd_socket = scenario.get_node(HOST).nbd_socket;
     wait_until("the node listens", || {
         assert!(process.is_running(), "{}", process.read_log());
-        std::os::unix::net::UnixStream::connect(&nbd_socket).is_ok()
+        UnixStream::connect(&nbd_socket).is_ok()
     });
     (process, socket)
 }
@@ -177,6 +188,26 @@ fn node_that_starts_on_a_hung_disk_serves_its_guests() {
     let host;
     let hang = disk.hang();
     host = spawn_host(&scenario);
+    check_service_until_repair(&scenario, &host.1, || drop(hang));
+}
+
+#[test]
+fn node_serves_while_its_predecessor_waits_for_a_hung_disk() {
+    let Some(disk) = LoopDisk::create() else { return };
+    let scenario = disk.start_scenario();
+    let (mut predecessor, _) = spawn_host(&scenario);
+    let load = scenario.start_writers(&scenario.list_node_uris(HOST));
+    scenario.wait_until_all_healthy();
+    let host;
+    let hang = disk.hang();
+    assert_serving_for(&load, Duration::from_secs(1));
+    stop_load(load);
+    predecessor.send_signal(Signal::TERM);
+    let nbd_socket = scenario.get_node(HOST).nbd_socket;
+    wait_until("the socket is closed", || UnixStream::connect(&nbd_socket).is_err());
+    host = spawn_host(&scenario);
+    wait_until("the disk is found locked", || host.0.read_log().contains("locked"));
+    assert!(predecessor.is_running());
     check_service_until_repair(&scenario, &host.1, || drop(hang));
 }
 

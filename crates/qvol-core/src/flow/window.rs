@@ -15,7 +15,7 @@ const PROBE_PERIOD: u32 = 128;
 
 /// A limit on the bytes in flight that holds their delay near that of an idle device, as FAST TCP's
 /// window does. The limit changes once in each *round*, in which about half of it completes.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub(crate) struct DelayWindow {
     limit_bytes: usize,
     in_flight_bytes: usize,
@@ -27,13 +27,13 @@ pub(crate) struct DelayWindow {
     round_count: u32,
 }
 
-#[derive(Clone, Debug, Default, Hash)]
+#[derive(Clone, Debug, Default)]
 struct Round {
     started_at: Duration,
     /// Of the requests that started and finished in it.
     finished_bytes: usize,
-    finished_count: u32,
-    total_delay: Duration,
+    /// Their delays in seconds, each times its bytes.
+    weighted_delay: f64,
     was_full: bool,
 }
 
@@ -82,8 +82,7 @@ impl DelayWindow {
             return;
         }
         self.round.finished_bytes += bytes;
-        self.round.finished_count += 1;
-        self.round.total_delay += now.saturating_sub(started_at);
+        self.round.weighted_delay += now.saturating_sub(started_at).as_secs_f64() * bytes as f64;
         if self.round.finished_bytes >= self.in_flight_bytes.min(self.get_limit_bytes() / 2) {
             self.finish_round(now);
         }
@@ -92,12 +91,13 @@ impl DelayWindow {
     fn finish_round(&mut self, now: Duration) {
         let round =
             std::mem::replace(&mut self.round, Round { started_at: now, ..Round::default() });
-        let delay = round.total_delay / round.finished_count;
+        let delay =
+            Duration::from_secs_f64(round.weighted_delay / round.finished_bytes.max(1) as f64);
         self.smoothed_delay = (self.smoothed_delay + delay) / 2;
         let target = self.base_delay * 3 / 2 + QUEUE_DELAY;
         if delay > target && self.limit_bytes == MIN_LIMIT_BYTES {
             // Gradually, so that one stall does not open the window.
-            self.base_delay = delay.min(2 * target);
+            self.base_delay = target;
         } else if delay > target || (round.was_full && !self.is_probing()) {
             let factor = (0.25 + 0.75 * target.div_duration_f64(delay)).min(2.0);
             let limit_bytes = (self.limit_bytes as f64 * factor) as usize;

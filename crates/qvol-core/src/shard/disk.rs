@@ -200,6 +200,13 @@ impl<S: Storage> Disk<S> {
             || self.writes.get_queue_time(context.now) > STALL_TIMEOUT
     }
 
+    /// On a slow disk, that rate would leave the guests too little.
+    pub fn set_min_background_rate(&mut self, context: &Context, bytes_per_second: u64) {
+        let rate = if self.is_slow(context) { 0 } else { bytes_per_second };
+        self.writes.set_min_background_rate(rate);
+        self.reads.set_min_background_rate(rate);
+    }
+
     /// Returns false, and starts nothing, if the replica has too many queries.
     pub fn start_query(
         &mut self,

@@ -58,7 +58,7 @@ pub(super) struct Usage {
 
 /// A fair queue in front of a window of measured delay. Light replicas pass both, and so does
 /// background work that is below its minimum rate.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub(super) struct DiskQueue<T> {
     scheduler: Scheduler<Flow, (Ticket, T)>,
     window: DelayWindow,
@@ -80,7 +80,7 @@ impl<T> Default for DiskQueue<T> {
             total_bytes: 0,
             light_flows: BTreeSet::new(),
             passing_cost: 0,
-            min_background_rate: u64::MAX,
+            min_background_rate: 0,
             background_budget: ByteBudget::default(),
         }
     }
@@ -126,7 +126,8 @@ impl<T> DiskQueue<T> {
             true => has_capacity(Priority::Light),
             false => self.window.has_room() && has_capacity(Priority::Bulk),
         };
-        let is_background_late = self.background_budget.is_available(now)
+        let is_background_late = self.min_background_rate > 0
+            && self.background_budget.is_available(now)
             && self.scheduler.get_backlog(Flow::Background).item_count > 0;
         let (flow, (mut ticket, item)) = if is_in_turn {
             self.scheduler.pop()?
@@ -134,7 +135,7 @@ impl<T> DiskQueue<T> {
             return None;
         } else if !self.light_flows.is_empty() && has_capacity(Priority::Light) {
             self.scheduler.pop_ready(is_light)?
-        } else if is_background_late && has_capacity(Priority::Background) {
+        } else if is_background_late && has_capacity(Priority::Light) {
             self.scheduler.pop_ready(|flow| flow == Flow::Background)?
         } else {
             return None;

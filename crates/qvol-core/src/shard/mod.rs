@@ -245,8 +245,7 @@ impl<S: Storage> ReplicaSet<S> {
             }
         }
         let limits = self.get_resync_limits(context);
-        self.disk.writes.set_min_background_rate(limits.min_rate.as_u64());
-        self.disk.reads.set_min_background_rate(limits.min_rate.as_u64());
+        self.disk.set_min_background_rate(context, limits.min_rate.as_u64());
         self.throttle.adjust_rate(context.now, &mut context.latency_samples, limits);
         self.needs_admission |= self.next_admission_at.take_if(|at| *at <= context.now).is_some();
         if std::mem::take(&mut self.needs_admission) {

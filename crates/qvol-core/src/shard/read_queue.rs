@@ -8,7 +8,7 @@ use crate::{Priority, Query, ReplicaId, Storage, Weight};
 /// As many as a controller has reads, so only repeats of waiting queries exceed it.
 const MAX_FLOW_QUERY_COUNT: usize = 4096;
 
-#[derive(Clone, Debug, Default, Hash)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct ReadQueue {
     queue: DiskQueue<(u64, ReplicaId, Query)>,
     /// By token.

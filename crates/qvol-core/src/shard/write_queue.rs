@@ -76,11 +76,19 @@ impl Work {
     }
 }
 
-#[derive(Clone, Debug, Default, Hash)]
+/// Work that has had its turn, and waits for its payload or for an earlier one of its flow.
+#[derive(Clone, Debug, Hash)]
+struct StagedWork {
+    ticket: Ticket,
+    work: Work,
+    /// Its own payload is not staged, and will pass through the WAL.
+    is_in_window: bool,
+}
+
+#[derive(Clone, Debug, Default)]
 pub(super) struct WriteQueue {
     queue: DiskQueue<Work>,
-    /// Work that has had its turn, and waits for its payload or for an earlier one of its flow.
-    staged: BTreeMap<Flow, VecDeque<(Ticket, Work)>>,
+    staged: BTreeMap<Flow, VecDeque<StagedWork>>,
     /// Work in the storage that has no position yet.
     unsubmitted: Vec<Ticket>,
     unsynced: VecDeque<(WalPosition, Ticket)>,
@@ -130,36 +138,44 @@ impl WriteQueue {
     /// Returns work whose turn has come and that needs no staging, to be passed to `storage` at once.
     pub fn pop_due_work(&mut self, storage: &mut impl Storage, now: Duration) -> Option<Work> {
         loop {
-            let (ticket, work) =
+            let (mut ticket, work) =
                 self.queue.pop(now, |priority| storage.get_capacity(priority) > 0)?;
             storage.set_priority(ticket.priority);
-            if work.stage_data(storage) && !self.staged.contains_key(&ticket.flow) {
-                return Some(self.start_work(ticket, work, ticket.bytes, now));
+            let is_ready = work.stage_data(storage);
+            if is_ready {
+                let bytes = ticket.bytes;
+                self.queue.start_request(&mut ticket, bytes, now);
+                if !self.staged.contains_key(&ticket.flow) {
+                    return Some(self.release_work(ticket, work));
+                }
             }
-            self.staged.entry(ticket.flow).or_default().push_back((ticket, work));
+            let staged = StagedWork { ticket, work, is_in_window: is_ready };
+            self.staged.entry(ticket.flow).or_default().push_back(staged);
         }
     }
 
     /// As [`Self::pop_due_work`], for work whose staging has finished.
     pub fn pop_staged_work(&mut self, storage: &mut impl Storage, now: Duration) -> Option<Work> {
         let (flow, staged) = self.staged.iter_mut().find(|(_, staged)| {
-            staged.front().is_some_and(|(ticket, work)| {
+            staged.front().is_some_and(|StagedWork { ticket, work, .. }| {
                 storage.set_priority(ticket.priority);
                 work.stage_data(storage)
             })
         })?;
-        let (flow, (ticket, work)) = (*flow, staged.pop_front()?);
+        let (flow, StagedWork { mut ticket, work, is_in_window }) = (*flow, staged.pop_front()?);
         if staged.is_empty() {
             self.staged.remove(&flow);
         }
-        Some(self.start_work(ticket, work, ENTRY_OVERHEAD_BYTES, now))
+        if !is_in_window {
+            self.queue.start_request(&mut ticket, ENTRY_OVERHEAD_BYTES, now);
+        }
+        Some(self.release_work(ticket, work))
     }
 
-    fn start_work(&mut self, mut ticket: Ticket, work: Work, bytes: usize, now: Duration) -> Work {
+    fn release_work(&mut self, ticket: Ticket, work: Work) -> Work {
         if let (Flow::Guest(replica), Some(index)) = (ticket.flow, work.get_entry_index()) {
             self.held_entries.remove(&(replica, index));
         }
-        self.queue.start_request(&mut ticket, bytes, now);
         self.unsubmitted.push(ticket);
         work
     }

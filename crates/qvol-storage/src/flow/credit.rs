@@ -18,9 +18,11 @@ const MAX_UNSYNCED_BATCH_COUNT: u64 = 16;
 /// On a slow device, the entries of one step share a WAL write, which leaves most of its operations
 /// to the write-back.
 const STEP_INTERVAL: Duration = Duration::from_millis(500);
-/// Each step releases at least this fraction of the free space, however slow the write-back is. So
-/// the WAL absorbs deep queues for about 90 s, in which a failed member can be replaced.
-const STEP_DIVISOR: u64 = 180;
+/// Each step releases at least this fraction of the WAL, however slow the write-back is. So the WAL
+/// absorbs deep queues for about 90 s, in which a failed member can be replaced.
+const STEP_DIVISOR: u64 = 256;
+/// Afterwards the steps shrink with the free space, so that it lasts until the checkpoint.
+const FREE_STEP_DIVISOR: u64 = 64;
 
 /// Weights, as the WAL counts them since the engine was opened.
 #[derive(Clone, Copy, Debug)]
@@ -114,7 +116,8 @@ impl WalCredit {
         if now >= self.step_time + STEP_INTERVAL {
             self.step_time = now;
             let min_bytes = match self.is_write_back_due {
-                true => self.get_withheld_bytes(usage) / STEP_DIVISOR,
+                true => (self.wal_bytes / STEP_DIVISOR)
+                    .min(self.get_withheld_bytes(usage) / FREE_STEP_DIVISOR),
                 false => self.batch_bytes,
             };
             bytes = min_bytes.saturating_sub(mem::take(&mut self.step_bytes));

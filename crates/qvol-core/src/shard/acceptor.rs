@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use super::{
     context::Context,
     disk::{AfterSync, Disk, QueryOwner},
+    doubt::Doubt,
     records::{ReplicaRecord, save_record},
     resync::Resync,
     retention::RepairState,
@@ -39,18 +40,9 @@ pub(super) struct Replica {
     /// How long after `lease_expiry` this replica's node becomes a candidate.
     pub election_delay: Duration,
     pub is_promise_pending: bool,
-    /// This process created the replica, so no rollback of the disk has affected it.
-    pub is_new: bool,
-    /// The promise that this process recovered, until the replica is complete under a later epoch.
-    pub recovered_promise: Option<Epoch>,
     /// The latest promise that followed a time in which the volume may have had no majority.
     pub outage_promise: Option<Epoch>,
-    /// The storage has lost some of the replica's mutations.
-    pub is_damaged: bool,
-    /// A newer config's history lacks the replica's commits. That config may yet lose to a majority.
-    pub is_contradicted: bool,
-    /// An adopted config has shown a rollback, and the replica may hold writes that the others lack.
-    pub needs_comparison: bool,
+    pub doubt: Doubt,
     pub durable_complete_index: LogIndex,
     /// See [`crate::ReplicaVersion::refusal_count`].
     pub refusal_count: u64,
@@ -74,12 +66,8 @@ impl Replica {
             has_served: false,
             election_delay: Duration::ZERO,
             is_promise_pending: false,
-            is_new: false,
-            recovered_promise: None,
             outage_promise: None,
-            is_damaged: false,
-            is_contradicted: false,
-            needs_comparison: false,
+            doubt: Doubt::for_created_replica(),
             durable_complete_index: 0,
             refusal_count: 0,
             resync: None,
@@ -193,7 +181,7 @@ impl Replica {
             ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
             // The controller does without this replica, and replaces it if it has a majority.
             ReplicaRequest::Configure(config) if self.is_diverged_from(disk, &config) => {
-                self.is_contradicted = true;
+                self.doubt.record_contradiction();
                 return Some(ReplicaReply::Lost);
             }
             ReplicaRequest::Configure(config) => {
@@ -277,7 +265,7 @@ impl Replica {
     /// A restart of the controller's own host is left out, because every majority has another member.
     fn may_have_lost_majority(&self, context: &Context) -> bool {
         let promised = self.record.promised;
-        let is_unclaimed = self.recovered_promise == Some(promised) && !self.has_served;
+        let is_unclaimed = self.doubt.is_recovered_promise(promised) && !self.has_served;
         (is_unclaimed && promised.node != context.id)
             || context.get_elapsed(self.lease_expiry) > ORPHAN_DELAY
     }
@@ -375,9 +363,11 @@ impl Replica {
             return;
         }
         context.needs_update = true;
-        self.needs_comparison |= self.has_missed_rollback(disk, &config);
+        if self.has_missed_rollback(disk, &config) {
+            self.doubt.request_comparison();
+        }
         self.record.config = Some(config);
-        self.is_contradicted = false;
+        self.doubt.clear_contradiction();
         self.save(disk);
         self.restore_invariants(context, disk);
     }
@@ -483,7 +473,7 @@ impl Replica {
         if lease.has_progress {
             context.needs_update |= !self.has_controller(context.now);
             self.has_served = true;
-            self.is_contradicted = false;
+            self.doubt.clear_contradiction();
             self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
         }
         // The controller no longer waits for these.
@@ -502,7 +492,7 @@ impl Replica {
         self.reported_commit_index = commit_index;
         if lease.has_progress
             && complete_index >= lease.commit_index
-            && self.recovered_promise.take_if(|epoch| *epoch < self.record.promised).is_some()
+            && self.doubt.record_completeness(self.record.promised)
         {
             self.record.continued_boot_number = disk.record.history.get_boot_number();
             self.save(disk);

@@ -4,14 +4,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     ReplicaSet,
+    calls::Calls,
     context::{Context, LatencyKind, LatencySample},
-    majority_probes::{Caller, MajorityProbes},
     publisher::Publisher,
+    rollback_check::{RollbackCheck, check_positions},
 };
 use crate::{
-    CallResult, Channel, DiskEvidence, DiskPosition, Endpoint, GatewayUpdate, HostCall, Incident,
-    MarkerState, Message, NodeId, RecordError, ReplicaReply, Reply, Settings, ShardUpdate, Slot,
-    Storage,
+    Channel, DiskEvidence, DiskPosition, Endpoint, GatewayUpdate, Incident, MarkerState, Message,
+    NodeId, RecordError, ReplicaReply, Reply, Settings, ShardUpdate, Slot, Storage,
     clock::Clock,
     timing::{HOUSEKEEPING_INTERVAL, SLOW_TICK},
 };
@@ -38,13 +38,14 @@ pub struct ShardOptions {
 pub struct Shard<S> {
     clock: Clock,
     context: Context,
-    replicas: ReplicaSet<S>,
-    majority_probes: MajorityProbes,
+    set: ReplicaSet<S>,
+    rollback_check: RollbackCheck,
+    calls: Calls,
     publisher: Publisher,
     /// These leave before other messages, so that the gateway knows of a change before its reply.
     updates: VecDeque<ShardUpdate>,
     marker_state: MarkerState,
-    next_slow_tick_at: Duration,
+    next_tick_at: Duration,
     next_housekeeping_at: Duration,
 }
 
@@ -53,16 +54,20 @@ impl<S: Storage> Shard<S> {
     pub fn new(options: ShardOptions, storage: S) -> Result<Self, RecordError> {
         let ShardOptions { node, slot, settings, seed, start_time, evidence } = options;
         let mut context = Context::new(node, slot, settings, seed, start_time.as_secs());
-        let replicas = ReplicaSet::open(&mut context, storage, start_time, &evidence)?;
+        let set = ReplicaSet::open(&mut context, storage, start_time, &evidence)?;
+        let configs = set.replicas.values().filter_map(|replica| replica.record.config.as_ref());
+        let peers = configs.flat_map(|config| config.list_nodes()).filter(|peer| *peer != node);
+        let rollback_check = RollbackCheck::new(peers.collect());
         let mut shard = Self {
             clock: Clock::new(start_time),
             context,
-            replicas,
-            majority_probes: MajorityProbes::default(),
+            set,
+            rollback_check,
+            calls: Calls::default(),
             publisher: Publisher::default(),
             updates: VecDeque::new(),
             marker_state: MarkerState::default(),
-            next_slow_tick_at: Duration::ZERO,
+            next_tick_at: Duration::ZERO,
             next_housekeeping_at: HOUSEKEEPING_INTERVAL,
         };
         shard.publish_changes();
@@ -79,7 +84,7 @@ impl<S: Storage> Shard<S> {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.clock.to_uptime(self.next_slow_tick_at.min(self.replicas.get_deadline()))
+        self.clock.to_uptime(self.next_tick_at.min(self.set.get_deadline()))
     }
 
     /// Returns for how long polling, instead of sleeping, would shorten a guest's wait.
@@ -97,32 +102,40 @@ impl<S: Storage> Shard<S> {
         if context.incidents.is_blocked(&message) {
             return;
         }
+        let ReplicaSet { disk, replicas, scrubber, .. } = &mut self.set;
         match message {
+            Message::ToReplica(address, ref request)
+                if from != address.epoch.into() && !request.is_scan() => {}
             Message::ToReplica(address, request)
-                if from == address.epoch.into() || request.is_scan() =>
+                if self.rollback_check.is_open_to(context, from) =>
             {
-                self.replicas.handle_request(context, from, address, request);
+                self.set.admit_request(context, from, address, request);
             }
+            Message::ToReplica(..) => self.rollback_check.hold_request(context, from, message),
             Message::FromReplica(_, ReplicaReply::Versions { token, versions }) => {
-                self.replicas.finish_comparison(context, token, &versions);
+                scrubber.finish_comparison(context, replicas, token, &versions);
             }
             Message::FromReplica(address, reply) if reply.is_scan() => {
-                self.replicas.handle_scan_reply(context, address, reply);
+                self.set.handle_scan_reply(context, address, reply);
             }
             Message::WitnessReport(report) => {
-                self.replicas.handle_witness_report(context, from.node, report);
+                check_positions(context, disk, replicas, scrubber, from.node, &report.positions);
+                self.rollback_check.record_report(context, from.node, report);
+                self.release_requests();
             }
-            Message::Locate(volume) => self.replicas.shorten_idle_lease(context, volume),
+            Message::Locate(volume) => replicas.shorten_idle_lease(context, volume),
             Message::Location(location) => {
-                self.replicas.retire_replicas(context, &location);
-                self.replicas.depose_outdated_controller(context, &location);
+                replicas.retire_replicas(context, disk, &location);
+                replicas.depose_outdated_controller(context, &location);
                 if location.is_committed && location.config.is_deleted {
                     context.incidents.remove_volume(location.config.volume);
                 }
             }
-            Message::CallHost { token, call } => self.answer_call((from, token), call),
+            Message::CallHost { token, call } => {
+                self.calls.answer_call(context, disk, replicas, scrubber, (from, token), call);
+            }
             Message::CallReply { token, result: Ok(Reply::Copies(copies)) } => {
-                self.majority_probes.handle_answer(token, &copies);
+                self.calls.handle_copies(token, &copies);
             }
             Message::GatewayUpdate(update) => self.apply_gateway_update(*update),
             _ => {}
@@ -132,7 +145,9 @@ impl<S: Storage> Shard<S> {
     /// A connection to `peer` broke or was refused. Only a hint that speeds up elections.
     pub fn handle_link_down(&mut self, peer: Endpoint, channel: Channel) {
         if channel == Channel::Control {
-            self.replicas.handle_link_down(&mut self.context, peer.node);
+            self.set.replicas.shorten_leases_of(&self.context, peer.node);
+            self.rollback_check.stop_awaiting(&mut self.context, peer.node);
+            self.release_requests();
         }
     }
 
@@ -145,18 +160,18 @@ impl<S: Storage> Shard<S> {
     /// The part of [`Shard::poll`] before any disk I/O starts. A caller that sends the messages at
     /// this point does not delay them by the submission.
     pub fn start_poll(&mut self) {
-        self.replicas.get_storage_mut().complete(self.clock.get_uptime());
-        self.replicas.process_completions(&mut self.context);
+        self.set.disk.storage.complete(self.clock.get_uptime());
+        self.set.process_completions(&mut self.context);
         self.run_timers();
         self.run_until_idle();
     }
 
     /// The rest of [`Shard::poll`].
     pub fn finish_poll(&mut self) {
-        self.replicas.submit_io(&self.context);
-        while self.replicas.process_completions(&mut self.context) {
+        self.set.disk.submit_io(&self.context);
+        while self.set.process_completions(&mut self.context) {
             self.run_until_idle();
-            self.replicas.submit_io(&self.context);
+            self.set.disk.submit_io(&self.context);
         }
     }
 
@@ -171,7 +186,7 @@ impl<S: Storage> Shard<S> {
     /// Returns the position for a [`crate::DiskMarker`], once this start is durable. Whenever its
     /// `boot_number` is new, the caller must save it durably before it sends another message.
     pub fn get_disk_position(&self) -> Option<DiskPosition> {
-        self.replicas.get_published_position()
+        self.set.disk.get_published_position()
     }
 
     /// Only sets what the status reports.
@@ -185,41 +200,41 @@ impl<S: Storage> Shard<S> {
     }
 
     pub fn get_storage(&self) -> &S {
-        self.replicas.get_storage()
+        &self.set.disk.storage
     }
 
     pub fn get_storage_mut(&mut self) -> &mut S {
-        self.replicas.get_storage_mut()
+        &mut self.set.disk.storage
     }
 
     pub fn into_storage(self) -> S {
-        self.replicas.into_storage()
+        self.set.disk.storage
     }
 
     fn run_timers(&mut self) {
-        let (now, context) = (self.context.now, &mut self.context);
-        if now < self.next_slow_tick_at {
+        let (context, uptime) = (&mut self.context, self.clock.get_uptime());
+        if context.now < self.next_tick_at {
             return;
         }
-        self.replicas.tick(context);
-        (context.needs_update, self.next_slow_tick_at) = (true, now + SLOW_TICK);
-        if now >= self.next_housekeeping_at {
-            self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
-            self.replicas.run_housekeeping(context);
+        (context.needs_update, self.next_tick_at) = (true, context.now + SLOW_TICK);
+        self.set.tick();
+        self.rollback_check.tick(context);
+        let ReplicaSet { disk, replicas, scrubber, .. } = &mut self.set;
+        if context.now >= self.next_housekeeping_at {
+            self.next_housekeeping_at = context.now + HOUSEKEEPING_INTERVAL;
+            disk.save_witnesses();
+            replicas.delete_expired_pending_replicas(disk, context.now);
+            scrubber.request_rechecks(context, replicas);
         }
-        for (caller, command, finding) in
-            self.majority_probes.poll_probes(context, self.clock.get_uptime())
-        {
-            let outcome = self.replicas.finish_command(&mut self.context, &command, finding);
-            self.reply_after_sync(caller, Ok(Reply::Outcome(outcome)));
-        }
+        self.calls.advance_commands(context, disk, replicas, uptime);
+        self.release_requests();
     }
 
     fn run_until_idle(&mut self) {
         loop {
             // Last, so that everything from this poll shares one WAL write.
-            self.replicas.flush(&mut self.context);
-            let mut is_idle = !self.replicas.process_completions(&mut self.context);
+            self.set.flush(&mut self.context);
+            let mut is_idle = !self.set.process_completions(&mut self.context);
             while let Some(message) = self.context.pop_loopback() {
                 is_idle = false;
                 self.handle_message(self.get_endpoint(), message);
@@ -232,30 +247,22 @@ impl<S: Storage> Shard<S> {
 
     fn publish_changes(&mut self) {
         if std::mem::take(&mut self.context.needs_update) {
-            let (context, replicas) = (&self.context, &mut self.replicas);
-            self.updates.extend(self.publisher.build_update(context, replicas, self.marker_state));
+            let ReplicaSet { disk, replicas, .. } = &mut self.set;
+            let (context, check) = (&self.context, &mut self.rollback_check);
+            self.updates.extend(self.publisher.build_update(
+                context,
+                disk,
+                replicas,
+                check,
+                self.marker_state,
+            ));
         }
     }
 
-    fn answer_call(&mut self, caller: Caller, call: HostCall) {
-        let context = &mut self.context;
-        context.needs_update = true;
-        let result = match call {
-            HostCall::CommandReplica(command) => {
-                match self.replicas.check_command(context, &command) {
-                    Ok(config) => {
-                        return self.majority_probes.start_probe(context, caller, command, config);
-                    }
-                    Err(outcome) => Ok(Reply::Outcome(outcome)),
-                }
-            }
-            _ => self.replicas.handle_call(context, call),
-        };
-        self.reply_after_sync(caller, result);
-    }
-
-    fn reply_after_sync(&mut self, (to, token): Caller, result: CallResult) {
-        self.replicas.send_after_sync(&self.context, to, Message::CallReply { token, result });
+    fn release_requests(&mut self) {
+        for (from, message) in self.rollback_check.release_requests(&mut self.context) {
+            self.handle_message(from, message);
+        }
     }
 
     fn apply_gateway_update(&mut self, update: GatewayUpdate) {
@@ -268,7 +275,9 @@ impl<S: Storage> Shard<S> {
             context.latency_samples.push(LatencySample { kind, started_at, completed_at });
         }
         if update.shard_incarnation == Some(context.incarnation) {
-            self.replicas.store_witnesses(update.witnesses);
+            for (node, positions) in update.witnesses {
+                self.set.disk.witnesses.replace(node, positions);
+            }
         } else {
             (self.publisher, context.needs_update) = (Publisher::default(), true);
         }
@@ -277,14 +286,22 @@ impl<S: Storage> Shard<S> {
 
 #[cfg(test)]
 impl Shard<crate::MemoryStorage> {
-    /// Returns the summary of the only replica, and whether a newer config contradicts it.
+    /// Returns the status of the only replica, and whether a newer config contradicts it.
     pub(crate) fn inspect_replica(&self) -> (crate::ReplicaStatus, bool) {
-        assert_eq!(self.context.incidents.list_all(), []);
-        let summary = self.replicas.list_summaries(&self.context).next().unwrap();
-        (summary.status, self.replicas.has_contradicted_replica())
+        assert_eq!(self.list_incidents(), []);
+        let replica = self.set.replicas.values().next().unwrap();
+        let summary =
+            super::publisher::summarize_replica(&self.context, &self.set.disk, replica, false);
+        (summary.status, replica.doubt.is_contradicted())
     }
 
+    /// Hashes what can influence a reply, and not the WAL positions, tokens or jitter.
     pub(crate) fn hash_replica_state(&self, hasher: &mut impl std::hash::Hasher) {
-        self.replicas.hash_replica_state(hasher);
+        use std::hash::Hash;
+        for replica in self.set.replicas.values() {
+            (replica.id, &replica.record, replica.durable_complete_index, replica.resync.is_some())
+                .hash(hasher);
+            self.get_storage().hash_replica(replica.id, hasher);
+        }
     }
 }

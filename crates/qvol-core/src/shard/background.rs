@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
-    ResyncLimits, Storage,
+    Storage,
 };
 
 /// A target's request that waits at its source.
@@ -27,10 +27,6 @@ pub(super) struct QueuedScan {
 }
 
 impl<S: Storage> ReplicaSet<S> {
-    pub fn get_resync_limits(&self, context: &Context) -> ResyncLimits {
-        self.disk.record.resync_limits.unwrap_or(context.settings.resync)
-    }
-
     /// Queues a [`ReplicaRequest::Scan`]. Past the limit, the least urgent one is refused, which
     /// frees its target to copy from another host.
     pub(super) fn queue_scan(
@@ -52,7 +48,7 @@ impl<S: Storage> ReplicaSet<S> {
         let next_block = blocks.start;
         self.scans.push(QueuedScan { from, address, token, complete_copies, next_block, request });
         self.scans.sort_by_key(|scan| get_priority(scan.complete_copies, scan.next_block));
-        if self.scans.len() > self.get_resync_limits(context).concurrency as usize
+        if self.scans.len() > self.disk.get_resync_limits(context).concurrency as usize
             && let Some(QueuedScan { from, address, token, .. }) = self.scans.pop()
         {
             context.send(from, Message::FromReplica(address, ReplicaReply::ScanRefused { token }));
@@ -97,7 +93,7 @@ impl<S: Storage> ReplicaSet<S> {
 
     /// Starts the scans and chunk requests that the limits allow now.
     pub(super) fn admit_resyncs(&mut self, context: &mut Context) {
-        let concurrency = self.get_resync_limits(context).concurrency as usize;
+        let concurrency = self.disk.get_resync_limits(context).concurrency as usize;
         let scan_at = self.admit_scans(context, concurrency);
         let request_at = self.admit_chunk_requests(context, concurrency);
         self.next_admission_at = scan_at.into_iter().chain(request_at).min();

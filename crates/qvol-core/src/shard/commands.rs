@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::{
-    ReplicaSet, acceptor::Replica, context::Context, disk::Disk, majority_probes::Finding,
-    records::ReplicaRecord,
+    acceptor::Replica, context::Context, disk::Disk, majority_probes::Finding,
+    records::ReplicaRecord, replicas::Replicas,
 };
 use crate::{
     BlockContent, BlockRun, CommandOutcome, LogIndex, Member, ReplicaAction, ReplicaCommand,
@@ -17,133 +17,130 @@ const RECOVERY_INDEX_GAP: LogIndex = 1 << 40;
 /// past the end of the volume.
 const SALVAGED_BLOCK_COUNT: u64 = 256;
 
-impl<S: Storage> ReplicaSet<S> {
-    /// Returns the replica's config if `command` can still take effect, and otherwise its outcome,
-    /// which holds after the next sync.
-    pub fn check_command(
-        &mut self,
-        context: &Context,
-        command: &ReplicaCommand,
-    ) -> Result<Arc<VolumeConfig>, CommandOutcome> {
-        let ReplicaCommand { expected, action, is_cancelled } = *command;
-        let Some(replica) = self.replicas.get(&expected.replica) else {
-            let is_done = action == ReplicaAction::Discard;
-            return Err(if is_done { CommandOutcome::Done } else { CommandOutcome::Superseded });
-        };
-        let (volume, config) = (replica.record.volume, replica.record.config.clone());
-        // Only the process that the caller saw knows that it never obeyed: nothing need show that
-        // the disk was rolled back since.
-        let is_same_process = expected.incarnation == context.incarnation;
-        if volume != expected.volume {
-            let origin = config.and_then(|config| config.recovered_from);
-            return Err(match action {
-                ReplicaAction::Recover { new_volume } if new_volume == volume => {
-                    CommandOutcome::Done
-                }
-                ReplicaAction::Recover { .. } if origin != Some(expected.volume) => {
-                    CommandOutcome::Superseded
-                }
-                _ if is_same_process => CommandOutcome::Failed,
-                _ => CommandOutcome::Superseded,
-            });
-        }
-        if !is_same_process {
-            return Err(CommandOutcome::Superseded);
-        }
-        if replica.get_version(context, &self.disk) != expected {
-            return Err(CommandOutcome::Failed);
-        }
-        config.filter(|_| !is_cancelled).ok_or_else(|| {
-            self.count_refusal(&expected);
-            CommandOutcome::Failed
-        })
+/// Returns the replica's config if `command` can still take effect, and otherwise its outcome,
+/// which holds after the next sync.
+pub(super) fn check_command(
+    context: &Context,
+    disk: &Disk<impl Storage>,
+    replicas: &mut Replicas,
+    command: &ReplicaCommand,
+) -> Result<Arc<VolumeConfig>, CommandOutcome> {
+    let ReplicaCommand { expected, action, is_cancelled } = *command;
+    let Some(replica) = replicas.get(&expected.replica) else {
+        let is_done = action == ReplicaAction::Discard;
+        return Err(if is_done { CommandOutcome::Done } else { CommandOutcome::Superseded });
+    };
+    let (volume, config) = (replica.record.volume, replica.record.config.clone());
+    // Only the process that the caller saw knows that it never obeyed: nothing need show that
+    // the disk was rolled back since.
+    let is_same_process = expected.incarnation == context.incarnation;
+    if volume != expected.volume {
+        let origin = config.and_then(|config| config.recovered_from);
+        return Err(match action {
+            ReplicaAction::Recover { new_volume } if new_volume == volume => CommandOutcome::Done,
+            ReplicaAction::Recover { .. } if origin != Some(expected.volume) => {
+                CommandOutcome::Superseded
+            }
+            _ if is_same_process => CommandOutcome::Failed,
+            _ => CommandOutcome::Superseded,
+        });
     }
-
-    /// Compares again, since the probe took time, and then obeys or refuses `command`.
-    pub fn finish_command(
-        &mut self,
-        context: &mut Context,
-        command: &ReplicaCommand,
-        finding: Finding,
-    ) -> CommandOutcome {
-        if let Err(outcome) = self.check_command(context, command) {
-            return outcome;
-        }
-        let id = command.expected.replica;
-        let is_diverged = command.expected.is_diverged;
-        match (finding, command.action) {
-            (_, ReplicaAction::Recover { .. }) if self.disk.storage.get_progress(id).is_none() => {
-                self.count_refusal(&command.expected);
-                return CommandOutcome::Refused(
-                    "only the record of its replica is left".to_owned(),
-                );
-            }
-            (Finding::NoMajority(_), ReplicaAction::Discard) => {
-                tracing::warn!(replica = %id, "deleting a replica that has no majority");
-                self.delete_replicas(|replica| replica.id == id);
-            }
-            (Finding::NoMajority(config), ReplicaAction::Recover { new_volume }) => {
-                self.recover_replica(context, &command.expected, &config, new_volume);
-            }
-            // The majority lacks this replica's writes, so nothing else can bring them back.
-            (Finding::Majority(config), ReplicaAction::Recover { new_volume }) if is_diverged => {
-                self.recover_replica(context, &command.expected, &config, new_volume);
-            }
-            (finding, _) => {
-                self.count_refusal(&command.expected);
-                let reason = match finding {
-                    Finding::Deleted => "the volume was deleted",
-                    _ => "a majority of its replicas answers",
-                };
-                return CommandOutcome::Refused(reason.to_owned());
-            }
-        }
-        CommandOutcome::Done
+    if !is_same_process {
+        return Err(CommandOutcome::Superseded);
     }
-
-    fn count_refusal(&mut self, expected: &ReplicaVersion) {
-        self.replicas.entry(expected.replica).and_modify(|replica| replica.refusal_count += 1);
+    if replica.get_version(context, disk) != expected {
+        return Err(CommandOutcome::Failed);
     }
+    config.filter(|_| !is_cancelled).ok_or_else(|| {
+        count_refusal(replicas, &expected);
+        CommandOutcome::Failed
+    })
+}
 
-    /// `old` is the newest config of the old volume, whose fences the source may have missed.
-    fn recover_replica(
-        &mut self,
-        context: &mut Context,
-        source: &ReplicaVersion,
-        old: &VolumeConfig,
-        new_volume: VolumeId,
-    ) {
-        let id = source.replica;
-        let voters = vec![Member { replica: id, node: context.id, slot: context.slot }];
-        let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
-        config.recovered_from = Some(old.volume);
-        config.former_members = old.get_members().filter(|member| member.replica != id).collect();
-        config.inherit_fences(old);
-        config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
-        let history = &self.disk.record.history;
-        let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
-        record.recovery_index = source.last_index + RECOVERY_INDEX_GAP;
-        let mut replica = Replica::new(id, record, context.now);
-        replica.is_new = true;
-
-        self.disk.writes.release_replica(id);
-        self.disk.storage.clear_damage(id, replica.record.recovery_index);
-        if self.replicas[&id].is_damaged {
-            // No client could overwrite these, and they would hold up each learner.
-            let first_block = old.get_block_count();
-            let block_count = first_block.next_multiple_of(SALVAGED_BLOCK_COUNT) - first_block;
-            let run =
-                BlockRun { first_block, block_count, version: 1, content: BlockContent::Zero };
-            if run.is_well_formed() {
-                _ = self.disk.storage.repair_blocks(id, vec![run]);
-            }
+/// Compares again, since the probe took time, and then obeys or refuses `command`.
+pub(super) fn finish_command(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replicas: &mut Replicas,
+    command: &ReplicaCommand,
+    finding: Finding,
+) -> CommandOutcome {
+    if let Err(outcome) = check_command(context, disk, replicas, command) {
+        return outcome;
+    }
+    let id = command.expected.replica;
+    let is_diverged = command.expected.is_diverged;
+    match (finding, command.action) {
+        (_, ReplicaAction::Recover { .. }) if disk.storage.get_progress(id).is_none() => {
+            count_refusal(replicas, &command.expected);
+            return CommandOutcome::Refused("only the record of its replica is left".to_owned());
         }
-        // This record is the whole change. After a crash, the start repeats what follows it.
-        replica.save(&mut self.disk);
-        replica.complete_recovery(&mut self.disk);
-        self.replicas.insert(id, replica);
-        context.needs_update = true;
+        (Finding::NoMajority(_), ReplicaAction::Discard) => {
+            tracing::warn!(replica = %id, "deleting a replica that has no majority");
+            replicas.delete_replicas(disk, |replica| replica.id == id);
+        }
+        (Finding::NoMajority(config), ReplicaAction::Recover { new_volume }) => {
+            recover_replica(context, disk, replicas, &command.expected, &config, new_volume);
+        }
+        // The majority lacks this replica's writes, so nothing else can bring them back.
+        (Finding::Majority(config), ReplicaAction::Recover { new_volume }) if is_diverged => {
+            recover_replica(context, disk, replicas, &command.expected, &config, new_volume);
+        }
+        (finding, _) => {
+            count_refusal(replicas, &command.expected);
+            let reason = match finding {
+                Finding::Deleted => "the volume was deleted",
+                _ => "a majority of its replicas answers",
+            };
+            return CommandOutcome::Refused(reason.to_owned());
+        }
     }
+    CommandOutcome::Done
+}
+
+fn count_refusal(replicas: &mut Replicas, expected: &ReplicaVersion) {
+    if let Some(replica) = replicas.get_mut(&expected.replica) {
+        replica.refusal_count += 1;
+    }
+}
+
+/// `old` is the newest config of the old volume, whose fences the source may have missed.
+fn recover_replica(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replicas: &mut Replicas,
+    source: &ReplicaVersion,
+    old: &VolumeConfig,
+    new_volume: VolumeId,
+) {
+    let id = source.replica;
+    let voters = vec![Member { replica: id, node: context.id, slot: context.slot }];
+    let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
+    config.recovered_from = Some(old.volume);
+    config.former_members = old.get_members().filter(|member| member.replica != id).collect();
+    config.inherit_fences(old);
+    config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
+    let history = &disk.record.history;
+    let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
+    record.recovery_index = source.last_index + RECOVERY_INDEX_GAP;
+    let replica = Replica::new(id, record, context.now);
+
+    disk.writes.release_replica(id);
+    disk.storage.clear_damage(id, replica.record.recovery_index);
+    if replicas.get(&id).is_some_and(|source| source.doubt.is_damaged()) {
+        // No client could overwrite these, and they would hold up each learner.
+        let first_block = old.get_block_count();
+        let block_count = first_block.next_multiple_of(SALVAGED_BLOCK_COUNT) - first_block;
+        let run = BlockRun { first_block, block_count, version: 1, content: BlockContent::Zero };
+        if run.is_well_formed() {
+            _ = disk.storage.repair_blocks(id, vec![run]);
+        }
+    }
+    // This record is the whole change. After a crash, the start repeats what follows it.
+    replica.save(disk);
+    replica.complete_recovery(disk);
+    replicas.insert(replica);
+    context.needs_update = true;
 }
 
 impl Replica {

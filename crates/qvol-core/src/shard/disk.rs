@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{
     BlockRun, ConfigVersion, DiskPosition, Endpoint, LogIndex, Message, Query, RecordKey,
-    ReplicaAddress, ReplicaId, Storage, VolumeConfig, WalPosition, Weight, timing::from_millis,
-    witness::Witnesses,
+    ReplicaAddress, ReplicaId, ResyncLimits, Storage, VolumeConfig, WalPosition, Weight,
+    timing::from_millis, witness::Witnesses,
 };
 
 /// Beyond this, a request goes unanswered, and its sender retries or asks another replica.
@@ -147,6 +147,10 @@ impl<S: Storage> Disk<S> {
             save_record(&mut self.storage, RecordKey::Witness(node), &positions);
             self.storage.request_sync();
         }
+    }
+
+    pub fn get_resync_limits(&self, context: &Context) -> ResyncLimits {
+        self.record.resync_limits.unwrap_or(context.settings.resync)
     }
 
     pub fn get_published_position(&self) -> Option<DiskPosition> {

@@ -5,9 +5,13 @@ use std::{
     time::Duration,
 };
 
-use super::{ReplicaSet, context::Context};
+use super::{
+    acceptor::Replica, context::Context, disk::Disk, replicas::Replicas,
+    rollback_check::RollbackCheck,
+};
 use crate::{
-    Incident, MarkerState, NodeId, ReplicaId, ShardUpdate, Storage,
+    Incident, MarkerState, NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ShardUpdate,
+    Storage,
     protocol::updates::{DiskSummary, ReplicaSummary},
     timing::LEASE_INTERVAL,
 };
@@ -28,30 +32,35 @@ impl Publisher {
     pub fn build_update(
         &mut self,
         context: &Context,
-        set: &mut ReplicaSet<impl Storage>,
+        disk: &Disk<impl Storage>,
+        replicas: &mut Replicas,
+        rollback_check: &mut RollbackCheck,
         marker: MarkerState,
     ) -> Option<ShardUpdate> {
         let is_whole = self.next_sequence == 0;
-        let disk = summarize_disk(context, set, marker);
+        let is_starting = rollback_check.is_starting();
+        let summaries =
+            replicas.values().map(|it| summarize_replica(context, disk, it, is_starting));
+        let changed_replicas = summaries.filter_map(|it| self.find_change(it)).collect();
         let old_incidents = std::mem::replace(&mut self.incidents, context.incidents.list_all());
         let incidents = self.incidents.iter().filter(|it| !old_incidents.contains(it)).cloned();
         let incidents = Vec::from_iter(incidents);
-        let mut tombstones = std::mem::take(&mut set.new_tombstones);
+        let mut tombstones = replicas.take_new_tombstones();
         if is_whole {
-            tombstones = set.tombstones.values().cloned().collect();
+            tombstones = replicas.list_tombstones().cloned().collect();
         }
-        let deleted = self.replicas.extract_if(.., |id, _| !set.replicas.contains_key(id));
+        let deleted = self.replicas.extract_if(.., |id, _| replicas.get(id).is_none());
         let deleted_replicas = deleted.map(|(id, _)| id).collect();
-        let checked = set.rollback_check.list_checked_peers();
+        let checked = rollback_check.list_checked_peers();
         let update = ShardUpdate {
             incarnation: context.incarnation,
             sequence: self.next_sequence,
             now: context.now,
             checked_witnesses: checked.filter(|it| self.checked_witnesses.insert(*it)).collect(),
-            replicas: set.list_summaries(context).filter_map(|it| self.find_change(it)).collect(),
-            witness_requests: set.rollback_check.take_requests(),
-            witnesses: if is_whole { set.disk.witnesses.list_by_node() } else { Vec::new() },
-            disk,
+            replicas: changed_replicas,
+            witness_requests: rollback_check.take_requests(),
+            witnesses: if is_whole { disk.witnesses.list_by_node() } else { Vec::new() },
+            disk: summarize_disk(context, disk, marker),
             deleted_replicas,
             tombstones,
             incidents,
@@ -87,18 +96,68 @@ impl Publisher {
 
 fn summarize_disk(
     context: &Context,
-    set: &ReplicaSet<impl Storage>,
+    disk: &Disk<impl Storage>,
     marker: MarkerState,
 ) -> DiskSummary {
-    let record = &set.disk.record;
+    let record = &disk.record;
     DiskSummary {
         id: record.history.get_disk(),
         boot_number: record.history.get_boot_number(),
-        position: set.disk.get_published_position(),
-        space: set.disk.storage.get_space(),
+        position: disk.get_published_position(),
+        space: disk.storage.get_space(),
         marker,
         is_draining: record.is_draining,
-        resync_limits: set.get_resync_limits(context),
+        resync_limits: disk.get_resync_limits(context),
         counters: context.counters.clone(),
+    }
+}
+
+/// No election is due while the shard `is_starting`.
+pub(super) fn summarize_replica(
+    context: &Context,
+    disk: &Disk<impl Storage>,
+    replica: &Replica,
+    is_starting: bool,
+) -> ReplicaSummary {
+    let has_controller = replica.has_controller(context.now);
+    let foreign_node = replica.get_foreign_node(context);
+    let has_unreadable_entry =
+        || disk.storage.get_tail(replica.id).iter().any(|entry| !entry.operation.is_well_formed());
+    let condition = match foreign_node {
+        Some(node) => {
+            ReplicaCondition::Lost(format!("the disk is from host {}", context.get_host_name(node)))
+        }
+        None if replica.doubt.is_contradicted() && !has_controller => ReplicaCondition::Diverged,
+        // No takeover may be possible, and then `qvol volume recover` must be.
+        None if replica.is_intact() && !has_controller && has_unreadable_entry() => {
+            ReplicaCondition::Lost("the data of an unapplied write is unreadable".into())
+        }
+        None => replica.record.condition.clone(),
+    };
+    let (commit_index, complete_index) = disk.get_indexes(replica.id);
+    ReplicaSummary {
+        status: ReplicaStatus {
+            replica: replica.id,
+            volume: replica.record.volume,
+            config: replica.record.config.clone(),
+            condition,
+            commit_index,
+            complete_index,
+            version: replica.get_version(context, disk),
+            allocated_bytes: disk.storage.get_allocated_bytes(replica.id),
+            controller_absence: None,
+            resync: replica.resync.as_ref().map(|resync| resync.get_status(context.now)),
+        },
+        is_intact: replica.is_intact(),
+        lease_expiry: (!has_controller).then_some(replica.lease_expiry),
+        is_election_due: !is_starting
+            && replica.is_intact()
+            && replica.record.config.is_some()
+            && replica.get_retention().is_none()
+            && foreign_node.is_none()
+            && !replica.is_promise_pending
+            && context.now >= replica.lease_expiry + replica.election_delay
+            && !replica.is_deferring_votes(context, disk),
+        outage_promise: replica.outage_promise,
     }
 }

@@ -4,7 +4,6 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use super::{
-    ReplicaSet,
     acceptor::Replica,
     context::Context,
     disk::{Disk, QueryOwner},
@@ -42,7 +41,7 @@ impl Replica {
     ) {
         // A tombstone of version 0.1.0 has no history, and would invalidate the whole tail.
         if self.is_intact()
-            && !self.is_contradicted
+            && !self.doubt.is_contradicted()
             && self.get_retention().is_none()
             && !config.epoch_history.0.is_empty()
         {
@@ -96,6 +95,12 @@ impl Replica {
     pub fn has_corrupt_blocks(&self, disk: &Disk<impl Storage>) -> bool {
         !self.record.corrupt_blocks.is_empty()
             || disk.storage.get_durable_position() < self.repair.repaired_position
+    }
+
+    /// Returns whether the blocks that are known to be corrupt are due for another scrub.
+    pub fn try_recheck(&mut self, now: Duration) -> bool {
+        !self.record.corrupt_blocks.is_empty()
+            && self.repair.backoff.try_attempt(now, MAX_RECHECK_INTERVAL)
     }
 
     /// Must be called before `runs` are stored.
@@ -163,21 +168,4 @@ pub(super) fn overlay_runs(stored: &[BlockRun], tail_runs: &[BlockRun]) -> Vec<B
 
 fn list_corrupt_blocks(runs: &[BlockRun]) -> impl Iterator<Item = Range<u64>> {
     runs.iter().filter(|run| run.is_corrupt() && run.is_well_formed()).map(BlockRun::get_blocks)
-}
-
-impl<S: Storage> ReplicaSet<S> {
-    /// Scrubs the blocks that are known to be corrupt, which asks the controller to repair them.
-    pub(super) fn recheck_corrupt_blocks(&mut self, context: &Context) {
-        for replica in self.replicas.values_mut() {
-            if !replica.record.corrupt_blocks.is_empty()
-                && replica.has_controller(context.now)
-                && !self.scrubber.has_requested_job(replica.id)
-                && replica.repair.backoff.try_attempt(context.now, MAX_RECHECK_INTERVAL)
-            {
-                for blocks in replica.record.corrupt_blocks.iter() {
-                    self.scrubber.request_blocks(replica.id, blocks.clone());
-                }
-            }
-        }
-    }
 }

@@ -7,10 +7,16 @@ use std::{
     time::Duration,
 };
 
-use super::{ReplicaSet, acceptor::Replica, context::Context, disk::AfterSync};
+use super::{
+    acceptor::Replica,
+    context::Context,
+    disk::{AfterSync, Disk},
+    replicas::Replicas,
+    scrub::Scrubber,
+};
 use crate::{
-    DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaAddress, ReplicaCondition,
-    ReplicaRequest, Slot, Storage, WitnessReport,
+    DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaCondition, Slot, Storage,
+    WitnessReport,
     timing::{Backoff, LEASE_INTERVAL, from_millis},
 };
 
@@ -77,145 +83,133 @@ impl RollbackCheck {
             context.needs_update = true;
         }
     }
+
+    /// Whether `sender`, which would rely on the answer, has said what it saw of this disk.
+    pub fn is_open_to(&self, context: &Context, sender: Endpoint) -> bool {
+        !self.is_starting() && self.is_checked(context, sender)
+    }
+
+    pub fn hold_request(&mut self, context: &mut Context, from: Endpoint, message: Message) {
+        if !self.is_checked(context, from) {
+            self.ask_witness(context, from.node);
+        }
+        if self.held_bytes < MAX_HELD_BYTES {
+            self.held_bytes += message.estimate_bytes();
+            self.held.push(HeldRequest { from, message, held_at: context.now });
+        }
+    }
+
+    /// Must follow [`check_positions`] of the same `report`.
+    pub fn record_report(&mut self, context: &mut Context, from: NodeId, report: WitnessReport) {
+        if report.incarnation != Some(context.incarnation) || self.is_complete(from) {
+            return;
+        }
+        self.unopened_slots.insert(from, report.unopened_slots);
+        if self.is_complete(from) {
+            self.asking.remove(&from);
+            self.stop_awaiting(context, from);
+        }
+    }
+
+    /// The start need not wait for `node`, because it has answered or is down.
+    pub fn stop_awaiting(&mut self, context: &mut Context, node: NodeId) {
+        context.needs_update |= self.awaited.remove(&node) && !self.is_starting();
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        if context.now >= STARTUP_WAIT {
+            self.awaited.clear();
+        }
+        for node in self.awaited.clone() {
+            self.ask_witness(context, node);
+        }
+    }
+
+    /// Returns the held requests that may run now, with their senders, and drops the expired ones.
+    pub fn release_requests(&mut self, context: &mut Context) -> Vec<(Endpoint, Message)> {
+        let mut released = Vec::new();
+        if self.is_starting() {
+            return released;
+        }
+        for held in std::mem::take(&mut self.held) {
+            let is_checked = self.is_checked(context, held.from);
+            if !is_checked && context.get_elapsed(held.held_at) < MAX_HOLD_TIME {
+                self.ask_witness(context, held.from.node);
+                self.held.push(held);
+                continue;
+            }
+            self.held_bytes -= held.message.estimate_bytes();
+            released.extend(is_checked.then_some((held.from, held.message)));
+        }
+        released
+    }
 }
 
-impl<S: Storage> ReplicaSet<S> {
-    /// Passes the request on, or holds it until `from`, which would rely on the answer, has said
-    /// what it saw of this disk.
-    pub fn handle_request(
-        &mut self,
-        context: &mut Context,
-        from: Endpoint,
-        address: ReplicaAddress,
-        request: ReplicaRequest,
-    ) {
-        let is_checked = self.rollback_check.is_checked(context, from);
-        if is_checked && !self.rollback_check.is_starting() {
-            return self.admit_request(context, from, address, request);
-        }
-        if !is_checked {
-            self.rollback_check.ask_witness(context, from.node);
-        }
-        let message = Message::ToReplica(address, request);
-        if self.rollback_check.held_bytes < MAX_HELD_BYTES {
-            self.rollback_check.held_bytes += message.estimate_bytes();
-            self.rollback_check.held.push(HeldRequest { from, message, held_at: context.now });
-        }
+/// Compares the disk's history with the `positions` that `witness` saw of it.
+pub(super) fn check_positions(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replicas: &mut Replicas,
+    scrubber: &mut Scrubber,
+    witness: NodeId,
+    positions: &[DiskPosition],
+) {
+    let lost = positions.iter().filter(|position| disk.record.history.is_contradicted_by(position));
+    if let Some(boot_number) = lost.map(|position| position.boot_number).max() {
+        handle_rollback(context, disk, replicas, scrubber, witness, boot_number);
     }
+}
 
-    /// Stores the positions that the gateway has seen of its peers.
-    pub fn store_witnesses(&mut self, witnesses: Vec<(NodeId, Vec<DiskPosition>)>) {
-        for (node, positions) in witnesses {
-            self.disk.witnesses.replace(node, positions);
-        }
+/// Disqualifies the replicas that may have existed in the boot `lost_boot_number`, whose state
+/// `witness` saw and the disk lacks. Witnesses repeat their evidence, so this is idempotent.
+///
+/// A replica keeps its vote if the volume has already continued from the rolled-back state. Its
+/// removal would restore no write, and the majority that still agrees may need it.
+fn handle_rollback(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replicas: &mut Replicas,
+    scrubber: &mut Scrubber,
+    witness: NodeId,
+    lost_boot_number: u64,
+) {
+    let is_affected = |replica: &Replica| {
+        replica.may_vote_again() && replica.record.boot_number <= lost_boot_number
+    };
+    if lost_boot_number < disk.record.history.get_boot_number()
+        && !replicas.values().any(is_affected)
+    {
+        return;
     }
-
-    pub fn handle_witness_report(
-        &mut self,
-        context: &mut Context,
-        from: NodeId,
-        report: WitnessReport,
-    ) {
-        let history = &self.disk.record.history;
-        let lost = report.positions.iter().filter(|position| history.is_contradicted_by(position));
-        if let Some(boot_number) = lost.map(|position| position.boot_number).max() {
-            self.handle_rollback(context, from, boot_number);
+    disk.cancel_sync_waiters();
+    context.needs_update = true;
+    let host = context.get_host_name(witness);
+    let own_host = context.get_host_name(context.id);
+    for replica in replicas.values_mut() {
+        replica.is_promise_pending = false;
+        if !is_affected(replica) || !replica.doubt.may_be_rolled_back() {
+            continue;
         }
-        let check = &mut self.rollback_check;
-        if report.incarnation != Some(context.incarnation) || check.is_complete(from) {
-            return;
-        }
-        check.unopened_slots.insert(from, report.unopened_slots);
-        if check.is_complete(from) {
-            check.asking.remove(&from);
-            context.needs_update |= check.awaited.remove(&from) && !check.is_starting();
-        }
-        self.release_held_requests(context);
-    }
-
-    /// Disqualifies the replicas that may have existed in the boot `lost_boot_number`, whose state
-    /// `witness` saw and the disk lacks. Witnesses repeat their evidence, so this is idempotent.
-    ///
-    /// A replica keeps its vote if the volume has already continued from the rolled-back state. Its
-    /// removal would restore no write, and the majority that still agrees may need it.
-    fn handle_rollback(&mut self, context: &mut Context, witness: NodeId, lost_boot_number: u64) {
-        let is_affected = |replica: &Replica| {
-            replica.may_vote_again() && replica.record.boot_number <= lost_boot_number
-        };
-        if lost_boot_number < self.disk.record.history.get_boot_number()
-            && !self.replicas.values().any(is_affected)
-        {
-            return;
-        }
-        self.disk.cancel_sync_waiters();
-        context.needs_update = true;
-        let host = context.get_host_name(witness);
-        let own_host = context.get_host_name(context.id);
-        for replica in self.replicas.values_mut() {
-            replica.is_promise_pending = false;
-            if !is_affected(replica) || replica.is_new {
-                continue;
+        if replica.record.continued_boot_number > lost_boot_number {
+            let description = format!(
+                "the disk of {own_host} was rolled back, and its replica counted in a majority before {host} showed that"
+            );
+            context.incidents.record(replica.record.volume, IncidentKind::StateLost, description);
+            scrubber.request_full_comparison(replica.id);
+            if let Some(config) = &replica.record.config {
+                replica.record.rollback_count = config.rollbacks.get_count().saturating_add(1);
             }
-            if replica.record.continued_boot_number > lost_boot_number {
-                let description = format!(
-                    "the disk of {own_host} was rolled back, and its replica counted in a majority before {host} showed that"
-                );
-                context.incidents.record(
-                    replica.record.volume,
-                    IncidentKind::StateLost,
-                    description,
-                );
-                self.scrubber.request_full_comparison(replica.id);
-                if let Some(config) = &replica.record.config {
-                    replica.record.rollback_count = config.rollbacks.get_count().saturating_add(1);
-                }
-            } else {
-                let reason = format!("the disk lacks writes that host {host} saw");
-                replica.set_condition(context, &mut self.disk, ReplicaCondition::Lost(reason));
-            }
-        }
-        // The witness drops its evidence at the next position, which waits until the above is durable.
-        self.disk.record_boot(context, lost_boot_number + 1);
-        self.disk.run_after_sync(context, AfterSync::Publish);
-        for replica in self.replicas.values_mut().filter(|replica| is_affected(replica)) {
-            replica.record.boot_number = self.disk.record.history.get_boot_number();
-            replica.save(&mut self.disk);
-            self.disk.storage.request_sync();
+        } else {
+            let reason = format!("the disk lacks writes that host {host} saw");
+            replica.set_condition(context, disk, ReplicaCondition::Lost(reason));
         }
     }
-
-    /// The start need not wait for `node`, because it is down.
-    pub(super) fn stop_awaiting(&mut self, context: &mut Context, node: NodeId) {
-        if self.rollback_check.awaited.remove(&node) {
-            self.release_held_requests(context);
-        }
-    }
-
-    pub(super) fn tick_rollback_check(&mut self, context: &mut Context) {
-        if context.now >= STARTUP_WAIT {
-            self.rollback_check.awaited.clear();
-        }
-        for node in self.rollback_check.awaited.clone() {
-            self.rollback_check.ask_witness(context, node);
-        }
-        self.release_held_requests(context);
-    }
-
-    fn release_held_requests(&mut self, context: &mut Context) {
-        if self.rollback_check.is_starting() {
-            return;
-        }
-        for held in std::mem::take(&mut self.rollback_check.held) {
-            let is_checked = self.rollback_check.is_checked(context, held.from);
-            if !is_checked && context.get_elapsed(held.held_at) < MAX_HOLD_TIME {
-                self.rollback_check.ask_witness(context, held.from.node);
-                self.rollback_check.held.push(held);
-                continue;
-            }
-            self.rollback_check.held_bytes -= held.message.estimate_bytes();
-            if is_checked && let Message::ToReplica(address, request) = held.message {
-                self.handle_request(context, held.from, address, request);
-            }
-        }
+    // The witness drops its evidence at the next position, which waits until the above is durable.
+    disk.record_boot(context, lost_boot_number + 1);
+    disk.run_after_sync(context, AfterSync::Publish);
+    for replica in replicas.values_mut().filter(|replica| is_affected(replica)) {
+        replica.record.boot_number = disk.record.history.get_boot_number();
+        replica.save(disk);
+        disk.storage.request_sync();
     }
 }

@@ -6,11 +6,11 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use rangemap::RangeSet;
 
 use super::{
-    ReplicaSet,
     acceptor::Replica,
     comparison::VersionList,
     context::Context,
     disk::{Disk, QueryOwner},
+    replicas::Replicas,
     throttle::ByteBudget,
 };
 use crate::{
@@ -100,7 +100,7 @@ impl Scrubber {
     }
 
     /// Verifies the checksums of `blocks` of `replica` next, at the resync rate.
-    pub fn request_blocks(&mut self, replica: ReplicaId, blocks: Range<u64>) {
+    fn request_blocks(&mut self, replica: ReplicaId, blocks: Range<u64>) {
         self.jobs.push_front(ScrubJob {
             blocks,
             peer_offset: None,
@@ -146,7 +146,7 @@ impl Scrubber {
         (self.running.is_none() && !self.jobs.is_empty()).then(|| self.budget.get_available_time())
     }
 
-    pub fn has_requested_job(&self, replica: ReplicaId) -> bool {
+    fn has_requested_job(&self, replica: ReplicaId) -> bool {
         let mut jobs = self.jobs.iter().chain(self.running.as_ref().map(|(job, _)| job));
         jobs.any(|job| job.is_requested && job.replica == replica)
     }
@@ -184,28 +184,32 @@ impl Replica {
     }
 }
 
-impl<S: Storage> ReplicaSet<S> {
-    pub(super) fn advance_scrub(&mut self, context: &mut Context) {
-        let scrubber = &mut self.scrubber;
-        scrubber.expire_comparison(context);
-        if scrubber.running.is_some() || !scrubber.budget.is_available(context.now) {
+impl Scrubber {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &Replicas,
+    ) {
+        self.expire_comparison(context);
+        if self.running.is_some() || !self.budget.is_available(context.now) {
             return;
         }
-        let Some(job) = scrubber.jobs.pop_front() else {
-            if context.get_elapsed(scrubber.idle_since) > PASS_DELAY
+        let Some(job) = self.jobs.pop_front() else {
+            if context.get_elapsed(self.idle_since) > PASS_DELAY
                 && context.settings.scrub_rate.as_u64() > 0
             {
-                scrubber.idle_since = context.now;
+                self.idle_since = context.now;
                 // In random order, so that frequent restarts do not leave the same replicas out.
-                let mut replicas: Vec<ReplicaId> = self.replicas.keys().copied().collect();
-                context.rng.shuffle(&mut replicas);
+                let mut ids = Vec::from_iter(replicas.values().map(|replica| replica.id));
+                context.rng.shuffle(&mut ids);
                 let to_job = |replica| ScrubJob::new(replica, false);
-                scrubber.jobs.extend(replicas.into_iter().map(to_job));
+                self.jobs.extend(ids.into_iter().map(to_job));
             }
             return;
         };
-        scrubber.idle_since = context.now;
-        let replica = self.replicas.get(&job.replica).filter(|replica| replica.is_intact());
+        self.idle_since = context.now;
+        let replica = replicas.get(&job.replica).filter(|replica| replica.is_intact());
         let Some(replica) = replica else { return };
         let block_count =
             replica.record.config.as_ref().map_or(0, |config| config.get_block_count());
@@ -214,48 +218,48 @@ impl<S: Storage> ReplicaSet<S> {
             return;
         }
         let (copy_count, complete_index) =
-            (replica.repair.copy_count, self.disk.get_indexes(replica.id).1);
-        if self.disk.start_query(
+            (replica.repair.copy_count, disk.get_indexes(replica.id).1);
+        if disk.start_query(
             context,
             job.replica,
             replica.get_weight(),
             build_query(blocks),
             QueryOwner::Scrubber,
         ) {
-            scrubber.budget.postpone(context.now);
-            scrubber.running = Some((job, Step::Reading { copy_count, complete_index }));
+            self.budget.postpone(context.now);
+            self.running = Some((job, Step::Reading { copy_count, complete_index }));
         }
     }
 
-    pub(super) fn finish_scrub_query(
+    pub fn finish_query(
         &mut self,
         context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
         result: Result<QueryResult, StorageError>,
     ) {
-        let Some((job, Step::Reading { copy_count, complete_index })) =
-            self.scrubber.running.take()
-        else {
+        let Some((job, Step::Reading { copy_count, complete_index })) = self.running.take() else {
             return;
         };
         let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
-        let Some(replica) = self.replicas.get_mut(&job.replica) else { return };
+        let Some(replica) = replicas.get_mut(&job.replica) else { return };
         replica.report_corrupt_blocks(context, &runs);
         if replica.repair.copy_count == copy_count {
-            replica.record_repairs(&mut self.disk, job.blocks.start..next_block, &runs);
+            replica.record_repairs(disk, job.blocks.start..next_block, &runs);
         }
         let peer = job.peer_offset.and_then(|offset| replica.find_scrub_peer(context, offset));
         let address = replica.get_address();
         let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
         context.counters.scrubbed_bytes += bytes;
         let rate = match job.is_requested {
-            true => self.get_resync_limits(context).max_rate,
+            true => disk.get_resync_limits(context).max_rate,
             false => context.settings.scrub_rate,
         };
-        self.scrubber.budget.charge(bytes.max(BLOCK_BYTES), rate.as_u64());
+        self.budget.charge(bytes.max(BLOCK_BYTES), rate.as_u64());
         let corrupt_count =
             runs.iter().filter(|run| run.is_corrupt()).map(|run| run.block_count).sum();
         let Some(peer) = peer else {
-            return self.scrubber.finish_chunk(context.now, job, next_block, corrupt_count);
+            return self.finish_chunk(context.now, job, next_block, corrupt_count);
         };
         let (token, blocks) = (context.allocate_token(), job.blocks.start..next_block);
         let versions = VersionList::new(blocks.clone(), complete_index, &runs);
@@ -263,24 +267,24 @@ impl<S: Storage> ReplicaSet<S> {
         context.send_to_replica(address.volume, address.epoch, peer, request);
         let step =
             Step::Comparing { token, peer, versions, corrupt_count, started_at: context.now };
-        self.scrubber.running = Some((job, step));
+        self.running = Some((job, step));
     }
 
     /// Takes a [`ReplicaReply::Versions`]. Reports any difference, and has outdated blocks repaired.
     pub fn finish_comparison(
         &mut self,
         context: &mut Context,
+        replicas: &Replicas,
         reply_token: u64,
         peer_versions: &VersionList,
     ) {
         let is_awaited = |(_, step): &mut (ScrubJob, Step)| matches!(step, Step::Comparing { token, .. } if *token == reply_token);
         let Some((mut job, Step::Comparing { peer, versions, corrupt_count, .. })) =
-            self.scrubber.running.take_if(is_awaited)
+            self.running.take_if(is_awaited)
         else {
             return;
         };
-        let Some(replica) = self.replicas.get(&job.replica).filter(|replica| replica.is_intact())
-        else {
+        let Some(replica) = replicas.get(&job.replica).filter(|replica| replica.is_intact()) else {
             return;
         };
         let address = replica.get_address();
@@ -320,6 +324,21 @@ impl<S: Storage> ReplicaSet<S> {
         if (1..=MAX_RETRY_COUNT).contains(&job.retry_count) {
             job.defect_count = None;
         }
-        self.scrubber.finish_chunk(context.now, job, next_block, corrupt_count + outdated_count);
+        self.finish_chunk(context.now, job, next_block, corrupt_count + outdated_count);
+    }
+
+    /// Scrubs the blocks that are known to be corrupt, which asks the controller to repair them, and
+    /// compares each replica that may hold writes which a rollback took.
+    pub fn request_rechecks(&mut self, context: &Context, replicas: &mut Replicas) {
+        for replica in replicas.values_mut().filter(|replica| replica.has_controller(context.now)) {
+            if !self.has_requested_job(replica.id) && replica.try_recheck(context.now) {
+                for blocks in replica.record.corrupt_blocks.iter() {
+                    self.request_blocks(replica.id, blocks.clone());
+                }
+            }
+            if replica.doubt.take_comparison_request() {
+                self.request_full_comparison(replica.id);
+            }
+        }
     }
 }

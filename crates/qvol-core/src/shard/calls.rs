@@ -1,0 +1,124 @@
+//! Runs the administrative calls that the gateway passes on. Each is answered once its effect is durable.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{
+    commands::{check_command, finish_command},
+    context::Context,
+    disk::{AfterSync, Disk},
+    majority_probes::{Caller, MajorityProbes},
+    replicas::Replicas,
+    scrub::Scrubber,
+};
+use crate::{CallError, CallResult, Copies, HostCall, Member, Message, Reply, Storage};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Calls {
+    probes: MajorityProbes,
+}
+
+impl Calls {
+    pub fn answer_call(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        scrubber: &mut Scrubber,
+        caller: Caller,
+        call: HostCall,
+    ) {
+        context.needs_update = true;
+        let result = match call {
+            HostCall::CommandReplica(command) => {
+                match check_command(context, disk, replicas, &command) {
+                    Ok(config) => return self.probes.start_probe(context, caller, command, config),
+                    Err(outcome) => Ok(Reply::Outcome(outcome)),
+                }
+            }
+            _ => run_call(context, disk, replicas, scrubber, call),
+        };
+        reply_after_sync(context, disk, caller, result);
+    }
+
+    /// Takes a host's answer to a majority probe.
+    pub fn handle_copies(&mut self, token: u64, copies: &Copies) {
+        self.probes.handle_answer(token, copies);
+    }
+
+    /// Obeys or refuses each command whose probe has ended. `uptime` includes the thread's pauses.
+    pub fn advance_commands(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        uptime: Duration,
+    ) {
+        for (caller, command, finding) in self.probes.poll_probes(context, uptime) {
+            let outcome = finish_command(context, disk, replicas, &command, finding);
+            reply_after_sync(context, disk, caller, Ok(Reply::Outcome(outcome)));
+        }
+    }
+}
+
+fn reply_after_sync(
+    context: &Context,
+    disk: &mut Disk<impl Storage>,
+    (to, token): Caller,
+    result: CallResult,
+) {
+    let message = Message::CallReply { token, result };
+    disk.run_after_sync(context, AfterSync::Send { to, message });
+}
+
+fn run_call(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replicas: &mut Replicas,
+    scrubber: &mut Scrubber,
+    call: HostCall,
+) -> CallResult {
+    match call {
+        HostCall::GetStatus
+        | HostCall::GetBriefStatus
+        | HostCall::FindReplicas(_)
+        | HostCall::ListCopies(_)
+        | HostCall::GetListing(_)
+        | HostCall::CommandReplica(_) => {
+            return Err(CallError::NotFound);
+        }
+        HostCall::CreateReplica { volume, required_bytes } => {
+            let result = replicas.create_replica(context, disk, volume, required_bytes);
+            let (replica, node, slot) =
+                (result.map_err(CallError::Refused)?, context.id, context.slot);
+            return Ok(Reply::Replica(Member { replica, node, slot }));
+        }
+        HostCall::ActivateVolume(config) => {
+            replicas.activate_volume(context, disk, Arc::from(config))?
+        }
+        HostCall::DiscardPendingReplica(volume) => {
+            replicas.delete_replicas(disk, |replica| replica.is_pending(volume));
+        }
+        HostCall::TombstoneVolume(volume) => replicas.record_volume_deletion(disk, volume),
+        HostCall::DeclareCopyExact { boot_number } => {
+            replicas.declare_copy_exact(disk, boot_number)?
+        }
+        HostCall::SetDraining(is_draining) => {
+            disk.record.is_draining = is_draining;
+            disk.save_node_record();
+        }
+        HostCall::SetResyncLimits(limits) => {
+            limits
+                .as_ref()
+                .map_or(Ok(()), |limits| limits.validate())
+                .map_err(CallError::Refused)?;
+            disk.record.resync_limits = limits;
+            disk.save_node_record();
+        }
+        HostCall::StartScrub(volume) => {
+            let replica = replicas.find_by_volume(volume).find(|replica| replica.is_intact());
+            let replica = replica.ok_or(CallError::NotFound)?.id;
+            scrubber.request_scrub(replica);
+        }
+    }
+    Ok(Reply::Done)
+}

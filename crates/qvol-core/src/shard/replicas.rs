@@ -1,0 +1,255 @@
+//! The replicas and tombstones of one disk: creates, activates and deletes them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::{
+    acceptor::Replica,
+    context::Context,
+    disk::Disk,
+    records::{ReplicaRecord, save_record},
+};
+use crate::{
+    CallError, Endpoint, EpochHistory, Location, Message, RecordKey, ReplicaCondition, ReplicaId,
+    Storage, VolumeConfig, VolumeId,
+};
+
+/// A pending replica has never voted, so deleting one too early costs a replacement, not data.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug)]
+pub(super) struct Replicas {
+    by_id: BTreeMap<ReplicaId, Replica>,
+    /// The last committed config of each volume that left this disk. It redirects.
+    tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
+    new_tombstones: Vec<Arc<VolumeConfig>>,
+}
+
+impl Replicas {
+    pub fn new(tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>) -> Self {
+        Self { by_id: BTreeMap::new(), tombstones, new_tombstones: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn get(&self, id: &ReplicaId) -> Option<&Replica> {
+        self.by_id.get(id)
+    }
+
+    pub fn get_mut(&mut self, id: &ReplicaId) -> Option<&mut Replica> {
+        self.by_id.get_mut(id)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Replica> {
+        self.by_id.values()
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.by_id.values_mut()
+    }
+
+    /// Replaces any replica of the same id.
+    pub fn insert(&mut self, replica: Replica) {
+        self.by_id.insert(replica.id, replica);
+    }
+
+    pub fn find_by_volume(&self, volume: VolumeId) -> impl Iterator<Item = &Replica> {
+        self.values().filter(move |replica| replica.record.volume == volume)
+    }
+
+    pub fn list_tombstones(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        self.tombstones.values()
+    }
+
+    /// Returns the tombstones that were saved since the last call.
+    pub fn take_new_tombstones(&mut self) -> Vec<Arc<VolumeConfig>> {
+        std::mem::take(&mut self.new_tombstones)
+    }
+
+    pub fn declare_copy_exact(
+        &mut self,
+        disk: &mut Disk<impl Storage>,
+        boot_number: u64,
+    ) -> Result<(), CallError> {
+        if boot_number != disk.record.history.get_boot_number() {
+            let reason = "the node has restarted since the request was made; check it, and repeat";
+            return Err(CallError::Refused(reason.to_owned()));
+        }
+        for replica in self.values_mut() {
+            if replica.record.condition == ReplicaCondition::Copied {
+                replica.record.condition = ReplicaCondition::Intact;
+                replica.save(disk);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn create_replica(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        volume: VolumeId,
+        required_bytes: u64,
+    ) -> Result<ReplicaId, String> {
+        if let Some(pending) = self.values().find(|replica| replica.is_pending(volume)) {
+            return Ok(pending.id);
+        }
+        let host = context.get_host_name(context.id);
+        let space = disk.storage.get_space();
+        if disk.record.is_draining {
+            return Err(format!("host {host} is draining or stopping"));
+        }
+        if space.is_full || space.free_bytes < required_bytes {
+            return Err(format!(
+                "host {host} has too little disk space: {} bytes free, {required_bytes} required",
+                space.free_bytes
+            ));
+        }
+        let id = ReplicaId(context.rng.u64(..));
+        disk.storage.create_replica(id).map_err(|error| format!("host {host}: {error}"))?;
+        let record = ReplicaRecord::new(volume, &disk.record.history, None);
+        let replica = Replica::new(id, record, context.now);
+        replica.save(disk);
+        self.insert(replica);
+        Ok(id)
+    }
+
+    pub fn activate_volume(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        config: Arc<VolumeConfig>,
+    ) -> Result<(), CallError> {
+        crate::validate_name(&config.name)
+            .and(crate::validate_size(config.size_bytes))
+            .map_err(CallError::Refused)?;
+        if self.tombstones.get(&config.volume).is_some_and(|tombstone| tombstone.is_deleted) {
+            return Err(CallError::Deleted);
+        }
+        self.delete_replicas(disk, |replica| {
+            replica.is_pending(config.volume) && !config.has_member(replica.id)
+        });
+        let Some(member) =
+            config.voters.iter().find(|it| Endpoint::from(**it) == context.get_endpoint())
+        else {
+            return Ok(());
+        };
+        let replica = self.get_mut(&member.replica).ok_or(CallError::NotFound)?;
+        if replica.is_pending(config.volume) {
+            replica.lease_expiry = context.now;
+            replica.adopt_config(context, disk, config);
+        }
+        Ok(())
+    }
+
+    pub fn record_volume_deletion(&mut self, disk: &mut Disk<impl Storage>, volume: VolumeId) {
+        self.save_tombstone(disk, &VolumeConfig::for_deletion(volume));
+        self.delete_replicas(disk, |replica| replica.record.volume == volume);
+    }
+
+    /// Deletes the replicas that `location` proves to be obsolete, unless it retains them.
+    pub fn retire_replicas(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        location: &Location,
+    ) {
+        let config = &location.config;
+        for replica in self.values_mut() {
+            if replica.is_diverged_from(disk, config) {
+                context.needs_update |= !replica.doubt.is_contradicted();
+                replica.doubt.record_contradiction();
+                if location.is_committed && !config.has_member(replica.id) {
+                    replica.set_condition(context, disk, ReplicaCondition::Diverged);
+                }
+            }
+        }
+        for retained in config.retained.iter().filter(|_| location.is_committed) {
+            if let Some(replica) = self.get_mut(&retained.member.replica) {
+                replica.adopt_retention(context, disk, config);
+            }
+        }
+        let is_obsolete = |replica: &Replica| {
+            let is_removed = !context.incidents.is_stopped(config.volume)
+                && replica.record.condition != ReplicaCondition::Diverged
+                && !config.has_member(replica.id)
+                && config.get_retained(replica.id).is_none()
+                && replica.record.config.as_ref().is_some_and(|own| own.version <= config.version);
+            replica.record.volume == config.volume && (config.is_deleted || is_removed)
+        };
+        if location.is_committed && self.values().any(is_obsolete) {
+            tracing::info!(
+                volume = config.name,
+                "deleting a replica that the volume no longer has"
+            );
+            context.needs_update = true;
+            self.save_tombstone(disk, config);
+            self.delete_replicas(disk, is_obsolete);
+        }
+    }
+
+    /// Deposes the controller of `location` if a replica in doubt has adopted a later epoch, as an
+    /// intact one would by its refusal. Only a later config can show that the replica has diverged.
+    pub fn depose_outdated_controller(&self, context: &mut Context, location: &Location) {
+        if !location.is_committed || !location.has_controller {
+            return;
+        }
+        let epoch = location.config.version.epoch;
+        for replica in self.find_by_volume(location.config.volume) {
+            if let Some(config) = replica.record.config.clone()
+                && !replica.is_intact()
+                && config.version.epoch > epoch
+            {
+                let own = Location { config, is_committed: false, has_controller: false };
+                context.send(epoch, Message::Location(own));
+            }
+        }
+    }
+
+    fn save_tombstone(&mut self, disk: &mut Disk<impl Storage>, config: &VolumeConfig) {
+        let known = self.tombstones.get(&config.volume);
+        if known.is_none_or(|known| {
+            (known.is_deleted, known.version) < (config.is_deleted, config.version)
+        }) {
+            // Otherwise it stays whole: a replica checks its commits against it, or adopts it.
+            let mut tombstone = config.clone();
+            if config.is_deleted {
+                (tombstone.epoch_history, tombstone.events) = (EpochHistory::default(), Vec::new());
+            }
+            save_record(&mut disk.storage, RecordKey::Tombstone(config.volume), &tombstone);
+            let tombstone = Arc::new(tombstone);
+            self.new_tombstones.push(tombstone.clone());
+            self.tombstones.insert(config.volume, tombstone);
+        }
+    }
+
+    pub fn delete_expired_pending_replicas(
+        &mut self,
+        disk: &mut Disk<impl Storage>,
+        now: Duration,
+    ) {
+        self.delete_replicas(disk, |replica| {
+            replica.record.config.is_none() && now > replica.lease_expiry + PENDING_TIMEOUT
+        });
+    }
+
+    pub fn delete_replicas(
+        &mut self,
+        disk: &mut Disk<impl Storage>,
+        predicate: impl Fn(&Replica) -> bool,
+    ) {
+        for (id, _) in self.by_id.extract_if(.., |_, replica| predicate(replica)) {
+            disk.writes.release_replica(id);
+            disk.storage.delete_replica(id);
+            disk.storage.delete_record(RecordKey::Replica(id));
+            disk.storage.request_sync();
+        }
+    }
+}
+
+impl Replica {
+    pub fn is_pending(&self, volume: VolumeId) -> bool {
+        self.record.volume == volume && self.record.config.is_none() && self.is_intact()
+    }
+}

@@ -1,0 +1,88 @@
+//! Loads a disk's records, and decides which of its replicas the start puts in doubt.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::{
+    acceptor::Replica,
+    context::Context,
+    disk::{AfterSync, Disk},
+    doubt::Doubt,
+    records::{NodeRecord, RecordError, Records},
+    replicas::Replicas,
+};
+use crate::{
+    DiskEvidence, DiskHistory, DiskId, ReplicaCondition, ReplicaId, Storage,
+    timing::{LEASE_INTERVAL, SLOW_TICK},
+};
+
+/// `start_time` is the wall clock, since 1970. An error has changed nothing.
+pub(super) fn open_disk<S: Storage>(
+    context: &mut Context,
+    mut storage: S,
+    start_time: Duration,
+    evidence: &DiskEvidence,
+) -> Result<(Disk<S>, Replicas), RecordError> {
+    let Records { node: node_record, witnesses, replicas: records, tombstones } =
+        Records::load(&storage)?;
+    // A crash can separate a replica from its record, at its creation or at its deletion.
+    let stored: BTreeSet<ReplicaId> = storage.list_replicas().into_iter().collect();
+    for id in stored.iter().filter(|id| !records.contains_key(id)) {
+        if storage.get_allocated_bytes(*id) == 0 && storage.get_tail(*id).is_empty() {
+            storage.delete_replica(*id);
+        } else {
+            tracing::error!(replica = %id, "keeping the data of a replica that has no record");
+        }
+    }
+    let node_record = node_record.unwrap_or_else(|| NodeRecord {
+        history: DiskHistory::new(DiskId(context.rng.u64(..))),
+        ..NodeRecord::default()
+    });
+    let mut disk = Disk::new(storage, node_record, witnesses);
+    let mut replicas = Replicas::new(tombstones);
+    for (id, record) in records {
+        let mut replica = Replica::new(id, record, context.now);
+        replica.doubt = Doubt::for_recovered_replica(replica.record.promised);
+        // A live controller gets one lease interval to claim the replica.
+        if replica.record.promised.node != context.id {
+            replica.lease_expiry += LEASE_INTERVAL + SLOW_TICK;
+        }
+        replicas.insert(replica);
+    }
+    record_start(context, &mut disk, &mut replicas, start_time, evidence);
+    for replica in replicas.values_mut() {
+        if replica.record.disk != disk.record.history.get_disk() || !stored.contains(&replica.id) {
+            let reason = "the replica's data is missing, or belongs to another disk".to_owned();
+            replica.set_condition(context, &mut disk, ReplicaCondition::Lost(reason));
+        }
+    }
+    disk.run_after_sync(context, AfterSync::Publish);
+    Ok((disk, replicas))
+}
+
+/// Adds this start to the disk's history, and puts every replica in doubt if `evidence` shows a
+/// restore or a copy. Nothing else reads or writes the record's `wal_identity`.
+fn record_start(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replicas: &mut Replicas,
+    start_time: Duration,
+    evidence: &DiskEvidence,
+) {
+    // Saved with this start, after which the clean stop no longer counts.
+    if evidence.has_clean_stop(&disk.record.history) {
+        disk.record.wal_identity = evidence.wal_identity;
+    }
+    // With a correct clock, a boot after a rollback has a higher number than every lost boot.
+    // A wrong clock only makes late evidence disqualify replicas that it could have spared.
+    let marker = evidence.find_marker(&disk.record.history);
+    let marked_number = marker.map_or(0, |marker| marker.position.boot_number);
+    disk.record_boot(context, (start_time.as_millis() as u64).max(marked_number + 1));
+    if let Some(condition) = evidence.find_doubt(&disk.record.history, disk.record.wal_identity) {
+        for replica in replicas.values_mut() {
+            replica.set_condition(context, disk, condition.clone());
+        }
+    }
+    // The new identity and the next marker erase the evidence, so they follow the doubt.
+    disk.record.wal_identity = evidence.wal_identity;
+    disk.save_node_record();
+}

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use qvol_core::*;
+use qvol_testing::{Node, NodeOptions};
 
 const VOLUME: VolumeId = VolumeId(1);
 const FRONTEND: NodeId = NodeId(NodeId::FRONTEND_BIT);

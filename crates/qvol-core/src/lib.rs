@@ -21,7 +21,6 @@ mod memory_storage;
 mod metrics;
 #[cfg(test)]
 mod model_check;
-mod node;
 mod patch;
 mod placement;
 mod protocol;
@@ -45,7 +44,6 @@ pub use incident::{Incident, IncidentKind};
 pub use marker::{DiskEvidence, DiskMarker, MarkerState, WalIdentity};
 pub use memory_storage::*;
 pub use metrics::*;
-pub use node::{Node, NodeOptions};
 pub use patch::Patch;
 pub use placement::*;
 pub use protocol::command::*;

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use qvol_core::*;
+use qvol_testing::{Node, NodeOptions};
 
 #[test]
 fn two_configs_with_one_version_cause_no_message_loop() {

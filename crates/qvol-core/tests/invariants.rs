@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use qvol_core::*;
+use qvol_testing::{Node, NodeOptions};
 
 const CONTROLLER: NodeId = NodeId(7);
 const EPOCH: Epoch = Epoch { number: 1, node: CONTROLLER, incarnation: Incarnation(1) };

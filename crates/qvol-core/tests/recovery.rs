@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qvol_core::*;
+use qvol_testing::{Node, NodeOptions};
 
 fn start_node(storage: MemoryStorage, seed: u64) -> Node<MemoryStorage> {
     let options = NodeOptions {

@@ -1,6 +1,10 @@
 //! What the tests of several crates share.
 
+mod node;
+
 use std::{env, fs::File, io::Write, process::Command, thread};
+
+pub use node::{Node, NodeOptions};
 
 const NAMESPACE_VARIABLE: &str = "QVOL_TEST_IN_NAMESPACE";
 const SKIP_FILE_VARIABLE: &str = "QVOL_TEST_SKIP_FILE";

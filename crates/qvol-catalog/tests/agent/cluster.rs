@@ -7,9 +7,10 @@ use std::{
 
 use qvol_catalog::{records::*, *};
 use qvol_core::{
-    CatalogCopy, ClientId, CloseKind, ConnectionId, Event, HostInfo, MemoryStorage, Message, Node,
-    NodeId, NodeOptions, Role, Settings,
+    CatalogCopy, ClientId, CloseKind, ConnectionId, Event, HostInfo, MemoryStorage, Message,
+    NodeId, Role, Settings,
 };
+use qvol_testing::{Node, NodeOptions};
 
 pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 

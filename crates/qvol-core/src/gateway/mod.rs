@@ -215,18 +215,6 @@ impl Gateway {
         self.context.events.pop_front()
     }
 
-    /// Removes the messages for `to` from the events.
-    pub(crate) fn take_messages(&mut self, to: Endpoint) -> Vec<Message> {
-        let mut messages = Vec::new();
-        for _ in 0..self.context.events.len() {
-            match self.context.events.pop_front() {
-                Some(Event::Send { to: other, message }) if other == to => messages.push(message),
-                event => self.context.events.extend(event),
-            }
-        }
-        messages
-    }
-
     /// A connection to `peer` was established, by either side; a seed is introduced this way.
     pub fn handle_link_up(&mut self, peer: Endpoint, channel: Channel) {
         if channel == Channel::Control {

@@ -518,6 +518,10 @@ impl Message {
                 .iter()
                 .map(|(it, _)| 20 + 9 * it.targets.len() + 128 * usize::from(it.host.is_some()))
                 .sum(),
+            Self::ShardUpdate(update) => {
+                CONFIG_BYTES * (1 + update.replicas.len() + update.tombstones.len())
+            }
+            Self::GatewayUpdate(update) => 128 * update.witnesses.len(),
             Self::Catalog(catalog) => 128 * catalog.hosts.len() + 64 * catalog.volumes.len(),
             Self::CallReply { result: Ok(Reply::Host(status)), .. } => {
                 CONFIG_BYTES * (status.volumes.len() + status.replicas.len())

@@ -7,6 +7,7 @@ use std::{
 
 use qvol_catalog::{Agent, AgentEvent, OperationResult, StoreRequest, StoreResult};
 use qvol_core::*;
+use qvol_testing::{Node, NodeOptions};
 
 use super::{
     FleetOptions,

@@ -1,4 +1,5 @@
-//! A gateway and one shard on one thread, with in-memory delivery between them.
+//! A gateway and one shard on one thread, with in-memory delivery between them, for tests that
+//! treat a host as one actor.
 
 use std::{
     collections::VecDeque,
@@ -6,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use crate::{
-    CatalogCopy, Channel, DiskEvidence, DiskPosition, Endpoint, Event, Gateway, GatewayOptions,
-    MarkerState, Message, NodeId, RecordError, Role, Settings, Shard, ShardOptions, Slot, Storage,
+use qvol_core::{
+    CatalogCopy, Channel, DiskEvidence, Endpoint, Event, Gateway, GatewayOptions, Message, NodeId,
+    RecordError, Reply, Role, Settings, Shard, ShardOptions, Slot, Storage,
 };
 
 /// See [`GatewayOptions`] and [`ShardOptions`].
@@ -27,7 +28,7 @@ pub struct NodeOptions {
 pub struct Node<S> {
     gateway: Gateway,
     shard: Shard<S>,
-    /// The shard's messages to other nodes.
+    /// Those of the gateway, and the messages of the shard to other nodes.
     events: VecDeque<Event>,
 }
 
@@ -63,10 +64,6 @@ impl<S: Storage> Node<S> {
         self.gateway.get_deadline().min(self.shard.get_deadline())
     }
 
-    pub fn get_poll_time(&self) -> Duration {
-        self.shard.get_poll_time()
-    }
-
     /// The kind of `message` tells which part of `from` sent it, and to which part of this node.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         let (gateway, shard) = (Endpoint::gateway(from), Endpoint::shard(from, Slot::default()));
@@ -82,7 +79,7 @@ impl<S: Storage> Node<S> {
                 self.shard.handle_message(shard, message)
             }
             Message::FromReplica(..) => self.gateway.handle_message(shard, message),
-            Message::CallReply { result: Ok(crate::Reply::Copies(_)), .. } => {
+            Message::CallReply { result: Ok(Reply::Copies(_)), .. } => {
                 self.shard.handle_message(gateway, message.clone());
                 self.gateway.handle_message(gateway, message);
             }
@@ -102,39 +99,35 @@ impl<S: Storage> Node<S> {
         }
     }
 
+    /// The disk's I/O starts last, so that all messages of this poll share one WAL write.
     pub fn poll(&mut self) {
-        self.start_poll();
-        self.finish_poll();
-    }
-
-    pub fn start_poll(&mut self) {
-        self.shard.start_poll();
-        self.deliver_to_gateway();
-        self.run_until_idle();
-    }
-
-    pub fn finish_poll(&mut self) {
-        self.shard.finish_poll();
-        while self.deliver_to_gateway() {
-            self.run_until_idle();
-            self.shard.finish_poll();
-        }
-    }
-
-    fn run_until_idle(&mut self) {
         loop {
-            self.gateway.poll();
-            let (from, to) = (Endpoint::gateway(self.get_id()), self.shard.get_endpoint());
-            let messages = self.gateway.take_messages(to);
-            if messages.is_empty() {
-                return;
-            }
-            messages.into_iter().for_each(|message| self.shard.handle_message(from, message));
             self.shard.start_poll();
+            self.deliver_to_gateway();
+            self.gateway.poll();
+            if self.deliver_to_shard() {
+                continue;
+            }
+            self.shard.finish_poll();
             if !self.deliver_to_gateway() {
                 return;
             }
         }
+    }
+
+    /// Returns whether the gateway had a message for the shard.
+    fn deliver_to_shard(&mut self) -> bool {
+        let mut has_delivered = false;
+        while let Some(event) = self.gateway.pop_event() {
+            match event {
+                Event::Send { to, message } if to == self.shard.get_endpoint() => {
+                    has_delivered = true;
+                    self.shard.handle_message(to.node.into(), message);
+                }
+                _ => self.events.push_back(event),
+            }
+        }
+        has_delivered
     }
 
     /// Returns whether the shard had a message for the gateway.
@@ -152,22 +145,8 @@ impl<S: Storage> Node<S> {
     }
 
     pub fn pop_event(&mut self) -> Option<Event> {
-        loop {
-            match self.events.pop_front().or_else(|| self.gateway.pop_event())? {
-                Event::Send { to, message } if to.node == self.get_id() => {
-                    self.shard.handle_message(Endpoint::gateway(to.node), message);
-                }
-                event => return Some(event),
-            }
-        }
-    }
-
-    pub fn get_disk_position(&self) -> Option<DiskPosition> {
-        self.shard.get_disk_position()
-    }
-
-    pub fn set_marker_state(&mut self, state: MarkerState) {
-        self.shard.set_marker_state(state);
+        self.deliver_to_shard();
+        self.events.pop_front()
     }
 
     pub fn get_storage(&self) -> &S {

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use qvol_sim::{Failure, FleetOptions, Plan, Scenario, StorageKind, Summary, run_plan, run_seeds};
+use qvol_storage::Layout;
 use rayon::prelude::*;
 
 const BATCH_SIZE: usize = 2000;
@@ -24,21 +25,37 @@ enum Command {
         first_seed: u64,
         #[arg(long, default_value_t = 1000)]
         seed_count: u64,
-        /// By default every fourth seed runs on the engine.
+        /// By default every fourth seed runs on the sparse engine, and every eighth on the mapped one.
         #[arg(long)]
-        storage: Option<StorageKind>,
+        storage: Option<Storage>,
     },
     /// Runs one seed, and prints every fault, message and request to standard error.
     Replay {
         seed: u64,
         #[arg(long)]
-        storage: Option<StorageKind>,
+        storage: Option<Storage>,
     },
 }
 
-fn build_plan(seed: u64, storage: Option<StorageKind>, is_tracing: bool) -> Plan {
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Storage {
+    /// `MemoryStorage`, with latency and the weakest behavior that the crash contract allows.
+    Model,
+    /// The engine of sparse files, on a simulated disk with torn writes.
+    Engine,
+    /// The engine of the mapped layout, on such a disk.
+    Mapped,
+}
+
+fn build_plan(seed: u64, storage: Option<Storage>, is_tracing: bool) -> Plan {
     let mut plan = Plan::new(seed);
-    plan.world.storage = storage.unwrap_or(plan.world.storage);
+    if let Some(storage) = storage {
+        (plan.world.storage, plan.world.engine.layout) = match storage {
+            Storage::Model => (StorageKind::Model, Layout::Sparse),
+            Storage::Engine => (StorageKind::Engine, Layout::Sparse),
+            Storage::Mapped => (StorageKind::Engine, Layout::Mapped),
+        };
+    }
     plan.world.is_tracing = is_tracing;
     plan
 }

@@ -42,11 +42,12 @@ impl StoredCheckpoint {
     pub fn read(
         disk: &mut impl Disk,
         files: &BTreeMap<FileId, u64>,
+        expected_version: u32,
     ) -> Result<Option<Self>, OpenError> {
         let mut copies = Vec::new();
         for copy in 0..2 {
             if let Some(&length) = files.get(&FileId::Checkpoint(copy)) {
-                copies.extend(Self::read_copy(disk, copy, length)?);
+                copies.extend(Self::read_copy(disk, copy, length, expected_version)?);
             }
         }
         // If the numbers differ, the WAL still reaches back to the lower one, and data in the
@@ -62,7 +63,12 @@ impl StoredCheckpoint {
         Ok(Some(checkpoint))
     }
 
-    fn read_copy(disk: &mut impl Disk, copy: u8, length: u64) -> Result<Option<Self>, OpenError> {
+    fn read_copy(
+        disk: &mut impl Disk,
+        copy: u8,
+        length: u64,
+        expected_version: u32,
+    ) -> Result<Option<Self>, OpenError> {
         let file = FileId::Checkpoint(copy);
         // After a crash of the process alone, what can be read may not be durable.
         match sync_file(disk, file) {
@@ -74,7 +80,7 @@ impl StoredCheckpoint {
         let Some(verified) = VerifiedFrame::new(&bytes, BLOCK_SIZE) else { return Ok(None) };
         let (format_version, salt) = (verified.format_version, verified.salt);
         let arena = &mut Arena::new(0);
-        let frame = if format_version == format_1::VERSION {
+        let frame = if format_version == format_1::VERSION && expected_version == FORMAT_VERSION {
             verified.decode(format_1::VERSION, arena).map(|frame| {
                 frame.map_header(|header: format_1::CheckpointHeader| CheckpointHeader {
                     number: header.number,
@@ -83,7 +89,7 @@ impl StoredCheckpoint {
                 })
             })
         } else {
-            verified.decode(FORMAT_VERSION, arena)
+            verified.decode(expected_version, arena)
         };
         let frame = frame.map_err(|error| error.for_file(file))?;
         Ok(Some(Self { format_version, salt, copy, frame, bytes, has_equal_copy: false }))
@@ -95,6 +101,14 @@ impl StoredCheckpoint {
 
     pub fn get_header(&self) -> CheckpointHeader {
         self.frame.header
+    }
+
+    /// Returns the part that only the mapped layout has.
+    pub fn get_layout(&self) -> Option<&[u8]> {
+        self.frame.mutations.iter().find_map(|mutation| match mutation {
+            Mutation::RestoreLayout(bytes) => Some(&bytes[..]),
+            _ => None,
+        })
     }
 
     pub fn take_state<R: ReplicaState>(&mut self) -> State<R> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use qvol_core::{MAX_VOLUME_BYTES, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, FORMAT_VERSION, MIN_WAL_BYTES};
+use crate::{Buffer, MAPPED_FORMAT_VERSION, MIN_WAL_BYTES};
 
 /// The unit that a device writes atomically, and in which it fails.
 pub const SECTOR_SIZE: usize = 512;
@@ -218,8 +218,8 @@ pub enum OpenError {
     #[error("data directory {path} is not formatted and holds {entry:?}; use an empty directory")]
     NotEmpty { path: PathBuf, entry: String },
     #[error(
-        "data directory {path} has format version {version}, but this qvol reads version \
-         {FORMAT_VERSION}; run the qvol version that wrote it"
+        "data directory {path} has format version {version}, but this qvol reads versions \
+         up to {MAPPED_FORMAT_VERSION}; run the qvol version that wrote it"
     )]
     UnsupportedFormat { path: PathBuf, version: u32 },
     #[error(

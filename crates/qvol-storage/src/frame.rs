@@ -9,7 +9,7 @@ use zerocopy::{
 };
 
 use crate::{
-    Buffer, FORMAT_VERSION, FileId, OpenError,
+    Buffer, FileId, OpenError,
     buffer::Arena,
     mutation::{Change, Mutation, Placement},
 };
@@ -92,6 +92,7 @@ impl FrameBuilder {
     /// Replaces `metadata` with that of the frame. The payloads follow at a multiple of `alignment`.
     pub fn encode_metadata(
         &self,
+        format_version: u32,
         salt: u64,
         header: &impl Serialize,
         alignment: usize,
@@ -100,13 +101,19 @@ impl FrameBuilder {
         metadata.resize(PREFIX_BYTES, 0);
         append_value(metadata, &(header, &self.placements));
         metadata.extend_from_slice(&self.encoded_mutations);
-        seal_metadata(metadata, FORMAT_VERSION, salt, alignment);
+        seal_metadata(metadata, format_version, salt, alignment);
     }
 
     /// Returns the frame as aligned buffers.
-    pub fn encode(&self, salt: u64, header: &impl Serialize, arena: &mut Arena) -> Vec<Bytes> {
+    pub fn encode(
+        &self,
+        format_version: u32,
+        salt: u64,
+        header: &impl Serialize,
+        arena: &mut Arena,
+    ) -> Vec<Bytes> {
         let mut metadata = Vec::new();
-        self.encode_metadata(salt, header, BLOCK_SIZE, &mut metadata);
+        self.encode_metadata(format_version, salt, header, BLOCK_SIZE, &mut metadata);
         let metadata = arena.copy(&metadata).freeze();
         [metadata].into_iter().chain(self.list_embedded_payloads().cloned()).collect()
     }

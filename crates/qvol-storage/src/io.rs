@@ -54,7 +54,7 @@ enum ReadStage {
 /// Decides for how long a read that fails is repeated.
 #[derive(Clone, Copy)]
 pub struct ReadSubject {
-    /// A read that no replica depends on is not repeated.
+    /// Absent if the read is not for one replica.
     pub replica: Option<ReplicaId>,
     pub is_metadata: bool,
     pub is_write_back: bool,
@@ -100,7 +100,7 @@ impl Read {
             (ReadStage::Reading, Err(DiskError::Failed(reason))) => {
                 tracing::warn!(reason, offset, "a read failed");
                 if let Some(duration) =
-                    self.get_retry_delay().filter(|_| self.subject.replica.is_some_and(may_retry))
+                    self.get_retry_delay().filter(|_| self.subject.replica.is_none_or(may_retry))
                 {
                     self.failure_count += 1;
                     return ControlFlow::Continue(self.start_retry_delay(duration));

@@ -4,6 +4,7 @@
 //! its own, and threads only to prefault huge pages, so it runs unchanged in the simulator.
 //! `docs/storage.md` describes the on-disk format.
 
+mod any_engine;
 mod blocking;
 mod buffer;
 mod cache;
@@ -14,7 +15,10 @@ mod file_disk;
 mod flow;
 mod format_1;
 mod frame;
+mod generation;
 mod io;
+mod mapped;
+mod memory;
 mod mutation;
 mod overlay;
 mod replica;
@@ -26,10 +30,14 @@ mod state;
 mod table;
 mod wal;
 
+pub use any_engine::AnyEngine;
 pub use buffer::Buffer;
 pub use disk::*;
-pub use engine::{Engine, EngineOptions, MIN_WAL_BYTES};
+pub use engine::{Engine, EngineOptions, Layout, MIN_WAL_BYTES};
 pub use file_disk::{Backend, FileDisk, FileDiskOptions};
+#[cfg(feature = "simulation")]
+pub use mapped::BlockLocations;
+pub use mapped::{MappedEngine, SpaceReport};
 #[cfg(feature = "simulation")]
 pub use simulated_disk::{DeviceCosts, SectorDefect, SimulatedDisk, SimulatedDiskOptions};
 

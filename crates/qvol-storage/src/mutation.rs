@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use qvol_core::{
     BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Checksums, Entry, Epoch, LogIndex,
-    MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId, compute_checksum,
+    MAX_ENTRY_BLOCKS, MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId,
+    compute_checksum,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -164,6 +165,25 @@ impl From<BlockRun> for Change {
         };
         Self { first_block, version, content }
     }
+}
+
+/// Makes each [`MAX_ENTRY_BLOCKS`] of data a change of its own, so that any WAL can hold it.
+pub fn split_repairs(runs: Vec<BlockRun>) -> impl Iterator<Item = Change> {
+    runs.into_iter().filter(|run| run.version > 0).flat_map(|run| {
+        let blocks = run.get_blocks();
+        let step = if run.content == BlockContent::Zero { u64::MAX } else { MAX_ENTRY_BLOCKS };
+        (blocks.clone().step_by(step as usize))
+            .map(move |start| run.slice(start..start.saturating_add(step).min(blocks.end)).into())
+    })
+}
+
+/// Returns the mutations that damage each replica of `defects`, which may be newer than the checkpoint.
+pub fn build_damage_mutations(defects: Vec<(ReplicaId, String)>) -> Vec<Mutation> {
+    let build_pair = |(id, reason)| {
+        [ReplicaMutation::Create, ReplicaMutation::MarkDamaged(reason)]
+            .map(|mutation| Mutation::Replica(id, mutation))
+    };
+    defects.into_iter().flat_map(build_pair).collect()
 }
 
 /// The order of the variants, here and below, is part of the on-disk format.

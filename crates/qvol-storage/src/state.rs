@@ -6,9 +6,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{RecordKey, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, RecordKey, ReplicaId, StorageEvent, WalPosition};
 
 use crate::{
+    Disk, DiskError,
+    blocking::read_sectors,
+    buffer::Arena,
     mutation::{Mutation, ReplicaMutation},
     replica::Replica,
     replica_log::{Generation, ReplicaState},
@@ -107,6 +110,54 @@ impl<R: ReplicaState> State<R> {
     ) -> Option<(ReplicaId, Option<R>)> {
         let (_, id) = self.deletions.pop_front_if(|(position, _)| *position <= durable_position)?;
         Some((id, self.replicas.remove(&id)))
+    }
+
+    /// Returns an event for each replica that is damaged when the disk is opened.
+    pub fn report_damage(&self) -> impl Iterator<Item = StorageEvent> {
+        self.list_replicas().into_iter().filter_map(|replica| {
+            let reason = self.replicas[&replica].damage.clone()?;
+            tracing::error!(%replica, reason, "replica is damaged");
+            Some(StorageEvent::ReplicaDamaged { replica, reason })
+        })
+    }
+
+    /// Gives each tail entry its own copy of its data, reading what bypassed the WAL. An entry with
+    /// a bad block gets none: once it is committed, its blocks are read and verified one by one.
+    pub fn load_tails(&mut self, disk: &mut impl Disk, arena: &mut Arena) -> Result<(), DiskError> {
+        for (&id, replica) in &mut self.replicas {
+            for (index, (_, change)) in &mut replica.tail {
+                let first_block = change.first_block;
+                let Some(payload) = change.get_payload_mut() else { continue };
+                let Some(placement) = payload.placement else {
+                    payload.bytes = arena.copy(&payload.bytes).freeze();
+                    continue;
+                };
+                let (file, block) = placement.locate(id, first_block);
+                let (offset, buffer) =
+                    (block.saturating_mul(BLOCK_BYTES), arena.allocate(payload.get_length()));
+                payload.bytes = read_sectors(disk, file, offset, buffer)?.0.freeze();
+                if !payload.is_intact() {
+                    tracing::error!(index, %file, "the data of a tail entry is unreadable");
+                    payload.bytes = Bytes::new();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the entries of `image` that are still in a tail, so that none keeps its whole chunk of
+    /// memory from being reused.
+    pub fn renew_tail_buffers(&mut self, image: &[Mutation], arena: &mut Arena) {
+        for mutation in image {
+            if let Mutation::Replica(id, ReplicaMutation::Append(_, change)) = mutation
+                && let Some(replica) = self.replicas.get_mut(id)
+                && let Some((_, change)) = replica.tail.get_mut(&change.version)
+                && let Some(payload) = change.get_payload_mut()
+                && !payload.bytes.is_empty()
+            {
+                payload.bytes = arena.copy(&payload.bytes).freeze();
+            }
+        }
     }
 
     /// Starts the next generation. Returns the mutations that rebuild everything but the blocks.

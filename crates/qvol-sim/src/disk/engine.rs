@@ -4,7 +4,7 @@ use std::{any::Any, time::Duration};
 
 use qvol_core::{BLOCK_BYTES, ReplicaId};
 use qvol_storage::{
-    Engine, EngineOptions, FileId, SectorDefect, Side, SimulatedDisk, SimulatedDiskOptions,
+    AnyEngine, EngineOptions, FileId, SectorDefect, Side, SimulatedDisk, SimulatedDiskOptions,
 };
 
 use super::{Backend, Damage, DiskConditions, Image};
@@ -65,6 +65,15 @@ impl Image for SimulatedDisk {
             }
             Damage::TableRot => {
                 self.corrupt_random_bit(|file| matches!(file, FileId::Table(_)));
+                let mut pages = self.list_map_pages();
+                pages.extend(
+                    self.list_pages().into_iter().filter(|(file, _)| *file == FileId::Space),
+                );
+                // Many are no longer in use.
+                for _ in 0..pages.len().min(4) {
+                    let (file, offset) = rng.draw_item(&pages);
+                    self.corrupt_byte(file, offset + rng.u64(..BLOCK_BYTES));
+                }
             }
             Damage::UnreadableSector => {
                 if let Some((file, offset)) = draw_page(self, rng) {
@@ -98,11 +107,16 @@ impl Image for SimulatedDisk {
         self.fail_next_syncs(0);
         // A node that finds damage refuses to start on a full disk, until the operator makes room.
         self.set_capacity(SimulatedDiskOptions::default().capacity_bytes);
-        Box::new(Engine::open(*self, options).expect("the engine recovers"))
+        let mut engine = AnyEngine::open(*self, options).expect("the engine recovers");
+        if let AnyEngine::Mapped(engine) = &mut engine {
+            let report = engine.check_space().expect("the disk is readable");
+            assert!(report.is_safe(), "the free space contradicts the maps: {report:?}");
+        }
+        Box::new(engine)
     }
 }
 
-impl Backend for Engine<SimulatedDisk> {
+impl Backend for AnyEngine<SimulatedDisk> {
     fn get_next_completion(&self) -> Option<Duration> {
         self.get_disk().get_next_deadline()
     }
@@ -123,13 +137,25 @@ impl Backend for Engine<SimulatedDisk> {
     }
 
     fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
-        for side in Side::BOTH {
-            self.get_disk_mut().corrupt_byte(FileId::Blocks(replica, side), block * BLOCK_BYTES);
+        let locations = match self {
+            Self::Sparse(_) => {
+                Side::BOTH.map(|side| (FileId::Blocks(replica, side), block * BLOCK_BYTES)).into()
+            }
+            Self::Mapped(engine) => engine.locate_block(replica, block).data,
+        };
+        for (file, offset) in locations {
+            self.get_disk_mut().corrupt_byte(file, offset);
         }
     }
 
     fn make_table_unreadable(&mut self, replica: ReplicaId) {
-        self.get_disk_mut().make_unreadable(FileId::Table(replica), 0);
+        let location = match self {
+            Self::Sparse(_) => Some((FileId::Table(replica), 0)),
+            Self::Mapped(engine) => engine.locate_block(replica, 0).pages.pop(),
+        };
+        if let Some((file, offset)) = location {
+            self.get_disk_mut().make_unreadable(file, offset);
+        }
     }
 
     fn set_sync_failing(&mut self, is_failing: bool) {

@@ -12,7 +12,7 @@ use qvol_storage::{DeviceCosts, EngineOptions, SimulatedDisk};
 
 use crate::from_micros;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StorageKind {
     /// `MemoryStorage`, with latency and the weakest behavior that the crash contract allows.
     Model,

@@ -4,6 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use clap::ValueEnum;
 use qvol_core::{BLOCK_BYTES, MAX_VOLUME_BYTES, Settings};
+use qvol_storage::{EngineOptions, Layout};
 
 use crate::{
     Damage, LinkConditions, SECTOR_SIZE, StorageKind, Workload, WorldOptions, from_micros,
@@ -157,7 +158,15 @@ impl Plan {
             seed,
             host_count: rng.draw_item(&[3, 4, 4, 5, 5, 6]),
             frontend_count: rng.usize(..=2),
-            storage: if seed.is_multiple_of(4) { StorageKind::Engine } else { StorageKind::Model },
+            storage: if seed.is_multiple_of(4) || seed % 8 == 2 {
+                StorageKind::Engine
+            } else {
+                StorageKind::Model
+            },
+            engine: EngineOptions {
+                layout: if seed % 4 == 2 { Layout::Mapped } else { Layout::Sparse },
+                ..EngineOptions::for_simulation()
+            },
             settings: Settings {
                 replace_delay: Duration::from_secs(rng.draw_item(&[2, 5, 600])),
                 ..Settings::default()

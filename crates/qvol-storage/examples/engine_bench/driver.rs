@@ -11,7 +11,7 @@ use qvol_core::{
     BLOCK_SIZE, BlockContent, BlockData, Entry, Epoch, LogIndex, MAX_ENTRY_BLOCKS, Operation,
     Priority, Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
 };
-use qvol_storage::{Backend, Engine, EngineOptions, FileDisk, FileDiskOptions};
+use qvol_storage::{AnyEngine, Backend, EngineOptions, FileDisk, FileDiskOptions, Layout};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use slab::Slab;
 
@@ -33,7 +33,7 @@ pub struct Latencies {
 
 pub struct Driver<'a> {
     arguments: &'a Arguments,
-    engine: Engine<FileDisk>,
+    engine: AnyEngine<FileDisk>,
     start_time: Instant,
     rng: fastrand::Rng,
     pool: BlockData,
@@ -53,15 +53,17 @@ pub struct Driver<'a> {
     latencies: Latencies,
 }
 
-fn open_engine(path: &Path, arguments: &Arguments) -> Engine<FileDisk> {
+fn open_engine(path: &Path, arguments: &Arguments) -> AnyEngine<FileDisk> {
     let backend = if arguments.threads { Backend::Threads } else { Backend::IoUring };
     let disk =
         FileDisk::open(path, FileDiskOptions { may_format: true, backend, ..<_>::default() });
     let mut options = EngineOptions { wal_bytes: arguments.wal_mib << 20, ..<_>::default() };
     if arguments.no_bypass {
-        options.min_bypass_blocks = u64::MAX;
+        (options.min_bypass_blocks, options.min_extent_blocks) = (u64::MAX, u64::MAX);
     }
-    disk.and_then(|disk| Engine::open(disk, options)).unwrap_or_else(|error| panic!("{error}"))
+    options.layout = if arguments.mapped { Layout::Mapped } else { Layout::Sparse };
+    options.table_cache_bytes = arguments.table_cache_mib << 20;
+    disk.and_then(|disk| AnyEngine::open(disk, options)).unwrap_or_else(|error| panic!("{error}"))
 }
 
 impl<'a> Driver<'a> {
@@ -219,7 +221,8 @@ impl<'a> Driver<'a> {
 
     /// Admits the waiting entries as a shard does.
     fn admit_entries(&mut self) {
-        let stage_entry = |engine: &mut Engine<_>, volume, entry: &Entry| match &entry.operation {
+        let stage_entry = |engine: &mut AnyEngine<_>, volume, entry: &Entry| match &entry.operation
+        {
             Operation::Write { first_block, data } => {
                 engine.stage_data(ReplicaId(volume), *first_block, data)
             }

@@ -25,6 +25,11 @@ struct Arguments {
     volume_mib: u64,
     #[arg(long, default_value_t = 256)]
     wal_mib: u64,
+    #[arg(long, default_value_t = 128)]
+    table_cache_mib: u64,
+    /// Use the mapped layout instead of sparse files.
+    #[arg(long)]
+    mapped: bool,
     /// Requests in flight on each engine.
     #[arg(long, default_value_t = 256)]
     depth: usize,

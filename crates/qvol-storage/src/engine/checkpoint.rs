@@ -11,26 +11,20 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
+use qvol_core::{ReplicaId, WalPosition};
 
 use super::{Engine, Purpose, write_back::WriteBack, write_back_failures::WriteBackFailures};
 use crate::{
-    Disk, DiskResult, FileId, Request,
+    Disk, DiskResult, FORMAT_VERSION, FileId, Request,
     checkpoint_copies::CheckpointHeader,
     frame::FrameBuilder,
+    generation::{OpenGeneration, RETRY_DELAY},
     io::FailureStreak,
     mutation::{Mutation, ReplicaMutation},
     replica_log::Generation,
     table::WriteBackId,
     wal::WalPoint,
 };
-
-/// A generation is closed after this long without a write, so that an idle node holds no data.
-const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
-/// A generation is closed at this age if writing back it matters for free space.
-const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
-/// Each attempt at a failed checkpoint repeats its whole write-back.
-pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 struct ClosedGeneration {
     generation: Generation,
@@ -62,10 +56,7 @@ pub struct Checkpointer {
     /// Counts the write-backs. Only one that starts after a block was looked up can overwrite that block.
     pub write_back_count: u64,
     closed: VecDeque<ClosedGeneration>,
-    closed_weight: u64,
-    /// The times of the open generation's first and last change of blocks.
-    change_times: Option<(Duration, Duration)>,
-    discarded_block_count: u64,
+    pub open: OpenGeneration,
     /// Damage that the next checkpoint records, because its WAL record may not be durable by then.
     damage: BTreeMap<ReplicaId, String>,
     retry_time: Duration,
@@ -73,21 +64,10 @@ pub struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn record_change(&mut self, now: Duration, discarded_block_count: u64) {
-        self.change_times.get_or_insert((now, now)).1 = now;
-        self.discarded_block_count =
-            self.discarded_block_count.saturating_add(discarded_block_count);
-    }
-
     pub fn record_damage(&mut self, replica: ReplicaId, reason: &str) {
         if self.running.is_some() {
             self.damage.entry(replica).or_insert_with(|| reason.into());
         }
-    }
-
-    /// Has the open generation written back soon, even if it changes no block.
-    pub fn request_write_back(&mut self, now: Duration) {
-        self.record_change(now, u64::MAX);
     }
 
     pub fn has_closed_generation(&self) -> bool {
@@ -110,22 +90,10 @@ impl Checkpointer {
 }
 
 impl<D: Disk> Engine<D> {
-    /// Returns the weight at which a generation is closed. While one is written back, the WAL has room
-    /// for the next and for half of a third.
-    pub(super) fn get_generation_weight(&self) -> u64 {
-        self.wal.get_capacity() * 3 / 8
-    }
-
-    pub(super) fn get_open_weight(&self) -> u64 {
-        self.wal.appended_weight - self.checkpointer.closed_weight
-    }
-
     pub(super) fn close_generation(&mut self) {
         let (end_sequence, end_position) = self.wal.close_batch();
         let checkpointer = &mut self.checkpointer;
-        checkpointer.closed_weight = self.wal.appended_weight;
-        checkpointer.change_times = None;
-        checkpointer.discarded_block_count = 0;
+        checkpointer.open = OpenGeneration::new(&self.wal);
         checkpointer.closed.push_back(ClosedGeneration {
             generation: self.state.generation,
             state_image: self.state.take_state_image(),
@@ -168,13 +136,7 @@ impl<D: Disk> Engine<D> {
     }
 
     fn is_generation_due(&self) -> bool {
-        let Some((first_time, last_time)) = self.checkpointer.change_times else { return false };
-        let is_urgent = || {
-            self.checkpointer.discarded_block_count >= self.get_generation_weight() / BLOCK_BYTES
-                || self.estimate_space().is_full
-        };
-        self.now >= last_time + QUIET_TIMEOUT
-            || (self.now >= first_time + URGENT_TIMEOUT && is_urgent())
+        self.checkpointer.open.is_due(self.now, &self.wal, || self.estimate_space().is_full)
     }
 
     /// Writes the checkpoint after its write-back is done and synced.
@@ -231,7 +193,7 @@ impl<D: Disk> Engine<D> {
         }
         self.checkpointer.number += 1;
         let header = CheckpointHeader { number: self.checkpointer.number, wal_bytes, wal_point };
-        builder.encode(self.wal.get_salt(), &header, &mut self.io_arena)
+        builder.encode(FORMAT_VERSION, self.wal.get_salt(), &header, &mut self.io_arena)
     }
 
     pub(super) fn build_checkpoint_write(&self, buffers: Vec<Bytes>) -> Request {
@@ -278,16 +240,6 @@ impl<D: Disk> Engine<D> {
         for replica in self.state.replicas.values_mut() {
             replica.overlays.retain(|(generation, _)| *generation > closed.generation);
         }
-        // An entry that stays in a tail must not keep its whole chunk of memory from being reused.
-        for mutation in &closed.state_image {
-            if let Mutation::Replica(id, ReplicaMutation::Append(_, change)) = mutation
-                && let Some(replica) = self.state.replicas.get_mut(id)
-                && let Some((_, change)) = replica.tail.get_mut(&change.version)
-                && let Some(payload) = change.get_payload_mut()
-                && !payload.bytes.is_empty()
-            {
-                payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
-            }
-        }
+        self.state.renew_tail_buffers(&closed.state_image, &mut self.write_arena);
     }
 }

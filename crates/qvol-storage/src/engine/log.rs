@@ -22,9 +22,7 @@ impl<D: Disk> Engine<D> {
         if payload_bytes > 0 && !self.has_space_for(payload_bytes as u64) {
             return Err(StorageError::NoSpace);
         }
-        // Mutations wait in memory while the WAL is full.
-        let capacity = self.wal.get_capacity();
-        if self.get_backlog_bytes() > capacity + capacity.clamp(16 << 20, 128 << 20) {
+        if self.wal.is_backlog_full(self.checkpointer.checkpointed_weight) {
             return Err(StorageError::Busy);
         }
         Ok(())
@@ -39,9 +37,9 @@ impl<D: Disk> Engine<D> {
     ) {
         let blocks = change.get_blocks();
         let block_count = blocks.end - blocks.start;
-        self.last_use_time = self.now;
+        self.budget.record_use(self.now);
         let is_discard = matches!(change.content, ChangeContent::Zero { .. });
-        self.checkpointer.record_change(self.now, if is_discard { block_count } else { 0 });
+        self.checkpointer.open.record_change(self.now, if is_discard { block_count } else { 0 });
         let mut is_staged = false;
         if let Some(payload) = change.get_payload_mut() {
             let key = StagingKey::new(replica, blocks.start, &payload.bytes);
@@ -72,7 +70,7 @@ impl<D: Disk> Engine<D> {
         self.state.apply_and_report(mutation, position, |replica, blocks| {
             self.bypassed_ranges.push_back((position, replica, blocks));
         });
-        if self.get_open_weight() >= self.get_generation_weight() {
+        if self.checkpointer.open.is_full(&self.wal) {
             self.close_generation();
         }
     }

@@ -24,15 +24,14 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, DiskSpace, Entry, Epoch, LogIndex,
-    MAX_ENTRY_BLOCKS, Priority, Progress, Query, RecordKey, ReplicaId, Storage, StorageError,
-    StorageEvent, WalPosition,
+    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, LogIndex, Priority, Progress, Query,
+    RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
 };
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use self::{
     checkpoint::Checkpointer,
-    memory::get_table_page_limit,
     query::{PendingQuery, QueryRead},
     reclaim::Reclaimer,
     space::Space,
@@ -44,7 +43,8 @@ use crate::{
     cache::PageCache,
     flow::{DeviceState, IoClass, StagedWrite, Stager, WalCredit},
     io::{FailureStreak, Io, ReadSubject, RequestPurpose},
-    mutation::{Mutation, ReplicaMutation},
+    memory::{BlockCache, MemoryBudget},
+    mutation::{Mutation, ReplicaMutation, split_repairs},
     state::State,
     wal::{Wal, WalWrite},
 };
@@ -52,8 +52,23 @@ use crate::{
 /// Holds a generation, the largest entry, and the gap that such an entry leaves at the ring's end.
 pub const MIN_WAL_BYTES: u64 = 1 << 20;
 
+/// How a data directory stores blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Layout {
+    /// Sparse files for each replica: [`Engine`].
+    #[default]
+    Sparse,
+    /// A few large files and a map: [`crate::MappedEngine`]. It makes first writes, trims and deletions
+    /// cheaper, and overwrites on a full disk. It is off by default until it has been reviewed and can
+    /// migrate a sparse directory; choose it to measure. See `journal/mapped-layout.md`.
+    Mapped,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct EngineOptions {
+    /// The layout that [`crate::AnyEngine`] gives a new data directory. An existing one keeps its own.
+    pub layout: Layout,
     /// Also bounds the memory of dirty writes, and the work of a restart. A change takes effect
     /// at the first start at which the WAL holds no dirty write.
     pub wal_bytes: u64,
@@ -62,6 +77,8 @@ pub struct EngineOptions {
     pub block_cache_bytes: u64,
     /// Writes of at least this many blocks bypass the WAL if they can, and so are written once.
     pub min_bypass_blocks: u64,
+    /// The same for the mapped layout, in which a bypass costs less.
+    pub min_extent_blocks: u64,
     /// Up to this much unused space, and an eighth of the free space, waits for a stream of large
     /// writes to end before it is punched.
     pub max_deferred_punch_bytes: u64,
@@ -70,10 +87,12 @@ pub struct EngineOptions {
 impl Default for EngineOptions {
     fn default() -> Self {
         Self {
+            layout: Layout::default(),
             wal_bytes: 256 << 20,
             table_cache_bytes: 128 << 20,
             block_cache_bytes: 256 << 20,
             min_bypass_blocks: 32,
+            min_extent_blocks: 16,
             max_deferred_punch_bytes: 4 << 30,
         }
     }
@@ -83,10 +102,12 @@ impl EngineOptions {
     /// The smallest sizes, so that short runs wrap the WAL and evict from the caches.
     pub fn for_simulation() -> Self {
         Self {
+            layout: Layout::default(),
             wal_bytes: MIN_WAL_BYTES,
             table_cache_bytes: 0,
             block_cache_bytes: 64 << 10,
             min_bypass_blocks: 8,
+            min_extent_blocks: 8,
             max_deferred_punch_bytes: 256 << 10,
         }
     }
@@ -152,25 +173,21 @@ pub struct Engine<D> {
     query_read_bytes: usize,
     prefetching_replicas: BTreeSet<ReplicaId>,
     table_cache: PageCache<()>,
-    /// Tagged with each block's version and checksum.
-    block_cache: PageCache<(LogIndex, u32)>,
+    block_cache: BlockCache,
     /// Holds written data until it is written back.
     write_arena: Arena,
     /// Holds short-lived I/O buffers.
     io_arena: Arena,
     /// Committed blocks that bypassed the WAL and whose data is still in memory, by WAL position.
     bypassed_ranges: VecDeque<(WalPosition, ReplicaId, Range<u64>)>,
-    /// The highest values of [`Storage::report_buffer_bytes`] before and since `last_trim_time`.
-    external_peak_bytes: [usize; 2],
-    are_caches_limited: bool,
-    last_use_time: Duration,
-    last_trim_time: Duration,
+    budget: MemoryBudget,
     events: VecDeque<StorageEvent>,
 }
 
 impl<D: Disk> Engine<D> {
     fn new(disk: D, options: EngineOptions, state: State, wal: Wal) -> Self {
-        let chunk_bytes = get_chunk_bytes(options.wal_bytes);
+        let (chunk_bytes, budget) =
+            (get_chunk_bytes(options.wal_bytes), MemoryBudget::new(options));
         Self {
             options,
             io: Io::new(disk),
@@ -188,21 +205,12 @@ impl<D: Disk> Engine<D> {
             queries: Slab::new(),
             query_read_bytes: 0,
             prefetching_replicas: BTreeSet::new(),
-            table_cache: PageCache::new(
-                get_table_page_limit(options.table_cache_bytes as usize),
-                chunk_bytes,
-            ),
-            block_cache: PageCache::new(
-                options.block_cache_bytes as usize / BLOCK_SIZE,
-                chunk_bytes,
-            ),
+            table_cache: budget.create_table_cache(),
+            block_cache: budget.create_block_cache(),
             write_arena: Arena::new(chunk_bytes),
             io_arena: Arena::new(chunk_bytes),
             bypassed_ranges: VecDeque::new(),
-            external_peak_bytes: [0; 2],
-            are_caches_limited: false,
-            last_use_time: Duration::ZERO,
-            last_trim_time: Duration::ZERO,
+            budget,
             events: VecDeque::new(),
         }
     }
@@ -393,24 +401,19 @@ impl<D: Disk> Storage for Engine<D> {
         let old_index = state.progress.commit_index;
         let applies_entry = state.has_committable_entry(commit_index);
         if applies_entry {
-            self.checkpointer.record_change(self.now, 0);
+            self.checkpointer.open.record_change(self.now, 0);
         }
         if applies_entry || commit_index > old_index {
             self.log_mutation(Mutation::Replica(replica, ReplicaMutation::Commit(commit_index)));
         }
     }
 
-    /// Each [`MAX_ENTRY_BLOCKS`] of data are a mutation of their own, so that any WAL can hold them.
     fn repair_blocks(
         &mut self,
         replica: ReplicaId,
         runs: Vec<BlockRun>,
     ) -> Result<(), StorageError> {
-        let get_payload_bytes = |run: &BlockRun| match &run.content {
-            BlockContent::Data(data) => data.bytes.len(),
-            _ => 0,
-        };
-        let payload_bytes = runs.iter().map(get_payload_bytes).sum();
+        let payload_bytes = runs.iter().map(BlockRun::get_payload_bytes).sum();
         self.admit_changes(replica, payload_bytes)?;
         // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.
         if self.io.get_device_state() != DeviceState::Healthy
@@ -419,13 +422,8 @@ impl<D: Disk> Storage for Engine<D> {
         {
             return Err(StorageError::Busy);
         }
-        for run in runs.into_iter().filter(|run| run.version > 0) {
-            let blocks = run.get_blocks();
-            let step = if run.content == BlockContent::Zero { u64::MAX } else { MAX_ENTRY_BLOCKS };
-            for start in blocks.clone().step_by(step as usize) {
-                let part = run.slice(start..start.saturating_add(step).min(blocks.end));
-                self.log_change(replica, part.into(), ReplicaMutation::Repair);
-            }
+        for change in split_repairs(runs) {
+            self.log_change(replica, change, ReplicaMutation::Repair);
         }
         Ok(())
     }
@@ -471,7 +469,7 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn report_buffer_bytes(&mut self, bytes: usize) {
-        self.external_peak_bytes[1] = self.external_peak_bytes[1].max(bytes);
+        self.budget.report_buffer_bytes(bytes);
     }
 
     fn complete(&mut self, now: Duration) {
@@ -480,8 +478,7 @@ impl<D: Disk> Storage for Engine<D> {
         self.handle_completions();
         self.credit.advance_time(now, self.io.get_device_state(), self.get_wal_usage());
         self.release_bypassed_data();
-        self.release_idle_memory();
-        self.limit_caches();
+        self.enforce_memory_budget();
     }
 
     fn submit(&mut self) {

@@ -11,6 +11,9 @@ use qvol_core::{
 use super::{Engine, Purpose};
 use crate::{
     Buffer, Disk, DiskResult, FileId, Request, Response, Side,
+    memory::{
+        MAX_CACHED_READ_BLOCKS, MAX_COPIED_BYTES, MAX_PINNED_BYTES, MAX_QUERY_COUNT, MAX_READ_BYTES,
+    },
     overlay::{Block, Content},
     replica::{MissingPage, Replica},
     scan::{self, Piece},
@@ -18,16 +21,8 @@ use crate::{
     table::{EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, get_page_bit, get_pages},
 };
 
-const MAX_QUERY_COUNT: usize = 16_384;
-const MAX_READ_BYTES: usize = 128 << 20;
-/// Larger reads are streams, which would only flush the block cache.
-const MAX_CACHED_READ_BLOCKS: u64 = 8;
 /// Twice what a frontend reads at once.
 const READAHEAD_PAGES: u64 = 8;
-/// Smaller results are copied, so that one that is kept for long does not pin a chunk of an arena.
-const MAX_COPIED_BYTES: usize = 32 << 10;
-/// All results are copied while the arena is larger: a client that does not read pins its chunks.
-const MAX_PINNED_BYTES: usize = 64 << 20;
 
 pub struct PendingQuery {
     /// Absent if the query only loads the table.
@@ -71,7 +66,7 @@ impl<D: Disk> Engine<D> {
             return self.events.push_back(StorageEvent::QueryCompleted { token, result });
         }
         if let Query::Blocks(blocks) = &query {
-            self.last_use_time = self.now;
+            self.budget.record_use(self.now);
             if blocks.end - blocks.start > MAX_CACHED_READ_BLOCKS {
                 self.read_table_ahead(replica, blocks.start / PAGE_BLOCKS);
             }

@@ -143,7 +143,7 @@ impl<D: Disk> Engine<D> {
             let Some((side, unused)) = unused else {
                 self.reclaimer.replicas.remove(&id);
                 if replica.is_some_and(|replica| replica.has_blocks_to_examine()) {
-                    self.checkpointer.request_write_back(self.now);
+                    self.checkpointer.open.request_write_back(self.now);
                 }
                 continue;
             };

@@ -2,26 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, ReplicaId, StorageEvent};
+use qvol_core::ReplicaId;
 use rangemap::RangeSet;
 
 use super::{
-    Engine, EngineOptions, MIN_WAL_BYTES,
-    checkpoint::RETRY_DELAY,
+    Engine, EngineOptions,
     file_check::{adopt_file_lengths, find_file_defects},
 };
 use crate::{
     Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request,
-    blocking::{read_sectors, run_with_retries, sync_file, write_durably},
+    blocking::{run_with_retries, write_durably},
     checkpoint_copies::{CheckpointHeader, StoredCheckpoint},
     format_1,
-    mutation::{Mutation, ReplicaMutation},
+    generation::{MAX_START_ATTEMPT_COUNT, RETRY_DELAY},
+    mutation::build_damage_mutations,
     replica::Replica,
     state::State,
     wal::{
-        Ring, Wal, WalPoint,
-        file::{choose_wal_bytes, read_ring, replay_wal, write_filler},
+        Ring,
+        file::{OldWal, check_wal_bytes, prepare_replay, read_ring, replay_wal, write_filler},
         replay::Replay,
     },
 };
@@ -29,19 +28,13 @@ use crate::{
 /// The length of each file in bytes.
 pub type FileLengths = BTreeMap<FileId, u64>;
 
-/// Exceeds the attempts after which a write-back gives up on a replica.
-const MAX_WRITE_BACK_ATTEMPT_COUNT: u32 = 24;
-
 impl<D: Disk> Engine<D> {
     /// Opens `disk`, initializing it if it is empty. This is the only method that blocks.
     pub fn open(mut disk: D, mut options: EngineOptions) -> Result<Self, OpenError> {
-        if options.wal_bytes < MIN_WAL_BYTES {
-            return Err(OpenError::WalTooSmall(options.wal_bytes));
-        }
-        options.wal_bytes -= options.wal_bytes % BLOCK_BYTES;
+        options.wal_bytes = check_wal_bytes(options.wal_bytes)?;
         let files: FileLengths = disk.list_files()?.into_iter().collect();
         let get_length = |file| files.get(&file).copied().unwrap_or(0);
-        let mut checkpoint = StoredCheckpoint::read(&mut disk, &files)?;
+        let mut checkpoint = StoredCheckpoint::read(&mut disk, &files, FORMAT_VERSION)?;
         let (state, header, salt, format_version) = match &mut checkpoint {
             Some(stored) => {
                 (stored.take_state(), stored.get_header(), stored.salt, stored.format_version)
@@ -57,11 +50,7 @@ impl<D: Disk> Engine<D> {
         let ring = Ring { capacity: header.wal_bytes, salt };
         let mut replay = Replay::new(state, ring.capacity, header.wal_point);
         let mut defective_ranges = RangeSet::new();
-        if get_length(FileId::Wal) < ring.capacity {
-            replay.record_final_loss("the WAL is missing or truncated");
-        } else if ring.capacity > 0 {
-            // After a crash of the process alone, what can be read may not be durable.
-            sync_file(&mut disk, FileId::Wal)?;
+        if prepare_replay(&mut disk, ring, get_length(FileId::Wal), &mut replay)? {
             if format_version == format_1::VERSION {
                 replay_unstamped_wal(&mut disk, ring, &mut replay)?;
             } else {
@@ -69,30 +58,14 @@ impl<D: Disk> Engine<D> {
             }
         }
         let replayed = replay.finish();
-
-        let is_usable = ring.capacity > 0 && format_version == FORMAT_VERSION && !replayed.has_loss;
-        let capacity = if is_usable && replayed.state.has_dirty_changes() {
-            ring.capacity
-        } else {
-            let old_bytes = if is_usable { ring.capacity } else { get_length(FileId::Wal) };
-            choose_wal_bytes(&mut disk, options.wal_bytes, old_bytes)?
+        let old_wal = OldWal {
+            ring,
+            file_length: get_length(FileId::Wal),
+            checkpointed: header.wal_point,
+            is_current_format: format_version == FORMAT_VERSION,
+            has_dirty_changes: replayed.state.has_dirty_changes(),
         };
-        if capacity != options.wal_bytes {
-            tracing::warn!(
-                capacity,
-                options.wal_bytes,
-                "the WAL keeps its size until a later start"
-            );
-        }
-        let keeps_wal = is_usable && capacity == ring.capacity;
-        let start_id = disk.generate_salt()?.max(1);
-        let wal = if keeps_wal {
-            let mut wal = Wal::new(ring, start_id, header.wal_point);
-            wal.skip_to(replayed.head, replayed.last_replicas);
-            wal
-        } else {
-            Wal::new(Ring { capacity, salt }, start_id, WalPoint { start_id: 0, ..replayed.head })
-        };
+        let (wal, keeps_wal) = old_wal.resume(&mut disk, &replayed, options.wal_bytes)?;
 
         let mut engine = Self::new(disk, options, replayed.state, wal);
         engine.checkpointer.number = header.number;
@@ -103,13 +76,13 @@ impl<D: Disk> Engine<D> {
         if format_version == format_1::VERSION {
             adopt_file_lengths(&mut engine.io.disk, &mut engine.state, &files)?;
         }
-        engine.load_tails()?;
+        engine.state.load_tails(&mut engine.io.disk, &mut engine.write_arena)?;
 
         // Everything has decoded. Nothing was written before this point.
         engine.io.disk.record_format(FORMAT_VERSION)?;
         engine.initialize_space(get_length(FileId::Reserve));
         engine.record_defects(checkpoint, defects)?;
-        engine.report_replayed_damage();
+        engine.events.extend(engine.state.report_damage());
         if keeps_wal {
             if let Err(error) = write_filler(&mut engine.io.disk, ring, defective_ranges) {
                 tracing::warn!(%error, "cannot rewrite damaged free space of the WAL");
@@ -129,28 +102,13 @@ impl<D: Disk> Engine<D> {
         checkpoint: Option<StoredCheckpoint>,
         defects: Vec<(ReplicaId, String)>,
     ) -> Result<(), DiskError> {
-        let mutations: Vec<_> = (defects.into_iter())
-            .flat_map(|(id, reason)| {
-                // The replica may be newer than the checkpoint.
-                [ReplicaMutation::Create, ReplicaMutation::MarkDamaged(reason)]
-                    .map(|mutation| Mutation::Replica(id, mutation))
-            })
-            .collect();
+        let mutations = build_damage_mutations(defects);
         if let Some(checkpoint) = checkpoint {
             self.checkpointer.next_copy =
                 self.write_with_reserve_file(|disk| checkpoint.store(disk, &mutations))?;
         }
         mutations.into_iter().for_each(|mutation| self.state.apply(mutation, 0));
         Ok(())
-    }
-
-    fn report_replayed_damage(&mut self) {
-        for (&replica, state) in &self.state.replicas {
-            if let Some(reason) = state.damage.clone() {
-                tracing::error!(%replica, reason, "replica is damaged");
-                self.events.push_back(StorageEvent::ReplicaDamaged { replica, reason });
-            }
-        }
     }
 
     /// Notes which block files exist, and which files belong to no replica.
@@ -164,29 +122,6 @@ impl<D: Disk> Engine<D> {
                 _ => {}
             }
         }
-    }
-
-    /// Gives each tail entry its own copy of its data, reading what bypassed the WAL. An entry with
-    /// a bad block gets none: once it is committed, its blocks are read and verified one by one.
-    fn load_tails(&mut self) -> Result<(), DiskError> {
-        for (&id, replica) in &mut self.state.replicas {
-            for (index, (_, change)) in &mut replica.tail {
-                let offset = change.first_block.saturating_mul(BLOCK_BYTES);
-                let Some(payload) = change.get_payload_mut() else { continue };
-                let Some(side) = payload.get_side() else {
-                    payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
-                    continue;
-                };
-                let (file, buffer) =
-                    (FileId::Blocks(id, side), self.write_arena.allocate(payload.get_length()));
-                payload.bytes = read_sectors(&mut self.io.disk, file, offset, buffer)?.0.freeze();
-                if !payload.is_intact() {
-                    tracing::error!(index, %file, "the data of a tail entry is unreadable");
-                    payload.bytes = Bytes::new();
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Moves the WAL's content to the other files, and fills its file anew. The file itself stays,
@@ -220,7 +155,7 @@ impl<D: Disk> Engine<D> {
     /// Write-backs the replayed changes and writes their checkpoint, with no write to the WAL.
     fn write_checkpoint_blocking(&mut self) -> Result<(), OpenError> {
         self.close_generation();
-        for _ in 0..MAX_WRITE_BACK_ATTEMPT_COUNT {
+        for _ in 0..MAX_START_ATTEMPT_COUNT {
             loop {
                 if self.checkpointer.has_closed_generation() {
                     self.advance_checkpoint();

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, BlockData, MAX_ENTRY_BLOCKS, Priority, ReplicaId};
+use qvol_core::{BlockData, ReplicaId};
 
 use super::{Engine, Purpose};
 use crate::{
     Disk, DiskError, DiskResult, FileId, Side,
-    flow::{IoClass, StagedWrite, StagingKey},
-    mutation::MAX_BLOCK_COUNT,
+    flow::{IoClass, StagedWrite, split_payload},
     replica::MissingPage,
 };
 
@@ -33,36 +32,26 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    /// Splits `data` as [`qvol_core::Storage::repair_blocks`] does. Returns whether no part is pending.
+    /// Returns whether no part of `data` is pending.
     pub(super) fn stage_parts(
         &mut self,
         id: ReplicaId,
         first_block: u64,
         data: &BlockData,
     ) -> bool {
-        let block_count = (data.bytes.len() / BLOCK_SIZE) as u64;
-        if block_count < self.options.min_bypass_blocks
-            || first_block.saturating_add(block_count) > MAX_BLOCK_COUNT
-            || self.state.get_healthy_replica(id).is_none()
-        {
+        if self.state.get_healthy_replica(id).is_none() {
             return true;
         }
         let mut is_ready = true;
-        for start in (0..block_count).step_by(MAX_ENTRY_BLOCKS as usize) {
-            let end = block_count.min(start + MAX_ENTRY_BLOCKS);
-            let source =
-                data.bytes.slice((start * BLOCK_BYTES) as usize..(end * BLOCK_BYTES) as usize);
-            let blocks = first_block + start..first_block + end;
-            let key = StagingKey::new(id, blocks.start, &source);
+        for (key, source) in split_payload(id, first_block, data, self.options.min_bypass_blocks) {
+            let blocks = key.get_blocks();
             if self.stager.is_durable(key).is_none()
                 && self.stager.has_room()
                 && let Some(side) = self.choose_side(id, blocks.clone())
             {
                 self.reserve_staged_blocks(id, blocks, side);
                 let bytes = self.write_arena.copy(&source).freeze();
-                let is_background = self.priority == Priority::Background;
-                let class = if is_background { IoClass::Background } else { IoClass::Bulk };
-                self.stager.insert(key, source, bytes, side.into(), class);
+                self.stager.insert(key, source, bytes, side.into(), self.priority);
             }
             is_ready &= self.stager.is_durable(key) != Some(false);
         }
@@ -73,7 +62,7 @@ impl<D: Disk> Engine<D> {
     fn reserve_staged_blocks(&mut self, id: ReplicaId, blocks: Range<u64>, side: Side) {
         if let Some(replica) = self.state.replicas.get_mut(&id) {
             replica.reserve_blocks(side, blocks, self.state.generation);
-            self.checkpointer.record_change(self.now, 0);
+            self.checkpointer.open.record_change(self.now, 0);
         }
     }
 

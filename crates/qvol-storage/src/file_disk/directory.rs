@@ -15,7 +15,7 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use crate::{Buffer, FORMAT_VERSION, FileId, MAX_FILE_BYTES, OpenError};
+use crate::{Buffer, FORMAT_VERSION, FileId, MAPPED_FORMAT_VERSION, MAX_FILE_BYTES, OpenError};
 
 const FORMAT_FILE: &str = "format";
 const FORMAT_PREFIX: &str = "qvol data directory, format version ";
@@ -111,7 +111,7 @@ impl Directory {
     fn check_format(&self, may_format: bool) -> Result<bool, OpenError> {
         let path = self.path.clone();
         match self.read_format() {
-            Some(1..=FORMAT_VERSION) => return Ok(true),
+            Some(1..=MAPPED_FORMAT_VERSION) => return Ok(true),
             Some(version) => return Err(OpenError::UnsupportedFormat { path, version }),
             None => {}
         }

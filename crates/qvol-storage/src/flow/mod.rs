@@ -11,6 +11,6 @@ mod window;
 pub use self::{
     credit::{WalCredit, WalUsage},
     scheduler::{FreeStep, IoClass, IoScheduler},
-    staging::{StagedWrite, Stager, StagingKey},
+    staging::{StagedWrite, Stager, StagingKey, split_payload},
     window::DeviceState,
 };

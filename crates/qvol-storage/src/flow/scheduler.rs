@@ -152,7 +152,11 @@ impl<D: Disk> IoScheduler<D> {
 
     /// Returns the cost of bulk reads and writes at which no further one starts.
     pub fn get_window(&self) -> u64 {
-        self.window.get_size(self.now < self.light_end_time)
+        self.window.get_size(self.has_light_guest())
+    }
+
+    pub fn has_light_guest(&self) -> bool {
+        self.now < self.light_end_time
     }
 
     /// Whether a request of `class` waits. Later ones gain nothing by being started now.

@@ -9,10 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, ReplicaId};
+use qvol_core::{BLOCK_BYTES, BlockData, MAX_ENTRY_BLOCKS, Priority, ReplicaId};
 
 use super::IoClass;
-use crate::{Request, mutation::Placement};
+use crate::{
+    Request,
+    mutation::{MAX_BLOCK_COUNT, Placement},
+};
 
 /// Bounds the memory of payloads that are never logged (64 MiB).
 const MAX_PAYLOAD_COUNT: usize = 256;
@@ -33,9 +36,29 @@ impl StagingKey {
         Self { replica, first_block, address: source.as_ptr().addr(), length: source.len() }
     }
 
-    fn get_blocks(&self) -> Range<u64> {
+    pub fn get_blocks(&self) -> Range<u64> {
         self.first_block..self.first_block + self.length as u64 / BLOCK_BYTES
     }
+}
+
+/// Splits `data` as [`qvol_core::Storage::repair_blocks`] does. Returns the parts that have at least
+/// `min_block_count` blocks.
+pub fn split_payload(
+    replica: ReplicaId,
+    first_block: u64,
+    data: &BlockData,
+    min_block_count: u64,
+) -> impl Iterator<Item = (StagingKey, Bytes)> {
+    let block_count = data.bytes.len() as u64 / BLOCK_BYTES;
+    let is_valid = first_block.saturating_add(block_count) <= MAX_BLOCK_COUNT;
+    (0..block_count).step_by(MAX_ENTRY_BLOCKS as usize).filter_map(move |start| {
+        let end = block_count.min(start + MAX_ENTRY_BLOCKS);
+        (is_valid && end - start >= min_block_count).then(|| {
+            let part =
+                data.bytes.slice((start * BLOCK_BYTES) as usize..(end * BLOCK_BYTES) as usize);
+            (StagingKey::new(replica, first_block + start, &part), part)
+        })
+    })
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,6 +101,10 @@ impl Stager {
         self.pending_bytes
     }
 
+    pub fn has_payloads(&self) -> bool {
+        !self.payloads.is_empty()
+    }
+
     pub fn has_room(&self) -> bool {
         self.payloads.len() < MAX_PAYLOAD_COUNT
     }
@@ -103,8 +130,9 @@ impl Stager {
         source: Bytes,
         bytes: Bytes,
         placement: Placement,
-        class: IoClass,
+        priority: Priority,
     ) {
+        let class = IoClass::from(priority).max(IoClass::Bulk);
         let (stage, is_old) = (Stage::Waiting, false);
         self.payloads
             .insert(key, Staged { _source: source, bytes, placement, class, stage, is_old });

@@ -4,7 +4,10 @@ use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed}
 use qvol_core::{BlockData, Epoch, RecordKey, ReplicaId};
 
 use super::*;
-use crate::mutation::{ChangeContent, ReplicaMutation};
+use crate::{
+    FORMAT_VERSION,
+    mutation::{ChangeContent, ReplicaMutation},
+};
 
 const REPLICA: ReplicaId = ReplicaId(1);
 
@@ -33,7 +36,7 @@ fn generate_mutations() -> impl Strategy<Value = Vec<Mutation>> {
 fn encode_frame(mutations: &[Mutation]) -> Vec<u8> {
     let mut builder = FrameBuilder::default();
     mutations.iter().for_each(|mutation| _ = builder.push(mutation));
-    builder.encode(7, &1u64, &mut Arena::new(0)).concat()
+    builder.encode(FORMAT_VERSION, 7, &1u64, &mut Arena::new(0)).concat()
 }
 
 fn decode_frame(bytes: &[u8]) -> Option<Frame<u64>> {

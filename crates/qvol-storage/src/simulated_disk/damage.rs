@@ -8,6 +8,7 @@ use super::{SimulatedDisk, expand_page, get_sectors, trim_page};
 use crate::{
     Buffer, FileId, SECTOR_SIZE,
     frame::peek_salt,
+    mapped::MAP_PAGE_MAGIC,
     wal::stamp::{PageStamps, append_bodies, write_sectors},
 };
 
@@ -115,6 +116,14 @@ impl SimulatedDisk {
         files
             .flat_map(|(id, file)| file.pages.keys().map(|index| (*id, index * BLOCK_BYTES)))
             .collect()
+    }
+
+    /// Returns the location of each page of a map of the mapped layout, whether it is current or not.
+    pub fn list_map_pages(&self) -> Vec<(FileId, u64)> {
+        let is_map_page = |(id, offset): &(FileId, u64)| {
+            self.files[id].pages[&(offset / BLOCK_BYTES)].starts_with(&MAP_PAGE_MAGIC)
+        };
+        self.list_pages().into_iter().filter(is_map_page).collect()
     }
 
     /// Replaces each file that `older` has, and that `is_restored` accepts, with `older`'s.

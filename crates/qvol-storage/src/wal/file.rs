@@ -5,16 +5,89 @@ use std::ops::Range;
 use qvol_core::BLOCK_BYTES;
 use rangemap::RangeSet;
 
-use super::{Ring, replay::Replay, scan::RingScan, stamp::build_filler};
+use super::{
+    Ring, Wal, WalPoint,
+    replay::{Replay, ReplayedWal},
+    scan::RingScan,
+    stamp::build_filler,
+};
 use crate::{
     Buffer, Disk, DiskError, FileId, MIN_WAL_BYTES, OpenError, Request, Response,
-    blocking::{SectorReader, run_with_retries},
+    blocking::{SectorReader, run_with_retries, sync_file},
     buffer::Arena,
     replica_log::ReplicaState,
 };
 
+/// Returns `wal_bytes` in whole pages.
+pub fn check_wal_bytes(wal_bytes: u64) -> Result<u64, OpenError> {
+    if wal_bytes < MIN_WAL_BYTES {
+        return Err(OpenError::WalTooSmall(wal_bytes));
+    }
+    Ok(wal_bytes - wal_bytes % BLOCK_BYTES)
+}
+
+/// Returns whether the WAL's file, of `file_length` bytes, has a ring to replay.
+pub fn prepare_replay(
+    disk: &mut impl Disk,
+    ring: Ring,
+    file_length: u64,
+    replay: &mut Replay<impl ReplicaState>,
+) -> Result<bool, DiskError> {
+    if file_length < ring.capacity {
+        replay.record_final_loss("the WAL is missing or truncated");
+    } else if ring.capacity > 0 {
+        // After a crash of the process alone, what can be read may not be durable.
+        return sync_file(disk, FileId::Wal).map(|()| true);
+    }
+    Ok(false)
+}
+
+/// The WAL that a start has replayed.
+pub struct OldWal {
+    pub ring: Ring,
+    pub file_length: u64,
+    pub checkpointed: WalPoint,
+    pub is_current_format: bool,
+    pub has_dirty_changes: bool,
+}
+
+impl OldWal {
+    /// Returns the WAL of this start, and whether it continues the old one. If not, the caller has to
+    /// write a checkpoint and fill the file anew.
+    pub fn resume<R>(
+        self,
+        disk: &mut impl Disk,
+        replayed: &ReplayedWal<R>,
+        configured_bytes: u64,
+    ) -> Result<(Wal, bool), OpenError> {
+        let ring = self.ring;
+        let is_usable = ring.capacity > 0 && self.is_current_format && !replayed.has_loss;
+        let capacity = if is_usable && self.has_dirty_changes {
+            ring.capacity
+        } else {
+            let old_bytes = if is_usable { ring.capacity } else { self.file_length };
+            choose_wal_bytes(disk, configured_bytes, old_bytes)?
+        };
+        if capacity != configured_bytes {
+            tracing::warn!(
+                capacity,
+                configured_bytes,
+                "the WAL keeps its size until a later start"
+            );
+        }
+        let start_id = disk.generate_salt()?.max(1);
+        if !is_usable || capacity != ring.capacity {
+            let point = WalPoint { start_id: 0, ..replayed.head };
+            return Ok((Wal::new(Ring { capacity, ..ring }, start_id, point), false));
+        }
+        let mut wal = Wal::new(ring, start_id, self.checkpointed);
+        wal.skip_to(replayed.head, replayed.last_replicas.clone());
+        Ok((wal, true))
+    }
+}
+
 /// Returns `configured_bytes`, or `old_bytes` if there is no room to change the WAL's size.
-pub fn choose_wal_bytes(
+fn choose_wal_bytes(
     disk: &mut impl Disk,
     configured_bytes: u64,
     old_bytes: u64,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::stamp::{BODY_SIZE, Stamp, get_stamped_length, write_sectors};
 use crate::{
-    FileId, Request, SECTOR_SIZE,
+    FORMAT_VERSION, FileId, Request, SECTOR_SIZE,
     buffer::Arena,
     flow::IoClass,
     frame::{DecodeError, FrameBuilder},
@@ -283,6 +283,16 @@ impl Wal {
         self.ring.get_full_batch_weight()
     }
 
+    /// Mutations wait in memory while the ring is full. Returns whether too many do.
+    pub fn is_backlog_full(&self, checkpointed_weight: u64) -> bool {
+        let capacity = self.ring.capacity;
+        self.appended_weight - checkpointed_weight > capacity + capacity.clamp(16 << 20, 128 << 20)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.queue.front().is_some_and(|batch| batch.stage != Stage::Waiting)
+    }
+
     pub fn get_unsynced_weight(&self) -> u64 {
         self.queue.iter().chain([&self.open_batch]).map(|batch| batch.weight).sum()
     }
@@ -443,7 +453,13 @@ impl Wal {
         };
         let payload_bytes: usize = batch.builder.list_embedded_payloads().map(Bytes::len).sum();
         let mut encode_metadata = |header: &BatchHeader| {
-            batch.builder.encode_metadata(salt, header, BODY_SIZE, &mut self.metadata);
+            batch.builder.encode_metadata(
+                FORMAT_VERSION,
+                salt,
+                header,
+                BODY_SIZE,
+                &mut self.metadata,
+            );
             get_stamped_length(self.metadata.len() + payload_bytes)
         };
         let mut length = encode_metadata(&header);

@@ -10,7 +10,10 @@ use qvol_core::{
 use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::{RangeMap, RangeSet};
 
-use crate::harness::{FIRST, Harness, TestDisk, build_data, build_entry, build_write, build_zero};
+use crate::harness::{
+    FIRST, Harness, LAYOUT, TestDisk, build_data, build_entry, build_write, build_zero,
+    repeat_on_mapped_layout,
+};
 
 /// A little more than two extents of the table.
 const VOLUME_BLOCKS: u64 = 34_000;
@@ -361,6 +364,8 @@ impl<M: Machine> Scenario<M> {
         let options = self.harness.options;
         let disk = self.machine.crash(self.harness.engine.into_disk(), self.rng.u8(..3) != 0);
         self.harness = Harness::open(disk, options);
+        let report = self.harness.check_space();
+        assert!(report.is_clean(), "{report:?}");
         let position = self.harness.get_durable_position();
         assert!(position >= durable_position, "position {durable_position} fell to {position}");
         for (_, replica, call) in self.calls.drain(..).filter(|(other, ..)| *other <= position) {
@@ -412,7 +417,11 @@ impl<M: Machine> Scenario<M> {
         }
         self.machine.set_free_bytes(self.harness.get_disk_mut(), Some(1 << 40));
         self.harness.sync();
-        self.crash().check_state(true);
+        let mut scenario = self.crash();
+        scenario.check_state(true);
+        scenario.harness.checkpoint();
+        let report = scenario.harness.check_space();
+        assert!(report.is_clean(), "{report:?}");
     }
 }
 
@@ -420,11 +429,12 @@ impl<M: Machine> Scenario<M> {
 pub fn run_seeds(default_count: u64, run_seed: impl Fn(u64) + Sync + RefUnwindSafe) {
     let variable = std::env::var("QVOL_STORAGE_SEEDS");
     let seed_count = variable.map_or(default_count, |text| text.parse().unwrap());
-    let run_seed = &run_seed;
+    let (run_seed, layout) = (&run_seed, LAYOUT.get());
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(8);
     thread::scope(|scope| {
         for first_seed in 0..thread_count as u64 {
             scope.spawn(move || {
+                LAYOUT.set(layout);
                 for seed in (first_seed..seed_count).step_by(thread_count) {
                     let result = std::panic::catch_unwind(|| run_seed(seed));
                     assert!(result.is_ok(), "seed {seed} failed");
@@ -483,4 +493,13 @@ fn slow_read_of_the_table_does_not_cache_a_page_that_a_write_back_replaced() {
         assert_eq!(harness.get_backlog_bytes(), 0);
         harness.assert_data(FIRST, 0..1, 2);
     }
+}
+
+repeat_on_mapped_layout! {
+    state_after_a_crash_is_a_prefix_of_the_mutations,
+    staged_data_changes_no_state_until_its_mutation,
+    running_out_of_space_loses_and_damages_nothing,
+    transient_io_errors_lose_and_damage_nothing,
+    bursts_of_io_errors_on_a_full_disk_lose_and_damage_nothing,
+    slow_read_of_the_table_does_not_cache_a_page_that_a_write_back_replaced,
 }

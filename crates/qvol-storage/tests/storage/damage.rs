@@ -4,12 +4,15 @@ use qvol_core::{
     BlockContent, BlockRun, Query, RecordKey, ReplicaId, Storage, StorageError, compute_checksum,
 };
 use qvol_storage::{
-    Disk, Engine, EngineOptions, FileId, OpenError, Request, SectorDefect, Side, SimulatedDisk,
+    Disk, EngineOptions, FileId, OpenError, Request, SectorDefect, Side, SimulatedDisk,
 };
 
 use crate::{
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, build_data, build_entry, build_write},
+    harness::{
+        FIRST, Harness, RECOVERY_INDEX, SECOND, build_data, build_entry, build_write, open_engine,
+        repeat_on_mapped_layout,
+    },
 };
 
 const PAGE_BYTES: u64 = 4096;
@@ -28,7 +31,8 @@ pub fn create_with_unreadable_tail_entry() -> Harness {
     let mut harness = create_checkpointed();
     harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
     harness.sync();
-    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::B), 0));
+    let (file, offset) = harness.locate_data(FIRST, 0, Side::B);
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
     harness.checkpoint();
     harness
 }
@@ -199,7 +203,7 @@ fn intact_frame_that_does_not_decode_stops_the_start_and_changes_nothing() {
             assert!(matches!(request, Request::Read { .. } | Request::Sync { .. }), "{request:?}");
             Ok(())
         };
-        let result = Engine::open(FilteredDisk::new(&mut disk, reject_change), harness.options);
+        let result = open_engine(FilteredDisk::new(&mut disk, reject_change), harness.options);
         assert!(matches!(result, Err(OpenError::Undecodable { file: other, .. }) if other == file));
     }
 }
@@ -258,7 +262,8 @@ fn damaged_table_damages_that_replica_and_can_be_salvaged() {
     let mut harness = create_checkpointed();
     harness.write(FIRST, 100..104, 2);
     harness.checkpoint();
-    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Table(FIRST), 0));
+    let (file, offset) = harness.locate_page(FIRST, 0);
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
     assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
     let mut harness = assert_damage(harness, &[FIRST]);
     // What is left can still repair another replica.
@@ -293,8 +298,9 @@ fn zeroed_table_page_is_not_mistaken_for_unwritten_blocks() {
 
 #[test]
 fn bad_block_is_corrupt_at_its_version_until_it_is_repaired() {
-    let mut harness = create_checkpointed()
-        .restart(|disk| disk.corrupt_byte(FileId::Blocks(FIRST, Side::A), 2 * PAGE_BYTES));
+    let mut harness = create_checkpointed();
+    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
     let corrupt =
         BlockRun { first_block: 2, block_count: 1, version: 1, content: BlockContent::Corrupt };
     assert_eq!(harness.read(FIRST, 0..4)[1], corrupt);
@@ -389,4 +395,22 @@ fn table_that_is_newer_than_the_wal_reads_the_same_before_and_after_a_write_back
     harness.checkpoint();
     assert_eq!(harness.read(FIRST, 0..1), before_write_back);
     harness.restart(|_| {}).assert_data(FIRST, 0..1, 3);
+}
+
+repeat_on_mapped_layout! {
+    lost_metadata_of_the_last_batch_damages_all_replicas,
+    lost_metadata_of_an_earlier_batch_damages_only_its_replicas,
+    bad_data_in_a_batch_makes_only_that_block_corrupt,
+    tail_entry_with_bad_data_in_the_wal_or_in_both_checkpoints_stays_unreadable,
+    commit_after_a_lost_batch_does_not_apply_the_entry_that_it_replaced,
+    wal_that_is_older_than_the_checkpoint_damages_all_replicas,
+    damaged_free_space_of_the_wal_is_harmless_and_is_stamped_again,
+    intact_frame_that_does_not_decode_stops_the_start_and_changes_nothing,
+    lost_record_damages_its_replica,
+    two_unreadable_batches_in_a_row_damage_all_replicas,
+    missing_wal_damages_all_replicas,
+    one_damaged_checkpoint_copy_is_harmless_and_is_rewritten,
+    bad_block_is_corrupt_at_its_version_until_it_is_repaired,
+    bad_block_of_a_large_tail_entry_hides_its_data_and_is_corrupt_once_committed,
+    random_bit_rot_never_gives_wrong_data,
 }

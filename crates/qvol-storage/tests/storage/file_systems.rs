@@ -22,6 +22,7 @@ use tempfile::TempDir;
 use crate::{
     crash::{Machine, Scenario, run_seeds},
     files::{MAY_FORMAT, create_directory},
+    harness::repeat_on_mapped_layout,
 };
 
 /// XFS needs 300 MiB.
@@ -156,4 +157,9 @@ fn file_system_that_cannot_hold_the_largest_volume_is_refused() {
             assert!(matches!(result, Err(OpenError::FileSizeLimit(_))), "with {options}");
         }
     }
+}
+
+repeat_on_mapped_layout! {
+    xfs_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks,
+    ext4_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks,
 }

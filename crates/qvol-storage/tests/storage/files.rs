@@ -9,7 +9,7 @@ use qvol_storage::{
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
 
-use crate::harness::{FIRST, Harness, SECOND, build_write, build_zero};
+use crate::harness::{FIRST, Harness, SECOND, build_write, build_zero, repeat_on_mapped_layout};
 
 pub const MAY_FORMAT: FileDiskOptions =
     FileDiskOptions { may_format: true, backend: Backend::Auto, capacity_limit: None };
@@ -150,4 +150,8 @@ fn only_an_existing_empty_directory_is_formatted_and_only_if_allowed() {
     fs::write(path.join("format"), "qvol data directory, format version 99\n").unwrap();
     let result = FileDisk::open(path, MAY_FORMAT);
     assert!(matches!(result, Err(OpenError::UnsupportedFormat { version: 99, .. })));
+}
+
+repeat_on_mapped_layout! {
+    capacity_limit_makes_the_disk_full,
 }

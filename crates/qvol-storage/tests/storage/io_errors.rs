@@ -3,15 +3,17 @@
 use std::{cell::Cell, time::Duration};
 
 use qvol_core::{BlockContent, Query, Storage, StorageError};
-use qvol_storage::{DiskError, EngineOptions, FileId, Request, SectorDefect, Side, SimulatedDisk};
+use qvol_storage::{
+    DiskError, EngineOptions, FileId, Layout, Request, SectorDefect, Side, SimulatedDisk,
+};
 
 use crate::{
     damage::{assert_damage, create_checkpointed, create_with_unreadable_tail_entry},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero},
+    harness::{
+        FIRST, Harness, SECOND, build_entry, build_write, build_zero, repeat_on_mapped_layout,
+    },
 };
-
-const PAGE_BYTES: u64 = 4096;
 
 pub fn fail_if(is_failing: bool) -> Result<(), DiskError> {
     if is_failing { Err(DiskError::Failed("injected error".into())) } else { Ok(()) }
@@ -67,9 +69,9 @@ fn unreadable_sector_of_the_wal_costs_at_most_the_blocks_in_it() {
 
 #[test]
 fn unreadable_block_is_the_only_corrupt_one_of_its_read() {
-    let file = FileId::Blocks(FIRST, Side::A);
-    let mut harness =
-        create_checkpointed().restart(|disk| disk.make_unreadable(file, 2 * PAGE_BYTES));
+    let mut harness = create_checkpointed();
+    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    let mut harness = harness.restart(|disk| disk.make_unreadable(file, offset));
     let runs = harness.read(FIRST, 0..4);
     let corrupt_runs = runs.iter().filter(|run| run.content == BlockContent::Corrupt);
     assert!(corrupt_runs.flat_map(|run| run.get_blocks()).eq([2]));
@@ -92,6 +94,10 @@ fn outage_of_the_whole_disk_for_some_seconds_damages_nothing() {
         |request: &Request| fail_if(is_failing.get() && !matches!(request, Request::Sleep { .. }));
     let options = EngineOptions::for_simulation();
     let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    if harness.get_layout() == Layout::Mapped {
+        // Its start has read the only page of each map. An idle engine drops them.
+        harness.run_for(Duration::from_secs(11));
+    }
     // The WAL, a write that bypasses it, the write-back and a read of the table all fail.
     is_failing.set(true);
     harness.append_entry(SECOND, build_entry(2, build_write(1024..1088, 2))).unwrap();
@@ -208,4 +214,16 @@ fn failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable()
     harness.sync();
     harness.checkpoint();
     assert_eq!(assert_damage(harness.restart(|_| {}), &[]).get_tail(FIRST)[1], entry);
+}
+
+repeat_on_mapped_layout! {
+    one_failed_request_at_any_point_of_a_start_costs_nothing,
+    unreadable_sector_of_the_wal_costs_at_most_the_blocks_in_it,
+    unreadable_block_is_the_only_corrupt_one_of_its_read,
+    outage_of_the_whole_disk_for_some_seconds_damages_nothing,
+    one_failed_write_or_sync_is_repeated,
+    failed_sync_of_the_table_does_not_bring_back_a_discarded_page,
+    failed_punch_damages_nothing,
+    wal_that_keeps_failing_damages_all_replicas,
+    failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable,
 }

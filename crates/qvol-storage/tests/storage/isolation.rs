@@ -8,7 +8,10 @@ use qvol_storage::{DeviceCosts, EngineOptions, FileId, Request};
 use crate::{
     damage::{assert_damage, create_checkpointed},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, SECOND, TestDisk, build_data, build_entry, build_write, build_zero},
+    harness::{
+        FIRST, Harness, SECOND, TestDisk, build_data, build_entry, build_write, build_zero,
+        repeat_on_mapped_layout,
+    },
     io_errors::fail_if,
 };
 
@@ -218,7 +221,7 @@ fn zeroing_and_deleting_a_whole_volume_leave_the_device_to_a_light_writer() {
 fn records_and_light_writes_find_room_while_the_write_back_is_stuck() {
     let mut disk = create_harness(32 * MIB).engine.into_disk();
     let filter = |request: &Request| match request {
-        Request::Write { file: FileId::Blocks(..), .. } => {
+        Request::Write { file: FileId::Blocks(..) | FileId::Data(_), .. } => {
             Err(qvol_storage::DiskError::Exhausted("injected error".into()))
         }
         _ => Ok(()),
@@ -320,4 +323,15 @@ fn outage_of_the_device_damages_nothing_although_writes_wait() {
     is_failing.set(false);
     harness.checkpoint();
     assert_eq!(harness.damaged, []);
+}
+
+repeat_on_mapped_layout! {
+    light_commits_pass_large_writes_which_keep_most_of_the_device,
+    light_commits_pass_large_reads_which_keep_most_of_the_device,
+    light_commits_pass_small_writes_that_outrun_the_write_back,
+    overlapping_light_reads_do_not_starve_the_write_back,
+    records_and_light_writes_find_room_while_the_write_back_is_stuck,
+    disk_of_100_operations_a_second_admits_a_steady_rate_for_90_s,
+    staged_payload_is_written_once_and_an_abandoned_one_is_freed,
+    outage_of_the_device_damages_nothing_although_writes_wait,
 }

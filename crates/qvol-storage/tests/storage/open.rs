@@ -9,7 +9,7 @@ use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use crate::{
     files::{MAY_FORMAT, create_directory, open_harness},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, build_entry, build_write},
+    harness::{FIRST, Harness, build_entry, build_write, open_engine, repeat_on_mapped_layout},
 };
 
 #[test]
@@ -34,7 +34,7 @@ fn lack_of_descriptors_or_memory_fails_the_start_and_damages_nothing() {
                 }
                 _ => Ok(()),
             };
-            let result = Engine::open(FilteredDisk::new(disk, filter), options);
+            let result = open_engine(FilteredDisk::new(disk, filter), options);
             assert!(matches!(result, Err(OpenError::Disk(DiskError::Exhausted(_)))));
         });
         assert_eq!(harness.damaged, []);
@@ -64,4 +64,8 @@ fn file_of_another_user_fails_the_start_and_damages_nothing() {
         fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
     }
     open_harness(directory.path(), MAY_FORMAT).assert_data(FIRST, 0..4, 1);
+}
+
+repeat_on_mapped_layout! {
+    file_of_another_user_fails_the_start_and_damages_nothing,
 }

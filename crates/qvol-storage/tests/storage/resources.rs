@@ -6,10 +6,13 @@ use qvol_core::{
     BlockContent, BlockRun, Extent, Priority, Query, QueryResult, RecordKey, ReplicaId, Storage,
     StorageError,
 };
-use qvol_storage::{Engine, EngineOptions, OpenError, SimulatedDisk, SimulatedDiskOptions};
+use qvol_storage::{EngineOptions, OpenError, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::RangeSet;
 
-use crate::harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero};
+use crate::harness::{
+    FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero, open_engine,
+    repeat_on_mapped_layout,
+};
 
 const MIB: u64 = 1 << 20;
 
@@ -235,9 +238,9 @@ fn wal_is_resized_only_when_it_holds_no_dirty_write() {
 fn too_small_a_disk_or_wal_is_refused() {
     let disk =
         SimulatedDisk::new(0, SimulatedDiskOptions { capacity_bytes: 2 * MIB, ..<_>::default() });
-    let result = Engine::open(disk.clone(), EngineOptions::for_simulation());
+    let result = open_engine(disk.clone(), EngineOptions::for_simulation());
     assert!(matches!(result, Err(OpenError::NotEnoughSpace { .. })));
-    let result = Engine::open(disk, EngineOptions { wal_bytes: 4096, ..<_>::default() });
+    let result = open_engine(disk, EngineOptions { wal_bytes: 4096, ..<_>::default() });
     assert!(matches!(result, Err(OpenError::WalTooSmall(4096))));
 }
 
@@ -491,4 +494,19 @@ fn stuck_wal_ends_the_credit_before_any_write_back() {
     assert!(!harness.has_credit());
     harness.sync();
     assert!(harness.has_credit());
+}
+
+repeat_on_mapped_layout! {
+    tail_larger_than_the_wal_survives_checkpoints_and_a_restart,
+    stalled_disk_gives_busy_at_a_bounded_backlog_and_then_recovers,
+    reads_of_recent_writes_and_cached_blocks_complete_at_once,
+    writers_that_outrun_the_write_back_are_slowed_without_a_stall,
+    disk_reports_full_before_it_refuses_and_a_discard_frees_it,
+    disk_filled_by_another_program_keeps_records_restarts_and_deletes,
+    too_small_a_disk_or_wal_is_refused,
+    memory_of_a_burst_shrinks_under_light_load_and_is_freed_when_idle,
+    large_writes_leave_memory_before_they_are_written_back,
+    flooded_slow_disk_gets_a_short_queue_and_keeps_room_for_records,
+    repairs_on_a_slow_disk_get_only_the_credit_that_entries_leave,
+    stuck_wal_ends_the_credit_before_any_write_back,
 }

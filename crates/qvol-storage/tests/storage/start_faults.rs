@@ -3,12 +3,15 @@
 use std::{cell::Cell, time::Duration};
 
 use qvol_core::{BlockContent, BlockData, Operation, Query, RecordKey, Storage};
-use qvol_storage::{Engine, EngineOptions, FileId, OpenError, Request, SimulatedDisk};
+use qvol_storage::{EngineOptions, FileId, OpenError, Request, SimulatedDisk};
 
 use crate::{
     damage::{assert_damage, corrupt_frame, create_checkpointed},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, build_entry, build_write},
+    harness::{
+        FIRST, Harness, RECOVERY_INDEX, SECOND, build_entry, build_write, open_engine,
+        repeat_on_mapped_layout,
+    },
     io_errors::{create_busy_disk, fail_if},
 };
 
@@ -102,7 +105,7 @@ fn start_that_has_no_space_to_record_a_loss_succeeds_once_there_is_some() {
     let mut harness = harness.restart(|disk| {
         corrupt_frame(disk, 1, 30);
         disk.set_capacity(0);
-        let result = Engine::open(FilteredDisk::new(disk, |_: &Request| Ok(())), options);
+        let result = open_engine(FilteredDisk::new(disk, |_: &Request| Ok(())), options);
         assert!(matches!(result, Err(OpenError::WriteBackFailed)));
         disk.set_capacity(1 << 30);
     });
@@ -178,4 +181,13 @@ fn checkpoints_from_several_laps_ago_damage_all_replicas() {
     let is_checkpoint = |file| matches!(file, FileId::Checkpoint(_));
     let harness = harness.restart(|disk| disk.restore_files(&backup, is_checkpoint));
     assert_damage(harness, &[FIRST, SECOND]);
+}
+
+repeat_on_mapped_layout! {
+    outage_of_some_seconds_at_any_point_of_a_start_costs_nothing,
+    start_on_a_wholly_unreadable_wal_takes_under_30_s,
+    batch_with_a_large_record_is_found_after_the_end_of_the_ring,
+    copy_of_the_wal_in_a_volume_is_not_taken_for_batches,
+    wal_of_another_disk_damages_all_replicas,
+    checkpoints_from_several_laps_ago_damage_all_replicas,
 }

@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use fastrand::Rng;
 use qvol_core::{BlockContent, LogIndex, RecordKey, ReplicaId, Storage, WalPosition};
 use qvol_storage::{
-    Disk, DiskError, Engine, EngineOptions, FileId, Request, SECTOR_SIZE, SectorDefect,
-    SimulatedDisk, SimulatedDiskOptions,
+    Disk, DiskError, EngineOptions, FileId, Request, SECTOR_SIZE, SectorDefect, SimulatedDisk,
+    SimulatedDiskOptions,
 };
 
 use crate::{
     crash::run_seeds,
     filtered_disk::FilteredDisk,
-    harness::{Harness, build_entry, build_write},
+    harness::{Harness, build_entry, build_write, open_engine, repeat_on_mapped_layout},
 };
 
 const REPLICA_COUNT: usize = 3;
@@ -141,6 +141,8 @@ impl Scenario {
             interrupt_start(&mut disk, options, self.rng.u32(20..80));
         }
         self.harness = Harness::open(disk, options);
+        let report = self.harness.check_space();
+        assert!(report.is_clean(), "{report:?}");
         let recovered_position = self.harness.get_durable_position();
         let has_lost_all = fault == Fault::LastCheckpoint && recovered_position == 0;
         assert!(recovered_position >= position || has_lost_all);
@@ -176,7 +178,7 @@ fn interrupt_start(disk: &mut SimulatedDisk, options: EngineOptions, crash_index
             Ok(())
         }
     };
-    _ = Engine::open(FilteredDisk::new(disk, crash), options);
+    _ = open_engine(FilteredDisk::new(disk, crash), options);
     last_write.into_iter().for_each(|request| disk.start(0, request));
     disk.lose_power();
 }
@@ -232,4 +234,10 @@ fn power_cut_during_a_start_causes_no_doubt_and_hides_no_damage() {
         assert_eq!(run_scenario(seed, false, true), 0);
         run_scenario(seed, true, true);
     });
+}
+
+repeat_on_mapped_layout! {
+    torn_batches_cause_no_doubt_and_never_return,
+    damaged_sector_loses_no_acknowledged_write_silently,
+    power_cut_during_a_start_causes_no_doubt_and_hides_no_damage,
 }

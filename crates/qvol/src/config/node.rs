@@ -10,7 +10,7 @@ use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
 use qvol_core::{ResyncLimits, Settings};
-use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_WAL_BYTES};
+use qvol_storage::{Backend, EngineOptions, FileDiskOptions, Layout, MIN_WAL_BYTES};
 use serde::{Deserialize, Serialize};
 
 use super::Size;
@@ -38,6 +38,8 @@ pub struct NodeConfig {
     pub nbd_listen: Option<SocketAddr>,
     /// TCP clients in these networks need no certificate.
     pub nbd_allowed_networks: Vec<IpNet>,
+    /// Of a new data directory. See [`Layout::Mapped`] for what that gains, and why it is off.
+    pub storage_layout: Layout,
     pub wal_size: Size,
     pub table_cache_size: Size,
     pub block_cache_size: Size,
@@ -103,6 +105,7 @@ impl Default for NodeConfig {
             status_listen: None,
             nbd_listen: None,
             nbd_allowed_networks: Vec::new(),
+            storage_layout: engine.layout,
             wal_size: Size(engine.wal_bytes),
             table_cache_size: Size(engine.table_cache_bytes),
             block_cache_size: Size(engine.block_cache_bytes),
@@ -223,6 +226,7 @@ impl NodeConfig {
 
     pub fn get_engine_options(&self) -> EngineOptions {
         EngineOptions {
+            layout: self.storage_layout,
             wal_bytes: self.wal_size.0,
             table_cache_bytes: self.table_cache_size.0,
             block_cache_bytes: self.block_cache_size.0,

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use qvol_core::ClusterId;
 use qvol_node::{DiskOpenError, DiskOpener};
-use qvol_storage::{DiskError, Engine, FileDisk, OpenError};
+use qvol_storage::{AnyEngine, DiskError, FileDisk, OpenError};
 use qvol_transport::durable_files;
 use rustix::io::Errno;
 
@@ -25,7 +25,7 @@ pub struct DataDirectory {
 }
 
 impl DiskOpener for DataDirectory {
-    type Storage = Engine<FileDisk>;
+    type Storage = AnyEngine<FileDisk>;
 
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
         let engine = open_storage(&self.config, self.cluster, self.may_format).map_err(
@@ -72,7 +72,7 @@ fn open_storage(
     config: &NodeConfig,
     cluster: ClusterId,
     may_format: bool,
-) -> anyhow::Result<Engine<FileDisk>> {
+) -> anyhow::Result<AnyEngine<FileDisk>> {
     let directory = &config.data_directory;
     let cluster_path = directory.join(CLUSTER_FILE);
     let recorded_cluster = read_cluster_id(directory);
@@ -98,7 +98,7 @@ fn open_storage(
         ),
         result => result?,
     };
-    let engine = Engine::open(disk, config.get_engine_options())?;
+    let engine = AnyEngine::open(disk, config.get_engine_options())?;
     if recorded_cluster.is_none()
         && let Err(error) =
             files::write_atomically(&cluster_path, &format!("{cluster}\n"), files::PUBLIC_MODE)

@@ -1,0 +1,60 @@
+//! Decides when the open generation is closed.
+
+use std::time::Duration;
+
+use qvol_core::BLOCK_BYTES;
+
+use crate::wal::Wal;
+
+/// A generation is closed after this long without a write, so that an idle node holds no data.
+const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
+/// A generation is closed at this age if writing it back matters for free space.
+const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Each attempt at a failed checkpoint repeats its whole write-back.
+pub const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A start gives up after this many attempts. That exceeds those after which a replica is damaged.
+pub const MAX_START_ATTEMPT_COUNT: u32 = 24;
+
+/// Returns the weight at which a generation is closed. While one is written back, the WAL has room
+/// for the next and for half of a third.
+fn get_max_weight(wal: &Wal) -> u64 {
+    wal.get_capacity() * 3 / 8
+}
+
+#[derive(Default)]
+pub struct OpenGeneration {
+    start_weight: u64,
+    /// The times of its first and last change of blocks.
+    change_times: Option<(Duration, Duration)>,
+    discarded_block_count: u64,
+}
+
+impl OpenGeneration {
+    /// Returns a generation that starts at the end of `wal`.
+    pub fn new(wal: &Wal) -> Self {
+        Self { start_weight: wal.appended_weight, ..Self::default() }
+    }
+
+    pub fn record_change(&mut self, now: Duration, discarded_block_count: u64) {
+        self.change_times.get_or_insert((now, now)).1 = now;
+        self.discarded_block_count =
+            self.discarded_block_count.saturating_add(discarded_block_count);
+    }
+
+    /// Has the generation written back soon, even if it changes no block.
+    pub fn request_write_back(&mut self, now: Duration) {
+        self.record_change(now, u64::MAX);
+    }
+
+    pub fn is_full(&self, wal: &Wal) -> bool {
+        wal.appended_weight - self.start_weight >= get_max_weight(wal)
+    }
+
+    /// Whether it should be closed although it is not full.
+    pub fn is_due(&self, now: Duration, wal: &Wal, is_disk_full: impl FnOnce() -> bool) -> bool {
+        let Some((first_time, last_time)) = self.change_times else { return false };
+        let frees_much = self.discarded_block_count >= get_max_weight(wal) / BLOCK_BYTES;
+        now >= last_time + QUIET_TIMEOUT
+            || (now >= first_time + URGENT_TIMEOUT && (frees_much || is_disk_full()))
+    }
+}

@@ -1,0 +1,467 @@
+//! Generations and checkpoints.
+//!
+//! The mutations are cut into generations, with a state image of everything but the blocks at each
+//! cut. Once a generation is durable in the WAL, it is written back, the changed groups are stored,
+//! and its image is written with the new roots. That frees its part of the WAL and its old blocks.
+//! No step of that needs room in the WAL, so a full WAL always drains.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Range,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use qvol_core::{ReplicaId, WalPosition};
+
+use super::{
+    placer::{Reservations, embed_unwritten_payloads},
+    purpose::{CheckpointIo, Purpose},
+    run::Address,
+    store::{Store, StoredLayout, describe_lost_page},
+    transaction::Outcome,
+    write_back::WriteBack,
+};
+use crate::{
+    DiskError, DiskResult, FileId, MAPPED_FORMAT_VERSION, Request, Response,
+    buffer::Arena,
+    checkpoint_copies::CheckpointHeader,
+    frame::FrameBuilder,
+    generation::RETRY_DELAY,
+    io::FailureStreak,
+    mutation::{Mutation, build_damage_mutations},
+    replica_log::Generation,
+    wal::{Wal, WalPoint},
+};
+
+/// Bounds the time of one call, in ranges. Storing a group costs as much as [`GROUP_COST`] ranges.
+const MAX_CALL_COST: usize = 4096;
+const GROUP_COST: usize = 32;
+/// The steps after the write-back take about as long as this many of its changes.
+const FINAL_CHANGE_COUNT: usize = 64;
+
+pub struct ClosedGeneration {
+    pub generation: Generation,
+    pub state_image: Vec<Mutation>,
+    pub salvaged_numbers: BTreeMap<ReplicaId, u32>,
+    pub reservations: Reservations,
+    pub end_sequence: u64,
+    pub end_position: WalPosition,
+    pub end_weight: u64,
+}
+
+/// Only the first two stages can be abandoned. A later one repeats its writes until they succeed.
+enum Stage {
+    WritingBack(Box<WriteBack>),
+    SyncingData(Box<WriteBack>),
+    /// By group: the changes of usage that the allocator has not got yet.
+    UpdatingGroups(BTreeMap<u64, Vec<(Range<Address>, bool)>>),
+    WritingGroups,
+    SyncingGroups,
+    /// The copies are written one after the other, so a crash tears at most one, and afterwards
+    /// either one can be lost without harm.
+    WritingCopy {
+        is_last: bool,
+    },
+    Releasing,
+}
+
+/// The checkpoint of the first closed generation.
+struct Running {
+    stage: Stage,
+    wal_point: WalPoint,
+    in_flight_count: usize,
+    /// The requests of the stage that are not started yet, unless the write-back has them.
+    queue: VecDeque<Request>,
+    is_waiting_for_group: bool,
+    has_failed: bool,
+    /// Set if the device caused that failure.
+    error: Option<String>,
+    /// Damage that the checkpoint records, because it drops the evidence.
+    damage: BTreeMap<ReplicaId, String>,
+    space_pages: Vec<(u64, Bytes)>,
+    frame: Vec<Bytes>,
+    /// The holds that end with the checkpoint.
+    holds: Vec<Range<Address>>,
+    /// The work that was left when its progress was last taken.
+    reported_count: usize,
+}
+
+#[derive(Default)]
+pub struct Checkpointer {
+    number: u64,
+    /// The copy to write next. The other one is valid.
+    next_copy: u8,
+    /// Set while the WAL is abandoned, to the content of the last checkpoint.
+    abandoning: Option<(FrameBuilder, WalPoint)>,
+    closed: VecDeque<ClosedGeneration>,
+    running: Option<Running>,
+    retry_time: Duration,
+    failures: FailureStreak,
+}
+
+impl Checkpointer {
+    pub fn resume(&mut self, number: u64, next_copy: u8) {
+        (self.number, self.next_copy) = (number, next_copy);
+    }
+
+    /// The WAL is about to be overwritten, so a restart from the next checkpoint must not replay it.
+    pub fn abandon_wal(&mut self) {
+        self.abandoning = Some(<_>::default());
+    }
+
+    /// Returns the frame of a checkpoint that equals that one, except that it names `wal`.
+    pub fn adopt_wal(&mut self, wal: &Wal, arena: &mut Arena) -> Vec<Bytes> {
+        let (builder, wal_point) = self.abandoning.take().expect("the WAL was abandoned");
+        self.encode_frame(&builder, wal, wal_point, arena)
+    }
+
+    pub fn push_generation(&mut self, closed: ClosedGeneration) {
+        self.closed.push_back(closed);
+    }
+
+    pub fn has_closed_generation(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
+    /// Whether the allocator's groups match neither the last checkpoint nor the maps.
+    pub fn is_storing_groups(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| !running.can_be_abandoned())
+    }
+
+    /// Whether [`Self::advance`] has work that waits for no request and no timeout.
+    pub fn is_ready(&self, now: Duration) -> bool {
+        let is_idle =
+            |running: &Running| running.in_flight_count == 0 && !running.is_waiting_for_group;
+        now >= self.retry_time && self.running.as_ref().is_some_and(is_idle)
+    }
+
+    /// Follows a failed write that may have cost the data files their unsynced writes.
+    pub fn require_retry(&mut self) {
+        if let Some(running) = self.running.as_mut().filter(|running| running.can_be_abandoned()) {
+            running.has_failed = true;
+        }
+    }
+
+    /// Returns the work that is finished since the last call, if that is at least `min_count`, and
+    /// the work that remains.
+    pub fn take_progress(&mut self, min_count: usize) -> Option<(usize, usize)> {
+        let running = self.running.as_mut()?;
+        let remaining_count = running.get_remaining_count();
+        let count = running.reported_count.checked_sub(remaining_count)?;
+        (count >= min_count).then(|| {
+            running.reported_count = remaining_count;
+            (count, remaining_count)
+        })
+    }
+
+    /// Starts the next checkpoint if it is due. Returns the replicas whose deletion it covers.
+    pub fn start(&mut self, now: Duration, store: &mut Store, wal: &Wal) -> Vec<ReplicaId> {
+        let mut deleted_replicas = Vec::new();
+        let Some(closed) = self.closed.front() else { return deleted_replicas };
+        if self.running.is_some()
+            || now < self.retry_time
+            || closed.end_sequence > wal.get_durable_sequence()
+            || !store.space.is_ready_for(&store.allocator, closed.reservations.claimed_block_count)
+        {
+            return deleted_replicas;
+        }
+        while let Some((id, replica)) = store.state.take_deleted_replica(closed.end_position) {
+            let root =
+                replica.map(|replica| replica.root).filter(|root| root.pointer.page.is_some());
+            store.inventory.garbage.extend(root);
+            deleted_replicas.push(id);
+        }
+        // It overwrites blocks in place.
+        store.map.advance_revision();
+        let write_back = WriteBack::new(store, closed.generation, self.number + 1);
+        self.running = Some(Running {
+            reported_count: write_back.get_remaining_count() + FINAL_CHANGE_COUNT,
+            stage: Stage::WritingBack(Box::new(write_back)),
+            wal_point: wal.get_point(closed.end_sequence, closed.end_position),
+            in_flight_count: 0,
+            queue: VecDeque::new(),
+            is_waiting_for_group: false,
+            has_failed: false,
+            error: None,
+            damage: BTreeMap::new(),
+            space_pages: Vec::new(),
+            frame: Vec::new(),
+            holds: Vec::new(),
+        });
+        deleted_replicas
+    }
+
+    /// Keeps up to `depth` requests in flight. Returns the generation once its checkpoint is done.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        store: &mut Store,
+        wal: &Wal,
+        depth: usize,
+    ) -> Option<(ClosedGeneration, WalPoint)> {
+        let mut running = self.running.take_if(|_| now >= self.retry_time)?;
+        while !running.has_failed && running.advance_stage(store, depth) {
+            if matches!(running.stage, Stage::Releasing) {
+                let closed = self.closed.pop_front().expect("a checkpoint has a generation");
+                store.space.remove_claim(closed.reservations.claimed_block_count);
+                self.failures = FailureStreak::default();
+                return Some((closed, running.wal_point));
+            }
+            running.stage = self.finish_stage(&mut running, store, wal);
+            running.queue_requests(self.next_copy);
+        }
+        if running.in_flight_count == 0 && mem::take(&mut running.has_failed) {
+            self.retry_time = now + RETRY_DELAY;
+            if let Some(reason) = running.error.take()
+                && self.failures.record_failure(now)
+            {
+                store.report_disk_defect(&reason);
+            }
+            match running.stage {
+                Stage::WritingBack(write_back) | Stage::SyncingData(write_back) => {
+                    write_back.into_changes().abandon(&mut store.allocator);
+                    return None;
+                }
+                // A failed sync may have lost the writes.
+                Stage::SyncingGroups => running.stage = Stage::WritingGroups,
+                _ => {}
+            }
+            running.queue_requests(self.next_copy);
+        }
+        self.running = Some(running);
+        None
+    }
+
+    pub fn finish_io(&mut self, store: &mut Store, io: CheckpointIo, result: DiskResult) {
+        let running = self.running.as_mut().expect("a checkpoint waits for its requests");
+        running.in_flight_count -= 1;
+        match (io, result, &mut running.stage) {
+            (_, Err(error), _) => {
+                tracing::warn!(%error, "a request of the checkpoint failed");
+                running.has_failed = true;
+                if let DiskError::Failed(reason) = error {
+                    running.error = Some(reason);
+                }
+            }
+            (
+                CheckpointIo::Page { page, is_garbage },
+                Ok(Response::Data(bytes)),
+                Stage::WritingBack(write_back),
+            ) => write_back.finish_page_read(store, page, is_garbage, bytes),
+            _ => {}
+        }
+    }
+
+    fn encode_frame(
+        &mut self,
+        builder: &FrameBuilder,
+        wal: &Wal,
+        wal_point: WalPoint,
+        arena: &mut Arena,
+    ) -> Vec<Bytes> {
+        self.number += 1;
+        let wal_bytes = if self.abandoning.is_some() { 0 } else { wal.get_capacity() };
+        let header = CheckpointHeader { number: self.number, wal_bytes, wal_point };
+        builder.encode(MAPPED_FORMAT_VERSION, wal.get_salt(), &header, arena)
+    }
+
+    /// Returns the next stage.
+    fn finish_stage(&mut self, running: &mut Running, store: &mut Store, wal: &Wal) -> Stage {
+        match mem::replace(&mut running.stage, Stage::Releasing) {
+            Stage::WritingBack(write_back) => Stage::SyncingData(write_back),
+            Stage::SyncingData(write_back) => {
+                let outcome = write_back.into_changes().into_outcome();
+                running.adopt_outcome(outcome, &self.closed[0], store)
+            }
+            Stage::UpdatingGroups(_) => {
+                let pages = store.allocator.store_sections(&mut store.io_arena).into_iter();
+                running.space_pages.extend(pages.map(|(offset, page)| (offset, page.freeze())));
+                store.space.start_recording();
+                let builder =
+                    build_content(&mut self.closed[0], mem::take(&mut running.damage), store);
+                running.frame =
+                    self.encode_frame(&builder, wal, running.wal_point, &mut store.io_arena);
+                self.abandoning = self.abandoning.take().map(|_| (builder, running.wal_point));
+                Stage::WritingGroups
+            }
+            Stage::WritingGroups => Stage::SyncingGroups,
+            Stage::SyncingGroups => Stage::WritingCopy { is_last: false },
+            Stage::WritingCopy { is_last: false } => {
+                self.next_copy ^= 1;
+                Stage::WritingCopy { is_last: true }
+            }
+            Stage::WritingCopy { is_last: true } | Stage::Releasing => {
+                self.next_copy ^= 1;
+                store.space.finish_recording();
+                running.holds.extend(self.closed[0].reservations.addresses.iter().cloned());
+                Stage::Releasing
+            }
+        }
+    }
+}
+
+/// Returns the mutations of a checkpoint: the image of `closed`, `damage`, and the current maps.
+fn build_content(
+    closed: &mut ClosedGeneration,
+    damage: BTreeMap<ReplicaId, String>,
+    store: &Store,
+) -> FrameBuilder {
+    let roots = store.state.replicas.values().map(|replica| replica.root);
+    let layout = StoredLayout {
+        roots: roots.filter(|root| root.pointer.max_version > 0).collect(),
+        salvaged_numbers: mem::take(&mut closed.salvaged_numbers),
+        inventory: store.inventory.clone(),
+        sections: store.allocator.list_sections().to_vec(),
+        group_count: store.allocator.get_group_count(),
+        region_count: store.space.get_region_count(),
+    };
+    embed_unwritten_payloads(&mut closed.state_image, &store.unwritten_addresses);
+    let mut additions = build_damage_mutations(damage.into_iter().collect());
+    additions.push(Mutation::RestoreLayout(layout.encode()));
+    let mut builder = FrameBuilder::default();
+    closed.state_image.iter().chain(&additions).for_each(|mutation| _ = builder.push(mutation));
+    builder
+}
+
+impl Running {
+    fn can_be_abandoned(&self) -> bool {
+        matches!(self.stage, Stage::WritingBack(_) | Stage::SyncingData(_))
+    }
+
+    fn get_remaining_count(&self) -> usize {
+        match &self.stage {
+            Stage::WritingBack(write_back) => {
+                write_back.get_remaining_count() + self.in_flight_count + FINAL_CHANGE_COUNT
+            }
+            Stage::SyncingData(_) => FINAL_CHANGE_COUNT,
+            Stage::UpdatingGroups(_) | Stage::WritingGroups | Stage::SyncingGroups => {
+                FINAL_CHANGE_COUNT * 2 / 3
+            }
+            Stage::WritingCopy { .. } | Stage::Releasing => FINAL_CHANGE_COUNT / 3,
+        }
+    }
+
+    /// Lists the requests of a stage that starts, or that is repeated.
+    fn queue_requests(&mut self, next_copy: u8) {
+        let build_write = |file, offset, buffers, is_durable| Request::Write {
+            file,
+            offset,
+            buffers,
+            is_durable,
+        };
+        self.queue = match &self.stage {
+            Stage::SyncingData(write_back) => write_back
+                .get_changes()
+                .list_written_files()
+                .map(|file| Request::Sync { file })
+                .collect(),
+            Stage::WritingGroups => (self.space_pages.iter())
+                .map(|(offset, page)| {
+                    build_write(FileId::Space, *offset, vec![page.clone()], false)
+                })
+                .collect(),
+            Stage::SyncingGroups if !self.space_pages.is_empty() => {
+                [Request::Sync { file: FileId::Space }].into()
+            }
+            Stage::WritingCopy { .. } => {
+                [build_write(FileId::Checkpoint(next_copy), 0, self.frame.clone(), true)].into()
+            }
+            _ => VecDeque::new(),
+        };
+    }
+
+    /// Works for a bounded time. Returns whether the stage is finished.
+    fn advance_stage(&mut self, store: &mut Store, depth: usize) -> bool {
+        self.is_waiting_for_group = false;
+        // Requests that are submitted together share one dispatch and one notification of the device.
+        if self.in_flight_count > depth / 2 {
+            return false;
+        }
+        let is_worked_off = match &mut self.stage {
+            Stage::WritingBack(write_back) => {
+                write_back.advance(store, depth - self.in_flight_count);
+                self.has_failed = write_back.get_changes().is_out_of_space();
+                while self.in_flight_count < depth
+                    && let Some((io, request)) = write_back.pop_request()
+                {
+                    self.in_flight_count += 1;
+                    store.requests.push((Purpose::Checkpoint(io), request));
+                }
+                write_back.is_finished() && !self.has_failed
+            }
+            Stage::UpdatingGroups(_) => self.update_groups(store),
+            Stage::Releasing => {
+                let start = self.holds.len().saturating_sub(MAX_CALL_COST);
+                self.holds.drain(start..).for_each(|addresses| store.allocator.release(addresses));
+                self.holds.is_empty()
+            }
+            _ => true,
+        };
+        while self.in_flight_count < depth
+            && let Some(request) = self.queue.pop_front()
+        {
+            self.in_flight_count += 1;
+            store.requests.push((Purpose::Checkpoint(CheckpointIo::Write), request));
+        }
+        is_worked_off && self.in_flight_count == 0
+    }
+
+    /// Switches to the new trees, which are durable. Returns the next stage.
+    fn adopt_outcome(
+        &mut self,
+        outcome: Outcome,
+        closed: &ClosedGeneration,
+        store: &mut Store,
+    ) -> Stage {
+        for root in outcome.roots {
+            let replica = store.state.replicas.get_mut(&root.replica);
+            replica
+                .expect("only a checkpoint removes replicas")
+                .replace_root(root, closed.generation);
+        }
+        // What the old trees referred to will be reused.
+        store.map.advance_revision();
+        outcome.old_pages.into_iter().for_each(|(replica, id)| store.map.remove_page(replica, id));
+        for (subtree, id) in outcome.lost_pages {
+            if closed.salvaged_numbers.get(&subtree.replica) < Some(&id.number) {
+                self.damage.insert(subtree.replica, describe_lost_page(&subtree));
+            }
+        }
+        store.inventory = outcome.inventory;
+        store.update_page_reserve();
+        Stage::UpdatingGroups(outcome.usage)
+    }
+
+    /// Gives the allocator its changes, and then encodes the groups. Returns whether all is done.
+    fn update_groups(&mut self, store: &mut Store) -> bool {
+        let Store { allocator, space, requests, io_arena, .. } = store;
+        let Stage::UpdatingGroups(usage) = &mut self.stage else { return true };
+        let (mut cost, mut finished_groups) = (0, Vec::new());
+        for (&group, changes) in usage.iter_mut() {
+            if cost >= MAX_CALL_COST || (allocator.needs_loading(group) && !space.has_read_room()) {
+                break;
+            }
+            if !space.load_group(allocator, group, requests) {
+                continue;
+            }
+            cost += GROUP_COST;
+            for (addresses, is_used) in changes.drain(changes.len().saturating_sub(MAX_CALL_COST)..)
+            {
+                allocator.set_used(addresses.clone(), is_used);
+                self.holds.push(addresses);
+                cost += 1;
+            }
+            finished_groups.extend(changes.is_empty().then_some(group));
+        }
+        finished_groups.iter().for_each(|group| _ = usage.remove(group));
+        self.is_waiting_for_group = !usage.is_empty() && cost == 0;
+        while usage.is_empty() && cost < MAX_CALL_COST {
+            let Some((offset, page)) = allocator.store_next_group(io_arena) else { return true };
+            self.space_pages.push((offset, page.freeze()));
+            cost += GROUP_COST;
+        }
+        false
+    }
+}

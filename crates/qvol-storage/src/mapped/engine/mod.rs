@@ -1,0 +1,610 @@
+//! The engine: logs and applies mutations, and runs the requests of the other parts.
+
+use std::{collections::VecDeque, mem, ops::Range, time::Duration};
+
+use bytes::Bytes;
+use qvol_core::{
+    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, LogIndex, Priority, Progress, Query,
+    RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+};
+
+use super::{
+    check::{SpaceReport, check_space},
+    checkpoint::{Checkpointer, ClosedGeneration},
+    placer::{Placer, count_stored_blocks},
+    purpose::Purpose,
+    query::Queries,
+    store::Store,
+};
+use crate::{
+    DATA_FILE_BLOCKS, Disk, DiskError, DiskResult, EngineOptions, FileId, Request,
+    buffer::Arena,
+    flow::{DeviceState, IoClass, WalCredit, WalUsage},
+    generation::OpenGeneration,
+    io::{FailureStreak, Io},
+    memory::{MemoryBudget, Pools},
+    mutation::{Change, ChangeContent, Mutation, ReplicaMutation, split_repairs},
+    wal::{Wal, WalWrite},
+};
+
+mod open;
+
+/// Beyond this many unsynced bytes, a small first write goes straight to new space. It then takes
+/// two writes in a row, which it shares with the others of its batch, and none later. Later batches
+/// wait for both, so this is not done beside a light guest or on a slow device.
+const LONG_QUEUE_BYTES: u64 = 128 << 10;
+/// The write-back's progress becomes credit in steps of this many changes, so that entries share
+/// WAL writes and leave most of a slow device's operations to the write-back.
+const CREDIT_STEP_CHANGE_COUNT: usize = 16;
+
+/// All replicas and records of one disk, in the mapped layout.
+pub struct MappedEngine<D> {
+    io: Io<D, Purpose>,
+    now: Duration,
+    /// When the last timer that was started expires.
+    timer_deadline: Duration,
+    /// Of the calls that follow.
+    priority: Priority,
+    wal: Wal,
+    wal_failures: FailureStreak,
+    credit: WalCredit,
+    open_generation: OpenGeneration,
+    checkpointed_weight: u64,
+    store: Store,
+    placer: Placer,
+    queries: Queries,
+    checkpointer: Checkpointer,
+    budget: MemoryBudget,
+    /// They precede the results of queries.
+    damage_events: VecDeque<StorageEvent>,
+}
+
+impl<D: Disk> MappedEngine<D> {
+    fn new(disk: D, options: EngineOptions, store: Store, wal: Wal) -> Self {
+        let budget = MemoryBudget::new(options);
+        Self {
+            io: Io::new(disk),
+            now: Duration::ZERO,
+            timer_deadline: Duration::ZERO,
+            priority: Priority::default(),
+            credit: WalCredit::new(wal.get_capacity(), wal.get_full_batch_weight()),
+            wal,
+            wal_failures: FailureStreak::default(),
+            open_generation: OpenGeneration::default(),
+            checkpointed_weight: 0,
+            store,
+            placer: Placer::new(options.min_extent_blocks, Arena::for_wal(options.wal_bytes)),
+            queries: Queries::new(budget.create_block_cache()),
+            checkpointer: Checkpointer::default(),
+            budget,
+            damage_events: VecDeque::new(),
+        }
+    }
+
+    pub fn get_disk(&self) -> &D {
+        &self.io.disk
+    }
+
+    pub fn get_disk_mut(&mut self) -> &mut D {
+        &mut self.io.disk
+    }
+
+    /// Abandons the engine as a crash would.
+    pub fn into_disk(self) -> D {
+        self.io.into_disk()
+    }
+
+    /// Returns the position of the last mutation, without requesting a sync.
+    pub fn get_position(&self) -> WalPosition {
+        self.wal.get_position()
+    }
+
+    /// Whether discarded or deleted blocks still wait to be freed.
+    pub fn is_reclaiming(&self) -> bool {
+        !self.store.inventory.garbage.is_empty() || self.checkpointer.is_storing_groups()
+    }
+
+    /// Returns about how many bytes of mutations no checkpoint covers yet.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.wal.appended_weight - self.checkpointed_weight
+    }
+
+    /// Returns the size of the caches and of the buffer arenas.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.store.map.get_memory_bytes()
+            + self.store.io_arena.get_size_bytes()
+            + self.queries.get_memory_bytes()
+            + self.placer.get_memory_bytes()
+    }
+
+    /// Reads all maps and compares the free space with them. This blocks. Call it right after
+    /// opening, or when there is no backlog and nothing to reclaim.
+    pub fn check_space(&mut self) -> Result<SpaceReport, DiskError> {
+        check_space(&mut self.io.disk, &self.store)
+    }
+
+    /// Returns the file and the offset of the stored data of `block`, and those of the pages that
+    /// describe it, from the root down. It is for tests that damage them, and it blocks.
+    #[cfg(feature = "simulation")]
+    pub fn locate_block(&mut self, replica: ReplicaId, block: u64) -> super::check::BlockLocations {
+        super::check::locate_block(&mut self.io.disk, &self.store, replica, block)
+    }
+
+    /// Logs `mutation` if the replica exists.
+    fn mutate_replica(&mut self, replica: ReplicaId, mutation: ReplicaMutation) {
+        if self.store.state.get_replica(replica).is_some() {
+            self.log_mutation(Mutation::Replica(replica, mutation), false);
+        }
+    }
+
+    /// `is_staged` says that its payload is durable at its placement.
+    fn log_mutation(&mut self, mutation: Mutation, is_staged: bool) {
+        let position =
+            if is_staged { self.wal.append_staged(&mutation) } else { self.wal.append(&mutation) };
+        self.store.state.apply_and_report(mutation, position, |replica, blocks| {
+            self.placer.record_placed_blocks(position, replica, blocks);
+        });
+        if self.open_generation.is_full(&self.wal) {
+            self.close_generation();
+        }
+    }
+
+    fn log_change(
+        &mut self,
+        replica: ReplicaId,
+        mut change: Change,
+        build_mutation: impl FnOnce(Change) -> ReplicaMutation,
+    ) {
+        let discarded_count = match change.content {
+            ChangeContent::Zero { block_count } => block_count,
+            _ => 0,
+        };
+        self.open_generation.record_change(self.now, discarded_count);
+        self.budget.record_use(self.now);
+        let is_light = self.priority == Priority::Light;
+        if is_light {
+            self.wal.mark_light();
+        }
+        let is_queue_long = self.wal.is_writing()
+            && self.wal.get_unsynced_weight() >= LONG_QUEUE_BYTES
+            && self.io.get_device_state() == DeviceState::Healthy
+            && !(is_light || self.io.has_light_guest());
+        let is_staged =
+            self.placer.prepare_change(&mut self.store, replica, &mut change, is_queue_long);
+        self.log_mutation(Mutation::Replica(replica, build_mutation(change)), is_staged);
+    }
+
+    fn admit_changes(&self, replica: ReplicaId) -> Result<(), StorageError> {
+        self.store.state.get_healthy_replica(replica).ok_or(StorageError::Unavailable)?;
+        if self.wal.is_backlog_full(self.checkpointed_weight) {
+            Err(StorageError::Busy)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks that the disk has room for data in each of `writes`. Blocks that hold data need none.
+    fn admit_writes(
+        &mut self,
+        replica: ReplicaId,
+        writes: impl Iterator<Item = Range<u64>> + Clone,
+    ) -> Result<(), StorageError> {
+        let Store { space, allocator, .. } = &self.store;
+        let free_count = space.get_free_block_count(allocator);
+        let mut new_count: u64 = writes.clone().map(|blocks| blocks.end - blocks.start).sum();
+        if free_count == 0 && space.is_exhausted(allocator) {
+            return Err(StorageError::NoSpace);
+        }
+        for blocks in writes.take_while(|_| new_count > free_count).collect::<Vec<_>>() {
+            match count_stored_blocks(&mut self.store, replica, blocks) {
+                Ok(stored_count) => new_count -= stored_count,
+                Err(page) => {
+                    self.queries.read_page(&mut self.store, page, self.priority);
+                    self.start_requests();
+                    return Err(StorageError::Busy);
+                }
+            }
+        }
+        if new_count > free_count { Err(StorageError::NoSpace) } else { Ok(()) }
+    }
+
+    /// Starts the requests that the parts have queued, and damages the replicas that they name.
+    fn start_requests(&mut self) {
+        for (purpose, request) in self.store.requests.drain(..) {
+            self.io.start(purpose, request);
+        }
+        for (replica, reason) in mem::take(&mut self.store.defects) {
+            if self.store.state.get_healthy_replica(replica).is_some() {
+                tracing::error!(%replica, reason, "replica is damaged");
+                self.mutate_replica(replica, ReplicaMutation::MarkDamaged(reason.clone()));
+                self.wal.request_sync();
+                self.damage_events.push_back(StorageEvent::ReplicaDamaged { replica, reason });
+            }
+        }
+    }
+
+    /// Makes the disk's descriptor readable at `deadline`, unless an earlier timer is pending.
+    fn start_timer(&mut self, deadline: Duration) {
+        if self.timer_deadline <= self.now || deadline < self.timer_deadline {
+            self.timer_deadline = deadline;
+            let duration = deadline.saturating_sub(self.now);
+            self.io.start(Purpose::Timer, Request::Sleep { duration });
+        }
+    }
+
+    fn get_wal_usage(&self) -> WalUsage {
+        WalUsage {
+            appended: self.wal.appended_weight + self.placer.get_stager().get_pending_bytes(),
+            unsynced: self.wal.get_unsynced_weight(),
+            checkpointed: self.checkpointed_weight,
+        }
+    }
+
+    fn close_generation(&mut self) {
+        let (end_sequence, end_position) = self.wal.close_batch();
+        let state = &mut self.store.state;
+        let salvaged_numbers = (state.replicas.iter())
+            .filter_map(|(id, replica)| Some((*id, replica.salvaged_number?)))
+            .collect();
+        let (generation, state_image) = (state.generation, state.take_state_image());
+        let reservations = self.placer.close_generation(&mut self.store, &state_image);
+        if !self.checkpointer.has_closed_generation() {
+            self.credit.start_period(true, self.get_wal_usage());
+        }
+        let end_weight = self.wal.appended_weight;
+        self.checkpointer.push_generation(ClosedGeneration {
+            generation,
+            state_image,
+            salvaged_numbers,
+            reservations,
+            end_sequence,
+            end_position,
+            end_weight,
+        });
+        self.open_generation = OpenGeneration::new(&self.wal);
+        if self.placer.get_stager().has_payloads() {
+            self.open_generation.record_change(self.now, 0);
+        }
+    }
+
+    fn close_generation_if_due(&mut self) {
+        let Store { space, allocator, inventory, .. } = &self.store;
+        if self.checkpointer.has_closed_generation() {
+            return;
+        }
+        let has_garbage = !inventory.garbage.is_empty();
+        if has_garbage || space.needs_checkpoint() {
+            self.open_generation.request_write_back(self.now);
+        }
+        let is_full = || space.get_disk_space(allocator).is_full;
+        if (has_garbage && is_full()) || self.open_generation.is_due(self.now, &self.wal, is_full) {
+            self.close_generation();
+        }
+    }
+
+    fn advance_checkpoint(&mut self) {
+        let deleted_replicas = self.checkpointer.start(self.now, &mut self.store, &self.wal);
+        if !deleted_replicas.is_empty() {
+            self.queries.get_cache_mut().remove_replicas(&deleted_replicas.into_iter().collect());
+        }
+        let depth = self.credit.get_write_back_depth(self.get_wal_usage());
+        if let Some((closed, point)) =
+            self.checkpointer.advance(self.now, &mut self.store, &self.wal, depth)
+        {
+            self.wal.release(point);
+            self.checkpointed_weight = closed.end_weight;
+            for addresses in closed.reservations.addresses {
+                self.store.unwritten_addresses.remove(addresses);
+            }
+            self.store.state.renew_tail_buffers(&closed.state_image, self.placer.get_arena_mut());
+            self.credit
+                .start_period(self.checkpointer.has_closed_generation(), self.get_wal_usage());
+            // The next one may be due, and writers may wait for the credit.
+            self.start_timer(self.now);
+        } else if let Some((count, remaining_count)) =
+            self.checkpointer.take_progress(CREDIT_STEP_CHANGE_COUNT)
+        {
+            self.credit.record_progress(count, remaining_count, self.get_wal_usage());
+        }
+        if self.checkpointer.is_ready(self.now) {
+            self.start_timer(self.now);
+        }
+    }
+
+    fn advance_wal(&mut self) {
+        self.wal.start_writes(self.now, &mut self.store.io_arena, |write, request| {
+            let mut addresses = 0..0;
+            if let Request::Write { file: FileId::Data(index), offset, buffers, .. } = &request {
+                let start = u64::from(*index) * DATA_FILE_BLOCKS + offset / BLOCK_BYTES;
+                let length: usize = buffers.iter().map(Bytes::len).sum();
+                addresses = start..start + length as u64 / BLOCK_BYTES;
+            }
+            self.io.start(Purpose::Wal(write, addresses), request);
+        });
+        // Payloads stay with the placer while the device is busy, where adjacent ones can merge.
+        while !self.io.is_queued(IoClass::Bulk)
+            && self.placer.start_staged_write(&mut self.store, self.io.get_window())
+        {
+            self.start_requests();
+        }
+    }
+
+    fn advance_space(&mut self) {
+        let Store { space, allocator, requests, .. } = &mut self.store;
+        space.advance(self.now, allocator, requests);
+        if !self.checkpointer.is_storing_groups() {
+            space.evict_groups(allocator);
+        }
+        if space.has_punch_to_start() {
+            match self.io.get_free_step(false) {
+                Ok(step) => space.start_punch(step, requests),
+                Err(time) => time.into_iter().for_each(|time| self.start_timer(time)),
+            }
+        }
+    }
+
+    fn handle_completions(&mut self) {
+        let usage = WalUsage { unsynced: 0, ..self.get_wal_usage() };
+        let is_blocking = self.store.state.replicas.len() > 1
+            && (self.wal.is_waiting_for_space()
+                || self.credit.get_capacity(Priority::Bulk, usage) == 0);
+        while let Some((purpose, result)) =
+            self.io.pop_completion(|id| self.store.state.needs_intact_files(id), is_blocking)
+        {
+            match purpose {
+                Purpose::Wal(write, addresses) => {
+                    if result.is_ok() && !addresses.is_empty() {
+                        self.store.unwritten_addresses.remove(addresses);
+                    }
+                    self.finish_wal_write(write, result);
+                }
+                Purpose::Stage(write) => {
+                    self.placer.finish_staged_write(&write, result.is_ok());
+                    self.handle_placement_result(result);
+                }
+                Purpose::Query(io, _) => self.queries.finish_io(&mut self.store, io, result),
+                Purpose::Checkpoint(io) => self.checkpointer.finish_io(&mut self.store, io, result),
+                Purpose::Space(io) => {
+                    self.store.space.finish_io(io, result, &mut self.store.allocator)
+                }
+                Purpose::Timer => {}
+            }
+            self.start_requests();
+        }
+    }
+
+    fn finish_wal_write(&mut self, write: WalWrite, result: DiskResult) {
+        match (write, result) {
+            (WalWrite::Bypass { sequence, .. }, result) => {
+                self.wal.finish_bypass(sequence, result.is_ok());
+                self.handle_placement_result(result);
+            }
+            (WalWrite::Frame { sequence, .. }, Ok(_)) => {
+                self.wal_failures = FailureStreak::default();
+                self.wal.finish_frame(sequence);
+            }
+            (WalWrite::Frame { sequence, .. }, Err(error)) => {
+                tracing::warn!(%error, "a write of the WAL failed");
+                self.wal.fail_frame(sequence, self.now);
+                if let DiskError::Failed(reason) = error
+                    && self.wal_failures.record_failure(self.now)
+                {
+                    self.store.report_disk_defect(&reason);
+                }
+            }
+        }
+    }
+
+    /// The WAL carries a payload that could not be placed.
+    fn handle_placement_result(&mut self, result: DiskResult) {
+        if let Err(error) = result {
+            tracing::warn!(%error, "a write of new data failed");
+            // The error may belong to an unsynced write of the running write-back.
+            self.checkpointer.require_retry();
+        }
+    }
+}
+
+impl<D: Disk> Storage for MappedEngine<D> {
+    fn list_records(&self) -> Vec<(RecordKey, Bytes)> {
+        self.store.state.records.iter().map(|(key, value)| (*key, value.clone())).collect()
+    }
+
+    fn put_record(&mut self, key: RecordKey, value: Bytes) {
+        self.log_mutation(Mutation::PutRecord(key, value), false);
+    }
+
+    fn delete_record(&mut self, key: RecordKey) {
+        self.log_mutation(Mutation::DeleteRecord(key), false);
+    }
+
+    fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.store.state.list_replicas()
+    }
+
+    fn create_replica(&mut self, replica: ReplicaId) -> Result<(), StorageError> {
+        if !self.store.state.replicas.contains_key(&replica) {
+            self.log_mutation(Mutation::Replica(replica, ReplicaMutation::Create), false);
+            self.store.update_page_reserve();
+        }
+        self.store.state.get_replica(replica).map(drop).ok_or(StorageError::Unavailable)
+    }
+
+    /// Its blocks are freed by the checkpoints that follow.
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        self.open_generation.request_write_back(self.now);
+        self.mutate_replica(replica, ReplicaMutation::Delete);
+        self.wal.request_sync();
+    }
+
+    /// A tree's versions are exact even if parts of it are lost, so `_max_version` is not needed.
+    fn clear_damage(&mut self, replica: ReplicaId, _max_version: LogIndex) {
+        if self.store.state.get_healthy_replica(replica).is_none() {
+            self.mutate_replica(replica, ReplicaMutation::ClearDamage);
+        }
+    }
+
+    fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
+        self.store.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
+    }
+
+    fn set_priority(&mut self, priority: Priority) {
+        self.priority = priority;
+    }
+
+    fn get_capacity(&self, priority: Priority) -> u64 {
+        let is_backlogged = self.placer.get_stager().is_backlogged(self.io.get_window());
+        if is_backlogged && priority != Priority::Light {
+            return 0;
+        }
+        self.credit.get_capacity(priority, self.get_wal_usage())
+    }
+
+    fn stage_data(&mut self, replica: ReplicaId, first_block: u64, data: &BlockData) -> bool {
+        if self.store.state.get_healthy_replica(replica).is_none() {
+            return true;
+        }
+        // Whether a disk without space can take the data is known only once its map is read.
+        let blocks = first_block..first_block.saturating_add(data.get_block_count());
+        if self.admit_writes(replica, [blocks].into_iter()) == Err(StorageError::Busy) {
+            return false;
+        }
+        let is_ready =
+            self.placer.stage_data(&mut self.store, (replica, first_block), data, self.priority);
+        if !is_ready {
+            self.open_generation.record_change(self.now, 0);
+        }
+        is_ready
+    }
+
+    fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
+        self.admit_changes(replica)?;
+        let has_data = entry.operation.get_payload_bytes() > 0;
+        self.admit_writes(replica, has_data.then(|| entry.operation.get_blocks()).into_iter())?;
+        self.append_recovered_entry(replica, entry)
+    }
+
+    fn append_recovered_entry(
+        &mut self,
+        replica: ReplicaId,
+        entry: Entry,
+    ) -> Result<(), StorageError> {
+        self.admit_changes(replica)?;
+        let epoch = entry.epoch;
+        self.log_change(replica, entry.into(), |change| ReplicaMutation::Append(epoch, change));
+        Ok(())
+    }
+
+    fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex) {
+        // Its space is released by a checkpoint.
+        self.open_generation.record_change(self.now, 0);
+        self.mutate_replica(replica, ReplicaMutation::DropEntry(index));
+    }
+
+    fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex) {
+        let Some(state) = self.store.state.get_replica(replica) else { return };
+        if state.has_committable_entry(commit_index) {
+            self.open_generation.record_change(self.now, 0);
+        } else if commit_index <= state.progress.commit_index {
+            return;
+        }
+        self.log_mutation(Mutation::Replica(replica, ReplicaMutation::Commit(commit_index)), false);
+    }
+
+    fn repair_blocks(
+        &mut self,
+        replica: ReplicaId,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
+        self.admit_changes(replica)?;
+        let writes = runs.iter().filter(|run| run.get_payload_bytes() > 0);
+        self.admit_writes(replica, writes.map(BlockRun::get_blocks))?;
+        // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.
+        if self.io.get_device_state() != DeviceState::Healthy
+            && self.get_capacity(Priority::Background) == 0
+            && !self.placer.get_stager().has_replica(replica)
+        {
+            return Err(StorageError::Busy);
+        }
+        split_repairs(runs)
+            .for_each(|change| self.log_change(replica, change, ReplicaMutation::Repair));
+        Ok(())
+    }
+
+    fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex) {
+        self.mutate_replica(replica, ReplicaMutation::MarkComplete(index));
+    }
+
+    fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {
+        self.store.state.get_replica(replica).map(|replica| &replica.progress)
+    }
+
+    fn get_tail(&self, replica: ReplicaId) -> Vec<Entry> {
+        self.store
+            .state
+            .get_replica(replica)
+            .map_or_else(Vec::new, |state| state.list_tail_entries())
+    }
+
+    fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch> {
+        self.store.state.get_replica(replica)?.tail.get(&index).map(|(epoch, _)| *epoch)
+    }
+
+    fn get_allocated_bytes(&self, replica: ReplicaId) -> u64 {
+        let replica = self.store.state.get_replica(replica);
+        replica.map_or(0, |replica| replica.estimate_data_block_count() * BLOCK_BYTES)
+    }
+
+    fn get_space(&self) -> DiskSpace {
+        self.store.space.get_disk_space(&self.store.allocator)
+    }
+
+    fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
+        if matches!(query, Query::Blocks(_)) {
+            self.budget.record_use(self.now);
+        }
+        self.queries.start(&mut self.store, token, replica, query, self.priority);
+        self.start_requests();
+    }
+
+    fn request_sync(&mut self) -> WalPosition {
+        self.wal.request_sync()
+    }
+
+    fn get_durable_position(&self) -> WalPosition {
+        self.wal.get_durable_position()
+    }
+
+    fn report_buffer_bytes(&mut self, bytes: usize) {
+        self.budget.report_buffer_bytes(bytes);
+    }
+
+    fn complete(&mut self, now: Duration) {
+        self.now = now;
+        self.io.poll(now);
+        self.handle_completions();
+        self.credit.advance_time(now, self.io.get_device_state(), self.get_wal_usage());
+        self.placer.release_placed_data(&mut self.store, self.wal.get_durable_position());
+        let has_queries = !self.queries.is_idle();
+        let pools = Pools {
+            table_cache: self.store.map.get_cache_mut(),
+            block_cache: self.queries.get_cache_mut(),
+            write_arena: self.placer.get_arena_mut(),
+            io_arena: &mut self.store.io_arena,
+        };
+        self.budget.enforce(now, has_queries, pools);
+    }
+
+    fn submit(&mut self) {
+        self.close_generation_if_due();
+        self.advance_wal();
+        self.advance_space();
+        self.advance_checkpoint();
+        self.start_requests();
+        self.io.submit();
+    }
+
+    fn pop_event(&mut self) -> Option<StorageEvent> {
+        self.damage_events.pop_front().or_else(|| self.queries.pop_event())
+    }
+}

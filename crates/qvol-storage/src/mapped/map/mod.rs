@@ -1,0 +1,162 @@
+//! The map: for each replica, a copy-on-write B+ tree from blocks to versions, checksums and addresses.
+//!
+//! A pointer holds the checksum of its page, and the checkpoint holds the roots. So a page that is
+//! missing, damaged or stale never verifies, and no page is changed while a checkpoint refers to it.
+
+pub mod page;
+pub mod update;
+
+use std::{collections::BTreeSet, ops::Range};
+
+use qvol_core::{BLOCK_SIZE, ReplicaId};
+use serde::{Deserialize, Serialize};
+
+use self::page::{PageId, PageOwner, Pointer};
+use super::run::{Content, Run};
+use crate::{cache::PageCache, mutation::MAX_BLOCK_COUNT};
+
+/// A pointer, with what is needed to verify its page.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Subtree {
+    pub replica: ReplicaId,
+    /// Zero for a leaf.
+    pub level: u8,
+    pub pointer: Pointer,
+}
+
+impl Subtree {
+    pub fn get_child(&self, pointer: Pointer) -> Self {
+        Self { level: self.level - 1, pointer, ..*self }
+    }
+}
+
+/// A page that has to be read before a lookup can succeed.
+#[derive(Clone, Copy, Debug)]
+pub struct MissingPage {
+    pub subtree: Subtree,
+    pub id: PageId,
+    /// The end of the blocks that it describes.
+    pub end_block: u64,
+}
+
+/// The pages of all replicas' trees that are in memory.
+pub struct Map {
+    salt: u64,
+    /// By replica and address.
+    cache: PageCache<PageId>,
+    /// Pages that did not verify. They are not read again until a restart.
+    lost_pages: BTreeSet<PageId>,
+    /// Changes whenever stored blocks or pages may be overwritten from then on.
+    revision: u64,
+}
+
+impl Map {
+    pub fn new(salt: u64, cache: PageCache<PageId>) -> Self {
+        Self { salt, cache, lost_pages: BTreeSet::new(), revision: 0 }
+    }
+
+    pub fn get_cache_mut(&mut self) -> &mut PageCache<PageId> {
+        &mut self.cache
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.cache.get_size_bytes()
+    }
+
+    /// What was looked up at one revision is still on the disk while the revision is the same.
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn advance_revision(&mut self) {
+        self.revision += 1;
+    }
+
+    pub fn get_owner(&self, replica: ReplicaId, level: u8, number: u32) -> PageOwner {
+        PageOwner { salt: self.salt, replica, level, number }
+    }
+
+    /// Whether `bytes` are the page `id` of `subtree`.
+    pub fn verify_page(&self, subtree: &Subtree, id: PageId, bytes: &[u8]) -> bool {
+        bytes.len() == BLOCK_SIZE
+            && page::verify_page(
+                bytes,
+                id,
+                self.get_owner(subtree.replica, subtree.level, id.number),
+            )
+    }
+
+    pub fn get_page(&mut self, replica: ReplicaId, id: PageId) -> Option<&[u8]> {
+        self.cache.get((replica, id.address), id)
+    }
+
+    /// Caches a page that is verified or new.
+    pub fn insert_page(&mut self, replica: ReplicaId, id: PageId, bytes: &[u8]) {
+        self.cache.insert((replica, id.address), id, bytes);
+    }
+
+    /// Forgets a page that no tree refers to.
+    pub fn remove_page(&mut self, replica: ReplicaId, id: PageId) {
+        self.cache.remove((replica, id.address));
+        self.lost_pages.remove(&id);
+    }
+
+    pub fn mark_lost(&mut self, id: PageId) {
+        self.lost_pages.insert(id);
+    }
+
+    /// If the page of `pointer` is lost, returns what stands for it: blocks that are corrupt at the
+    /// lowest version, so that any other copy can replace them.
+    pub fn get_substitute(&self, pointer: &Pointer) -> Option<Run> {
+        let blocks = pointer.first_block..pointer.written_end_block;
+        (pointer.page.filter(|id| self.lost_pages.contains(id))).map(|_| Run {
+            blocks,
+            version: 1,
+            content: Content::Corrupt,
+        })
+    }
+
+    /// Appends the runs of a non-empty prefix of `blocks` to `runs`, and returns the prefix's end.
+    /// Blocks that were never written have no run.
+    ///
+    /// `summarize` gets each pointer on the way with its whole range. If it returns a uniform
+    /// pointer, that is used instead, and no page below is needed.
+    pub fn list_runs(
+        &mut self,
+        root: Subtree,
+        blocks: Range<u64>,
+        summarize: impl Fn(&Pointer, Range<u64>) -> Option<Pointer>,
+        runs: &mut Vec<Run>,
+    ) -> Result<u64, MissingPage> {
+        if blocks.start >= MAX_BLOCK_COUNT {
+            return Ok(blocks.end);
+        }
+        let (mut subtree, mut end_block) = (root, MAX_BLOCK_COUNT);
+        loop {
+            let (pointer, end) = (subtree.pointer, end_block.min(blocks.end));
+            let summary =
+                pointer.page.and_then(|_| summarize(&pointer, pointer.first_block..end_block));
+            if let Some(run) = self.get_substitute(&pointer).filter(|_| summary.is_none()) {
+                runs.extend(
+                    (blocks.start < run.blocks.end).then(|| run.slice(&(blocks.start..end))),
+                );
+                return Ok(end);
+            }
+            let pointer = summary.unwrap_or(pointer);
+            let Some(id) = pointer.page else {
+                runs.extend(
+                    pointer.get_uniform_run(blocks.start..end).filter(|run| run.version > 0),
+                );
+                return Ok(end);
+            };
+            let missing_page = MissingPage { subtree, id, end_block };
+            let bytes = self.get_page(subtree.replica, id).ok_or(missing_page)?;
+            if subtree.level == 0 {
+                runs.extend(page::decode_runs(bytes, blocks.start..end));
+                return Ok(end);
+            }
+            let (child, next_block) = page::find_pointer(bytes, blocks.start);
+            (subtree, end_block) = (subtree.get_child(child), next_block.unwrap_or(end_block));
+        }
+    }
+}

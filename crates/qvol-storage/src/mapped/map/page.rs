@@ -1,0 +1,296 @@
+//! The format of the map's pages.
+//!
+//! A leaf holds runs, ordered by first block and then by version. Runs of different snapshot layers
+//! may overlap. Any other page holds pointers to the pages of the level below.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use qvol_core::{BLOCK_SIZE, Checksums, LogIndex, ReplicaId, compute_checksum};
+use serde::{Deserialize, Serialize};
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{U16, U32, U64},
+};
+
+use crate::{
+    mapped::run::{Address, Content, Run},
+    mutation::MAX_BLOCK_COUNT,
+};
+
+pub const MAGIC: [u8; 4] = *b"qmap";
+/// The bytes of a page after its header.
+pub const BODY_SIZE: usize = BLOCK_SIZE - size_of::<Header>();
+pub const MAX_POINTER_COUNT: usize = BODY_SIZE / size_of::<RawPointer>();
+
+const NO_ADDRESS: u64 = u64::MAX;
+const KIND_ZERO: u8 = 0;
+const KIND_CORRUPT: u8 = 255;
+
+const _: () = assert!(MAX_BLOCK_COUNT <= u32::MAX as u64, "block indexes are stored in 32 bits");
+
+/// Names a page by its content, so that an older or a foreign page at its address does not verify.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageId {
+    pub address: Address,
+    pub checksum: u32,
+    /// The low bits of the number of the checkpoint that first refers to the page.
+    pub number: u32,
+}
+
+/// Refers to the map of a range of blocks, and summarizes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pointer {
+    /// The range ends where that of the next pointer starts.
+    pub first_block: u64,
+    /// No block from here on was ever written. Zero if that holds for the whole range.
+    pub written_end_block: u64,
+    /// Without a page the range is *uniform*: all of it is zero, or corrupt, at `max_version`.
+    pub page: Option<PageId>,
+    pub max_version: LogIndex,
+    pub data_block_count: u64,
+    pub has_corrupt_block: bool,
+}
+
+impl Pointer {
+    /// Returns the pointer that stands for `run`, which holds no data.
+    pub fn new_uniform(run: &Run) -> Self {
+        Self {
+            first_block: run.blocks.start,
+            written_end_block: if run.version > 0 { run.blocks.end } else { 0 },
+            max_version: run.version,
+            has_corrupt_block: run.content == Content::Corrupt,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the value of `blocks` if the pointer is uniform.
+    pub fn get_uniform_run(&self, blocks: Range<u64>) -> Option<Run> {
+        let content = if self.has_corrupt_block { Content::Corrupt } else { Content::Zero };
+        self.page.is_none().then_some(Run { blocks, version: self.max_version, content })
+    }
+}
+
+/// What a page's header has to hold.
+#[derive(Clone, Copy)]
+pub struct PageOwner {
+    /// A secret of the disk, so that guest data cannot pass for a page.
+    pub salt: u64,
+    pub replica: ReplicaId,
+    /// Zero for a leaf.
+    pub level: u8,
+    pub number: u32,
+}
+
+#[derive(PartialEq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    magic: [u8; 4],
+    number: U32,
+    salt: U64,
+    replica: U64,
+    level: u8,
+    reserved: [u8; 5],
+    entry_count: U16,
+}
+
+impl Header {
+    fn new(owner: PageOwner, entry_count: usize) -> Self {
+        Self {
+            magic: MAGIC,
+            number: owner.number.into(),
+            salt: owner.salt.into(),
+            replica: owner.replica.0.into(),
+            level: owner.level,
+            reserved: [0; 5],
+            entry_count: (entry_count as u16).into(),
+        }
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct RawPointer {
+    first_block: U32,
+    written_end_block: U32,
+    address: U64,
+    checksum: U32,
+    number: U32,
+    max_version: U64,
+    data_block_count: U32,
+    has_corrupt_block: u8,
+}
+
+impl RawPointer {
+    fn decode(&self) -> Pointer {
+        let address = self.address.get();
+        let page = PageId { address, checksum: self.checksum.get(), number: self.number.get() };
+        Pointer {
+            first_block: self.first_block.get().into(),
+            written_end_block: self.written_end_block.get().into(),
+            page: (address != NO_ADDRESS).then_some(page),
+            max_version: self.max_version.get(),
+            data_block_count: self.data_block_count.get().into(),
+            has_corrupt_block: self.has_corrupt_block != 0,
+        }
+    }
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct RawRun {
+    first_block: U32,
+    version: U64,
+    /// [`KIND_ZERO`], [`KIND_CORRUPT`], or the block count of data.
+    kind: u8,
+    address: [u8; 7],
+    /// Without data, the block count. For one block of data, its checksum. For more, the offset of
+    /// their checksums in the page's body.
+    value: U32,
+}
+
+impl RawRun {
+    fn get_blocks(&self) -> Range<u64> {
+        let block_count = match self.kind {
+            KIND_ZERO | KIND_CORRUPT => self.value.get(),
+            block_count => block_count.into(),
+        };
+        let first_block = u64::from(self.first_block.get());
+        first_block..first_block + u64::from(block_count)
+    }
+
+    /// Returns the part that lies in `blocks`.
+    fn decode(&self, blocks: &Range<u64>, body: &[u8]) -> Run {
+        let whole = self.get_blocks();
+        let blocks = whole.start.max(blocks.start)..whole.end.min(blocks.end);
+        let (start, end) = (blocks.start - whole.start, blocks.end - whole.start);
+        let build_data = |checksums| {
+            let mut address = [0; size_of::<Address>()];
+            address[..self.address.len()].copy_from_slice(&self.address);
+            let address = Some(Address::from_le_bytes(address) + start);
+            Content::Data { address, checksums, bytes: Bytes::new() }
+        };
+        let content = match self.kind {
+            KIND_ZERO => Content::Zero,
+            KIND_CORRUPT => Content::Corrupt,
+            1 => build_data(Checksums::from_buf_and_len([self.value.get(); 4], 1)),
+            _ => {
+                let (words, _) = body[self.value.get() as usize..].as_chunks();
+                let words = &words[start as usize..end as usize];
+                build_data(words.iter().copied().map(u32::from_le_bytes).collect())
+            }
+        };
+        Run { blocks, version: self.version.get(), content }
+    }
+}
+
+/// Returns the bytes of a leaf that `run` takes.
+pub fn get_stored_size(run: &Run) -> usize {
+    let block_count = run.get_data_block_count() as usize;
+    size_of::<RawRun>() + if block_count > 1 { block_count * size_of::<u32>() } else { 0 }
+}
+
+/// Whether `bytes` are the page that `id` names.
+pub fn verify_page(bytes: &[u8], id: PageId, owner: PageOwner) -> bool {
+    let (header, _) = split_page(bytes);
+    compute_checksum(bytes) == id.checksum
+        && *header == Header::new(owner, header.entry_count.get().into())
+}
+
+fn split_page(bytes: &[u8]) -> (&Header, &[u8]) {
+    Header::ref_from_prefix(bytes).expect("a page is longer than its header")
+}
+
+fn view_entries<T: FromBytes + Immutable + Unaligned>(page: &[u8]) -> &[T] {
+    let (header, body) = split_page(page);
+    let entries = <[T]>::ref_from_prefix_with_elems(body, header.entry_count.get().into());
+    entries.expect("a verified page holds its entries").0
+}
+
+/// Returns the parts of the runs of `leaf` that lie in `blocks`.
+pub fn decode_runs(leaf: &[u8], blocks: Range<u64>) -> impl Iterator<Item = Run> {
+    let (body, entries) = (split_page(leaf).1, view_entries::<RawRun>(leaf));
+    let count = entries.partition_point(|run| u64::from(run.first_block.get()) < blocks.end);
+    let start = blocks.start;
+    (entries[..count].iter())
+        .filter(move |run| run.get_blocks().end > start)
+        .map(move |run| run.decode(&blocks, body))
+}
+
+pub fn decode_pointers(page: &[u8]) -> impl Iterator<Item = Pointer> {
+    view_entries(page).iter().map(RawPointer::decode)
+}
+
+/// Returns the pointer of `page` whose range holds `block`, and the next one's first block.
+pub fn find_pointer(page: &[u8], block: u64) -> (Pointer, Option<u64>) {
+    let entries = view_entries::<RawPointer>(page);
+    let count = entries.partition_point(|entry| u64::from(entry.first_block.get()) <= block);
+    (entries[count - 1].decode(), entries.get(count).map(|next| next.first_block.get().into()))
+}
+
+/// Fills `page` with `runs`, which fit and whose data has addresses. Returns their summary.
+pub fn encode_leaf(page: &mut [u8], owner: PageOwner, runs: &[Run]) -> Pointer {
+    let body = start_page(page, owner, runs.len());
+    let (mut offset, mut summary) = (runs.len() * size_of::<RawRun>(), Pointer::default());
+    for (index, run) in runs.iter().enumerate() {
+        let (kind, address, value) = match &run.content {
+            Content::Zero => (KIND_ZERO, 0, run.get_block_count() as u32),
+            Content::Corrupt => (KIND_CORRUPT, 0, run.get_block_count() as u32),
+            Content::Data { address, checksums, .. } => {
+                let mut value = checksums[0];
+                if checksums.len() > 1 {
+                    value = offset as u32;
+                    for (word, checksum) in
+                        body[offset..].as_chunks_mut().0.iter_mut().zip(checksums)
+                    {
+                        *word = checksum.to_le_bytes();
+                    }
+                    offset += size_of_val(&checksums[..]);
+                }
+                (checksums.len() as u8, address.expect("stored data has an address"), value)
+            }
+        };
+        let [address @ .., _] = address.to_le_bytes();
+        let (first_block, version) = ((run.blocks.start as u32).into(), run.version.into());
+        let entry = RawRun { first_block, version, kind, address, value: value.into() };
+        body[index * size_of::<RawRun>()..][..size_of::<RawRun>()]
+            .copy_from_slice(entry.as_bytes());
+        summary.written_end_block = summary.written_end_block.max(run.blocks.end);
+        summary.max_version = summary.max_version.max(run.version);
+        summary.data_block_count += run.get_data_block_count();
+        summary.has_corrupt_block |= kind == KIND_CORRUPT;
+    }
+    summary
+}
+
+/// Fills `page` with at most [`MAX_POINTER_COUNT`] `pointers`. Returns their summary.
+pub fn encode_pointers(page: &mut [u8], owner: PageOwner, pointers: &[Pointer]) -> Pointer {
+    let (body, mut summary) = (start_page(page, owner, pointers.len()), Pointer::default());
+    for (output, pointer) in body.chunks_exact_mut(size_of::<RawPointer>()).zip(pointers) {
+        let id = pointer.page.unwrap_or(PageId { address: NO_ADDRESS, checksum: 0, number: 0 });
+        let entry = RawPointer {
+            first_block: (pointer.first_block as u32).into(),
+            written_end_block: (pointer.written_end_block as u32).into(),
+            address: id.address.into(),
+            checksum: id.checksum.into(),
+            number: id.number.into(),
+            max_version: pointer.max_version.into(),
+            data_block_count: (pointer.data_block_count as u32).into(),
+            has_corrupt_block: pointer.has_corrupt_block.into(),
+        };
+        output.copy_from_slice(entry.as_bytes());
+        summary.written_end_block = summary.written_end_block.max(pointer.written_end_block);
+        summary.max_version = summary.max_version.max(pointer.max_version);
+        summary.data_block_count += pointer.data_block_count;
+        summary.has_corrupt_block |= pointer.has_corrupt_block;
+    }
+    summary
+}
+
+/// Writes the header, and returns the zeroed body.
+fn start_page(page: &mut [u8], owner: PageOwner, entry_count: usize) -> &mut [u8] {
+    let (header, body) = page.split_at_mut(size_of::<Header>());
+    header.copy_from_slice(Header::new(owner, entry_count).as_bytes());
+    body.fill(0);
+    body
+}

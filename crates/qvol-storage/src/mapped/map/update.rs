@@ -1,0 +1,329 @@
+//! Merges an overlay into a replica's tree, in small steps. It changes no page of the old tree.
+
+use std::{collections::VecDeque, mem, ops::Range};
+
+use qvol_core::ReplicaId;
+
+use super::{
+    Subtree,
+    page::{self, BODY_SIZE, MAX_POINTER_COUNT, PageOwner, Pointer},
+};
+use crate::{
+    mapped::{
+        overlay::Overlay,
+        run::{Content, Run, merge_runs_with},
+    },
+    mutation::MAX_BLOCK_COUNT,
+};
+
+/// Bounds the time of one step, and the writes that it causes.
+const MAX_STEP_CHANGE_COUNT: usize = 128;
+
+/// The content of a page of the old tree.
+pub enum Node {
+    Leaf(Vec<Run>),
+    Interior(Vec<Pointer>),
+}
+
+impl Node {
+    pub fn decode(level: u8, bytes: &[u8]) -> Self {
+        match level {
+            0 => Self::Leaf(page::decode_runs(bytes, 0..u64::MAX).collect()),
+            _ => Self::Interior(page::decode_pointers(bytes).collect()),
+        }
+    }
+
+    /// Returns a node at `level` that ends at `end_block`, and starts with `run`, which holds no data.
+    pub fn new_uniform(level: u8, run: Run, end_block: u64) -> Self {
+        if level == 0 {
+            return Self::Leaf(Vec::from_iter((run.version > 0).then_some(run)));
+        }
+        let runs = [Run::new_zero(run.blocks.end..end_block, 0), run].into_iter().rev();
+        Self::Interior(
+            runs.filter(|run| !run.blocks.is_empty())
+                .map(|run| Pointer::new_uniform(&run))
+                .collect(),
+        )
+    }
+}
+
+/// The pages and the space that an update works with.
+pub trait Transaction {
+    /// Starts reading the page of `subtree`, unless it is in memory.
+    fn prefetch_node(&mut self, subtree: &Subtree);
+    /// Returns the content of `subtree`, which describes `blocks`, and frees its page. Returns
+    /// `None` while the page is being read.
+    fn take_node(&mut self, subtree: &Subtree, blocks: Range<u64>) -> Option<Node>;
+    /// Frees `subtree` and all that it refers to.
+    fn discard_subtree(&mut self, subtree: Subtree);
+    /// Stores the data of `run`, which replaces `old_run`, and appends the result to `output`.
+    fn store_run(&mut self, run: Run, old_run: Option<Run>, output: &mut Vec<Run>);
+    /// Stores the page that `encode` fills and summarizes.
+    fn store_page(
+        &mut self,
+        replica: ReplicaId,
+        level: u8,
+        encode: impl FnOnce(&mut [u8], PageOwner) -> Pointer,
+    ) -> Pointer;
+}
+
+pub enum Step {
+    /// It merged this many of the overlay's runs.
+    Advanced(usize),
+    WaitingForPage,
+    Finished(Subtree),
+}
+
+/// A page on the path to the next change, which is being replaced.
+struct Frame {
+    /// The replica, and the level of `children`.
+    template: Subtree,
+    /// Those that are not visited yet.
+    children: VecDeque<Pointer>,
+    end_block: u64,
+    /// What replaces the visited children, except for the latest adjacent ones that changed. The
+    /// content of those is collected below and packed together, so that small pages merge.
+    output: Vec<Pointer>,
+    collected_blocks: Option<Range<u64>>,
+    collected_runs: Vec<Run>,
+    collected_pointers: Vec<Pointer>,
+}
+
+impl Frame {
+    fn new(template: Subtree, children: Vec<Pointer>, end_block: u64) -> Self {
+        Self {
+            template,
+            children: children.into(),
+            end_block,
+            output: Vec::new(),
+            collected_blocks: None,
+            collected_runs: Vec::new(),
+            collected_pointers: Vec::new(),
+        }
+    }
+
+    fn get_child(&self, index: usize) -> Option<(Subtree, Range<u64>)> {
+        let pointer = *self.children.get(index)?;
+        let end = self.children.get(index + 1).map_or(self.end_block, |next| next.first_block);
+        Some((Subtree { pointer, ..self.template }, pointer.first_block..end))
+    }
+
+    /// Appends a pointer that needs no new page.
+    fn push_child(&mut self, pointer: Pointer, transaction: &mut impl Transaction) {
+        self.pack_all(transaction);
+        push_pointer(&mut self.output, pointer);
+    }
+
+    fn pack_all(&mut self, transaction: &mut impl Transaction) {
+        let Some(blocks) = self.collected_blocks.clone() else { return };
+        if self.template.level > 0 {
+            let pointers = mem::take(&mut self.collected_pointers);
+            pack_pointers(self.template, &pointers, &mut self.output, transaction);
+        } else if let Some(run) = get_uniform_run(&self.collected_runs, blocks) {
+            push_pointer(&mut self.output, Pointer::new_uniform(&run));
+            self.collected_runs.clear();
+        } else {
+            self.pack_leaves(0, transaction);
+        }
+        self.collected_blocks = None;
+    }
+
+    /// Writes leaves while more than `kept_size` bytes are collected. They get equal shares.
+    fn pack_leaves(&mut self, kept_size: usize, transaction: &mut impl Transaction) {
+        let Some(blocks) = &mut self.collected_blocks else { return };
+        let mut runs = &self.collected_runs[..];
+        let mut total_size: usize = runs.iter().map(page::get_stored_size).sum();
+        while total_size > kept_size {
+            let share = match kept_size {
+                0 => total_size.div_ceil(total_size.div_ceil(BODY_SIZE)),
+                _ => BODY_SIZE,
+            };
+            let (mut count, mut size) = (0, 0);
+            while size < share && size + page::get_stored_size(&runs[count]) <= BODY_SIZE {
+                size += page::get_stored_size(&runs[count]);
+                count += 1;
+            }
+            let leaf;
+            (leaf, runs) = runs.split_at(count);
+            let pointer = transaction.store_page(self.template.replica, 0, |bytes, owner| {
+                page::encode_leaf(bytes, owner, leaf)
+            });
+            self.output.push(Pointer { first_block: blocks.start, ..pointer });
+            blocks.start = runs.first().map_or(blocks.end, |run| run.blocks.start);
+            total_size -= size;
+        }
+        self.collected_runs.drain(..self.collected_runs.len() - runs.len());
+    }
+}
+
+/// Returns the value of all of `blocks`, if `runs` give them one that has no data.
+fn get_uniform_run(runs: &[Run], blocks: Range<u64>) -> Option<Run> {
+    match runs {
+        [] => Some(Run::new_zero(blocks, 0)),
+        [run] if run.blocks == blocks && run.get_data_block_count() == 0 => Some(run.clone()),
+        _ => None,
+    }
+}
+
+/// Appends `pointer`, unless the last one is uniform with the same value.
+fn push_pointer(pointers: &mut Vec<Pointer>, pointer: Pointer) {
+    let get_value =
+        |pointer: &Pointer| (pointer.page, pointer.max_version, pointer.has_corrupt_block);
+    match pointers.last_mut() {
+        Some(last) if pointer.page.is_none() && get_value(last) == get_value(&pointer) => {
+            last.written_end_block = pointer.written_end_block;
+        }
+        _ => pointers.push(pointer),
+    }
+}
+
+/// Writes `pointers` to pages of `template`'s level, and appends the pointers to those to `output`.
+fn pack_pointers(
+    template: Subtree,
+    pointers: &[Pointer],
+    output: &mut Vec<Pointer>,
+    transaction: &mut impl Transaction,
+) {
+    if let [uniform @ Pointer { page: None, .. }] = pointers {
+        return push_pointer(output, *uniform);
+    }
+    let share = pointers.len().div_ceil(pointers.len().div_ceil(MAX_POINTER_COUNT));
+    for chunk in pointers.chunks(share) {
+        let pointer = transaction.store_page(template.replica, template.level, |bytes, owner| {
+            page::encode_pointers(bytes, owner, chunk)
+        });
+        output.push(Pointer { first_block: chunk[0].first_block, ..pointer });
+    }
+}
+
+/// Returns the run of `overlay` that discards all of `subtree`, which describes `blocks`.
+fn find_discard(overlay: &Overlay, subtree: &Subtree, blocks: &Range<u64>) -> Option<Run> {
+    let run = overlay.list_runs(blocks).next()?;
+    let is_covered = run.blocks.start <= blocks.start && blocks.end <= run.blocks.end;
+    (is_covered && run.content == Content::Zero && run.version >= subtree.pointer.max_version)
+        .then(|| run.slice(blocks))
+}
+
+/// Visits the changed parts of a tree in the order of their blocks.
+pub struct TreeUpdate {
+    /// The first has the old root as its only child.
+    frames: Vec<Frame>,
+    /// The part of the current leaf that is not merged yet.
+    leaf: Option<(Vec<Run>, Range<u64>)>,
+}
+
+impl TreeUpdate {
+    pub fn new(root: Subtree) -> Self {
+        Self { frames: vec![Frame::new(root, vec![root.pointer], MAX_BLOCK_COUNT)], leaf: None }
+    }
+
+    pub fn advance(&mut self, overlay: &Overlay, transaction: &mut impl Transaction) -> Step {
+        if let Some((runs, blocks)) = self.leaf.take() {
+            return Step::Advanced(self.merge_leaf(runs, blocks, overlay, transaction));
+        }
+        let frame = self.frames.last_mut().expect("the update is not finished");
+        let start = frame.children.front().map_or(frame.end_block, |child| child.first_block);
+        let change = overlay.list_runs(&(start..MAX_BLOCK_COUNT)).next();
+        let changed_block = change.map_or(u64::MAX, |run| run.blocks.start);
+        let (child, blocks) = loop {
+            let Some((child, blocks)) = frame.get_child(0) else {
+                return self.finish_frame(transaction);
+            };
+            if changed_block < blocks.end {
+                break (child, blocks);
+            }
+            frame.children.pop_front();
+            frame.push_child(child.pointer, transaction);
+        };
+        if let Some(run) = find_discard(overlay, &child, &blocks) {
+            transaction.discard_subtree(child);
+            frame.children.pop_front();
+            frame.push_child(Pointer::new_uniform(&run), transaction);
+            return Step::Advanced(change.is_some_and(|run| run.blocks.end == blocks.end).into());
+        }
+        let Some(node) = transaction.take_node(&child, blocks.clone()) else {
+            return Step::WaitingForPage;
+        };
+        frame.children.pop_front();
+        frame.collected_blocks.get_or_insert(blocks.clone()).end = blocks.end;
+        match node {
+            Node::Leaf(runs) => Step::Advanced(self.merge_leaf(runs, blocks, overlay, transaction)),
+            Node::Interior(pointers) => {
+                let frame = Frame::new(child.get_child(Pointer::default()), pointers, blocks.end);
+                prefetch_changed_children(&frame, overlay, transaction);
+                self.frames.push(frame);
+                Step::Advanced(0)
+            }
+        }
+    }
+
+    /// Merges the first changes of `blocks` into `old_runs`. Returns how many runs that finished.
+    fn merge_leaf(
+        &mut self,
+        mut old_runs: Vec<Run>,
+        mut blocks: Range<u64>,
+        overlay: &Overlay,
+        transaction: &mut impl Transaction,
+    ) -> usize {
+        if let Some(run) = overlay.list_runs(&blocks).nth(MAX_STEP_CHANGE_COUNT) {
+            let end = run.blocks.start;
+            let mut rest =
+                old_runs.split_off(old_runs.partition_point(|old| old.blocks.start < end));
+            if let Some((part, remainder)) = old_runs.pop().map(|last| last.split_at(end)) {
+                old_runs.push(part);
+                rest.splice(..0, remainder);
+            }
+            self.leaf = Some((rest, end..blocks.end));
+            blocks.end = end;
+        }
+        let frame = self.frames.last_mut().expect("a leaf has a frame");
+        let mut finished_count = 0;
+        let changes = overlay.list_runs(&blocks).map(|run| {
+            finished_count += usize::from(run.blocks.end <= blocks.end);
+            run.slice(&blocks)
+        });
+        merge_runs_with(old_runs, changes, &mut frame.collected_runs, |run, old_run, output| {
+            transaction.store_run(run, old_run, output);
+        });
+        frame.pack_leaves(2 * BODY_SIZE, transaction);
+        finished_count
+    }
+
+    fn finish_frame(&mut self, transaction: &mut impl Transaction) -> Step {
+        let mut frame = self.frames.pop().expect("the update is not finished");
+        // A root with a single child is left out.
+        if self.frames.is_empty() && frame.collected_pointers.len() == 1 {
+            return Step::Finished(frame.template.get_child(frame.collected_pointers[0]));
+        }
+        frame.pack_all(transaction);
+        let Frame { template: mut root, mut output, .. } = frame;
+        if let Some(parent) = self.frames.last_mut() {
+            output
+                .into_iter()
+                .for_each(|child| push_pointer(&mut parent.collected_pointers, child));
+            return Step::Advanced(0);
+        }
+        while output.len() > 1 {
+            root.level += 1;
+            pack_pointers(root, &mem::take(&mut output), &mut output, transaction);
+        }
+        root.pointer = output[0];
+        root.level *= u8::from(root.pointer.page.is_some());
+        Step::Finished(root)
+    }
+}
+
+fn prefetch_changed_children(frame: &Frame, overlay: &Overlay, transaction: &mut impl Transaction) {
+    let mut index = 0;
+    while let Some(child) = frame.children.get(index)
+        && let Some(run) = overlay.list_runs(&(child.first_block..frame.end_block)).next()
+    {
+        let count = frame.children.partition_point(|child| child.first_block <= run.blocks.start);
+        index = index.max(count.saturating_sub(1));
+        let (child, blocks) = frame.get_child(index).expect("the index is that of a child");
+        if find_discard(overlay, &child, &blocks).is_none() {
+            transaction.prefetch_node(&child);
+        }
+        index += 1;
+    }
+}

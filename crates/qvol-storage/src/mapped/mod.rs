@@ -1,0 +1,28 @@
+//! The mapped layout: all replicas share a few large files, and a map says where each block is.
+//!
+//! From the bottom: the [`allocator`], which [`space`] supplies; the [`map`]; each [`replica`]'s
+//! overlays; then the [`placer`] for writes, [`query`] for reads, and the [`checkpoint`] with its
+//! [`write_back`]. None of them does I/O: they queue requests, and the [`engine`] runs those.
+//! See `docs/mapped-layout.md`.
+
+mod allocator;
+mod check;
+mod checkpoint;
+mod engine;
+mod map;
+mod overlay;
+mod placer;
+mod purpose;
+mod query;
+mod recovery;
+mod replica;
+mod run;
+mod scan;
+mod space;
+mod store;
+mod transaction;
+mod write_back;
+
+#[cfg(feature = "simulation")]
+pub use self::{check::BlockLocations, map::page::MAGIC as MAP_PAGE_MAGIC};
+pub use self::{check::SpaceReport, engine::MappedEngine};

@@ -1,0 +1,247 @@
+//! The write path: decides whether a payload goes through the WAL or straight to new space, and
+//! keeps that space until a checkpoint has taken it over.
+
+use std::{collections::VecDeque, mem, ops::Range};
+
+use qvol_core::{BLOCK_SIZE, BlockData, Priority, ReplicaId, WalPosition};
+use rangemap::RangeSet;
+
+use super::{
+    allocator::group::Class,
+    map::MissingPage,
+    overlay::get_placed_addresses,
+    purpose::Purpose,
+    run::{Address, Content},
+    store::Store,
+};
+use crate::{
+    buffer::Arena,
+    flow::{StagedWrite, Stager, StagingKey, split_payload},
+    mutation::{Change, Mutation, Placement},
+};
+
+/// The space that one generation's payloads have, or may need.
+#[derive(Default)]
+pub struct Reservations {
+    /// Held for payloads that were placed. Some may have been replaced or dropped since.
+    pub addresses: RangeSet<Address>,
+    /// The blocks of the other payloads.
+    pub claimed_block_count: u64,
+}
+
+/// Makes the checkpoint of `image` hold the payloads that did not reach their addresses.
+pub fn embed_unwritten_payloads(image: &mut [Mutation], unwritten_addresses: &RangeSet<Address>) {
+    for mutation in image {
+        let addresses = mutation.get_change().and_then(get_placed_addresses);
+        if addresses.is_some_and(|addresses| unwritten_addresses.overlaps(&addresses))
+            && let Some(payload) = mutation.get_payload_mut()
+        {
+            payload.placement = None;
+        }
+    }
+}
+
+pub struct Placer {
+    /// Writes of at least this many blocks go straight to new space.
+    min_extent_blocks: u64,
+    /// Holds written data until it is durable in the data files.
+    arena: Arena,
+    stager: Stager,
+    /// Of the open generation.
+    reservations: Reservations,
+    /// Committed blocks that were placed and whose data is still in memory, by WAL position.
+    placed_blocks: VecDeque<(WalPosition, ReplicaId, Range<u64>)>,
+}
+
+impl Placer {
+    pub fn new(min_extent_blocks: u64, arena: Arena) -> Self {
+        let (stager, reservations, placed_blocks) = Default::default();
+        Self { min_extent_blocks, arena, stager, reservations, placed_blocks }
+    }
+
+    pub fn get_arena_mut(&mut self) -> &mut Arena {
+        &mut self.arena
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.arena.get_size_bytes()
+    }
+
+    pub fn get_stager(&self) -> &Stager {
+        &self.stager
+    }
+
+    /// Moves the data of `change` to aligned memory, and places it if it should be. Returns whether
+    /// it is durable there already. `is_queue_long` says that the write will wait for the WAL anyway.
+    pub fn prepare_change(
+        &mut self,
+        store: &mut Store,
+        replica: ReplicaId,
+        change: &mut Change,
+        is_queue_long: bool,
+    ) -> bool {
+        let blocks = change.get_blocks();
+        let Some(payload) = change.get_payload_mut() else { return false };
+        let key = StagingKey::new(replica, blocks.start, &payload.bytes);
+        if let Some((bytes, placement)) = self.stager.take_payload(key) {
+            (payload.bytes, payload.placement) = (bytes, Some(placement));
+            return true;
+        }
+        payload.bytes = self.arena.copy(&payload.bytes).freeze();
+        let block_count = blocks.end - blocks.start;
+        let address =
+            if block_count == 0 || block_count as usize * BLOCK_SIZE != payload.get_length() {
+                None
+            } else if block_count >= self.min_extent_blocks {
+                self.place_extent(store, replica, block_count)
+            } else if is_queue_long {
+                self.place_first_write(store, replica, blocks)
+            } else {
+                None
+            };
+        if let Some(address) = address {
+            payload.placement = Some(Placement::Address(address));
+            store.unwritten_addresses.insert(address..address + block_count);
+        } else {
+            self.claim_blocks(store, block_count);
+        }
+        false
+    }
+
+    /// See [`qvol_core::Storage::stage_data`].
+    pub fn stage_data(
+        &mut self,
+        store: &mut Store,
+        (replica, first_block): (ReplicaId, u64),
+        data: &BlockData,
+        priority: Priority,
+    ) -> bool {
+        let mut is_ready = true;
+        for (key, source) in split_payload(replica, first_block, data, self.min_extent_blocks) {
+            if self.stager.is_durable(key).is_none()
+                && self.stager.has_room()
+                && let Some(address) =
+                    self.place_extent(store, replica, (source.len() / BLOCK_SIZE) as u64)
+            {
+                let bytes = self.arena.copy(&source).freeze();
+                self.stager.insert(key, source, bytes, Placement::Address(address), priority);
+            }
+            is_ready &= self.stager.is_durable(key) != Some(false);
+        }
+        is_ready
+    }
+
+    /// Returns whether there was a write of staged payloads to start.
+    pub fn start_staged_write(&mut self, store: &mut Store, window: u64) -> bool {
+        let write = self.stager.pop_write(window);
+        write
+            .map(|(write, request)| store.requests.push((Purpose::Stage(write), request)))
+            .is_some()
+    }
+
+    pub fn finish_staged_write(&mut self, write: &StagedWrite, is_success: bool) {
+        self.stager.finish_write(write, is_success);
+    }
+
+    /// Notes that placed `blocks` have entered an overlay at `position`.
+    pub fn record_placed_blocks(
+        &mut self,
+        position: WalPosition,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+    ) {
+        self.placed_blocks.push_back((position, replica, blocks));
+    }
+
+    /// Drops the data of blocks that are durable at their addresses. That leaves them as a restart would.
+    pub fn release_placed_data(&mut self, store: &mut Store, durable_position: WalPosition) {
+        while let Some((_, id, blocks)) =
+            self.placed_blocks.pop_front_if(|(position, ..)| *position <= durable_position)
+        {
+            let replica = store.state.replicas.get_mut(&id);
+            for overlay in replica.into_iter().flat_map(|replica| replica.list_overlays_mut()) {
+                overlay.release_data(&blocks, |addresses| {
+                    !store.unwritten_addresses.overlaps(addresses)
+                });
+            }
+        }
+    }
+
+    /// Takes over `addresses`, which are held for a payload of the open generation.
+    pub fn reserve_addresses(&mut self, addresses: Range<Address>) {
+        self.reservations.addresses.insert(addresses);
+    }
+
+    pub fn claim_blocks(&mut self, store: &mut Store, block_count: u64) {
+        self.reservations.claimed_block_count += block_count;
+        store.space.add_claim(block_count);
+    }
+
+    /// Returns the reservations that end with the open generation. Those of the tails in its `image`,
+    /// and of the staged payloads, pass to the next.
+    pub fn close_generation(&mut self, store: &mut Store, image: &[Mutation]) -> Reservations {
+        let mut closed = mem::take(&mut self.reservations);
+        for change in image.iter().filter_map(Mutation::get_change) {
+            match (get_placed_addresses(change), change.get_payload()) {
+                (Some(addresses), _) => self.reserve_addresses(addresses),
+                (None, Some(payload)) => self.claim_blocks(store, payload.checksums.len() as u64),
+                (None, None) => {}
+            }
+        }
+        for (_, blocks, placement) in self.stager.start_generation() {
+            if let Placement::Address(address) = placement {
+                self.reservations.addresses.insert(address..address + (blocks.end - blocks.start));
+            }
+        }
+        self.reservations.addresses.iter().for_each(|kept| closed.addresses.remove(kept.clone()));
+        closed
+    }
+
+    fn place_extent(
+        &mut self,
+        store: &mut Store,
+        id: ReplicaId,
+        block_count: u64,
+    ) -> Option<Address> {
+        let can_spare = store.space.can_spare(&store.allocator, block_count);
+        let replica = store.state.replicas.get_mut(&id).filter(|_| can_spare)?;
+        let address = store.allocator.allocate_extent(replica.extent_hint, block_count)?;
+        replica.extent_hint = Some(address + block_count);
+        self.reserve_addresses(address..address + block_count);
+        Some(address)
+    }
+
+    /// The small first writes of one batch are adjacent, so they share a write.
+    fn place_first_write(
+        &mut self,
+        store: &mut Store,
+        id: ReplicaId,
+        blocks: Range<u64>,
+    ) -> Option<Address> {
+        let block_count = blocks.end - blocks.start;
+        if !store.space.can_spare(&store.allocator, block_count)
+            || count_stored_blocks(store, id, blocks).ok()? > 0
+        {
+            return None;
+        }
+        let addresses = store.allocator.allocate_blocks(Class::Small, block_count)?;
+        if addresses.end - addresses.start < block_count {
+            store.allocator.release(addresses);
+            return None;
+        }
+        self.reserve_addresses(addresses.clone());
+        Some(addresses.start)
+    }
+}
+
+/// Returns how many of `blocks` hold data, so that a write through the WAL needs no space for them.
+pub fn count_stored_blocks(
+    store: &mut Store,
+    id: ReplicaId,
+    blocks: Range<u64>,
+) -> Result<u64, MissingPage> {
+    let Some(replica) = store.state.get_replica(id) else { return Ok(0) };
+    let runs = replica.resolve_blocks(&mut store.map, blocks)?;
+    let data_runs = runs.iter().filter(|run| matches!(run.content, Content::Data { .. }));
+    Ok(data_runs.map(|run| run.get_block_count()).sum())
+}

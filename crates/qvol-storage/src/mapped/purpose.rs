@@ -1,0 +1,74 @@
+//! Why the engine started a request.
+
+use std::ops::Range;
+
+use qvol_core::{Priority, ReplicaId};
+
+use super::{map::MissingPage, run::Address};
+use crate::{
+    FileId, Request,
+    flow::{IoClass, StagedWrite},
+    io::{ReadSubject, RequestPurpose},
+    wal::WalWrite,
+};
+
+/// The requests that a part of the engine wants started.
+pub type Requests = Vec<(Purpose, Request)>;
+
+pub enum Purpose {
+    /// With the addresses that a write beside the WAL covers.
+    Wal(WalWrite, Range<Address>),
+    Stage(StagedWrite),
+    Query(QueryIo, Priority),
+    Checkpoint(CheckpointIo),
+    Space(SpaceIo),
+    /// Wakes the event loop.
+    Timer,
+}
+
+pub enum QueryIo {
+    Page { page: MissingPage, revision: u64 },
+    Data { query_key: usize, replica: ReplicaId, run_indexes: Range<usize> },
+}
+
+pub enum CheckpointIo {
+    /// `is_garbage` says that no replica depends on the page.
+    Page { page: MissingPage, is_garbage: bool },
+    /// A write or a sync.
+    Write,
+}
+
+pub enum SpaceIo {
+    Measure,
+    ReadGroup(u64),
+    /// Makes room in the file `space` for this many groups.
+    ExtendBitmaps(u64),
+    Grow {
+        regions: Range<u64>,
+    },
+    Punch,
+}
+
+impl RequestPurpose for Purpose {
+    fn get_io_class(&self) -> IoClass {
+        match self {
+            Self::Wal(write, _) => write.get_io_class(),
+            Self::Stage(write) => write.class,
+            Self::Query(_, priority) => (*priority).into(),
+            Self::Checkpoint(_) | Self::Space(_) | Self::Timer => IoClass::WriteBack,
+        }
+    }
+
+    fn get_read_subject(&self, _file: FileId) -> ReadSubject {
+        let (replica, is_metadata) = match self {
+            Self::Query(QueryIo::Data { replica, .. }, _) => (Some(*replica), false),
+            Self::Query(QueryIo::Page { page, .. }, _)
+            | Self::Checkpoint(CheckpointIo::Page { page, is_garbage: false }) => {
+                (Some(page.subtree.replica), true)
+            }
+            _ => (None, true),
+        };
+        let is_write_back = matches!(self, Self::Checkpoint(_) | Self::Space(_));
+        ReadSubject { replica, is_metadata, is_write_back }
+    }
+}

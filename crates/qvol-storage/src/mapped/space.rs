@@ -1,0 +1,348 @@
+//! Keeps the allocator supplied: loads its groups, and grows and shrinks the data files.
+//!
+//! The file system allocates a region before the engine uses it, so no write of the engine depends
+//! on the file system's free space.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, DiskSpace};
+use rangemap::RangeSet;
+
+use super::{
+    allocator::{
+        Allocator, Available,
+        group::{self, GROUP_REGIONS, REGION_BLOCKS},
+        split_addresses,
+    },
+    purpose::{Purpose, Requests, SpaceIo},
+};
+use crate::{
+    Buffer, DATA_FILE_BLOCKS, DiskError, DiskResult, FileId, Request, Response, flow::FreeStep,
+};
+
+const REGION_BYTES: u64 = REGION_BLOCKS * BLOCK_BYTES;
+/// Shows space that another program took or freed. A failed request is repeated after as long.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
+/// Regions that were spare for this long go back to the file system. Reusing them is faster than
+/// growing again, so the next volume of a host that creates and deletes them all day finds them.
+const SPARE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the space that the start after a crash has to punch.
+const MAX_PUNCHED_REGION_COUNT: u64 = 1024;
+const MAX_GROUP_READ_COUNT: usize = 32;
+const EVICTION_STEP_COUNT: usize = 8;
+
+/// Returns the file of `regions`, which lie in one, and their bytes in it.
+pub fn locate_regions(regions: Range<u64>) -> (FileId, Range<u64>) {
+    let (file, first_block) = FileId::locate_address(regions.start * REGION_BLOCKS);
+    let start = first_block * BLOCK_BYTES;
+    (file, start..start + (regions.end - regions.start) * REGION_BYTES)
+}
+
+/// Regions are punched only once a checkpoint says that they are not backed.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum PunchStage {
+    Unrecorded,
+    Recording,
+    #[default]
+    Recorded,
+}
+
+#[derive(Default)]
+pub struct Space {
+    wal_bytes: u64,
+    max_loaded_group_count: usize,
+    capacity_bytes: u64,
+    file_system_free_bytes: u64,
+    /// The blocks that data in the WAL may need.
+    claimed_block_count: u64,
+    /// The blocks that a write-back may need for pages, before it frees those that they replace.
+    page_reserve_count: u64,
+    /// The data files have been this long, in regions.
+    region_count: u64,
+    /// Measuring, growing and punching exclude each other.
+    is_resizing: bool,
+    measurement_time: Duration,
+    /// A request failed, so none but a measurement is started.
+    is_failing: bool,
+    loading_groups: BTreeSet<u64>,
+    /// The fewest spare regions since the time in it, and those of the period before, less the
+    /// regions that were given up.
+    recent_spare_count: (Duration, u64),
+    surplus_count: u64,
+    punches: RangeSet<u64>,
+    punch_stage: PunchStage,
+}
+
+impl Space {
+    pub fn new(wal_bytes: u64, max_loaded_group_count: usize, region_count: u64) -> Self {
+        Self { wal_bytes, max_loaded_group_count, region_count, ..Self::default() }
+    }
+
+    pub fn get_region_count(&self) -> u64 {
+        self.region_count
+    }
+
+    pub fn request_measurement(&mut self) {
+        self.measurement_time = Duration::ZERO;
+    }
+
+    pub fn add_claim(&mut self, block_count: u64) {
+        self.claimed_block_count += block_count;
+    }
+
+    pub fn remove_claim(&mut self, block_count: u64) {
+        self.claimed_block_count -= block_count;
+    }
+
+    /// A change weighs at least a block, and a write-back covers at most the backlog, which is under
+    /// twice the WAL. It replaces a leaf for each change at most, and adds a few.
+    pub fn size_page_reserve(&mut self, page_count: u64, replica_count: usize) {
+        let wal_block_count = self.wal_bytes / BLOCK_BYTES;
+        self.page_reserve_count =
+            page_count.min(2 * wal_block_count) + wal_block_count / 8 + replica_count as u64;
+    }
+
+    pub fn get_disk_space(&self, allocator: &Allocator) -> DiskSpace {
+        let free_bytes = self.get_free_block_count(allocator) * BLOCK_BYTES;
+        // Covers the writes that controllers send before they learn that the disk is full.
+        let reserve_bytes = self.wal_bytes.max((self.capacity_bytes / 200).min(4 << 30));
+        DiskSpace {
+            capacity_bytes: self.capacity_bytes,
+            free_bytes,
+            is_full: free_bytes < reserve_bytes,
+        }
+    }
+
+    /// Returns how many more blocks of new data fit. Overwrites and discards split the map's runs,
+    /// which can add 1/128 to the data, so that much is kept for them.
+    pub fn get_free_block_count(&self, allocator: &Allocator) -> u64 {
+        let used_count = allocator.get_backed_block_count() - allocator.get_total().block_count;
+        self.get_unallocated_count(allocator)
+            .saturating_sub(self.get_required_count() + used_count / 128)
+    }
+
+    /// Whether the map has grown into half of its reserve, so that only deletions are safe.
+    pub fn is_exhausted(&self, allocator: &Allocator) -> bool {
+        self.get_unallocated_count(allocator) < self.page_reserve_count / 2
+    }
+
+    /// Whether `block_count` blocks can be allocated without taking what the write-back needs.
+    pub fn can_spare(&self, allocator: &Allocator, block_count: u64) -> bool {
+        allocator.get_loaded().block_count >= self.get_required_count() + block_count
+            && !self.get_disk_space(allocator).is_full
+    }
+
+    /// Whether a write-back that claimed `block_count` blocks gains nothing by waiting for space.
+    pub fn is_ready_for(&self, allocator: &Allocator, block_count: u64) -> bool {
+        allocator.get_loaded().block_count >= block_count + self.page_reserve_count
+            || (!self.is_resizing && self.loading_groups.is_empty())
+    }
+
+    pub fn needs_checkpoint(&self) -> bool {
+        self.punch_stage == PunchStage::Unrecorded
+    }
+
+    /// Follows [`Allocator::store_sections`].
+    pub fn start_recording(&mut self) {
+        if self.punch_stage == PunchStage::Unrecorded {
+            self.punch_stage = PunchStage::Recording;
+        }
+    }
+
+    /// Follows the checkpoint's last write.
+    pub fn finish_recording(&mut self) {
+        if self.punch_stage == PunchStage::Recording {
+            self.punch_stage = PunchStage::Recorded;
+        }
+    }
+
+    /// Returns whether the group is loaded or lost. If not, its read is started when there is room.
+    pub fn load_group(
+        &mut self,
+        allocator: &mut Allocator,
+        group: u64,
+        requests: &mut Requests,
+    ) -> bool {
+        let summary = *allocator.get_summary(group);
+        if !allocator.needs_loading(group) {
+            return true;
+        }
+        if summary.used_block_count == 0 {
+            return allocator.load_group(group, &[]);
+        }
+        if self.has_read_room() && self.loading_groups.insert(group) {
+            let offset = group::get_group_offset(group, summary.get_page().slot);
+            let request =
+                Request::Read { file: FileId::Space, offset, buffer: Buffer::new(BLOCK_SIZE) };
+            requests.push((Purpose::Space(SpaceIo::ReadGroup(group)), request));
+        }
+        false
+    }
+
+    pub fn has_read_room(&self) -> bool {
+        self.loading_groups.len() < MAX_GROUP_READ_COUNT && !self.is_failing
+    }
+
+    /// No checkpoint may be writing groups.
+    pub fn evict_groups(&self, allocator: &mut Allocator) {
+        let target = self.get_target();
+        (0..EVICTION_STEP_COUNT)
+            .for_each(|_| allocator.evict_group(self.max_loaded_group_count, target));
+    }
+
+    /// Starts the loading, growth or measurement that is due.
+    pub fn advance(&mut self, now: Duration, allocator: &mut Allocator, requests: &mut Requests) {
+        let target = self.get_target();
+        while let Some(group) = allocator.choose_group_to_load(target)
+            && self.load_group(allocator, group, requests)
+        {}
+        if self.is_resizing {
+            return;
+        }
+        let total = allocator.get_total();
+        let used_count = allocator.get_backed_block_count() - total.block_count;
+        // Partly used regions are filled once they hold enough, so the files stay within 1.5 times the data.
+        let lacks_regions = total.empty_region_count < target.empty_region_count
+            && total.block_count < target.block_count + used_count / 2;
+        let growable_count = self.get_growable_region_count().min(self.get_step_region_count());
+        let (io, request) = if now >= self.measurement_time {
+            (self.measurement_time, self.is_failing) = (now + MEASUREMENT_INTERVAL, false);
+            (SpaceIo::Measure, Request::MeasureSpace)
+        } else if (total.block_count < target.block_count || lacks_regions)
+            && growable_count > 0
+            && !self.is_failing
+        {
+            self.start_growth(allocator, growable_count)
+        } else {
+            return self.give_up_regions(now, allocator, requests);
+        };
+        self.is_resizing = true;
+        requests.push((Purpose::Space(io), request));
+    }
+
+    pub fn has_punch_to_start(&self) -> bool {
+        !self.is_resizing && self.punch_stage == PunchStage::Recorded && !self.punches.is_empty()
+    }
+
+    pub fn start_punch(&mut self, step: FreeStep, requests: &mut Requests) {
+        let Some(regions) = self.punches.first().cloned() else { return };
+        let end = regions.end.min(regions.start + step.max_bytes.div_ceil(REGION_BYTES));
+        let mut parts = split_addresses(regions.start..end, DATA_FILE_BLOCKS / REGION_BLOCKS);
+        let (_, regions) = parts.next().expect("the range is not empty");
+        self.punches.remove(regions.clone());
+        let (file, bytes) = locate_regions(regions);
+        self.is_resizing = true;
+        requests
+            .push((Purpose::Space(SpaceIo::Punch), Request::Punch { file, ranges: vec![bytes] }));
+    }
+
+    pub fn finish_io(&mut self, io: SpaceIo, result: DiskResult, allocator: &mut Allocator) {
+        self.is_resizing &= matches!(io, SpaceIo::ReadGroup(_));
+        match (io, result) {
+            (SpaceIo::ReadGroup(group), result) => {
+                self.loading_groups.remove(&group);
+                self.is_failing |= result.is_err();
+                if let Ok(Response::Data(page)) = result
+                    && !allocator.load_group(group, &page)
+                {
+                    tracing::error!(
+                        group,
+                        "a page of the file `space` is damaged; the next start rebuilds it"
+                    );
+                }
+            }
+            (SpaceIo::Measure, Ok(Response::Space { capacity_bytes, free_bytes })) => {
+                (self.capacity_bytes, self.file_system_free_bytes) = (capacity_bytes, free_bytes);
+            }
+            (SpaceIo::ExtendBitmaps(group_count), Ok(_)) => allocator.extend_groups(group_count),
+            (SpaceIo::Grow { regions }, Ok(_)) => {
+                let bytes = (regions.end - regions.start) * REGION_BYTES;
+                self.file_system_free_bytes = self.file_system_free_bytes.saturating_sub(bytes);
+                self.region_count = self.region_count.max(regions.end);
+                allocator.set_backed(regions, true);
+            }
+            (io, Err(error)) => {
+                tracing::warn!(%error, "cannot measure or resize the data files");
+                self.is_failing = true;
+                if error == DiskError::NoSpace {
+                    self.file_system_free_bytes = 0;
+                }
+                // The file system may have allocated a part.
+                if let SpaceIo::Grow { regions } = io {
+                    self.punches.insert(regions);
+                }
+            }
+            (SpaceIo::Measure | SpaceIo::Punch, Ok(_)) => {}
+        }
+    }
+
+    fn get_required_count(&self) -> u64 {
+        self.claimed_block_count + self.page_reserve_count
+    }
+
+    fn get_unallocated_count(&self, allocator: &Allocator) -> u64 {
+        allocator.get_total().block_count + self.get_growable_region_count() * REGION_BLOCKS
+    }
+
+    /// The rest is left to checkpoints with long tails, and to the directory's small files.
+    fn get_growable_region_count(&self) -> u64 {
+        self.file_system_free_bytes.saturating_sub(self.wal_bytes) / REGION_BYTES
+    }
+
+    fn get_step_region_count(&self) -> u64 {
+        (self.wal_bytes / 4 / REGION_BYTES).clamp(2, GROUP_REGIONS)
+    }
+
+    /// Two steps last while the next one is allocated.
+    fn get_target(&self) -> Available {
+        let empty_region_count = 2 * self.get_step_region_count();
+        let block_count = self.get_required_count() + empty_region_count * REGION_BLOCKS;
+        Available { block_count, empty_region_count }
+    }
+
+    fn start_growth(&mut self, allocator: &Allocator, region_count: u64) -> (SpaceIo, Request) {
+        let regions = allocator.find_unbacked_regions(region_count);
+        let groups = allocator.get_group_count()..regions.end.div_ceil(GROUP_REGIONS);
+        let (io, (file, bytes)) = if groups.is_empty() {
+            self.punches.remove(regions.clone());
+            (SpaceIo::Grow { regions: regions.clone() }, locate_regions(regions))
+        } else {
+            (SpaceIo::ExtendBitmaps(groups.end), (FileId::Space, group::get_stored_bytes(groups)))
+        };
+        (io, Request::Preallocate { file, bytes, keeps_length: false })
+    }
+
+    /// Marks the highest regions as not backed, as many as were spare for [`SPARE_TIMEOUT`].
+    fn give_up_regions(
+        &mut self,
+        now: Duration,
+        allocator: &mut Allocator,
+        requests: &mut Requests,
+    ) {
+        let kept_count =
+            self.get_target().block_count / REGION_BLOCKS + 2 * self.get_step_region_count();
+        let spare_count = allocator.get_total().empty_region_count.saturating_sub(kept_count);
+        let (start_time, min_count) = &mut self.recent_spare_count;
+        *min_count = spare_count.min(*min_count);
+        if now >= *start_time + SPARE_TIMEOUT {
+            self.surplus_count = *min_count;
+            self.recent_spare_count = (now, spare_count);
+        }
+        self.surplus_count = self.surplus_count.min(spare_count);
+        if !self.punches.is_empty() || self.punch_stage != PunchStage::Recorded {
+            return;
+        }
+        for _ in 0..self.surplus_count.min(MAX_PUNCHED_REGION_COUNT) {
+            match allocator.find_last_empty_region() {
+                Ok(Some(number)) => {
+                    allocator.set_backed(number..number + 1, false);
+                    self.punches.insert(number..number + 1);
+                    self.punch_stage = PunchStage::Unrecorded;
+                    self.surplus_count -= 1;
+                }
+                Err(group) if self.load_group(allocator, group, requests) => {}
+                _ => return,
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The layers that the write path, the queries and the checkpoint work on.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use qvol_core::ReplicaId;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    allocator::{Allocator, group::StoredPage},
+    map::{Map, MissingPage, Subtree},
+    purpose::Requests,
+    replica::Replica,
+    run::Address,
+    space::Space,
+};
+use crate::{buffer::Arena, state::State};
+
+/// What the trees hold beside the replicas' blocks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Subtrees that were discarded or deleted. Their blocks count as used until they are freed.
+    pub garbage: Vec<Subtree>,
+    /// Of all trees and of the garbage.
+    pub page_count: u64,
+    /// An estimate of the blocks that are used, but that damage has made unreachable.
+    pub leaked_block_count: u64,
+}
+
+/// The part of a checkpoint that only this layout has.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredLayout {
+    pub roots: Vec<Subtree>,
+    pub salvaged_numbers: BTreeMap<ReplicaId, u32>,
+    pub inventory: Inventory,
+    pub sections: Vec<StoredPage>,
+    pub group_count: u64,
+    /// The data files are at least this long.
+    pub region_count: u64,
+}
+
+impl StoredLayout {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("writing to a vector cannot fail").into()
+    }
+}
+
+pub struct Store {
+    pub state: State<Replica>,
+    pub map: Map,
+    pub allocator: Allocator,
+    pub space: Space,
+    pub inventory: Inventory,
+    /// The addresses of the payloads that the WAL is to write beside itself, or has failed to.
+    pub unwritten_addresses: RangeSet<Address>,
+    /// Holds short-lived I/O buffers.
+    pub io_arena: Arena,
+    /// The engine starts these, and damages these replicas, after each call.
+    pub requests: Requests,
+    pub defects: Vec<(ReplicaId, String)>,
+}
+
+pub fn describe_lost_page(subtree: &Subtree) -> String {
+    let block = subtree.pointer.first_block;
+    format!("the page of its map at level {} from block {block} on is unreadable", subtree.level)
+}
+
+impl Store {
+    /// Handles a page of a replica's current tree that does not verify.
+    pub fn report_lost_page(&mut self, MissingPage { subtree, id, .. }: MissingPage) {
+        self.map.mark_lost(id);
+        let replica = self.state.get_replica(subtree.replica);
+        if replica.is_some_and(|replica| replica.salvaged_number < Some(id.number)) {
+            self.defects.push((subtree.replica, describe_lost_page(&subtree)));
+        }
+    }
+
+    /// Damages all replicas.
+    pub fn report_disk_defect(&mut self, reason: &str) {
+        let replicas = self.state.replicas.iter().filter(|(_, replica)| replica.damage.is_none());
+        self.defects.extend(replicas.map(|(id, _)| (*id, reason.into())));
+    }
+
+    pub fn update_page_reserve(&mut self) {
+        self.space.size_page_reserve(self.inventory.page_count, self.state.replicas.len());
+    }
+}

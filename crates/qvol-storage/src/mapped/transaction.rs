@@ -1,0 +1,326 @@
+//! The reads, writes and changes of space that one write-back has caused so far.
+//!
+//! None of it is visible until the checkpoint adopts it, so a write-back can be abandoned at any
+//! point. Its only writes to used blocks are overwrites that its generation hides and repeats.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, MAX_ENTRY_BLOCKS, ReplicaId, compute_checksum};
+
+use super::{
+    allocator::{
+        Allocator,
+        group::{Class, GROUP_BLOCKS},
+        split_addresses,
+    },
+    map::{
+        Map, MissingPage, Subtree,
+        page::{PageId, PageOwner, Pointer},
+        update::{Node, Transaction},
+    },
+    purpose::CheckpointIo,
+    run::{Address, Content, Run, build_read, is_adjacent, push_run},
+    store::Inventory,
+};
+use crate::{Buffer, FileId, Request, buffer::Arena};
+
+/// What a write-back changes, once its writes are durable.
+#[derive(Default)]
+pub struct Outcome {
+    pub roots: Vec<Subtree>,
+    pub inventory: Inventory,
+    /// By group: addresses, and whether the maps refer to them now.
+    pub usage: BTreeMap<u64, Vec<(Range<Address>, bool)>>,
+    /// The pages that no tree refers to any longer.
+    pub old_pages: Vec<(ReplicaId, PageId)>,
+    /// Pages of replicas that were lost, and whose blocks are now stored as corrupt.
+    pub lost_pages: Vec<(Subtree, PageId)>,
+}
+
+/// Adjacent blocks that one request will write.
+#[derive(Default)]
+struct OpenWrite {
+    addresses: Range<Address>,
+    buffers: Vec<Bytes>,
+}
+
+#[derive(Default)]
+pub struct Changes {
+    number: u32,
+    outcome: Outcome,
+    freed_range_count: usize,
+    /// The blocks that it has allocated.
+    holds: Vec<Range<Address>>,
+    is_out_of_space: bool,
+    /// Pages that were requested and not taken yet. Each is `None` while it is being read.
+    pages: BTreeMap<PageId, Option<Buffer>>,
+    /// One each for overwrites, for new data and for pages, which are adjacent among themselves.
+    open_writes: [OpenWrite; 3],
+    written_files: BTreeSet<FileId>,
+    queue: VecDeque<(CheckpointIo, Request)>,
+}
+
+fn push_range(ranges: &mut Vec<Range<Address>>, addresses: Range<Address>) {
+    match ranges.last_mut() {
+        Some(last) if last.end == addresses.start => last.end = addresses.end,
+        _ => ranges.push(addresses),
+    }
+}
+
+impl Changes {
+    /// `number` is that of the checkpoint.
+    pub fn new(number: u64, inventory: Inventory) -> Self {
+        let outcome = Outcome { inventory, ..Outcome::default() };
+        Self { number: number as u32, outcome, ..Self::default() }
+    }
+
+    pub fn is_out_of_space(&self) -> bool {
+        self.is_out_of_space
+    }
+
+    /// Returns how many ranges it has freed, and in how many groups it has changed any.
+    pub fn get_freed_counts(&self) -> (usize, usize) {
+        (self.freed_range_count, self.outcome.usage.len())
+    }
+
+    pub fn get_garbage(&self) -> &[Subtree] {
+        &self.outcome.inventory.garbage
+    }
+
+    pub fn add_root(&mut self, root: Subtree) {
+        self.outcome.roots.push(root);
+    }
+
+    pub fn get_queued_count(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn pop_request(&mut self) -> Option<(CheckpointIo, Request)> {
+        self.queue.pop_front()
+    }
+
+    /// Queues the writes that wait for adjacent blocks.
+    pub fn flush_writes(&mut self) {
+        (0..self.open_writes.len()).for_each(|stream| self.flush_write(stream));
+    }
+
+    pub fn list_written_files(&self) -> impl Iterator<Item = FileId> {
+        self.written_files.iter().copied()
+    }
+
+    /// `bytes` is absent if the page is lost.
+    pub fn finish_page_read(&mut self, id: PageId, bytes: Option<Buffer>) {
+        match (self.pages.get_mut(&id), bytes) {
+            (Some(page), bytes @ Some(_)) => *page = bytes,
+            _ => _ = self.pages.remove(&id),
+        }
+    }
+
+    pub fn into_outcome(self) -> Outcome {
+        self.outcome
+    }
+
+    /// No request may be in flight.
+    pub fn abandon(self, allocator: &mut Allocator) {
+        self.holds.into_iter().for_each(|addresses| allocator.release(addresses));
+    }
+
+    fn record_usage(&mut self, addresses: Range<Address>, is_used: bool) {
+        for (group, part) in split_addresses(addresses, GROUP_BLOCKS) {
+            let changes = self.outcome.usage.entry(group).or_default();
+            // Data and pages are allocated in turn, and old pages are freed between them.
+            let mut recent = changes.iter_mut().rev().take(3);
+            match recent.find(|(last, was_used)| last.end == part.start && *was_used == is_used) {
+                Some((last, _)) => last.end = part.end,
+                None => {
+                    changes.push((part, is_used));
+                    self.freed_range_count += usize::from(!is_used);
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, stream: usize, address: Address, bytes: Bytes) {
+        let end = address + (bytes.len() / BLOCK_SIZE) as u64;
+        let open = &self.open_writes[stream].addresses;
+        if !is_adjacent(open.end, address) || end - open.start > MAX_ENTRY_BLOCKS {
+            self.flush_write(stream);
+            self.open_writes[stream].addresses.start = address;
+        }
+        self.open_writes[stream].addresses.end = end;
+        self.open_writes[stream].buffers.push(bytes);
+    }
+
+    fn flush_write(&mut self, stream: usize) {
+        let OpenWrite { addresses, buffers } = std::mem::take(&mut self.open_writes[stream]);
+        if !buffers.is_empty() {
+            let (file, index) = FileId::locate_address(addresses.start);
+            self.written_files.insert(file);
+            let request =
+                Request::Write { file, offset: index * BLOCK_BYTES, buffers, is_durable: false };
+            self.queue.push_back((CheckpointIo::Write, request));
+        }
+    }
+}
+
+/// [`Changes`] with the layers that they draw on.
+pub struct Writer<'a> {
+    pub changes: &'a mut Changes,
+    pub map: &'a mut Map,
+    pub allocator: &'a mut Allocator,
+    pub arena: &'a mut Arena,
+}
+
+impl Writer<'_> {
+    const IN_PLACE_STREAM: usize = 0;
+    const DATA_STREAM: usize = 1;
+    const PAGE_STREAM: usize = 2;
+
+    /// Frees the garbage at `index` if its page is in memory, and otherwise starts reading that.
+    /// Returns whether it did. Its children become garbage.
+    pub fn free_garbage(&mut self, index: usize) -> bool {
+        let subtree = self.changes.get_garbage()[index];
+        let Some(node) = self.take_stored_node(&subtree, 0..0, true) else { return false };
+        self.changes.outcome.inventory.garbage.remove(index);
+        match node {
+            Node::Leaf(runs) => (runs.iter().filter_map(Run::get_addresses))
+                .for_each(|addresses| self.changes.record_usage(addresses, false)),
+            Node::Interior(pointers) => (pointers.into_iter().rev())
+                .for_each(|pointer| self.discard_subtree(subtree.get_child(pointer))),
+        }
+        true
+    }
+
+    fn request_page(&mut self, subtree: &Subtree, id: PageId, is_garbage: bool) {
+        self.changes.pages.entry(id).or_insert_with(|| {
+            let page = MissingPage { subtree: *subtree, id, end_block: 0 };
+            let request = build_read(id.address, self.arena.allocate(BLOCK_SIZE));
+            self.changes.queue.push_back((CheckpointIo::Page { page, is_garbage }, request));
+            None
+        });
+    }
+
+    fn take_stored_node(
+        &mut self,
+        subtree: &Subtree,
+        blocks: Range<u64>,
+        is_garbage: bool,
+    ) -> Option<Node> {
+        let Subtree { replica, level, pointer } = *subtree;
+        let build_uniform = |run| Node::new_uniform(level, run, blocks.end);
+        let Some(id) = pointer.page else {
+            return pointer.get_uniform_run(blocks.clone()).map(build_uniform);
+        };
+        let node = if let Some(substitute) = self.map.get_substitute(&pointer) {
+            // Its own block stays used too, in case that is what fails.
+            self.changes.outcome.inventory.leaked_block_count += pointer.data_block_count + 1;
+            self.changes.outcome.lost_pages.extend((!is_garbage).then_some((*subtree, id)));
+            build_uniform(substitute)
+        } else {
+            let node = match self.changes.pages.get(&id) {
+                Some(bytes) => Node::decode(level, bytes.as_ref()?),
+                None => match self.map.get_page(replica, id) {
+                    Some(bytes) => Node::decode(level, bytes),
+                    None => {
+                        self.request_page(subtree, id, is_garbage);
+                        return None;
+                    }
+                },
+            };
+            self.changes.record_usage(id.address..id.address + 1, false);
+            node
+        };
+        self.changes.pages.remove(&id);
+        let outcome = &mut self.changes.outcome;
+        outcome.inventory.page_count = outcome.inventory.page_count.saturating_sub(1);
+        outcome.old_pages.push((replica, id));
+        Some(node)
+    }
+
+    fn allocate(&mut self, class: Class, max_count: u64) -> Option<Range<Address>> {
+        let addresses = self.allocator.allocate_blocks(class, max_count);
+        self.changes.is_out_of_space |= addresses.is_none();
+        push_range(&mut self.changes.holds, addresses.clone()?);
+        self.changes.record_usage(addresses.clone()?, true);
+        addresses
+    }
+
+    /// Writes the data of `run` to `address`, and appends the result to `output`.
+    fn write_run(&mut self, mut run: Run, target: Address, stream: usize, output: &mut Vec<Run>) {
+        if let Content::Data { address, bytes, .. } = &mut run.content {
+            *address = Some(target);
+            if !bytes.is_empty() {
+                self.changes.write(stream, target, std::mem::take(bytes));
+            }
+        }
+        push_run(output, run);
+    }
+}
+
+impl Transaction for Writer<'_> {
+    fn prefetch_node(&mut self, subtree: &Subtree) {
+        if let Some(id) = subtree.pointer.page
+            && self.map.get_page(subtree.replica, id).is_none()
+            && self.map.get_substitute(&subtree.pointer).is_none()
+        {
+            self.request_page(subtree, id, false);
+        }
+    }
+
+    fn take_node(&mut self, subtree: &Subtree, blocks: Range<u64>) -> Option<Node> {
+        self.take_stored_node(subtree, blocks, false)
+    }
+
+    fn discard_subtree(&mut self, subtree: Subtree) {
+        self.changes.outcome.inventory.garbage.extend(subtree.pointer.page.map(|_| subtree));
+    }
+
+    fn store_run(&mut self, run: Run, old_run: Option<Run>, output: &mut Vec<Run>) {
+        let old_addresses = old_run.and_then(|old_run| old_run.get_addresses());
+        let needs_address = matches!(run.content, Content::Data { address: None, .. });
+        match old_addresses {
+            Some(old) if needs_address => {
+                return self.write_run(run, old.start, Self::IN_PLACE_STREAM, output);
+            }
+            Some(old) => self.changes.record_usage(old, false),
+            None => {}
+        }
+        if !needs_address {
+            let Some(addresses) = run.get_addresses() else { return push_run(output, run) };
+            self.changes.record_usage(addresses.clone(), true);
+            // It still has its data only if the write beside the WAL failed.
+            return self.write_run(run, addresses.start, Self::IN_PLACE_STREAM, output);
+        }
+        let mut remainder = Some(run);
+        while let Some(run) = remainder
+            && let Some(addresses) = self.allocate(Class::Small, run.get_block_count())
+        {
+            let (end, part) = (run.blocks.start + (addresses.end - addresses.start), run);
+            let (part, rest) = part.split_at(end);
+            self.write_run(part, addresses.start, Self::DATA_STREAM, output);
+            remainder = rest;
+        }
+    }
+
+    fn store_page(
+        &mut self,
+        replica: ReplicaId,
+        level: u8,
+        encode: impl FnOnce(&mut [u8], PageOwner) -> Pointer,
+    ) -> Pointer {
+        let (mut bytes, number) = (self.arena.allocate(BLOCK_SIZE), self.changes.number);
+        let summary = encode(&mut bytes, self.map.get_owner(replica, level, number));
+        let Some(Range { start: address, .. }) = self.allocate(Class::Map, 1) else {
+            return summary;
+        };
+        let id = PageId { address, checksum: compute_checksum(&bytes), number };
+        self.map.insert_page(replica, id, &bytes);
+        self.changes.outcome.inventory.page_count += 1;
+        self.changes.write(Self::PAGE_STREAM, address, bytes.freeze());
+        Pointer { page: Some(id), ..summary }
+    }
+}

@@ -1,0 +1,171 @@
+//! Writes one generation into the data files and the maps, and frees some of the garbage.
+
+use std::collections::VecDeque;
+
+use qvol_core::ReplicaId;
+
+use super::{
+    map::{
+        MissingPage,
+        update::{Step, TreeUpdate},
+    },
+    purpose::CheckpointIo,
+    store::Store,
+    transaction::{Changes, Writer},
+};
+use crate::{Buffer, Request, replica_log::Generation};
+
+/// Bounds the pages that are read ahead: each update reads up to one node's children on each level.
+const MAX_UPDATE_COUNT: usize = 16;
+/// Bounds the time of one call, in changes. A page costs as much as [`PAGE_COST`] changes.
+const MAX_CALL_COST: usize = 1024;
+const PAGE_COST: usize = 8;
+/// These bound what garbage adds to one checkpoint: pages to read, ranges to free and groups to keep
+/// in memory. That frees up to 14 GiB of large writes.
+const MAX_GARBAGE_PAGE_COUNT: usize = 4096;
+const MAX_FREED_RANGE_COUNT: usize = 32_768;
+const MAX_CHANGED_GROUP_COUNT: usize = 2048;
+/// The garbage pages that are read at once.
+const GARBAGE_READ_COUNT: usize = 32;
+
+pub struct WriteBack {
+    generation: Generation,
+    waiting_replicas: Vec<ReplicaId>,
+    updates: VecDeque<(ReplicaId, TreeUpdate)>,
+    /// The runs of the overlays that are not merged yet.
+    remaining_count: usize,
+    garbage_page_count: usize,
+    /// The result of [`Changes::get_freed_counts`] before any garbage was freed.
+    base_counts: Option<(usize, usize)>,
+    changes: Changes,
+}
+
+impl WriteBack {
+    pub fn new(store: &Store, generation: Generation, number: u64) -> Self {
+        let (mut waiting_replicas, mut remaining_count) = (Vec::new(), 0);
+        for (&id, replica) in store.state.replicas.iter().rev() {
+            if let Some(overlay) = replica.get_overlay(generation) {
+                waiting_replicas.push(id);
+                remaining_count += overlay.get_run_count();
+            }
+        }
+        Self {
+            generation,
+            waiting_replicas,
+            updates: VecDeque::new(),
+            remaining_count,
+            garbage_page_count: 0,
+            base_counts: None,
+            changes: Changes::new(number, store.inventory.clone()),
+        }
+    }
+
+    pub fn get_remaining_count(&self) -> usize {
+        self.remaining_count + self.changes.get_queued_count()
+    }
+
+    pub fn get_changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    pub fn pop_request(&mut self) -> Option<(CheckpointIo, Request)> {
+        self.changes.pop_request()
+    }
+
+    pub fn into_changes(self) -> Changes {
+        self.changes
+    }
+
+    /// Whether it has no request left to start.
+    pub fn is_finished(&self) -> bool {
+        self.updates.is_empty()
+            && self.waiting_replicas.is_empty()
+            && !self.has_garbage_to_free()
+            && self.changes.get_queued_count() == 0
+    }
+
+    /// Works until `max_queued_count` requests are queued, or for a bounded time.
+    pub fn advance(&mut self, store: &mut Store, max_queued_count: usize) {
+        let Store { state, map, allocator, io_arena: arena, .. } = store;
+        let (mut cost, mut waiting_count) = (0, 0);
+        while cost < MAX_CALL_COST
+            && self.changes.get_queued_count() < max_queued_count
+            && !self.changes.is_out_of_space()
+        {
+            // Another replica is started only if all wait, so that each one's blocks are adjacent.
+            if waiting_count == self.updates.len() {
+                let has_room = self.updates.len() < MAX_UPDATE_COUNT;
+                let Some(id) = self.waiting_replicas.pop_if(|_| has_room) else { break };
+                self.updates.push_front((id, TreeUpdate::new(state.replicas[&id].root)));
+            }
+            let (id, update) = &mut self.updates[0];
+            let overlay = state.replicas[id].get_overlay(self.generation).expect("it was listed");
+            let mut writer = Writer { changes: &mut self.changes, map, allocator, arena };
+            match update.advance(overlay, &mut writer) {
+                Step::Advanced(change_count) => {
+                    self.remaining_count = self.remaining_count.saturating_sub(change_count);
+                    cost += PAGE_COST + change_count;
+                }
+                Step::WaitingForPage => {
+                    self.updates.rotate_left(1);
+                    waiting_count += 1;
+                }
+                Step::Finished(root) => {
+                    self.changes.add_root(root);
+                    self.updates.pop_front();
+                }
+            }
+        }
+        if self.updates.is_empty() && self.waiting_replicas.is_empty() {
+            self.changes.flush_writes();
+            self.free_garbage(store);
+        }
+    }
+
+    pub fn finish_page_read(
+        &mut self,
+        store: &mut Store,
+        page: MissingPage,
+        is_garbage: bool,
+        bytes: Buffer,
+    ) {
+        let is_intact = store.map.verify_page(&page.subtree, page.id, &bytes);
+        if !is_intact && is_garbage {
+            tracing::error!("a freed page of a map is unreadable; the next start frees its blocks");
+            store.map.mark_lost(page.id);
+        } else if !is_intact {
+            store.report_lost_page(page);
+        }
+        self.changes.finish_page_read(page.id, is_intact.then_some(bytes));
+    }
+
+    fn has_garbage_to_free(&self) -> bool {
+        let (range_count, group_count) = self.changes.get_freed_counts();
+        let (base_range_count, base_group_count) =
+            self.base_counts.unwrap_or((range_count, group_count));
+        !self.changes.get_garbage().is_empty()
+            && self.garbage_page_count < MAX_GARBAGE_PAGE_COUNT
+            && range_count - base_range_count < MAX_FREED_RANGE_COUNT
+            && group_count - base_group_count < MAX_CHANGED_GROUP_COUNT
+    }
+
+    /// Takes the latest garbage first, so that the list stays short.
+    fn free_garbage(&mut self, store: &mut Store) {
+        let Store { map, allocator, io_arena: arena, .. } = store;
+        self.base_counts.get_or_insert(self.changes.get_freed_counts());
+        let (mut waiting_count, end_count) =
+            (0, self.garbage_page_count + MAX_CALL_COST / PAGE_COST / 2);
+        while self.has_garbage_to_free()
+            && self.garbage_page_count < end_count
+            && waiting_count < GARBAGE_READ_COUNT
+            && let Some(index) = self.changes.get_garbage().len().checked_sub(waiting_count + 1)
+        {
+            let mut writer = Writer { changes: &mut self.changes, map, allocator, arena };
+            if writer.free_garbage(index) {
+                self.garbage_page_count += 1;
+            } else {
+                waiting_count += 1;
+            }
+        }
+    }
+}

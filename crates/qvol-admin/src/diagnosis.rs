@@ -62,9 +62,11 @@ impl Problem {
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
             | StateLost | InvariantViolated | NameConflict | DuplicateNode => Severity::Critical,
-            HostUnreachable | HostFull | DiskCopied | MarkerUnwritable | DiskUnavailable
-            | ListenerClosed | ReplacementSuspended | StoreUnavailable | WriterDisplaced
-            | TooManyFences | DrainBlocked | LeftoverVolume | VolumeDegraded => Severity::Warning,
+            HostUnreachable | HostSlow | HostFull | DiskCopied | MarkerUnwritable
+            | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
+            | WriterDisplaced | TooManyFences | DrainBlocked | LeftoverVolume | VolumeDegraded => {
+                Severity::Warning
+            }
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
@@ -123,7 +125,12 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
             "wait; `qvol host resync-limits` changes the rate".into(),
         ),
         VolumeState::Degraded => {
+            let slow = list_nodes(|replica| replica.is_slow);
             let action = match (unreachable.first(), full.first()) {
+                (Some(node), _) if slow.contains(node) => format!(
+                    "check the load of {node}, wait for replace_delay, or run \
+                     `qvol volume move {name} --from {node}`"
+                ),
                 (Some(node), _) => format!(
                     "start {node}, wait for replace_delay, or run \
                      `qvol volume move {name} --from {node}`"
@@ -168,6 +175,9 @@ pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
         (Some(ReplicaFault::Full), ..) => "is full",
         (Some(ReplicaFault::Lost), ..) => "lost its replica",
         (Some(ReplicaFault::Diverged), ..) => "has diverged",
+        (None, ReplicaState::Unreachable | ReplicaState::Stale, _) if replica.is_slow => {
+            "is slow, not dead"
+        }
         (None, ReplicaState::Unreachable, _) => "is unreachable",
         (None, _, ReplicaRole::Learner) => "is receiving a new replica",
         (None, ReplicaState::Stale, _) => "is stale",
@@ -209,6 +219,11 @@ fn diagnose_host(host: &HostReport) -> Option<Problem> {
             ProblemKind::EmptyHostUnreachable,
             format!("no answer from {}; it holds no replica", host.peer_address),
             "start its node, unless it is retired".into(),
+        ),
+        HostState::Unreachable | HostState::Up | HostState::Draining if host.is_slow => (
+            ProblemKind::HostSlow,
+            "slow, not dead: it answers only now and then, or much later than other hosts".into(),
+            format!("check its CPU, memory, disk and network, or run `qvol host drain {name}`"),
         ),
         HostState::Unreachable => (
             ProblemKind::HostUnreachable,

@@ -74,6 +74,9 @@ pub struct HostReport {
     pub rack: String,
     pub state: HostState,
     pub is_draining: bool,
+    /// One of its replicas is slow.
+    #[serde(default)]
+    pub is_slow: bool,
     pub peer_address: String,
     pub admin_address: String,
     pub nbd_socket: Option<String>,
@@ -197,6 +200,9 @@ pub struct ReplicaReport {
     pub role: ReplicaRole,
     pub state: ReplicaState,
     pub fault: Option<ReplicaFault>,
+    /// Its host is alive, and answers only now and then or much later than the others.
+    #[serde(default)]
+    pub is_slow: bool,
     pub allocated_bytes: Option<u64>,
     pub resync: Option<ResyncProgress>,
 }
@@ -252,6 +258,7 @@ pub enum ProblemKind {
     NameConflict,
     DuplicateNode,
     HostUnreachable,
+    HostSlow,
     HostFull,
     DiskUnavailable,
     DiskCopied,

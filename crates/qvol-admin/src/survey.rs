@@ -212,9 +212,9 @@ impl Survey {
         replicas: &[&ReplicaStatus],
     ) -> ReplicaReport {
         let own_status = replicas.iter().find(|status| status.replica == member.replica);
-        let controller_view = controller
-            .and_then(|status| status.members.iter().find(|status| status.member == member))
-            .map(|status| status.state);
+        let member_status = controller
+            .and_then(|status| status.members.iter().find(|status| status.member == member));
+        let controller_view = member_status.map(|status| status.state);
         let has_answered = self.has_shard_answered(member);
         let is_voter = config.has_voter(member.replica);
         let fault = match (own_status.map(|status| &status.condition), controller_view) {
@@ -243,6 +243,7 @@ impl Survey {
             role: if is_voter { ReplicaRole::Voter } else { ReplicaRole::Learner },
             state,
             fault,
+            is_slow: member_status.is_some_and(|status| status.is_slow),
             allocated_bytes: own_status.map(|status| status.allocated_bytes),
             resync: own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
                 is_running: resync.is_running,
@@ -259,6 +260,7 @@ impl Survey {
             role: ReplicaRole::Voter,
             state: ReplicaState::Unreachable,
             fault: self.has_listed_replicas(*node).then_some(ReplicaFault::Lost),
+            is_slow: false,
             allocated_bytes: None,
             resync: None,
         });
@@ -290,10 +292,18 @@ impl Survey {
         for node in volumes.iter().flat_map(|volume| &volume.location.nodes) {
             *replica_counts.entry(*node).or_default() += 1;
         }
+        let replicas = volumes.iter().flat_map(|volume| &volume.report.replicas);
+        let slow_hosts: HashSet<&String> =
+            replicas.filter(|it| it.is_slow).map(|it| &it.node).collect();
         let mut hosts: Vec<HostReport> = (self.catalog.hosts.iter())
             .map(|(node, host)| {
                 let replica_count = replica_counts.get(node).copied().unwrap_or(0);
-                describe_host(host, self.answers.get(node), replica_count)
+                describe_host(
+                    host,
+                    self.answers.get(node),
+                    replica_count,
+                    slow_hosts.contains(&host.name),
+                )
             })
             .collect();
         hosts.sort_by(|left, right| (&left.rack, &left.name).cmp(&(&right.rack, &right.name)));
@@ -338,6 +348,7 @@ fn describe_host(
     cached: &HostInfo,
     status: Option<&HostStatus>,
     replica_count: usize,
+    is_slow: bool,
 ) -> HostReport {
     let host = status.map_or(cached, |status| &status.host);
     HostReport {
@@ -350,6 +361,7 @@ fn describe_host(
             Some(_) => HostState::Up,
         },
         is_draining: host.is_draining,
+        is_slow,
         peer_address: host.peer_address.clone(),
         admin_address: host.admin_address.clone(),
         nbd_socket: host.nbd_socket.clone(),

@@ -164,6 +164,17 @@ impl From<Entry> for BlockRun {
 }
 
 impl BlockRun {
+    /// Returns the highest version of `block` in `runs`, intact if any copy of it is. A corrupt block
+    /// wins over an older one, which must never be served in its stead.
+    pub(crate) fn find_newest<'a>(
+        runs: impl Iterator<Item = &'a Self>,
+        block: u64,
+    ) -> Option<Self> {
+        let candidates = runs.filter(|run| run.get_blocks().contains(&block));
+        let newest = candidates.max_by_key(|run| (run.version, !run.is_corrupt()))?;
+        Some(newest.slice(block..block + 1))
+    }
+
     pub fn get_blocks(&self) -> Range<u64> {
         self.first_block..self.first_block.saturating_add(self.block_count)
     }

@@ -19,6 +19,8 @@ use crate::{
 pub(crate) enum Timer {
     /// A hedge or a retransmission.
     Controller(VolumeId),
+    /// A retransmission.
+    Candidate(VolumeId),
     /// The deferred messages to this peer leave.
     Batch(Endpoint),
 }
@@ -49,8 +51,6 @@ pub(crate) struct Context {
     /// The process started with replicas on its disks.
     pub is_restarted: bool,
     pub is_stopping: bool,
-    /// Set by a role that waits on a timer finer than the slow tick.
-    pub needs_fast_tick: bool,
     pub events: VecDeque<Event>,
     /// Messages to this gateway, which are handled within the same poll.
     pub loopback: VecDeque<Message>,
@@ -86,7 +86,7 @@ impl Context {
             commit_times: Vec::new(),
             is_restarted: false,
             is_stopping: false,
-            needs_fast_tick: false,
+
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             deferred: DeferredMessages::default(),

@@ -56,7 +56,7 @@ impl DeferredMessages {
         self.batches.keys().copied().collect()
     }
 
-    pub fn retain_peers(&mut self, is_needed: impl Fn(Endpoint) -> bool) {
-        self.batches.retain(|peer, batch| !batch.messages.is_empty() || is_needed(*peer));
+    pub fn remove_idle(&mut self) {
+        self.batches.retain(|_, batch| !batch.messages.is_empty());
     }
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::timing::IDLE_LEASE_INTERVAL;
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Settings {
-    /// A controller that reports no progress for this long is replaced.
+    /// A controller that reports no progress for this long is replaced. While its reports come late,
+    /// it gets up to three times as long.
     pub failure_timeout: Duration,
     /// Another client can displace a writer that has had no answering connection for this long.
     pub writer_timeout: Duration,
@@ -39,12 +38,6 @@ impl Default for Settings {
             scrub_rate: ByteSize::mib(4),
             resync: ResyncLimits::default(),
         }
-    }
-}
-
-impl Settings {
-    pub(crate) fn get_lease_duration(&self, is_idle: bool) -> Duration {
-        self.failure_timeout + if is_idle { IDLE_LEASE_INTERVAL } else { Duration::ZERO }
     }
 }
 

@@ -111,6 +111,8 @@ pub struct MemberStatus {
     pub member: Member,
     pub is_voter: bool,
     pub state: MemberState,
+    /// Its host is alive, and answers only now and then or much later than the others.
+    pub is_slow: bool,
     pub complete_index: LogIndex,
 }
 

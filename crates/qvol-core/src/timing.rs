@@ -1,4 +1,4 @@
-//! Intervals that more than one role relies on, and retry timers.
+//! Intervals that more than one role relies on.
 
 use std::time::Duration;
 
@@ -6,9 +6,7 @@ pub(crate) const fn from_millis(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// Timer resolution while requests are pending. A hedge or a skip is late by at most this much.
-pub(crate) const FAST_TICK: Duration = from_millis(10);
-/// Timer resolution otherwise.
+/// The resolution of the timers that no request waits for.
 pub(crate) const SLOW_TICK: Duration = from_millis(50);
 /// Leases and attachment reports repeat at this interval, all at once, so that a host pair exchanges
 /// one packet for all its volumes. Three can be lost within the default `failure_timeout`.
@@ -26,36 +24,7 @@ pub(crate) const STARTUP_GRACE: Duration = Duration::from_secs(10);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
 
-/// Retries at once, then at doubling intervals up to a cap.
-#[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Backoff {
-    due_at: Duration,
-    interval: Duration,
-}
-
-impl Backoff {
-    const MIN_INTERVAL: Duration = from_millis(20);
-
-    /// Makes the first attempt due after `timeout`, which is also the first interval.
-    pub fn after(now: Duration, timeout: Duration) -> Self {
-        Self { due_at: now + timeout, interval: timeout }
-    }
-
-    pub fn get_due_time(&self) -> Duration {
-        self.due_at
-    }
-
-    /// Returns whether an attempt is due, and if so schedules the next.
-    pub fn try_attempt(&mut self, now: Duration, max_interval: Duration) -> bool {
-        if now < self.due_at {
-            return false;
-        }
-        self.interval = (self.interval * 2).clamp(Self::MIN_INTERVAL, max_interval);
-        self.due_at = now + self.interval;
-        true
-    }
-
-    pub fn reset(&mut self) {
-        *self = Self::default();
-    }
+/// Returns how long a lease lasts if its holder counts as failed after `failure_timeout`.
+pub(crate) fn get_lease_duration(failure_timeout: Duration, is_idle: bool) -> Duration {
+    failure_timeout + if is_idle { IDLE_LEASE_INTERVAL } else { Duration::ZERO }
 }

@@ -95,6 +95,7 @@ impl Fleet {
                 member,
                 is_voter: true,
                 state: MemberState::Complete,
+                is_slow: false,
                 complete_index: COMMIT_INDEX,
             })),
             connected_clients: Vec::new(),

@@ -142,6 +142,22 @@ fn full_and_lost_replicas_are_stale_with_a_fault() {
 }
 
 #[test]
+fn a_host_that_seldom_answers_is_slow_and_not_to_be_started() {
+    let mut fleet = Fleet::new(3);
+    fleet.add_volume("vm", [0, 1, 2]);
+    let member = &mut fleet.get_controller("vm").members[2];
+    (member.state, member.is_slow) = (MemberState::Unreachable, true);
+    fleet.silence_host(2);
+
+    let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    for kind in [ProblemKind::HostSlow, ProblemKind::VolumeDegraded] {
+        let problem = problems.iter().find(|problem| problem.kind == kind).unwrap();
+        assert_contains(&problem.cause, "slow, not dead");
+        assert!(problem.action.starts_with("check"), "{problem:?}");
+    }
+}
+
+#[test]
 fn two_serving_groups_of_one_volume_are_a_problem() {
     let mut fleet = Fleet::new(5);
     let old_config = fleet.add_volume("vm", [0, 1, 2]);

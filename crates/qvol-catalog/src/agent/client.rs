@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 use futures::{StreamExt, channel::oneshot, stream};
 use qvol_core::{
     CallError, Command, CommandAction, CommandOutcome, NodeId, REPLICA_COUNT, VolumeId,
-    VolumeLocation, validate_name, validate_size,
+    VolumeLocation, flow::Backoff, validate_name, validate_size,
 };
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     follow::update_record,
     intent::list_intents,
     intent_driver::start_driving,
-    io::{Backoff, Failure},
+    io::Failure,
     volume::build_not_found_error,
 };
 use crate::{records::*, *};
@@ -149,7 +149,7 @@ impl Request<'_> {
         attempt: impl AsyncFn() -> Result<T, Failure>,
     ) -> Result<T, String> {
         let io = &self.context.io;
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::default();
         let mut deadline = self.deadline.min(io.get_time() + STORE_RETRY_TIMEOUT);
         let mut cause = "the timeout passed".to_owned();
         while io.get_time() < deadline && !self.has_store_failed.get() {
@@ -164,7 +164,7 @@ impl Request<'_> {
                 }
                 None => break,
             }
-            io.run_until(deadline, backoff.wait(io)).await;
+            io.run_until(deadline, io.wait_for_retry(&mut backoff)).await;
         }
         let health = io.health.borrow();
         if let Some(error) = &health.last_error

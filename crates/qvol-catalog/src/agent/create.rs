@@ -5,13 +5,14 @@ use std::{rc::Rc, time::Duration};
 use futures::future::join_all;
 use qvol_core::{
     CallError, HostCall, Member, NodeId, Reply, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
+    flow::Backoff,
 };
 
 use super::{
     context::{Context, Outcome},
     follow::may_take_name,
     intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
-    io::{Backoff, Failure, build_reply_error},
+    io::{Failure, build_reply_error},
     volume::finish_intent,
 };
 use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
@@ -92,7 +93,7 @@ pub(super) async fn place_volume(
     let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
     let action = Action::Create { spec: spec.clone(), placement: Some((volume, members)) };
     let placed = Intent { action, ..intent.clone() };
-    let mut backoff = Backoff::new();
+    let mut backoff = Backoff::default();
     let mut may_have_landed = false;
     while context.syncer.state.borrow().history == history {
         let guards = vec![Guard::Equals(get_volume_key(&spec.name), None)];
@@ -121,7 +122,7 @@ pub(super) async fn place_volume(
                 return remove_intent(context, intent, outcome).await;
             }
         }
-        backoff.wait(&context.io).await;
+        context.io.wait_for_retry(&mut backoff).await;
     }
     Err(StoreError::Conflict.into())
 }

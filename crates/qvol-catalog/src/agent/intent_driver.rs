@@ -4,11 +4,13 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 
+use qvol_core::flow::Backoff;
+
 use super::{
     context::{Context, Outcome, Progress},
     create, deletion, drain,
     intent::{record_error, reload_intent, report_outcome},
-    io::{Backoff, Failure},
+    io::Failure,
     volume,
 };
 use crate::{IntentError, records::*};
@@ -73,7 +75,7 @@ pub(super) fn start_driving(
 
 /// Returns whether the intent has ended.
 async fn drive_intent(context: &Rc<Context>, mut intent: Intent, deadline: Duration) -> bool {
-    let mut backoff = Backoff::new();
+    let mut backoff = Backoff::default();
     let mut is_current = true;
     loop {
         let result = if is_current {
@@ -90,7 +92,7 @@ async fn drive_intent(context: &Rc<Context>, mut intent: Intent, deadline: Durat
                 if context.io.get_time() >= deadline {
                     return false;
                 }
-                backoff.wait(&context.io).await;
+                context.io.wait_for_retry(&mut backoff).await;
             }
         }
     }

@@ -16,7 +16,7 @@ use futures::{
 };
 use qvol_core::{
     Call, CallError, CallResult, CatalogCopy, HostCall, HostStatus, NodeId, Reply, VolumeCall,
-    VolumeLocation, VolumeStatus,
+    VolumeLocation, VolumeStatus, flow::Backoff,
 };
 
 use crate::{
@@ -134,6 +134,14 @@ impl Io {
     }
 
     /// Returns a random duration below `limit`.
+    /// Sleeps until the next attempt is due.
+    pub async fn wait_for_retry(&self, backoff: &mut Backoff) {
+        const MAX_INTERVAL: Duration = Duration::from_secs(4);
+        let now = self.get_time();
+        let due_at = backoff.schedule_with_jitter(now, MAX_INTERVAL, &mut self.rng.borrow_mut());
+        self.sleep(due_at - now).await;
+    }
+
     pub fn generate_jitter(&self, limit: Duration) -> Duration {
         limit.mul_f64(self.rng.borrow_mut().f64())
     }
@@ -258,27 +266,4 @@ impl Io {
 
 pub(super) fn build_reply_error() -> CallError {
     CallError::Busy("the reply has an unexpected type".into())
-}
-
-/// Exponential backoff with jitter.
-pub(super) struct Backoff {
-    delay: Duration,
-}
-
-impl Backoff {
-    const MAX_DELAY: Duration = Duration::from_secs(4);
-
-    pub fn new() -> Self {
-        Self { delay: Duration::from_millis(40) }
-    }
-
-    pub fn get_next_delay(&mut self, io: &Io) -> Duration {
-        let half = self.delay / 2;
-        self.delay = (self.delay * 2).min(Self::MAX_DELAY);
-        half + io.generate_jitter(half)
-    }
-
-    pub async fn wait(&mut self, io: &Io) {
-        io.sleep(self.get_next_delay(io)).await;
-    }
 }

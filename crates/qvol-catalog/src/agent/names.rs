@@ -3,12 +3,9 @@
 use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use qvol_core::{Call, NameQuery, Reply, StoredName};
+use qvol_core::{Call, NameQuery, Reply, StoredName, flow::Backoff};
 
-use super::{
-    context::Context,
-    io::{Backoff, CALL_TIMEOUT},
-};
+use super::{context::Context, io::CALL_TIMEOUT};
 use crate::{MAX_OPERATION_COUNT, StoreError, StoreRequest, records::*};
 
 /// The node holds the call until it has a query.
@@ -19,14 +16,14 @@ const MAX_NAMES_PER_READ: usize = (MAX_OPERATION_COUNT - STATE_KEYS.len()) / 2;
 
 pub(super) async fn serve_name_queries(context: &Rc<Context>) {
     let io = &context.io;
-    let mut backoff = Backoff::new();
+    let mut backoff = Backoff::default();
     loop {
         let Ok(Reply::NameQueries(queries)) = io.call(Call::TakeNameQueries, WAIT_TIMEOUT).await
         else {
-            backoff.wait(io).await;
+            io.wait_for_retry(&mut backoff).await;
             continue;
         };
-        backoff = Backoff::new();
+        backoff.reset();
         let answer_queries = async |queries: &[NameQuery]| {
             // Polling notices the store's return. Until then, lookups go to the hosts at once.
             let is_down = io.health.borrow().consecutive_failure_count > 0;

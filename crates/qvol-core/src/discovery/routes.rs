@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use crate::{
     Epoch, Location, Message, NodeId, SearchTarget, VolumeConfig, VolumeId, VolumeLocation,
     context::Context,
-    timing::{Backoff, LEASE_INTERVAL, from_millis},
+    flow::Backoff,
+    timing::{LEASE_INTERVAL, from_millis},
 };
 
 /// A route that nothing has used for this long is forgotten.

@@ -2,15 +2,21 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::Endpoint;
+use crate::{Endpoint, timing::LEASE_INTERVAL};
 
 /// A thread on a busy host is often this late, so an earlier hedge would mostly be wasted.
 const MIN_TIMEOUT: Duration = Duration::from_millis(2);
+
+/// No silence is tolerated for more than this many times `failure_timeout`, so that a failover stays
+/// within 10 s.
+const MAX_LEASE_FACTOR: u32 = 3;
 
 /// A request and its reply. Each kind has its own estimate, because a path or a host that fails by
 /// half still completes some of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Exchange {
+    /// What a peer repeats every `LEASE_INTERVAL`. A sample is how late it came.
+    Lease,
     /// Small, and answered from memory.
     Confirm,
     /// The reply carries data from the peer's disk.
@@ -49,6 +55,10 @@ impl LatencyEstimator {
         Duration::from_nanos(self.mean_nanos)
     }
 
+    pub fn find_recent_mean(&self, now: Duration) -> Option<Duration> {
+        (now < self.fresh_until).then(|| self.get_mean())
+    }
+
     /// Returns when a reply is late. A run of equal samples has no deviation, so there is a margin.
     pub fn get_timeout(&self) -> Duration {
         let margin_nanos = self.mean_nanos.max(4 * self.deviation_nanos);
@@ -67,8 +77,7 @@ impl LatencyEstimator {
     /// Orders peers coarsely, so that noise does not. A peer without a recent sample has the best
     /// grade, and so gets the request that measures it again.
     pub fn get_grade(&self, now: Duration) -> Option<u32> {
-        let mean_nanos = if now < self.fresh_until { self.mean_nanos } else { 0 };
-        (mean_nanos / MIN_TIMEOUT.as_nanos() as u64).checked_ilog(4)
+        (self.find_recent_mean(now)?.as_nanos() / MIN_TIMEOUT.as_nanos()).checked_ilog(4)
     }
 
     pub fn get_replied_at(&self) -> Option<Duration> {
@@ -79,7 +88,7 @@ impl LatencyEstimator {
 #[derive(Clone, Debug)]
 pub(crate) struct PeerLatencies {
     peers: BTreeMap<Endpoint, [LatencyEstimator; EXCHANGE_COUNT]>,
-    /// How long a sample or a timeout describes a peer. A longer wait is an outage, not a latency.
+    /// `failure_timeout`: how long a sample or a timeout describes a peer, and the largest sample.
     lifetime: Duration,
 }
 
@@ -117,8 +126,44 @@ impl PeerLatencies {
         self.get_mut(peer.into(), exchange).late_until = now + self.lifetime;
     }
 
-    pub fn retain_peers(&mut self, is_needed: impl Fn(Endpoint) -> bool) {
-        self.peers.retain(|peer, _| is_needed(*peer));
+    /// Takes a message that `peer` repeats every `LEASE_INTERVAL`. The last one came at `previous_at`.
+    pub fn record_renewal(
+        &mut self,
+        peer: impl Into<Endpoint>,
+        previous_at: Duration,
+        now: Duration,
+    ) {
+        let (peer, delay) = (peer.into(), now.saturating_sub(previous_at + LEASE_INTERVAL));
+        // The messages of all volumes in one round are one sample.
+        let sampled_at = self.get(peer, Exchange::Lease).replied_at;
+        if delay < self.lifetime * MAX_LEASE_FACTOR
+            && sampled_at.is_none_or(|at| now >= at + LEASE_INTERVAL / 2)
+        {
+            self.record_reply(peer, Exchange::Lease, Some(delay), now);
+        }
+    }
+
+    /// Returns after how long a silence `peer` counts as failed. That is longer while the peer or this
+    /// thread is starved, and so renewals come late.
+    pub fn get_failure_timeout(&self, peer: impl Into<Endpoint>) -> Duration {
+        self.add_margins(peer.into(), &[Exchange::Lease])
+    }
+
+    /// Returns after how long a write to `peer` counts as failed, even if the peer still answers.
+    pub fn get_write_failure_timeout(&self, peer: impl Into<Endpoint>) -> Duration {
+        self.add_margins(peer.into(), &[Exchange::Lease, Exchange::Write])
+    }
+
+    fn add_margins(&self, peer: Endpoint, exchanges: &[Exchange]) -> Duration {
+        let margins = exchanges.iter().map(|it| self.get(peer, *it).get_timeout() - MIN_TIMEOUT);
+        (self.lifetime + margins.sum::<Duration>()).min(self.lifetime * MAX_LEASE_FACTOR)
+    }
+
+    /// Forgets the peers that have not answered for so long that their estimates say nothing.
+    pub fn remove_idle(&mut self, now: Duration) {
+        let is_recent =
+            |it: &LatencyEstimator| now < it.fresh_until.max(it.late_until) + self.lifetime * 100;
+        self.peers.retain(|_, estimators| estimators.iter().any(is_recent));
     }
 }
 
@@ -159,6 +204,21 @@ mod tests {
         assert_eq!(slow.get_hedge_delay(&unknown), MIN_TIMEOUT * 2);
         latencies.record_reply(PEER, Exchange::Read, Some(from_millis(1)), later);
         assert_eq!(latencies.get(PEER, Exchange::Read).get_mean(), from_millis(1));
+    }
+
+    #[test]
+    fn late_renewals_lengthen_the_failure_timeout_and_an_outage_does_not() {
+        let get_timeout = |gap_millis: &[u64]| {
+            let (mut latencies, mut now) = (PeerLatencies::new(LIFETIME), Duration::ZERO);
+            for gap in gap_millis.iter().copied().map(from_millis) {
+                latencies.record_renewal(PEER, now, now + gap);
+                now += gap;
+            }
+            latencies.get_failure_timeout(PEER).as_millis()
+        };
+        assert_eq!(get_timeout(&[250, 250, 20_000]), 1000);
+        assert!((1500..2500).contains(&get_timeout(&[750; 20])));
+        assert_eq!(get_timeout(&[250, 2500]), 3000);
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! The mechanisms that divide disks and links among volumes, and that decide when a peer is late.
 
+mod backoff;
 mod deadline_queue;
 mod latency;
 mod scheduler;
 mod window;
 
+pub use self::backoff::Backoff;
 pub use self::scheduler::{Backlog, Scheduler};
 pub(crate) use self::window::DelayWindow;
 pub(crate) use self::{

@@ -6,15 +6,12 @@ use crate::{
     ConfigVersion, DiskPosition, Endpoint, Entry, Epoch, Location, LogIndex, Member, Message,
     NodeId, Promise, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig,
     WitnessReport,
-    context::Context,
+    context::{Context, Timer},
+    flow::Backoff,
     incident::check_invariant,
-    timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL},
+    timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL},
 };
 
-/// A pre-vote describes the moment, so an old one does not count.
-const GRANT_LIFETIME: Duration = Duration::from_secs(1);
-/// An invited node that finds no quorum this quickly would be a poor controller.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Far longer than an fsync in a reboot storm, because giving up costs a new epoch.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Failovers further apart than this, in seconds, are unrelated.
@@ -80,7 +77,10 @@ impl Candidate {
         !self.is_refused
             && match self.phase {
                 Phase::PreVote { .. } => {
-                    is_election_due || (self.handover_from.is_some() && elapsed < HANDOVER_TIMEOUT)
+                    // An invited node that finds no quorum this quickly would be a poor controller.
+                    is_election_due
+                        || (self.handover_from.is_some()
+                            && elapsed < context.settings.failure_timeout)
                 }
                 Phase::Prepare { .. } => elapsed < PREPARE_TIMEOUT,
             }
@@ -88,7 +88,6 @@ impl Candidate {
 
     /// Sends the current phase's request, under the same epoch, to the members that still owe a reply.
     pub fn retransmit(&mut self, context: &mut Context) {
-        context.needs_fast_tick |= context.get_elapsed(self.phase_started_at) < LEASE_INTERVAL;
         let (request, max_interval) = match self.phase {
             Phase::PreVote { .. } => {
                 (ReplicaRequest::PreVote { handover_from: self.handover_from }, LEASE_INTERVAL)
@@ -97,6 +96,12 @@ impl Candidate {
         };
         if self.is_refused || !self.backoff.try_attempt(context.now, max_interval) {
             return;
+        }
+        // In a long outage, the ticks retransmit for all volumes at once.
+        if context.get_elapsed(self.phase_started_at) < LEASE_INTERVAL {
+            context
+                .deadlines
+                .set_deadline(Timer::Candidate(self.config.volume), self.backoff.get_due_time());
         }
         for member in self.config.get_members().filter(|member| self.get_promise(*member).is_none())
         {
@@ -174,10 +179,11 @@ impl Candidate {
 
     fn start_prepare_if_granted(&mut self, context: &mut Context) {
         let Phase::PreVote { granted_at } = &self.phase else { return };
+        // A pre-vote describes the moment, so an old one does not count.
         if self.config.has_quorum(|member| {
             granted_at
                 .get(&member.replica)
-                .is_some_and(|at| context.get_elapsed(*at) < GRANT_LIFETIME)
+                .is_some_and(|at| context.get_elapsed(*at) < context.settings.failure_timeout)
         }) {
             self.epoch = context.allocate_epoch(self.highest_number);
             self.phase = Phase::Prepare { promises: Promises::new(), diverged: Promises::new() };

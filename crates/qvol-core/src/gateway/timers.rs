@@ -1,4 +1,4 @@
-//! The node's one timer, and the elections that it starts.
+//! The gateway's tick and deadlines, and the elections that it starts.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -7,11 +7,11 @@ use super::{
     gossip::{HEARTBEAT_ROUNDS, is_turn_of},
 };
 use crate::{
-    Endpoint, Epoch, Message, VolumeConfig, VolumeId,
-    context::{Context, Timer},
+    Epoch, Message, VolumeConfig, VolumeId,
+    context::Timer,
     gateway::candidate::Candidate,
     gateway::controller::Controller,
-    timing::{FAST_TICK, IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
+    timing::{IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
 };
 
 /// Invitations come from frontends, so their number needs a bound.
@@ -19,51 +19,31 @@ const MAX_CANDIDATE_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Timers {
-    fast_at: Duration,
-    slow_at: Option<Duration>,
+    next_tick_at: Duration,
     next_lease_at: Duration,
     lease_round: u64,
 }
 
 impl Gateway {
     pub(super) fn get_next_tick(&self) -> Duration {
-        let slow = self
-            .timers
-            .slow_at
-            .map_or(Duration::ZERO, |at| at + SLOW_TICK)
-            .min(self.timers.next_lease_at);
-        if self.context.needs_fast_tick { slow.min(self.timers.fast_at + FAST_TICK) } else { slow }
+        self.timers.next_tick_at.min(self.timers.next_lease_at)
     }
 
     pub(super) fn run_timers(&mut self) {
         let now = self.context.now;
-        if !self.context.needs_fast_tick {
-            self.timers.fast_at = now;
-        }
         if now < self.get_next_tick() {
             return;
         }
-        let context = &mut self.context;
-        context.needs_fast_tick = false;
-        self.timers.fast_at = now;
-        for controller in self.controllers.values_mut() {
-            controller.tick_fast(context);
-        }
-        self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
-
+        self.timers.next_tick_at = now + SLOW_TICK;
         let is_lease_due = now >= self.timers.next_lease_at;
         self.update_shards(false);
         let context = &mut self.context;
-        let elapsed = self.timers.slow_at.map_or(SLOW_TICK, |at| now - at);
-        if elapsed < SLOW_TICK && !is_lease_due {
-            return;
-        }
-        self.timers.slow_at = Some(now);
+        self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
         context.buffering_volume_count =
             self.controllers.values().filter(|it| Controller::is_buffering(it)).count();
         self.controllers.retain(|_, controller| {
             if is_lease_due || !controller.is_idle() {
-                controller.tick_slow(context);
+                controller.tick(context);
             }
             !controller.is_finished(context)
         });
@@ -86,6 +66,11 @@ impl Gateway {
         while let Some(timer) = self.context.deadlines.pop_due(self.context.now) {
             match timer {
                 Timer::Controller(volume) => _ = self.dirty_controllers.insert(volume),
+                Timer::Candidate(volume) => {
+                    if let Some(candidate) = self.candidates.get_mut(&volume) {
+                        candidate.retransmit(&mut self.context);
+                    }
+                }
                 Timer::Batch(peer) => self.context.send_deferred(peer),
             }
         }
@@ -102,10 +87,8 @@ impl Gateway {
             self.shard_calls.remove_abandoned(&self.context);
             self.locate_orphans();
             self.context.routes.remove_idle(self.context.now);
-            let Context { id, peers, latencies, deferred, .. } = &mut self.context;
-            let is_needed = |peer: Endpoint| peer.node == *id || peers.contains(peer.node);
-            latencies.retain_peers(is_needed);
-            deferred.retain_peers(is_needed);
+            self.context.latencies.remove_idle(self.context.now);
+            self.context.deferred.remove_idle();
         }
         if self.context.is_stopping {
             self.hand_over_controllers(round as usize);

@@ -17,15 +17,12 @@ use crate::{
     ReplicaReply, ReplicaReport, ReplicaRequest, Storage, VolumeConfig, Weight,
     incident::check_invariant,
     is_valid_range,
-    timing::{ORPHAN_DELAY, from_millis},
+    timing::{ORPHAN_DELAY, from_millis, get_lease_duration},
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
 const RANK_DELAY: Duration = from_millis(150);
 const MAX_ELECTION_JITTER: Duration = from_millis(50);
-/// How long after its lease a replica on a slow disk still favors a controller that it hears. That disk
-/// may be why commits are late, and a successor would only wait for it again.
-const SLOW_VOTE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Replica {
@@ -35,6 +32,8 @@ pub(super) struct Replica {
     pub lease_expiry: Duration,
     /// Until then, the promised epoch's controller counts as running, with or without progress.
     pub contact_expiry: Duration,
+    /// The sender and the time of the last lease, of any epoch, unless it was idle.
+    last_renewal: Option<(Endpoint, Duration)>,
     /// The controller of the adopted config has reported progress since the last promise.
     pub has_served: bool,
     /// How long after `lease_expiry` this replica's node becomes a candidate.
@@ -63,6 +62,7 @@ impl Replica {
             record,
             lease_expiry: now,
             contact_expiry: now,
+            last_renewal: None,
             has_served: false,
             election_delay: Duration::ZERO,
             is_promise_pending: false,
@@ -105,10 +105,13 @@ impl Replica {
         self.is_promise_pending || now < self.lease_expiry
     }
 
-    /// Whether the replica neither votes nor starts a candidacy. See [`SLOW_VOTE_DELAY`].
+    /// Whether the replica neither votes nor starts a candidacy, in favor of a controller that it hears.
+    /// That one may wait for this slow disk without having measured it, and a successor would only
+    /// wait for it again.
     pub fn is_deferring_votes(&self, context: &Context, disk: &Disk<impl Storage>) -> bool {
-        disk.is_slow(context)
-            && context.now < self.contact_expiry.min(self.lease_expiry + SLOW_VOTE_DELAY)
+        // A controller that serves has itself waited for one `failure_timeout`.
+        let delay = context.settings.failure_timeout * if self.has_served { 1 } else { 2 };
+        disk.is_slow(context) && context.now < self.contact_expiry.min(self.lease_expiry + delay)
     }
 
     pub fn has_controller(&self, now: Duration) -> bool {
@@ -155,6 +158,14 @@ impl Replica {
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {
         let (epoch, promised) = (address.epoch, self.record.promised);
+        // A deposed controller's lease counts too, or a starved one would be deposed again and again.
+        if let ReplicaRequest::Lease(lease) = &request {
+            let renewal = (!lease.is_idle).then_some((from, context.now));
+            let previous = std::mem::replace(&mut self.last_renewal, renewal);
+            if let Some((_, previous_at)) = previous.filter(|(sender, _)| *sender == from) {
+                context.latencies.record_renewal(from, previous_at, context.now);
+            }
+        }
         if let Some(config) = &self.record.config {
             if let ReplicaRequest::PreVote { handover_from } = request {
                 let is_free = !self.has_lease(context.now) || handover_from == Some(promised);
@@ -173,7 +184,7 @@ impl Replica {
         }
         let is_adopted = self.record.config.as_ref().is_some_and(|own| own.version.epoch == epoch);
         if is_adopted && matches!(request, ReplicaRequest::Lease(_)) {
-            self.contact_expiry = context.now + context.settings.failure_timeout;
+            self.contact_expiry = self.get_lease_end(context, false);
         }
         match request {
             // A pending replica has no vote.
@@ -259,7 +270,13 @@ impl Replica {
     }
 
     pub fn extend_lease(&mut self, context: &Context) {
-        self.lease_expiry = context.now + context.settings.failure_timeout;
+        self.lease_expiry = self.get_lease_end(context, false);
+    }
+
+    /// Returns when a lease of the promised epoch ends if it starts now.
+    pub fn get_lease_end(&self, context: &Context, is_idle: bool) -> Duration {
+        let failure_timeout = context.latencies.get_failure_timeout(self.record.promised);
+        context.now + get_lease_duration(failure_timeout, is_idle)
     }
 
     /// A restart of the controller's own host is left out, because every majority has another member.
@@ -474,7 +491,7 @@ impl Replica {
             context.needs_update |= !self.has_controller(context.now);
             self.has_served = true;
             self.doubt.clear_contradiction();
-            self.lease_expiry = context.now + context.settings.get_lease_duration(lease.is_idle);
+            self.lease_expiry = self.get_lease_end(context, lease.is_idle);
         }
         // The controller no longer waits for these.
         disk.writes.drop_entries(self.id, lease.commit_index);

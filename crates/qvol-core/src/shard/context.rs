@@ -8,7 +8,7 @@ use std::{
 
 use crate::{
     Counters, Endpoint, Epoch, HostInfo, Incarnation, IncidentKind, Member, Message, NodeId,
-    ReplicaRequest, Settings, Slot, VolumeId, incident::Incidents,
+    ReplicaRequest, Settings, Slot, VolumeId, flow::PeerLatencies, incident::Incidents,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +39,8 @@ pub(super) struct Context {
     pub rng: fastrand::Rng,
     pub counters: Counters,
     pub incidents: Incidents,
+    /// How late the leases of each gateway come.
+    pub latencies: PeerLatencies,
     /// The gateway's latest host table.
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     /// The resync throttle takes them in each poll.
@@ -60,6 +62,7 @@ impl Context {
             id,
             slot,
             incarnation: Incarnation(rng.u64(..)),
+            latencies: PeerLatencies::new(settings.failure_timeout),
             settings,
             now: Duration::ZERO,
             unix_time,

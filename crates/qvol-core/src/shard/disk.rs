@@ -24,8 +24,6 @@ const MAX_SYNC_WAITERS: usize = 1 << 16;
 /// A disk that has not finished a sync for this long gets no resync, and only the entries that a
 /// quorum needs.
 const STALL_TIMEOUT: Duration = from_millis(500);
-/// A disk counts as slow for this long after a sync that took `STALL_TIMEOUT`.
-const SLOW_DURATION: Duration = Duration::from_secs(1);
 /// How long a slow disk stays idle after a step of a takeover. The next step then joins the next sync,
 /// instead of arriving just after its start and waiting for two. See `journal/stalls.md`.
 const NEXT_STEP_WAIT: Duration = from_millis(50);
@@ -174,7 +172,7 @@ impl<S: Storage> Disk<S> {
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.published_position = Some(waiter.position);
         if context.get_elapsed(waiter.started_at) > STALL_TIMEOUT {
-            self.slow_until = context.now + SLOW_DURATION;
+            self.slow_until = context.now + context.settings.failure_timeout;
         }
         Some((waiter.action, waiter.started_at))
     }

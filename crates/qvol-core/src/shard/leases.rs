@@ -9,8 +9,8 @@ use crate::{
 impl Replicas {
     /// Gives the controller of `volume` one `failure_timeout` to show that it is there.
     pub fn shorten_idle_lease(&mut self, context: &mut Context, volume: VolumeId) {
-        let max_expiry = context.now + context.settings.failure_timeout;
         for replica in self.values_mut() {
+            let max_expiry = replica.get_lease_end(context, false);
             if replica.record.volume == volume
                 && replica.is_intact()
                 && replica.lease_expiry > max_expiry

@@ -10,7 +10,7 @@ use std::{
 use super::context::Context;
 use crate::{
     Copies, Endpoint, HostCall, Message, NodeId, ReplicaCommand, ReplicaStatus, VolumeConfig,
-    timing::{Backoff, LEASE_INTERVAL},
+    flow::Backoff, timing::LEASE_INTERVAL,
 };
 
 /// Covers the dial of a host that has just returned. A member that is later than this costs a name

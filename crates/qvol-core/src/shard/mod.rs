@@ -212,7 +212,7 @@ impl<S: Storage> ReplicaSet<S> {
                     context.record_guest_latency(LatencyKind::Sync, started_at);
                 } else if !replica.has_served && address.epoch == replica.record.promised {
                     // The takeover is still under way, and has waited for this disk.
-                    let max_expiry = context.now + context.settings.failure_timeout;
+                    let max_expiry = replica.get_lease_end(context, false);
                     replica.lease_expiry =
                         max_expiry.min(replica.lease_expiry + context.get_elapsed(started_at));
                     self.disk.wait_for_next_step(context, started_at);

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     BlockContent, BlockRun, Endpoint, MAX_ENTRY_BLOCKS, Query, ReplicaAddress, ReplicaCondition,
     ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition,
-    is_overlapping, is_valid_range, timing::Backoff,
+    flow::Backoff, is_overlapping, is_valid_range,
 };
 
 /// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
@@ -157,13 +157,12 @@ impl Replica {
     }
 }
 
-/// Returns each block of `stored`, or its version in `tail_runs` if that is no lower.
+/// Returns each block of `stored`, or its version in `tail_runs` if that is newer.
 pub(super) fn overlay_runs(stored: &[BlockRun], tail_runs: &[BlockRun]) -> Vec<BlockRun> {
-    let find_newest = |block: u64| {
-        let runs = stored.iter().chain(tail_runs).filter(|run| run.get_blocks().contains(&block));
-        Some(runs.max_by_key(|run| run.version)?.slice(block..block + 1))
-    };
-    stored.iter().flat_map(BlockRun::get_blocks).filter_map(find_newest).collect()
+    let blocks = stored.iter().flat_map(BlockRun::get_blocks);
+    blocks
+        .filter_map(|block| BlockRun::find_newest(stored.iter().chain(tail_runs), block))
+        .collect()
 }
 
 fn list_corrupt_blocks(runs: &[BlockRun]) -> impl Iterator<Item = Range<u64>> {

@@ -17,7 +17,8 @@ use super::{
 use crate::{
     DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaCondition, Slot, Storage,
     WitnessReport,
-    timing::{Backoff, LEASE_INTERVAL, from_millis},
+    flow::Backoff,
+    timing::{LEASE_INTERVAL, from_millis},
 };
 
 /// How long a starting node waits for peers that neither answer nor refuse the connection. The wait

@@ -61,6 +61,11 @@ fn a_failed_member_costs_a_light_guest_at_most_25_ms() {
 }
 
 #[test]
+fn a_failed_member_costs_a_guest_with_large_requests_at_most_25_ms() {
+    check_cost_of_failed_members(&build_workload(16, 100, 50));
+}
+
+#[test]
 fn a_slow_disk_does_not_delay_the_reads_that_follow_the_first() {
     let mut cluster = Cluster::new(build_options(), 16 * 4096);
     let client = cluster.attach_writer(A);
@@ -94,4 +99,44 @@ fn a_volume_profits_from_the_timeout_of_another() {
         cluster.read(client, X);
     }
     assert_eq!(cluster.get_counters(A).reads_hedged, 1);
+}
+
+#[test]
+fn a_starved_cpu_causes_no_takeover() {
+    let all: &[NodeIndex] = &[A, B, C, D, E, F];
+    for (writer, starved) in [(A, all), (A, &[A]), (A, &[B, C]), (E, &[E]), (F, all), (F, &[B, C])]
+    {
+        let mut cluster = Cluster::new(build_options(), 16 * 4096);
+        let client = cluster.attach_writer(writer);
+        let epoch_count = cluster.count_epochs(VOLUME);
+        cluster
+            .set_workload(client, Some(Workload { unaligned_percent: 0, ..Workload::default() }));
+        for millis in [100, 300, 600, 900, 1400, 700, 1400, 2000] {
+            for node in starved {
+                let poll_time = from_millis(millis - 13 * *node as u64);
+                cluster.set_poll_time(*node, Some(poll_time));
+            }
+            cluster.run_for(from_millis(8000));
+            let takeover_count = cluster.count_epochs(VOLUME) - epoch_count;
+            assert_eq!(takeover_count, 0, "writer n{writer}, {starved:?} at {millis} ms");
+        }
+        cluster.restore_all();
+        cluster.stop_workload(client);
+        cluster.check_no_request_failed();
+        cluster.check_history();
+    }
+}
+
+#[test]
+fn a_controller_that_was_starved_is_replaced_as_quickly_as_any_other() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = cluster.attach_remote_writer();
+    cluster.set_poll_time(E, Some(from_millis(800)));
+    cluster.run_for(from_millis(5000));
+    cluster.restore_all();
+    cluster.wait_for_controller(E);
+    cluster.run_for(from_millis(5000));
+    cluster.cut_power(E);
+    let stall = cluster.time_write(client, X);
+    assert!(stall < from_millis(1500), "{stall:?}");
 }

@@ -22,6 +22,7 @@ mod reads;
 mod retention;
 mod search;
 mod slow_disk;
+mod slow_members;
 mod stalls;
 mod takeover;
 mod third_copy;

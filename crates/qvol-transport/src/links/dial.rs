@@ -4,7 +4,6 @@ use std::task::Poll;
 
 use super::*;
 
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Added to the backoff of a seed that was never reached, while other hosts are. It is still
 /// retried, because it may be in a part of the cluster that started behind a partition.
@@ -16,29 +15,7 @@ pub(super) const STARTUP_DURATION: Duration = Duration::from_secs(6);
 pub(super) const MIN_HANDSHAKE_BACKLOG: usize = 16;
 
 /// Counts from the start of a dial, so one that took long to fail is repeated at once.
-#[derive(Default)]
-pub struct Backoff {
-    attempt_count: u32,
-    next_attempt: Option<Instant>,
-}
-
-impl Backoff {
-    pub fn is_active(&self) -> bool {
-        self.attempt_count > 0
-    }
-
-    fn start_attempt(&mut self, now: Instant, random: &mut fastrand::Rng) {
-        let ceiling = (MIN_BACKOFF * (1 << self.attempt_count.min(16))).min(MAX_BACKOFF);
-        self.next_attempt = Some(now + ceiling.mul_f64(0.5 + random.f64() / 2.0));
-        self.attempt_count = self.attempt_count.wrapping_add(1);
-    }
-
-    /// Keeps the minimum delay, so that a peer that admits us and then hangs up causes no spin.
-    fn reset(&mut self, now: Instant) {
-        self.attempt_count = 0;
-        self.next_attempt = self.next_attempt.map(|time| time.min(now + MIN_BACKOFF));
-    }
-}
+pub type Backoff = qvol_core::flow::Backoff<Instant>;
 
 /// An address whose node is unknown. Its connection becomes that node's control link, and closes
 /// when idle like any other.
@@ -133,7 +110,7 @@ impl Links {
 
     pub(super) fn reset_backoff(&mut self, peer: NodeId) {
         for key in self.peers.list_links(peer) {
-            self.peers.get_or_insert_link(key).backoff.reset(self.now);
+            self.peers.get_or_insert_link(key).backoff.shorten(self.now);
             self.mark_link_ready(key);
         }
     }
@@ -152,17 +129,17 @@ impl Links {
         backoff: &mut Backoff,
         delay: Duration,
     ) -> Poll<Option<usize>> {
-        if let Some(time) = backoff.next_attempt.filter(|time| *time + delay > self.now) {
+        if let Some(time) = backoff.get_due_time().filter(|time| *time + delay > self.now) {
             self.schedule_maintenance(time + delay);
             return Poll::Pending;
         }
         let Poll::Ready(resolved) =
-            self.router.resolve_name(address, backoff.attempt_count, self.now)
+            self.router.resolve_name(address, backoff.get_attempt_count(), self.now)
         else {
             self.schedule_maintenance(self.now);
             return Poll::Pending;
         };
-        backoff.start_attempt(self.now, &mut self.random);
+        backoff.schedule_with_jitter(self.now, MAX_BACKOFF, &mut self.random);
         let result = resolved.map_err(ConnectionError::Io).and_then(|resolved| {
             self.insert_connection(Stream::connect(resolved, &self.configs)?, resolved, true)
         });

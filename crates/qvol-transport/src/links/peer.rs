@@ -142,7 +142,7 @@ impl Peers {
         self.links.retain(|_, link| {
             link.has_messages()
                 || link.dialed.or(link.accepted).is_some()
-                || link.backoff.is_active()
+                || link.backoff.get_attempt_count() > 0
         });
         (self.links.iter())
             .filter(|(_, link)| link.has_messages() && link.sender.or(link.dialed).is_none())

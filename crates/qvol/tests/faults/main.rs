@@ -25,6 +25,7 @@ mod rollbacks;
 mod scenario;
 mod shared_identities;
 mod silent_peers;
+mod slow_hosts;
 mod store;
 mod writers;
 mod zombie;

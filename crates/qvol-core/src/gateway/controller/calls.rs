@@ -20,7 +20,7 @@ pub(super) struct CallTarget<'a> {
     pub membership: &'a mut Membership,
     pub role: &'a mut WriterRole,
     pub sessions: &'a Sessions,
-    pub build_status: &'a dyn Fn(&Context, &Replication) -> Option<VolumeStatus>,
+    pub build_status: &'a dyn Fn(&Context, &Replication, &Membership) -> Option<VolumeStatus>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -126,7 +126,9 @@ impl PendingCall {
             }
         };
         match is_done {
-            Ok(true) => Some(Ok(Reply::Volume(Box::new(build_status(context, replication)?)))),
+            Ok(true) => {
+                Some(Ok(Reply::Volume(Box::new(build_status(context, replication, membership)?))))
+            }
             Ok(false) => None,
             Err(error) => Some(Err(error)),
         }

@@ -10,8 +10,8 @@ use super::{
 use crate::{
     Member, ReplicaRequest,
     context::Context,
-    flow::Exchange,
-    timing::{Backoff, LEASE_INTERVAL},
+    flow::{Backoff, Exchange},
+    timing::LEASE_INTERVAL,
 };
 
 /// With one, a read also waits for the round before its own. More only add packets.
@@ -54,7 +54,7 @@ impl Confirmations {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        (self.confirmed_round < self.sent_round).then(|| self.backoff.get_due_time())
+        self.backoff.get_due_time().filter(|_| self.confirmed_round < self.sent_round)
     }
 
     pub fn record_confirmation(&mut self, context: &mut Context, member: Member, round: u64) {

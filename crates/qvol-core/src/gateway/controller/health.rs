@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{
+    absences::Absences,
     replication::{Follower, Replication},
     sessions::Sessions,
 };
@@ -72,6 +73,7 @@ impl Health {
         context: &Context,
         replication: &Replication,
         sessions: &Sessions,
+        absences: &Absences,
         failed_read_count: u64,
     ) -> Option<VolumeStatus> {
         let group = replication.get_group();
@@ -83,6 +85,7 @@ impl Health {
                 member: follower.get_member(),
                 is_voter: config.has_voter(follower.get_member().replica),
                 state: follower.get_state(context),
+                is_slow: absences.is_slow(context, follower),
                 complete_index: follower.get_complete_index(),
             })
             .collect();

@@ -1,14 +1,15 @@
 //! Changes the voters, one at a time: add a learner, resync it, go joint, leave joint.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::time::Duration;
 
-use super::replication::{Follower, Group, Replication};
+use super::{
+    absences::Absences,
+    replication::{Follower, Group, Replication},
+};
 use crate::{
     CallError, Member, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
-    RetainedReplica, VolumeConfig, choose_host,
-    context::Context,
-    protocol::config::has_majority,
-    timing::{Backoff, RETRANSMIT_INTERVAL},
+    RetainedReplica, VolumeConfig, choose_host, context::Context, flow::Backoff,
+    protocol::config::has_majority, timing::RETRANSMIT_INTERVAL,
 };
 
 /// A host that has not made a pending replica within this time is passed over.
@@ -17,8 +18,6 @@ const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A learner holds no vote, so it is given up sooner than a voter.
 const MAX_LEARNER_ABSENCE: Duration = Duration::from_secs(60);
-/// A member must be well for this long to end an unhealthy period, or a flapping one is never replaced.
-const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// Keeps a config small.
 const MAX_RETAINED_COUNT: usize = 16;
 
@@ -27,6 +26,8 @@ const MAX_RETAINED_COUNT: usize = 16;
 struct Allocation {
     node: NodeId,
     outgoing_voter: Option<ReplicaId>,
+    /// Ends the description of the event.
+    cause: String,
     token: u64,
     started_at: Duration,
     backoff: Backoff,
@@ -44,22 +45,16 @@ pub(super) struct Membership {
     is_aborting: bool,
     /// A retained replica that its host no longer has, or that has diverged.
     lost_retained: Option<ReplicaId>,
-    /// The first and the latest time in each member's period of being unreachable, full or skipped.
-    unhealthy_periods: BTreeMap<Member, Range<Duration>>,
+    absences: Absences,
 }
 
 impl Membership {
-    pub fn track_health(&mut self, context: &Context, group: &Group) {
-        let recovery_time = MAX_RECOVERY_TIME.min(context.settings.replace_delay / 2);
-        for follower in group.get_followers() {
-            if !follower.is_reachable(context) || follower.is_full() || !follower.is_following() {
-                let period = self.unhealthy_periods.entry(follower.get_member());
-                period.or_insert(context.now..context.now).end = context.now;
-            }
-        }
-        self.unhealthy_periods.retain(|member, period| {
-            group.find_index(*member).is_some() && context.get_elapsed(period.end) <= recovery_time
-        });
+    pub fn get_absences(&self) -> &Absences {
+        &self.absences
+    }
+
+    pub fn track_absences(&mut self, context: &Context, group: &Group) {
+        self.absences.update(context, group);
     }
 
     /// The joint config has just been committed. For a successor the barrier is its cut.
@@ -158,12 +153,6 @@ impl Membership {
         is_needed.then_some(RetainedReplica { member: outgoing, commit_index: self.barrier })
     }
 
-    fn is_absent(&self, follower: &Follower, context: &Context, delay: Duration) -> bool {
-        let period = self.unhealthy_periods.get(&follower.get_member());
-        period.is_some_and(|period| period.end - period.start >= delay)
-            && !follower.is_complete(context)
-    }
-
     fn advance_joint(&mut self, context: &mut Context, replication: &mut Replication) {
         let group = replication.get_group();
         let config = group.get_config().clone();
@@ -182,7 +171,7 @@ impl Membership {
         };
         let is_incoming_absent = group.find_follower(*incoming).is_none_or(|follower| {
             follower.is_lost()
-                || self.is_absent(follower, context, context.settings.failure_timeout * 2)
+                || self.absences.is_absent(context, follower, context.settings.failure_timeout * 2)
         });
         if self.is_aborting || is_incoming_absent {
             replication.propose_config(
@@ -235,7 +224,9 @@ impl Membership {
         let Some(follower) = group.find_follower(learner) else { return };
         let max_absence =
             MAX_LEARNER_ABSENCE.min(context.settings.replace_delay.max(ALLOCATION_TIMEOUT));
-        if self.is_aborting || follower.is_lost() || self.is_absent(follower, context, max_absence)
+        if self.is_aborting
+            || follower.is_lost()
+            || self.absences.is_absent(context, follower, max_absence)
         {
             let host = context.directory.get_host_name(learner.node);
             self.refusals.push((learner.node, format!("the learner on {host} was removed")));
@@ -276,17 +267,11 @@ impl Membership {
             return;
         }
         let lost = group.get_followers().iter().find(|follower| follower.is_lost());
-        let absent = || {
-            let is_due = |follower: &&Follower| {
-                self.is_absent(follower, context, context.settings.replace_delay)
-            };
-            group
-                .get_followers()
-                .iter()
-                .find(is_due)
-                .filter(|_| !context.is_replacement_suspended())
-        };
-        let outgoing = lost.or_else(absent).map(|follower| follower.get_member());
+        let absent = self
+            .absences
+            .find_replaceable(context, group)
+            .filter(|_| lost.is_none() && !context.is_replacement_suspended());
+        let outgoing = lost.map(Follower::get_member).or(absent.map(|(member, _)| member));
         if outgoing.is_none() && group.get_config().voters.len() >= REPLICA_COUNT {
             // A pending move needs them, or it would ask the same host for ever.
             if !has_calls {
@@ -295,7 +280,18 @@ impl Membership {
             return;
         }
         match self.choose_new_host(context, group, outgoing) {
-            Some(node) => self.start_allocation(context, replication, node, outgoing),
+            Some(node) => {
+                let cause = absent.map(|(member, reason)| {
+                    format!(", because {} {reason}", context.directory.get_host_name(member.node))
+                });
+                self.start_allocation(
+                    context,
+                    replication,
+                    node,
+                    outgoing,
+                    cause.unwrap_or_default(),
+                )
+            }
             None => {
                 self.refusals.clear();
                 self.retry_at = context.now + ALLOCATION_RETRY_DELAY;
@@ -354,8 +350,10 @@ impl Membership {
         replication: &mut Replication,
         node: NodeId,
         outgoing: Option<Member>,
+        cause: String,
     ) {
         self.allocation = Some(Allocation {
+            cause,
             node,
             outgoing_voter: outgoing.map(|member| member.replica),
             token: context.allocate_token(),
@@ -372,16 +370,13 @@ impl Membership {
         let (node, outgoing_voter) = (allocation.node, allocation.outgoing_voter);
         let host = context.directory.get_host_name(node);
         if let Some(member) = allocation.member {
+            let description = format!("added a learner on {host}{}", allocation.cause);
             self.allocation = None;
             context.counters.replacements_started += 1;
-            replication.propose_config(
-                context,
-                Some(format!("added a learner on {host}")),
-                |config| {
-                    config.learners.push(member);
-                    config.outgoing_voter = outgoing_voter;
-                },
-            );
+            replication.propose_config(context, Some(description), |config| {
+                config.learners.push(member);
+                config.outgoing_voter = outgoing_voter;
+            });
         } else if context.get_elapsed(allocation.started_at) > ALLOCATION_TIMEOUT {
             self.allocation = None;
             self.refusals.push((node, format!("host {host} does not answer")));
@@ -442,8 +437,7 @@ impl Membership {
             return is_requested.then_some(true).ok_or_else(|| CallError::Busy(reason.to_owned()));
         }
         if is_first {
-            let unhealthy_periods = std::mem::take(&mut self.unhealthy_periods);
-            *self = Self { unhealthy_periods, ..Self::default() };
+            *self = Self { absences: std::mem::take(&mut self.absences), ..Self::default() };
         }
         if self.allocation.is_some() {
             return Ok(false);
@@ -465,7 +459,7 @@ impl Membership {
                 .map_or("every other host is down, draining or a member", |(_, reason)| reason);
             return Err(CallError::Refused(format!("no host admits the new replica: {reason}")));
         };
-        self.start_allocation(context, replication, node, Some(outgoing));
+        self.start_allocation(context, replication, node, Some(outgoing), String::new());
         Ok(false)
     }
 

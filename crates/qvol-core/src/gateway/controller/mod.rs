@@ -3,6 +3,7 @@
 //! [`Controller`] only routes inputs to its parts. A write goes through [`Writes`], which gives it an
 //! index in [`Replication`]. A read goes through [`Reads`], and its reply waits for [`Confirmations`].
 
+mod absences;
 mod calls;
 mod commands;
 mod confirmations;
@@ -90,8 +91,9 @@ impl Controller {
     }
 
     pub fn build_status(&self, context: &Context) -> Option<VolumeStatus> {
-        let failed_read_count = self.reads.get_failed_count();
-        self.health.build_status(context, &self.replication, &self.sessions, failed_read_count)
+        let (absences, failed_count) =
+            (self.membership.get_absences(), self.reads.get_failed_count());
+        self.health.build_status(context, &self.replication, &self.sessions, absences, failed_count)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -366,17 +368,21 @@ impl Controller {
         let read_deadline = self.reads.retry_late_reads(context, &self.replication, &self.sessions);
         self.finish_patches(context);
         self.send_confirmed_replies(context);
-        let commit_deadline = self.replication.hedge_commit(context);
-        let deadline = [read_deadline, commit_deadline, self.confirmations.get_deadline()];
-        let timer = Timer::Controller(self.get_config().volume);
-        context.deadlines.set_deadline(timer, deadline.into_iter().flatten().min());
+
         if self.replication.get_group().is_changing_members() || self.calls.get_count() > 0 {
             self.advance_changes(context);
         }
         if self.is_busy() {
-            context.needs_fast_tick = true;
             self.activity.record(&mut self.replication, context.now);
         }
+        let is_blocked = self.writes.has_queued() && !self.replication.can_append(context);
+        let mut write_deadline = self.replication.run_timers(context);
+        if is_blocked && self.replication.can_append(context) {
+            write_deadline = Some(context.now);
+        }
+        let deadlines = [read_deadline, write_deadline, self.confirmations.get_deadline()];
+        let timer = Timer::Controller(self.get_config().volume);
+        context.deadlines.set_deadline(timer, deadlines.into_iter().flatten().min());
     }
 
     /// Commits the proposed config, and then the entries, that a quorum has stored.
@@ -436,34 +442,30 @@ impl Controller {
     fn advance_changes(&mut self, context: &mut Context) {
         let Self { replication, membership, role, sessions, health, reads, calls, .. } = self;
         membership.advance(context, replication, calls.get_count() > 0);
-        let build_status = &|context: &Context, replication: &Replication| {
-            health.build_status(context, replication, sessions, reads.get_failed_count())
+        let build_status = &|context: &Context,
+                             replication: &Replication,
+                             membership: &Membership| {
+            let absences = membership.get_absences();
+            health.build_status(context, replication, sessions, absences, reads.get_failed_count())
         };
         let mut target = CallTarget { replication, membership, role, sessions, build_status };
         calls.advance(context, &self.confirmations, &mut target);
     }
 
-    /// Runs the timers of pending requests.
-    pub fn tick_fast(&mut self, context: &mut Context) {
-        if self.is_busy() {
-            self.replication.tick(context);
-            self.flush(context);
-        }
-    }
-
-    /// Runs the timers that matter to an idle volume too.
-    pub fn tick_slow(&mut self, context: &mut Context) {
-        if !self.is_busy() {
-            self.replication.tick(context);
-        }
+    /// Runs the timers that need no exact time.
+    pub fn tick(&mut self, context: &mut Context) {
+        self.replication.tick(context);
         if self.health.update_state(context, &self.replication) == VolumeState::Unavailable {
             self.role.presence.restart_timers(context.now);
         }
         self.reads.remove_lost_requests(context);
         self.sessions.remove_expired(context, self.replication.get_group());
         self.check_clients(context);
-        self.membership.track_health(context, self.replication.get_group());
+        self.membership.track_absences(context, self.replication.get_group());
         self.advance_changes(context);
+        if self.is_busy() {
+            self.flush(context);
+        }
     }
 
     /// Sends the leases of one round. `is_idle_lease_due` selects the hosts whose turn it is.

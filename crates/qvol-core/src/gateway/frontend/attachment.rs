@@ -11,7 +11,8 @@ use crate::{
     ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Location, Message, NodeId,
     SessionAddress, SessionStatus, VolumeConfig, VolumeLocation,
     context::Context,
-    timing::{Backoff, LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
+    flow::Backoff,
+    timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
 
 /// A controller that misses one status by this margin is looked for among the members.
@@ -185,7 +186,11 @@ impl Attachment {
         let writer_timeout = context.settings.writer_timeout;
         let is_after_outage =
             self.status_at.is_none_or(|at| context.get_elapsed(at) > writer_timeout);
-        self.status_at = Some(context.now);
+        if let Some((epoch, previous_at)) = self.epoch.zip(self.status_at.replace(context.now))
+            && self.relay.is_none()
+        {
+            context.latencies.record_renewal(epoch, previous_at, context.now);
+        }
         self.path_at = context.now;
         let old_config = std::mem::replace(&mut self.config, status.config);
         if old_config.writer_generation != self.config.writer_generation {
@@ -226,8 +231,11 @@ impl Attachment {
     /// A relay that has never answered may have been cut off together with this frontend.
     fn get_path_timeout(&self, context: &Context, next_relay: Option<NodeId>) -> Duration {
         let is_unproven = self.relay.is_some() && self.status_at < Some(self.path_at);
-        context.settings.failure_timeout
-            / if is_unproven && next_relay != self.relay { 2 } else { 1 }
+        match self.epoch.filter(|_| self.relay.is_none()) {
+            Some(epoch) => context.latencies.get_failure_timeout(epoch),
+            None if is_unproven && next_relay != self.relay => context.settings.failure_timeout / 2,
+            None => context.settings.failure_timeout,
+        }
     }
 
     /// Follows the route to a newer controller, and relays if the direct path stays silent.

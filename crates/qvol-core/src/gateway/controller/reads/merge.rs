@@ -17,18 +17,13 @@ pub(super) fn find_run(runs: &[BlockRun], block: u64) -> Option<&BlockRun> {
     runs.get(runs.partition_point(|run| run.get_blocks().end <= block))
 }
 
-/// Returns, for each of `blocks`, the highest version in `replies`, intact if any copy of it is. A
-/// corrupt block wins over an older one, which must never be served in its stead.
+/// Returns the newest version of each of `blocks`, which each of `replies` covers.
 pub(super) fn merge_runs<'a>(
     replies: impl Iterator<Item = &'a [BlockRun]> + Clone,
     blocks: Range<u64>,
 ) -> Vec<BlockRun> {
-    let find_newest = |block: u64| {
-        let candidates = replies.clone().filter_map(|runs| find_run(runs, block));
-        let newest = candidates.max_by_key(|run| (run.version, !run.is_corrupt()))?;
-        Some(newest.slice(block..block + 1))
-    };
-    blocks.filter_map(find_newest).collect()
+    let list_runs = |block| replies.clone().filter_map(move |runs| find_run(runs, block));
+    blocks.filter_map(|block| BlockRun::find_newest(list_runs(block), block)).collect()
 }
 
 /// Returns the bytes `range` of `runs`, which cover it and are not corrupt.

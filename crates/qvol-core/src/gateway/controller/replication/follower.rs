@@ -8,8 +8,10 @@ use super::send_window::SendWindow;
 use crate::{
     ConfigVersion, LogIndex, Member, MemberState, ReplicaReport,
     context::Context,
-    flow::Exchange,
-    timing::{Backoff, IDLE_LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
+    flow::{Backoff, Exchange},
+    timing::{
+        IDLE_LEASE_INTERVAL, LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis, get_lease_duration,
+    },
 };
 
 /// A skipped member rests at least this long, so that a slow one rarely holds up a guest.
@@ -22,7 +24,7 @@ pub(crate) struct Follower {
     pub(super) config_version: ConfigVersion,
     pub(super) config_backoff: Backoff,
     /// The last reply that accepted this epoch.
-    pub(super) heard_at: Option<Duration>,
+    heard_at: Option<Duration>,
     /// The member gets idle leases, and so answers less often.
     is_idle: bool,
     pub(super) report: Option<ReplicaReport>,
@@ -103,8 +105,19 @@ impl Follower {
         (self.is_lost, self.config_version) = (true, ConfigVersion::default());
     }
 
+    /// Takes a reply that accepts this epoch.
+    pub(super) fn record_reply(&mut self, context: &mut Context, is_report: bool) {
+        // Other replies come at any time, so they tell something only if they end a long silence.
+        if let Some(previous_at) = self.heard_at.replace(context.now).filter(|_| !self.is_idle)
+            && (is_report || context.get_elapsed(previous_at) > LEASE_INTERVAL)
+        {
+            context.latencies.record_renewal(self.member, previous_at, context.now);
+        }
+    }
+
     pub fn is_reachable(&self, context: &Context) -> bool {
-        let timeout = context.settings.get_lease_duration(self.is_idle);
+        let timeout =
+            get_lease_duration(context.latencies.get_failure_timeout(self.member), self.is_idle);
         !self.is_lost
             && self.refused_since.is_none()
             && self.heard_at.is_some_and(|at| context.get_elapsed(at) < timeout)
@@ -157,11 +170,15 @@ impl Follower {
         self.window.is_buffering()
     }
 
-    /// Returns from when the member counts as silent. Acknowledgements of the gateway's other volumes
-    /// postpone that, since the volumes take turns on the link.
-    pub(super) fn get_silence_start(&self, context: &Context) -> Option<Duration> {
-        let acknowledged_at = context.latencies.get(self.member, Exchange::Write).get_replied_at();
-        Some(self.window.get_ack_due_time()?.max(acknowledged_at.unwrap_or_default()))
+    /// Returns when writes stop waiting for a silent member and fill its buffer instead, and from
+    /// when a full buffer skips it: a silence below a tenth of the failure timeout is often a busy
+    /// CPU's. Acknowledgements of other volumes postpone both, since volumes take turns on the link.
+    pub(super) fn get_silence_deadlines(&self, context: &Context) -> Option<[Duration; 2]> {
+        let latency = context.latencies.get(self.member, Exchange::Write);
+        let start =
+            self.window.get_ack_due_time()?.max(latency.get_replied_at().unwrap_or_default());
+        let max_pause = context.latencies.get_failure_timeout(self.member) / 10;
+        Some([start + latency.get_timeout().min(max_pause / 8), start + max_pause])
     }
 
     /// Whether the member lacks entry `index`, and it is not on its way.

@@ -69,6 +69,20 @@ impl Group {
         if self.is_settled() { Duration::ZERO } else { context.get_elapsed(self.proposed_at) }
     }
 
+    /// Returns how long the commit of the proposed config or of entry `index` may take. That is longer
+    /// while it waits for a member that answers, and is starved or has a slow disk: a successor would
+    /// wait for the same member.
+    pub fn get_commit_timeout(&self, context: &Context, index: LogIndex) -> Duration {
+        let is_awaited = |follower: &&Follower| {
+            follower.is_reachable(context)
+                && (follower.get_config_version() < self.config.version
+                    || !follower.has_acknowledged(index))
+        };
+        let awaited = self.followers.iter().filter(is_awaited).map(Follower::get_member);
+        let timeouts = awaited.map(|member| context.latencies.get_write_failure_timeout(member));
+        timeouts.fold(context.settings.failure_timeout, Duration::max)
+    }
+
     pub fn is_changing_members(&self) -> bool {
         self.config.is_joint() || !self.config.learners.is_empty()
     }

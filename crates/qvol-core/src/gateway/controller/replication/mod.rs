@@ -28,9 +28,6 @@ use crate::{
 
 /// The longest that an entry waits for a quorum before skipped members get it too.
 const MAX_COMMIT_DELAY: Duration = from_millis(25);
-/// Writes wait no longer for a silent member, and fill its buffer instead. Once that is full, a
-/// silence of four times this skips the member. A shorter one is often a busy CPU's.
-const MAX_SILENCE: Duration = from_millis(25);
 /// A device is slow if it takes this much more than four times as long as the quorum's. A saturated
 /// one never does, because its shard keeps its queue short.
 const SLOW_DEVICE_MARGIN: Duration = from_millis(10);
@@ -58,6 +55,8 @@ pub(super) struct Replication {
     deferral: Deferral,
     /// When a quorum last had the first uncommitted entry, durable or waiting for its turn.
     queued_at: Duration,
+    /// The last entry that has waited for `MAX_COMMIT_DELAY`.
+    stuck_index: LogIndex,
     /// A member has shown a config of a later epoch.
     is_deposed: bool,
 }
@@ -76,6 +75,7 @@ impl Replication {
             cut: commit_index + recovered.len() as u64,
             deferral: Deferral::default(),
             queued_at: Duration::ZERO,
+            stuck_index: 0,
             is_deposed: false,
         };
         replication.retransmit_config(context);
@@ -115,7 +115,7 @@ impl Replication {
         self.is_serving()
             && !context.incidents.is_stopped(self.get_config().volume)
             && self.group.has_quorum(|follower| follower.is_reachable(context))
-            && delay < context.settings.failure_timeout
+            && delay < self.group.get_commit_timeout(context, self.log.get_commit_index() + 1)
     }
 
     /// Whether a quorum has credit for another entry, and every other member room in its buffer.
@@ -246,7 +246,7 @@ impl Replication {
         let (epoch, commit_index) = (self.group.get_epoch(), self.log.get_commit_index());
         let follower = &mut self.group.get_followers_mut()[follower_index];
         if !matches!(reply, ReplicaReply::Lost | ReplicaReply::Refused { .. }) {
-            follower.heard_at = Some(context.now);
+            follower.record_reply(context, matches!(reply, ReplicaReply::Report(_)));
         }
         match reply {
             ReplicaReply::Lost => follower.record_loss(commit_index),
@@ -478,9 +478,38 @@ impl Replication {
             )
     }
 
-    /// Sends the deferred entries if a commit is late, or else returns when it will be.
-    pub fn hedge_commit(&mut self, context: &mut Context) -> Option<Duration> {
-        self.deferral.hedge_commit(context, &self.group, &self.log)
+    /// Acts on the commits, members and configs that are late. Returns when the next one is, unless
+    /// it can wait for [`Self::tick`].
+    pub fn run_timers(&mut self, context: &mut Context) -> Option<Duration> {
+        let (index, delay) = (self.log.get_commit_index() + 1, self.log.get_commit_delay(context));
+        if delay >= MAX_COMMIT_DELAY && std::mem::replace(&mut self.stuck_index, index) < index {
+            self.tick(context);
+        }
+        let mut deadline = self.deferral.hedge_commit(context, &self.group, &self.log);
+        let now = context.now;
+        let mut add_deadline = |at: Option<Duration>| {
+            deadline = deadline.into_iter().chain(at.filter(|at| *at > now)).min();
+        };
+        add_deadline(
+            (!self.log.is_empty()).then(|| now + MAX_COMMIT_DELAY - delay.min(MAX_COMMIT_DELAY)),
+        );
+        if !self.group.is_settled() {
+            self.retransmit_config(context);
+            self.group
+                .get_followers()
+                .iter()
+                .for_each(|it| add_deadline(it.config_backoff.get_due_time()));
+        }
+        for index in 0..self.group.get_followers().len() {
+            if self.group.get_followers()[index].is_buffering() {
+                if self.update_lag(context, index) {
+                    self.skip_follower(context, index);
+                }
+                let timeouts = self.group.get_followers()[index].get_silence_deadlines(context);
+                timeouts.into_iter().flatten().for_each(|at| add_deadline(Some(at)));
+            }
+        }
+        deadline
     }
 
     /// Lets a member that is silent or has a slow device fall behind. Returns whether it is so far
@@ -488,24 +517,25 @@ impl Replication {
     fn update_lag(&mut self, context: &Context, follower_index: usize) -> bool {
         let is_slow = self.has_slow_device(follower_index);
         let follower = &mut self.group.get_followers_mut()[follower_index];
-        let silence =
-            context.get_elapsed(follower.get_silence_start(context).unwrap_or(context.now));
+        let [is_late, is_silent] = follower
+            .get_silence_deadlines(context)
+            .map_or([false; 2], |it| it.map(|at| at <= context.now));
+        let failure_timeout = context.latencies.get_failure_timeout(follower.get_member());
         let window = &mut follower.window;
-        if is_slow || silence >= MAX_SILENCE {
+        if is_slow || is_late {
             window.open_buffer();
         }
         let is_overdue = window.get_first_in_flight().is_some_and(|(index, sent_at)| {
             let since = if is_slow { sent_at } else { sent_at.max(window.get_advanced_at()) };
-            index <= self.log.get_commit_index()
-                && context.get_elapsed(since) > context.settings.failure_timeout
+            index <= self.log.get_commit_index() && context.get_elapsed(since) > failure_timeout
         });
         is_overdue
             || (window.is_buffer_full(get_buffer_limit(context.buffering_volume_count))
-                && (is_slow || silence >= 4 * MAX_SILENCE))
+                && (is_slow || is_silent))
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        let is_stuck = self.log.get_commit_delay(context) > MAX_COMMIT_DELAY;
+        let is_stuck = self.log.get_commit_delay(context) >= MAX_COMMIT_DELAY;
         for index in 0..self.group.get_followers().len() {
             let must_skip = self.update_lag(context, index);
             let follower = &mut self.group.get_followers_mut()[index];

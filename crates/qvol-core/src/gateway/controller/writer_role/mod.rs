@@ -12,7 +12,7 @@ pub(super) use self::successor::Successor;
 use self::{numbering::Numbering, presence::Presence};
 use crate::{
     AttachmentId, AttachmentReport, Claim, ClientId, Departure, DiskId, Epoch, MAX_CLIENT_COUNT,
-    MAX_FENCE_COUNT, NodeId, VolumeConfig, Writer, context::Context, timing::Backoff,
+    MAX_FENCE_COUNT, NodeId, VolumeConfig, Writer, context::Context, flow::Backoff,
 };
 
 /// How long `handover --to` reserves the role. If the target is absent nobody writes meanwhile, so

@@ -12,7 +12,7 @@ use std::{
 /// What a light guest's message may wait behind the bytes in flight.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// Admits one large entry at a time, so that the delay is that of the path alone.
-const MIN_WINDOW_BYTES: u64 = 128 << 10;
+const MIN_WINDOW_BYTES: u64 = 256 << 10;
 /// Fills 10 Gb/s at a round trip of 13 ms.
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// A pong releases this much in one burst.
@@ -44,7 +44,7 @@ pub struct SendWindow {
     window_bytes: u64,
     sent_bytes: u64,
     received_bytes: u64,
-    /// Unanswered, oldest first. Bounded by the socket, since each follows 64 KiB or more.
+    /// Unanswered, oldest first. Bounded by the socket, since each follows 128 KiB or more.
     pings: VecDeque<Ping>,
     /// The round trip without a queue of this connection.
     base_delay: Duration,

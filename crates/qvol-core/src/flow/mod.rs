@@ -5,10 +5,12 @@ mod deadline_queue;
 mod latency;
 mod scheduler;
 mod window;
+mod work_budget;
 
 pub use self::backoff::Backoff;
 pub use self::scheduler::{Backlog, Scheduler};
 pub(crate) use self::window::DelayWindow;
+pub use self::work_budget::{MAX_LIGHT_BYTES, WorkBudget};
 pub(crate) use self::{
     deadline_queue::DeadlineQueue,
     latency::{Exchange, LatencyEstimator, PeerLatencies},

@@ -33,6 +33,10 @@ impl Account {
         self.volume.clone()
     }
 
+    pub fn get_volume_bytes(&self) -> usize {
+        self.volume.get()
+    }
+
     pub fn get_held_bytes(&self) -> usize {
         self.held_bytes
     }

@@ -3,7 +3,10 @@
 use std::{io, sync::Arc, time::Duration};
 
 use mio::{Registry, Token};
-use qvol_core::{ClientId, CloseKind, ConnectionId, Gateway, OpenError, VolumeSelector};
+use qvol_core::{
+    ClientId, CloseKind, ConnectionId, Gateway, OpenError, VolumeSelector,
+    flow::{MAX_LIGHT_BYTES, WorkBudget},
+};
 use qvol_nbd::{Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal};
 use rustls::ServerConfig;
 
@@ -18,8 +21,6 @@ use super::{
     stream::Stream,
 };
 
-/// The bytes read from one connection before the others get their turn.
-const RECEIVE_QUANTUM_BYTES: usize = 256 << 10;
 /// The seconds that a client may keep a handshake or a close waiting, in total.
 const CLIENT_TIMEOUT_SECONDS: u32 = 10;
 
@@ -78,6 +79,8 @@ pub struct Connection {
     /// The volume last asked for.
     pub volume: VolumeSelector,
     pub is_scheduled: bool,
+    /// The last iteration that visited the connection may have started requests of it.
+    pub has_had_turn: bool,
     input: Input,
     handshake: Handshake,
     tls_config: Option<Arc<ServerConfig>>,
@@ -86,6 +89,7 @@ pub struct Connection {
     /// The client has hung up, and the input holds all that it sent, up to NBD_CMD_DISC.
     is_draining: bool,
     is_output_discarded: bool,
+    is_flush_deferred: bool,
     waited_seconds: u32,
     silence: SilenceMonitor,
 }
@@ -102,11 +106,13 @@ impl Connection {
             peer: accepted.peer,
             volume: VolumeSelector::default(),
             is_scheduled: false,
+            has_had_turn: false,
             input: Input::default(),
             tls_config: accepted.tls_config,
             has_undecoded_input: false,
             is_draining: false,
             is_output_discarded: false,
+            is_flush_deferred: false,
             waited_seconds: 0,
             silence: SilenceMonitor::default(),
         })
@@ -162,6 +168,7 @@ impl Connection {
         let is_readable = self.stream.is_readable();
         let is_runnable = match &self.phase {
             _ if self.stream.has_hung_up() && !self.is_draining => true,
+            _ if self.is_flush_deferred => true,
             Phase::Negotiating => {
                 self.output.is_empty() && (is_readable || self.has_undecoded_input)
             }
@@ -178,23 +185,30 @@ impl Connection {
         if is_runnable { Readiness::Runnable } else { Readiness::Idle }
     }
 
+    /// Whether the volume has so little outstanding that it needs no [`WorkBudget`].
+    pub fn is_light(&self) -> bool {
+        self.get_requests().is_some_and(|it| it.account.get_volume_bytes() <= MAX_LIGHT_BYTES)
+    }
+
     /// Reads and handles what the client has sent.
     pub fn receive(
         &mut self,
         node: &mut Gateway,
         policy: &ExportPolicy,
+        budget: &mut WorkBudget,
         now: Duration,
     ) -> Result<(), CloseReason> {
-        let mut received_bytes = 0;
+        let mut has_turn = true;
         loop {
             self.advance_probe(node)?;
             self.check_hangup()?;
             let needs_input = self.decode_input(node, policy, now)?;
-            let has_turn = received_bytes < RECEIVE_QUANTUM_BYTES;
             if !(needs_input && has_turn && self.stream.is_readable()) {
                 return Ok(());
             }
-            received_bytes += self.stream.receive(self.input.get_receive_buffer())?;
+            let received_bytes = self.stream.receive(self.input.get_receive_buffer())?;
+            budget.charge_call(received_bytes);
+            has_turn = budget.has_room();
             if received_bytes > 0 && self.silence.record_input() {
                 self.report_silence(node, false);
             }
@@ -354,10 +368,22 @@ impl Connection {
     }
 
     /// Sends the output, with one system call unless it is very long.
-    pub fn flush(&mut self, registry: &Registry) -> Result<(), CloseReason> {
-        let mut is_sent = true;
+    pub fn flush(
+        &mut self,
+        registry: &Registry,
+        budget: &mut WorkBudget,
+    ) -> Result<(), CloseReason> {
+        let (mut is_sent, unsent_bytes) = (true, self.output.len());
+        self.is_flush_deferred = unsent_bytes > MAX_LIGHT_BYTES && !budget.has_room();
+        if self.is_flush_deferred {
+            return Ok(());
+        }
         if !self.is_output_discarded {
-            match self.stream.send(&mut self.output, registry) {
+            let result = self.stream.send(&mut self.output, registry);
+            if let sent_bytes @ 1.. = unsent_bytes - self.output.len() {
+                budget.charge_call(sent_bytes);
+            }
+            match result {
                 Ok(is_complete) => is_sent = is_complete,
                 // Requests that precede an NBD_CMD_DISC still take effect.
                 Err(_) if self.stream.has_hung_up() => self.is_output_discarded = true,

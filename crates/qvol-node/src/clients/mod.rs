@@ -22,7 +22,9 @@ use std::{
 
 use ipnet::IpNet;
 use mio::{Registry, Token, event::Event};
-use qvol_core::{ClientCheck, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError};
+use qvol_core::{
+    ClientCheck, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError, flow::WorkBudget,
+};
 use qvol_transport::credentials::Credentials;
 use rustls::ServerConfig;
 use slab::Slab;
@@ -168,14 +170,25 @@ impl Clients {
         if self.is_accepting {
             self.accept_connections(node);
         }
-        // Who goes first changes, because the first has the first claim on the budget.
-        self.scheduled.rotate_left(usize::from(self.scheduled.len() > 1));
+        let mut budget = WorkBudget::default();
+        let (mut position, mut turn_count) = (0, 0);
         self.visit_scheduled(node, |connection, node, policy| {
-            connection.receive(node, policy, now)
+            position += 1;
+            if budget.has_room() {
+                turn_count = position;
+            }
+            connection.has_had_turn = budget.has_room() || connection.is_light();
+            match connection.has_had_turn {
+                true => connection.receive(node, policy, &mut budget, now),
+                false => connection.check_hangup(),
+            }
         });
         for position in 0..self.scheduled.len() {
             self.open_if_requested(self.scheduled[position], node, now);
         }
+        // Who goes first changes, because the first has the first claim on both budgets.
+        let shift = if turn_count < self.scheduled.len() { turn_count } else { 1 };
+        self.scheduled.rotate_left(shift.min(self.scheduled.len()));
         if now >= self.silence_check_time {
             let check_times = (self.connections.iter_mut()).filter_map(|(_, connection)| {
                 connection.check_silence(node, self.writer_timeout, now)
@@ -188,7 +201,9 @@ impl Clients {
     /// Finds the hangups since the last wait among the connections that were read after it.
     pub fn probe_hangups(&mut self, node: &mut Gateway) {
         self.visit_scheduled(node, |connection, _, _| {
-            connection.stream.probe_hangup();
+            if connection.has_had_turn {
+                connection.stream.probe_hangup();
+            }
             connection.check_hangup()
         });
     }
@@ -229,9 +244,10 @@ impl Clients {
 
     /// Sends the replies, and returns how long the loop may sleep for the clients' sake.
     pub fn flush(&mut self, node: &mut Gateway, now: Duration) -> Duration {
+        let mut budget = WorkBudget::default();
         for position in (0..self.scheduled.len()).rev() {
             let index = self.scheduled[position];
-            if let Err(reason) = self.connections[index].flush(&self.registry) {
+            if let Err(reason) = self.connections[index].flush(&self.registry, &mut budget) {
                 self.close_connection(index, &reason, node);
             }
         }

@@ -32,7 +32,7 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, event::Event};
-use qvol_core::{Channel, Endpoint, Message, NodeId, Part, Slot};
+use qvol_core::{Channel, Endpoint, Message, NodeId, Part, Slot, flow::WorkBudget};
 use rustls::pki_types::CertificateDer;
 use slab::Slab;
 
@@ -304,7 +304,8 @@ impl Links {
         if self.is_listener_ready {
             self.accept_connections();
         }
-        let mut handshake_budget = HANDSHAKE_STEPS_PER_ITERATION;
+        let (mut budget, mut handshake_budget) =
+            (WorkBudget::default(), HANDSHAKE_STEPS_PER_ITERATION);
         for _ in 0..self.ready_connections.len() {
             let Some(index) = self.ready_connections.pop_front() else { break };
             let Some(connection) = self.connections.get(index) else { continue };
@@ -315,11 +316,13 @@ impl Links {
                 }
                 handshake_budget -= 1;
             }
-            if let Err(error) = self.serve_connection(index) {
+            if let Err(error) = self.serve_connection(index, &mut budget) {
                 self.close_connection(index, Some(error));
             }
             self.events.drain(..).for_each(&mut handle_event);
         }
+        // The first connection has the first claim on the budget.
+        self.ready_connections.rotate_left(self.ready_connections.len().min(1));
     }
 
     /// Writes the queued messages, with one system call for each link unless they are many.
@@ -328,7 +331,7 @@ impl Links {
         if now >= self.next_maintenance_time {
             self.run_maintenance();
         }
-        let mut dial_budget = HANDSHAKE_STEPS_PER_ITERATION;
+        let (mut budget, mut dial_budget) = (WorkBudget::default(), HANDSHAKE_STEPS_PER_ITERATION);
         let ready_count = self.ready_links.len();
         let has_backlog = ready_count > 0 && self.has_startup_backlog();
         for position in 0..ready_count {
@@ -337,7 +340,7 @@ impl Links {
             link.is_ready = false;
             match (link.sender, link.dialed) {
                 _ if !link.has_messages() => {}
-                (Some(index), _) => self.write_link(key, index),
+                (Some(index), _) => self.write_link(key, index, &mut budget),
                 (None, Some(_)) => {}
                 (None, None)
                     if has_backlog
@@ -351,6 +354,9 @@ impl Links {
             }
         }
         self.ready_links.drain(..ready_count);
+        // The first link has the first claim on the budget.
+        let shift = self.ready_links.len().min(1);
+        self.ready_links.rotate_left(shift);
         // Last, because the answers of other hosts take longer.
         self.unwoken_mailboxes.drain(..).for_each(|mailbox| mailbox.wake_receiver());
     }

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use qvol_core::{Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId, VolumeId, Weight, flow::Scheduler};
+use qvol_core::{
+    Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId, VolumeId, Weight,
+    flow::{MAX_LIGHT_BYTES, Scheduler},
+};
 
 use super::dial::Backoff;
 use crate::frame::Envelope;
@@ -11,9 +14,6 @@ use crate::frame::Envelope;
 pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
 /// For all links together. Past it, the queue that has not moved for the longest is dropped.
 pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
-
-/// A few small requests. They add little to the bytes in flight, and a guest is waiting for each.
-const MAX_LIGHT_BACKLOG_BYTES: u64 = 32 << 10;
 
 /// How many queued control messages a new one is compared with while its link is not up.
 const DUPLICATE_WINDOW: usize = 16;
@@ -119,11 +119,11 @@ impl Peers {
         true
     }
 
-    /// Beyond the window, only a volume with a short backlog may send.
-    pub fn pop_message(&mut self, key: LinkKey, is_window_open: bool) -> Option<Envelope> {
+    /// Unless `has_room`, only a volume with a short backlog may send.
+    pub fn pop_message(&mut self, key: LinkKey, has_room: bool) -> Option<Envelope> {
         let link = self.links.get_mut(&key)?;
         let (flow, size, _) = link.queue.peek()?;
-        if !is_window_open && link.queue.get_backlog(flow).cost > MAX_LIGHT_BACKLOG_BYTES {
+        if !has_room && link.queue.get_backlog(flow).cost > MAX_LIGHT_BYTES as u64 {
             return None;
         }
         link.last_progress = self.push_count;

@@ -1,12 +1,15 @@
 //! Moves messages between the sockets and the caller.
 
+use qvol_core::flow::{MAX_LIGHT_BYTES, WorkBudget};
+
 use super::*;
 
-/// The most system calls that one connection gets in each direction in one iteration, 1 MiB or so.
-const BATCHES_PER_ITERATION: usize = 4;
-
 impl Links {
-    pub(super) fn serve_connection(&mut self, index: usize) -> Result<(), ConnectionError> {
+    pub(super) fn serve_connection(
+        &mut self,
+        index: usize,
+        budget: &mut WorkBudget,
+    ) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
         if mem::take(&mut connection.is_writable) {
             connection.stream.write_unsent()?;
@@ -14,15 +17,13 @@ impl Links {
                 self.mark_link_ready(key);
             }
         }
-        for _ in 0..BATCHES_PER_ITERATION {
-            self.answer_pings(index)?;
-            if !self.connections.get(index).is_some_and(|connection| connection.is_readable) {
-                return Ok(());
-            }
-            self.read_connection(index)?;
+        if self.connections[index].is_readable {
+            self.read_connection(index, budget)?;
         }
-        self.ready_connections.push_back(index);
-        Ok(())
+        if self.connections.get(index).is_some_and(|connection| connection.is_readable) {
+            self.ready_connections.push_back(index);
+        }
+        self.answer_pings(index)
     }
 
     /// A pong cannot wait for a message, because its delay would count as a queue.
@@ -38,11 +39,17 @@ impl Links {
         Ok(())
     }
 
-    fn read_connection(&mut self, index: usize) -> Result<(), ConnectionError> {
+    fn read_connection(
+        &mut self,
+        index: usize,
+        budget: &mut WorkBudget,
+    ) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
         let mut inputs = mem::take(&mut self.inputs);
         let was_window_open = connection.stream.is_window_open();
-        let result = connection.stream.read(&mut self.read_buffer, &mut inputs, self.now);
+        let length = if budget.has_room() { READ_BUFFER_BYTES } else { MAX_LIGHT_BYTES };
+        let result = connection.stream.read(&mut self.read_buffer[..length], &mut inputs, self.now);
+        budget.charge_call(result.as_ref().map_or(0, |(read_bytes, _)| *read_bytes));
         connection.is_readable = matches!(result, Ok((_, true)));
         connection.postpone_idle_timeout(self.now);
         if let Some(key) = connection.link.filter(|_| connection.is_established())
@@ -76,28 +83,29 @@ impl Links {
     }
 
     /// Writes the queue of link `key` to its sender, connection `index`.
-    pub(super) fn write_link(&mut self, key: LinkKey, index: usize) {
+    pub(super) fn write_link(&mut self, key: LinkKey, index: usize, budget: &mut WorkBudget) {
         let connection = &mut self.connections[index];
         connection.postpone_idle_timeout(self.now);
-        for _ in 0..BATCHES_PER_ITERATION {
-            if connection.stream.is_blocked() {
-                return;
-            }
-            let mut is_drained = false;
-            let pop_message = |is_window_open| {
-                let message = self.peers.pop_message(key, is_window_open);
-                is_drained = message.is_none();
-                message.inspect(|_| self.metrics.sent_messages += 1)
-            };
-            match connection.stream.write_messages(pop_message, &mut self.write_buffer, self.now) {
-                Ok(written_bytes) => self.metrics.sent_bytes += written_bytes as u64,
-                Err(error) => return self.close_connection(index, Some(error)),
-            }
-            if is_drained {
-                return;
-            }
+        if connection.stream.is_blocked() {
+            return;
         }
-        self.mark_link_ready(key);
+        // Set if only a pong can make the link ready again.
+        let mut is_waiting = false;
+        let pop_message = |is_window_open| {
+            let message = self.peers.pop_message(key, is_window_open && budget.has_room());
+            is_waiting = message.is_none() && !is_window_open;
+            message.inspect(|_| self.metrics.sent_messages += 1)
+        };
+        match connection.stream.write_messages(pop_message, &mut self.write_buffer, self.now) {
+            Ok(written_bytes) => {
+                self.metrics.sent_bytes += written_bytes as u64;
+                budget.charge_call(written_bytes);
+            }
+            Err(error) => return self.close_connection(index, Some(error)),
+        }
+        if !is_waiting {
+            self.mark_link_ready(key);
+        }
     }
 }
 

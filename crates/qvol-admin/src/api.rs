@@ -16,7 +16,8 @@ use utoipa::{IntoParams, OpenApi, openapi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    commands::CommandTarget, maintenance::find_host, server::Service, survey::SurveyedVolume, *,
+    commands::CommandTarget, maintenance::find_host, service::Service,
+    surveyed_volume::SurveyedVolume, *,
 };
 
 /// Long enough for a takeover, after which the new controller answers.

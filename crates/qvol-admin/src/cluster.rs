@@ -16,8 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    ApiError, ApiResult, BroadcastReport, HostFailure,
-    survey::{Survey, SurveyedVolume},
+    ApiError, ApiResult, BroadcastReport, HostFailure, survey::Survey,
+    surveyed_volume::SurveyedVolume,
 };
 
 /// A host that has not answered by then is unreachable. Leaves room for `qvol status` to finish

@@ -9,7 +9,7 @@ use qvol_core::{
     ReplicaCondition, Reply, VolumeCall, VolumeLocation, VolumeSelector,
 };
 
-use crate::{commands::CommandTarget, maintenance::find_host, server::Service, *};
+use crate::{commands::CommandTarget, maintenance::find_host, service::Service, *};
 
 /// Covers a takeover, and leaves room within the client's timeout for a query.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);

@@ -1,10 +1,10 @@
 //! The requests that need the store: they become intents, which the catalog's reconciler finishes.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use qvol_catalog::{IntentError, Operation, OperationResult, StoreHealth, StoreState, VolumeSpec};
 
-use crate::{server::Service, *};
+use crate::{latency::get_unix_time, service::Service, *};
 
 const CREATE_TIMEOUT: Duration = Duration::from_secs(90);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -54,10 +54,6 @@ impl Service {
         });
         Ok(reports.collect())
     }
-}
-
-pub fn get_unix_time() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 impl From<StoreHealth> for StoreReport {

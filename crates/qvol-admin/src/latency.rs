@@ -9,7 +9,7 @@ use std::{
 use qvol_core::{LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics};
 use tokio::time::{Instant, sleep};
 
-use crate::{LatencySample, OperationSample, intents::get_unix_time};
+use crate::{LatencySample, OperationSample};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// Fifteen minutes. Prometheus keeps the longer history.
@@ -76,6 +76,10 @@ fn estimate_quantile(bucket_counts: &[u64], quantile: f64) -> Option<f64> {
         lower_bound = upper_bound;
     }
     None
+}
+
+pub fn get_unix_time() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 #[cfg(test)]

@@ -25,8 +25,10 @@ mod recovery;
 mod report;
 mod selection;
 mod server;
+mod service;
 mod split_groups;
 mod survey;
+mod surveyed_volume;
 mod uri;
 
 pub use certificates::{CertificateReport, ConnectedClient};

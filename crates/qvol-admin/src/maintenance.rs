@@ -6,9 +6,7 @@ use bytesize::ByteSize;
 use qvol_core::{CatalogCopy, HostCall, Member, NodeId, ResyncLimits, VolumeConfig, VolumeState};
 
 use crate::{
-    cluster::Cluster,
-    diagnosis::describe_defect,
-    survey::{Survey, SurveyedVolume},
+    cluster::Cluster, diagnosis::describe_defect, survey::Survey, surveyed_volume::SurveyedVolume,
     *,
 };
 

@@ -2,7 +2,7 @@
 
 use qvol_core::{CatalogCopy, VolumeState};
 
-use crate::{survey::SurveyedVolume, *};
+use crate::{surveyed_volume::SurveyedVolume, *};
 
 /// The volumes that have one name and are not known to be deleted.
 pub struct NameGroup<'a> {

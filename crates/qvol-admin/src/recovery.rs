@@ -12,10 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    maintenance::find_host,
-    server::Service,
-    survey::{Survey, SurveyedVolume},
-    *,
+    maintenance::find_host, service::Service, survey::Survey, surveyed_volume::SurveyedVolume, *,
 };
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);

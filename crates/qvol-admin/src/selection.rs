@@ -3,10 +3,7 @@
 use qvol_core::{NodeId, ReplicaStatus, VolumeId, VolumeSelector};
 
 use crate::{
-    cluster::Cluster,
-    names::NameGroup,
-    survey::{Survey, SurveyedVolume},
-    *,
+    cluster::Cluster, names::NameGroup, survey::Survey, surveyed_volume::SurveyedVolume, *,
 };
 
 impl Cluster {

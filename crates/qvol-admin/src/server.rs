@@ -7,7 +7,9 @@ use qvol_core::{LoopMetrics, NodeClient};
 use qvol_transport::credentials::Credentials;
 use tokio::sync::Semaphore;
 
-use crate::{api, cluster::Cluster, latency::LatencyHistory, listener, page::StatusCache};
+use crate::{
+    api, cluster::Cluster, latency::LatencyHistory, listener, page::StatusCache, service::Service,
+};
 
 /// Each survey of 600 hosts holds tens of megabytes.
 const MAX_CONCURRENT_SURVEYS: usize = 4;
@@ -24,16 +26,6 @@ pub struct ServerOptions {
     /// Serves the status page, its JSON and the metrics to anyone, in plain HTTP.
     pub read_only_listener: Option<FutureListener>,
     pub get_loop_metrics: Arc<dyn Fn() -> LoopMetrics + Send + Sync>,
-}
-
-/// What the request handlers share.
-pub struct Service {
-    pub cluster: Cluster,
-    pub catalog: Catalog,
-    pub get_loop_metrics: Arc<dyn Fn() -> LoopMetrics + Send + Sync>,
-    pub credentials: Credentials,
-    pub latency: LatencyHistory,
-    pub status_cache: StatusCache,
 }
 
 /// Serves until it is dropped. Needs a tokio runtime with I/O and timers.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    sync::Arc,
     time::Duration,
 };
 
@@ -11,20 +10,12 @@ use qvol_core::{
     ReplicaStatus, ShardState, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
 };
 
-use crate::{names::NameGroup, *};
+use crate::{names::NameGroup, surveyed_volume::SurveyedVolume, *};
 
 /// The local node's cached catalog, and the status of each host that answered.
 pub struct Survey {
     pub catalog: CatalogCopy,
     pub answers: BTreeMap<NodeId, HostStatus>,
-}
-
-pub struct SurveyedVolume {
-    pub location: VolumeLocation,
-    /// The newest config that a node reported.
-    pub config: Option<Arc<VolumeConfig>>,
-    /// Its `replicas` are in the order of `location.nodes`.
-    pub report: VolumeReport,
 }
 
 /// Everything that the hosts said about one volume.
@@ -308,20 +299,6 @@ impl Survey {
             .collect();
         hosts.sort_by(|left, right| (&left.rack, &left.name).cmp(&(&right.rack, &right.name)));
         hosts
-    }
-}
-
-impl SurveyedVolume {
-    /// Returns the report with the volume's recent events.
-    pub fn into_detailed_report(self) -> VolumeReport {
-        let events =
-            self.config.iter().flat_map(|config| &config.events).map(|event| EventReport {
-                unix_time: event.unix_time,
-                epoch: event.epoch,
-                generation: event.generation,
-                description: event.description.clone(),
-            });
-        VolumeReport { events: events.collect(), ..self.report }
     }
 }
 

@@ -10,8 +10,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::linearizability::check_block;
-
 /// What every block holds before the first operation. No write may use it.
 pub const INITIAL_VALUE: u64 = 0;
 /// The `end` of an indeterminate write that may take effect at any later time.
@@ -50,26 +48,6 @@ pub struct History {
 }
 
 impl History {
-    /// Checks each block as an atomic register, in O(n log n). Linearizability is compositional, so
-    /// this decides it for whole volumes whose requests are atomic per block.
-    pub fn check(&self) -> Verdict {
-        let mut operations: Vec<&Operation> = self.operations.iter().collect();
-        operations.sort_unstable_by_key(|operation| (operation.volume, operation.block));
-        let mut verdict = Verdict::default();
-        for block in operations.chunk_by(|a, b| (a.volume, a.block) == (b.volume, b.block)) {
-            verdict.block_count += 1;
-            verdict.violations.extend(check_block(block).err());
-        }
-        for operation in operations {
-            match operation.action {
-                Action::Read(_) | Action::TornRead => verdict.read_count += 1,
-                Action::Write(_) => verdict.write_count += 1,
-                Action::IndeterminateWrite(_) => verdict.indeterminate_write_count += 1,
-            }
-        }
-        verdict
-    }
-
     /// Writes a header line and then one JSON object for each operation.
     pub fn save(&self, file: File) -> Result<()> {
         let mut writer = BufWriter::new(file);

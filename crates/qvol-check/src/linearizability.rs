@@ -7,7 +7,31 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::history::{Action, INITIAL_VALUE, Operation, Violation, ViolationKind};
+use crate::history::{
+    Action, History, INITIAL_VALUE, Operation, Verdict, Violation, ViolationKind,
+};
+
+impl History {
+    /// Checks each block as an atomic register, in O(n log n). Linearizability is compositional, so
+    /// this decides it for whole volumes whose requests are atomic per block.
+    pub fn check(&self) -> Verdict {
+        let mut operations: Vec<&Operation> = self.operations.iter().collect();
+        operations.sort_unstable_by_key(|operation| (operation.volume, operation.block));
+        let mut verdict = Verdict::default();
+        for block in operations.chunk_by(|a, b| (a.volume, a.block) == (b.volume, b.block)) {
+            verdict.block_count += 1;
+            verdict.violations.extend(check_block(block).err());
+        }
+        for operation in operations {
+            match operation.action {
+                Action::Read(_) | Action::TornRead => verdict.read_count += 1,
+                Action::Write(_) => verdict.write_count += 1,
+                Action::IndeterminateWrite(_) => verdict.indeterminate_write_count += 1,
+            }
+        }
+        verdict
+    }
+}
 
 struct Cluster<'a> {
     /// `None` for the initial value.

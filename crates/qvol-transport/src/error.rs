@@ -2,8 +2,6 @@ use std::{io, time::Duration};
 
 use qvol_core::{MAX_MESSAGE_BYTES, NodeId, Part};
 
-use crate::frame::WIRE_VERSION;
-
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -29,8 +27,8 @@ pub enum ConnectionError {
     WrongPeer(NodeId),
     #[error("the peer dialed {0:?}, which is not running here")]
     UnknownPart(Part),
-    #[error("the peer speaks wire version {0}, but this process speaks {WIRE_VERSION}")]
-    Version(u32),
+    #[error("the peer speaks wire version {peer_version}, but this process speaks {own_version}")]
+    Version { peer_version: u32, own_version: u32 },
     #[error("a frame of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
     OversizedFrame(usize),
     #[error("malformed frame: {0}")]

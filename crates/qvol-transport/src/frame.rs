@@ -54,7 +54,9 @@ impl Hello {
     pub fn decode(payload: &[u8]) -> Result<Self, ConnectionError> {
         match postcard::from_bytes(payload)? {
             WIRE_VERSION => decode_payload(payload),
-            version => Err(ConnectionError::Version(version)),
+            peer_version => {
+                Err(ConnectionError::Version { peer_version, own_version: WIRE_VERSION })
+            }
         }
     }
 }
@@ -149,7 +151,10 @@ mod tests {
 
     #[test]
     fn other_version_is_reported_whatever_follows_it() {
-        assert!(matches!(Hello::decode(&[9, 255, 255]), Err(ConnectionError::Version(9))));
+        assert!(matches!(
+            Hello::decode(&[9, 255, 255]),
+            Err(ConnectionError::Version { peer_version: 9, .. })
+        ));
     }
 
     proptest! {

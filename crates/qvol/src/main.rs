@@ -2,6 +2,7 @@
 
 mod commands;
 mod config;
+mod credentials;
 mod dev;
 mod files;
 mod runtime;

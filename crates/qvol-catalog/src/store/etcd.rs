@@ -18,15 +18,16 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-use super::{etcd_history::Compactor, etcd_protocol::*, *};
+use super::{
+    etcd_history::{Compactor, ROOT_PREFIX},
+    etcd_protocol::*,
+    *,
+};
 
 /// Below [`STORE_TIMEOUT`], so that a member that does not answer is noticed here.
 const MEMBER_TIMEOUT: Duration = STORE_TIMEOUT.saturating_sub(Duration::from_millis(100));
 /// A watch response holds up to 1,000 revisions of any size.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
-
-/// Starts the keys of every qvol cluster.
-pub(super) const ROOT_PREFIX: &str = "/qvol/";
 
 pub(super) struct EtcdStore {
     endpoints: Vec<Endpoint>,

@@ -11,7 +11,10 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-use super::{etcd::ROOT_PREFIX, etcd_protocol::*, *};
+use super::{etcd_protocol::*, *};
+
+/// Starts the keys of every qvol cluster.
+pub(super) const ROOT_PREFIX: &str = "/qvol/";
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 

@@ -213,6 +213,7 @@ impl BenchArgs {
             volumes.extend(worker.volumes);
         }
         volumes.sort_by_key(|volume| volume.index);
+        let volumes = volumes.into_iter().map(|volume| (volume.uri, volume.measurements)).collect();
         Ok(BenchReport::new(start, load_period, run.layout.block_size, &load, volumes))
     }
 }

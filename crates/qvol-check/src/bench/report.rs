@@ -7,7 +7,7 @@ use std::{
 
 use serde::Serialize;
 
-use super::{worker::Volume, workload::Access};
+use super::workload::Access;
 use crate::{
     NbdUri, Percentiles,
     client::RequestError,
@@ -159,7 +159,7 @@ impl BenchReport {
         load_period: Option<(Instant, Duration)>,
         block_size: u64,
         load: &LoadMeasurements,
-        volumes: Vec<Volume>,
+        volumes: Vec<(NbdUri, VolumeMeasurements)>,
     ) -> Self {
         let start_unix_time =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() - start.elapsed();
@@ -167,7 +167,7 @@ impl BenchReport {
         let (load_start, duration) = load_period.unwrap_or((start, Duration::ZERO));
         let mut counts = RequestCounts::default();
         let (mut first_writes, mut stalls) = <(DurationHistogram, DurationHistogram)>::default();
-        let report_volume = |Volume { uri, measurements: volume, .. }| {
+        let report_volume = |(uri, volume): (NbdUri, VolumeMeasurements)| {
             counts.merge(&volume.counts);
             stalls.record(Duration::from_secs_f64(volume.counts.longest_stall_ms / 1e3));
             volume.first_write_time.inspect(|&time| first_writes.record(time - start));

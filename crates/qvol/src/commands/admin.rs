@@ -1,4 +1,4 @@
-//! What the operator's commands share: the admin client, and their output formats.
+//! What the operator's commands share: their output formats.
 
 use std::{
     thread,
@@ -8,27 +8,9 @@ use std::{
 use anyhow::bail;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
-use qvol_admin::{BroadcastReport, Client};
-use qvol_transport::credentials::{CERTIFICATE_FILE, Identity, Role};
+use qvol_admin::BroadcastReport;
 
-use super::cert::read_identity;
-use crate::config::Config;
 pub use crate::config::parse_size;
-
-/// Uses this machine's certificate with the most permissions. A host asks its own node first.
-pub fn connect_client(config: &Config) -> anyhow::Result<Client> {
-    let mut roles = [Role::Admin, Role::Host, Role::Monitor].into_iter();
-    let role = roles.find(|role| config.get_credentials_directory(*role).exists());
-    let tls_config = config.load_credentials(role.unwrap_or(Role::Admin))?.build_client_config();
-    let mut addresses = config.list_admin_addresses();
-    let host_certificate = config.get_credentials_directory(Role::Host).join(CERTIFICATE_FILE);
-    if let Ok(Identity { name, .. }) = read_identity(&host_certificate) {
-        let own_address = config.get_node(&name).get_admin_address(&name);
-        addresses.retain(|address| *address != own_address);
-        addresses.insert(0, own_address);
-    }
-    Ok(Client::new(addresses, tls_config)?)
-}
 
 /// Where a command's report goes: standard output, as text or as JSON.
 #[derive(Clone, Copy, clap::Args)]

@@ -1,11 +1,9 @@
 //! `qvol cert`: issues client certificates and rotates the CA.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, anyhow};
 use clap::{Subcommand, ValueEnum};
-use qvol_transport::credentials::{Authority, Identity, Role};
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use qvol_transport::credentials::Role;
 
 use super::{
     print_text,
@@ -59,17 +57,4 @@ impl CertCommand {
             Self::RotateCa(arguments) => arguments.run(config),
         }
     }
-}
-
-pub fn open_authority(config: &Config) -> anyhow::Result<Authority> {
-    Authority::open(&config.get_ca_directory())
-        .context("the CA is not usable here; run this where `qvol init` ran, as the same user")
-}
-
-/// Returns whom the certificate at `path` names, even if it has expired.
-pub fn read_identity(path: &Path) -> anyhow::Result<Identity> {
-    CertificateDer::from_pem_file(path)
-        .map_err(|error| error.to_string())
-        .and_then(|certificate| Identity::from_certificate(&certificate))
-        .map_err(|reason| anyhow!("{} is invalid: {reason}", path.display()))
 }

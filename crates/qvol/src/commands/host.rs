@@ -7,7 +7,7 @@ use qvol_admin::{
 };
 
 use super::admin::*;
-use crate::config::Config;
+use crate::{config::Config, credentials::connect_client};
 
 #[derive(clap::Args)]
 pub struct HostArgs {

@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use qvol_transport::credentials::{Authority, Role};
 use toml_edit::{Array, DocumentMut, value};
 
 use super::print_text;
 use crate::{
     config::{self, Config, DEFAULT_PEER_PORT},
+    credentials::create_authority,
     files::{PRIVATE_MODE, PUBLIC_MODE, read_text, write_atomically},
 };
 
@@ -89,12 +89,4 @@ impl InitArgs {
         }
         Ok(document.to_string())
     }
-}
-
-/// Creates the CA and this machine's admin certificate. Keeps the CA of an interrupted attempt.
-pub fn create_authority(config: &Config) -> anyhow::Result<Authority> {
-    let directory = config.get_ca_directory();
-    let authority = Authority::open(&directory).or_else(|_| Authority::create(&directory))?;
-    authority.issue(Role::Admin, "admin", &[], &config.get_credentials_directory(Role::Admin))?;
-    Ok(authority)
 }

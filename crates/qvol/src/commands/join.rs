@@ -13,13 +13,10 @@ use qvol_transport::credentials::{
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, Table, value};
 
-use super::{
-    cert::{open_authority, read_identity},
-    format::FormatArgs,
-    print_text,
-};
+use super::{format::FormatArgs, print_text};
 use crate::{
     config::{self, Config},
+    credentials::{open_authority, read_identity},
     files::{self, PRIVATE_MODE, PUBLIC_MODE},
     runtime::disk,
 };

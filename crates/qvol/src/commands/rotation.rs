@@ -7,14 +7,10 @@ use clap::ValueEnum;
 use qvol_admin::{CertificateReport, Client, HostReport, HostState};
 use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Role};
 
-use super::{
-    admin::{connect_client, poll_until},
-    cert::open_authority,
-    init::create_authority,
-    print_text,
-};
+use super::{admin::poll_until, print_text};
 use crate::{
     config::Config,
+    credentials::{connect_client, create_authority, open_authority},
     files::{self, PUBLIC_MODE},
 };
 

@@ -4,7 +4,7 @@ use qvol_admin::{HostState, IntentReport, Problem, StatusReport};
 use qvol_core::MarkerState;
 
 use super::admin::*;
-use crate::config::Config;
+use crate::{config::Config, credentials::connect_client};
 
 /// Each takes two lines. With the summary, they fill 24 lines at most.
 const MAX_PROBLEM_COUNT: usize = 8;

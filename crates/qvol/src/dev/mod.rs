@@ -24,8 +24,8 @@ use rustix::process::Signal;
 
 pub use self::{process::Daemon, store::StoreFault};
 use crate::{
-    commands::{admin, init},
     config::{self, Config},
+    credentials::{connect_client, create_authority},
     files,
 };
 
@@ -144,7 +144,7 @@ impl LocalCluster {
     }
 
     fn create_credentials(&self) -> anyhow::Result<()> {
-        let authority = init::create_authority(&self.config)?;
+        let authority = create_authority(&self.config)?;
         for role in [Role::Frontend, Role::NbdClient] {
             authority.issue(role, "dev", &[], &self.config.get_credentials_directory(role))?;
         }
@@ -207,7 +207,7 @@ impl LocalCluster {
     }
 
     pub fn connect(&self) -> anyhow::Result<Client> {
-        admin::connect_client(&self.config)
+        connect_client(&self.config)
     }
 
     pub fn get_credentials_directory(&self, node_name: &str) -> PathBuf {

@@ -12,7 +12,7 @@ use qvol_admin::Client;
 use qvol_core::{VolumeId, VolumeSelector};
 
 use super::admin::*;
-use crate::config::Config;
+use crate::{config::Config, credentials::connect_client};
 
 #[derive(clap::Args)]
 pub struct VolumeArgs {

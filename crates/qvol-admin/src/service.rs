@@ -1,0 +1,18 @@
+//! What the request handlers share.
+
+use std::sync::Arc;
+
+use qvol_catalog::Catalog;
+use qvol_core::LoopMetrics;
+use qvol_transport::credentials::Credentials;
+
+use crate::{cluster::Cluster, latency::LatencyHistory, page::StatusCache};
+
+pub struct Service {
+    pub cluster: Cluster,
+    pub catalog: Catalog,
+    pub get_loop_metrics: Arc<dyn Fn() -> LoopMetrics + Send + Sync>,
+    pub credentials: Credentials,
+    pub latency: LatencyHistory,
+    pub status_cache: StatusCache,
+}

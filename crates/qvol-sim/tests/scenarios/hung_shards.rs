@@ -67,7 +67,6 @@ fn a_host_whose_disk_does_not_open_serves_guests_and_keeps_its_replica() {
 fn hosts_whose_disks_are_not_open_deny_no_volume() {
     run_scenario(|cluster| {
         let (volume, name) = (cluster.get_config(VOLUME).volume, &cluster.get_config(VOLUME).name);
-        let selector = VolumeSelector::from(name.as_str());
         let name_hashes = [qvol_core::compute_name_hash(name)].into();
         cluster.list_nodes().for_each(|node| cluster.crash(node));
         cluster.list_nodes().for_each(|node| cluster.start_node(node));
@@ -75,13 +74,16 @@ fn hosts_whose_disks_are_not_open_deny_no_volume() {
         for call in [HostCall::ListCopies(volume), HostCall::FindReplicas(name_hashes)] {
             assert_eq!(cluster.call_host(A, call), Err(CallError::Timeout));
         }
-        let lookup = cluster.start_call(D, Call::FindVolume(selector));
-        assert_eq!(cluster.wait_for_call(lookup), Err(CallError::Timeout));
+        for (is_hung, expected) in [(true, CallError::Timeout), (false, CallError::NotFound)] {
+            [A, B, C].into_iter().for_each(|node| cluster.set_shard_hung(node, is_hung));
+            let lookup = cluster.start_call(D, Call::FindVolume(VolumeSelector::from("unlisted")));
+            assert_eq!(cluster.wait_for_call(lookup), Err(expected));
+        }
     });
 }
 
 #[test]
-fn a_hung_shard_stops_vouching_for_a_dead_controller() {
+fn a_hung_shard_confirms_no_controller_after_its_lease() {
     run_scenario(|cluster| {
         cluster.set_shard_hung(B, true);
         cluster.cut_power(A);
@@ -95,6 +97,8 @@ fn a_hung_shard_stops_vouching_for_a_dead_controller() {
 fn a_witness_whose_disk_opens_late_still_shows_a_rollback() {
     run_scenario(|cluster| {
         cluster.partition(&[A, D, E], ANY);
+        // A candidate would find the rollback too, in the promises.
+        cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
         let snapshot = cluster.take_snapshot(C).unwrap();
         cluster.restart(C);
         cluster.run_for(from_millis(4000));

@@ -1,0 +1,146 @@
+//! One gateway with no shard, or with several.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use qvol_core::*;
+
+const SLOTS: [Slot; 2] = [Slot(0), Slot(1)];
+const STEP: Duration = Duration::from_millis(10);
+
+struct Host {
+    gateway: Gateway,
+    shards: BTreeMap<Slot, Shard<MemoryStorage>>,
+    /// This shard does not run, and its messages are dropped.
+    hung_slot: Option<Slot>,
+    now: Duration,
+}
+
+impl Host {
+    fn new(slots: &[Slot]) -> Self {
+        let gateway = Gateway::new(GatewayOptions {
+            role: Role::Host(HostInfo::new("host".into(), String::new())),
+            settings: Settings::default(),
+            seed: 100,
+            start_time: Duration::ZERO,
+            catalog: CatalogCopy::default(),
+            slots: slots.to_vec(),
+        });
+        let open_shard = |&slot: &Slot| {
+            let options = ShardOptions {
+                node: gateway.get_id(),
+                slot,
+                settings: Settings::default(),
+                seed: slot.0.into(),
+                start_time: Duration::ZERO,
+                evidence: DiskEvidence::default(),
+            };
+            (slot, Shard::new(options, MemoryStorage::default()).unwrap())
+        };
+        let shards = slots.iter().map(open_shard).collect();
+        let mut host = Self { gateway, shards, hung_slot: None, now: Duration::ZERO };
+        host.run_step();
+        host
+    }
+
+    /// Returns the result of a call, if one has completed.
+    fn run_step(&mut self) -> Option<CallResult> {
+        self.now += STEP;
+        let is_running = |slot: &Slot| Some(*slot) != self.hung_slot;
+        for (_, shard) in self.shards.iter_mut().filter(|(slot, _)| is_running(slot)) {
+            shard.set_time(self.now);
+            shard.poll();
+            while let Some((_, message)) = shard.pop_message() {
+                self.gateway.handle_message(shard.get_endpoint(), message);
+            }
+        }
+        self.gateway.set_time(self.now);
+        self.gateway.poll();
+        let mut call_result = None;
+        while let Some(event) = self.gateway.pop_event() {
+            match event {
+                Event::Send { to: Endpoint { node, part: Part::Shard(slot) }, message }
+                    if is_running(&slot) =>
+                {
+                    self.shards.get_mut(&slot).unwrap().handle_message(node.into(), message);
+                }
+                Event::CallCompleted { result, .. } => call_result = Some(result),
+                _ => {}
+            }
+        }
+        call_result
+    }
+
+    fn run_call(&mut self, call: Call) -> CallResult {
+        self.gateway.start_call(0, call, Duration::from_secs(3));
+        std::iter::repeat_with(|| self.run_step()).flatten().next().unwrap()
+    }
+
+    fn call_host(&mut self, call: HostCall) -> CallResult {
+        self.run_call(Call::Host(self.gateway.get_id(), call))
+    }
+
+    fn get_status(&mut self) -> Box<HostStatus> {
+        match self.call_host(HostCall::GetStatus) {
+            Ok(Reply::Host(status)) => status,
+            other => panic!("GetStatus returned {other:?}"),
+        }
+    }
+
+    /// Lets the gateway notice the change.
+    fn set_hung_slot(&mut self, slot: Option<Slot>) {
+        self.hung_slot = slot;
+        let end_time = self.now + Settings::default().failure_timeout * 2;
+        while self.now < end_time {
+            self.run_step();
+        }
+    }
+
+    /// Returns the only member of the new volume, once that has a controller.
+    fn create_volume(&mut self, volume: VolumeId) -> Member {
+        let reply = self.call_host(HostCall::CreateReplica { volume, required_bytes: 0 });
+        let Ok(Reply::Replica(member)) = reply else { panic!("CreateReplica returned {reply:?}") };
+        let config = VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, vec![member]);
+        let location = VolumeLocation::from(&config);
+        self.call_host(HostCall::ActivateVolume(config.into())).unwrap();
+        self.run_call(Call::Volume(location, VolumeCall::GetStatus)).unwrap();
+        member
+    }
+}
+
+#[test]
+fn a_gateway_without_shards_reports_its_status_and_refuses_replicas() {
+    let mut host = Host::new(&[]);
+    assert!(host.get_status().shards.is_empty());
+    let result = host.call_host(HostCall::CreateReplica { volume: VolumeId(1), required_bytes: 0 });
+    assert_eq!(result, Err(CallError::Refused("host host has no disk".into())));
+}
+
+#[test]
+fn volumes_are_created_and_served_on_one_shard_while_the_other_hangs() {
+    let mut host = Host::new(&SLOTS);
+    for [hung, running] in [SLOTS, [SLOTS[1], SLOTS[0]]] {
+        host.set_hung_slot(Some(hung));
+        assert_eq!(host.create_volume(VolumeId(running.0.into())).slot, running);
+        let expected = BTreeMap::from([(hung, ShardState::Hung), (running, ShardState::Running)]);
+        assert_eq!(host.get_status().shards, expected);
+    }
+    assert_eq!(host.get_status().replicas.len(), 2);
+}
+
+#[test]
+fn a_call_to_the_whole_host_succeeds_only_once_every_shard_has_stored_it() {
+    let mut host = Host::new(&SLOTS);
+    host.set_hung_slot(Some(SLOTS[1]));
+    assert_eq!(host.call_host(HostCall::SetDraining(true)), Err(CallError::Timeout));
+    host.set_hung_slot(None);
+    assert_eq!(host.call_host(HostCall::SetDraining(true)), Ok(Reply::Done));
+    assert!(host.get_status().host.is_draining);
+    assert_eq!(host.call_host(HostCall::SetDraining(false)), Ok(Reply::Done));
+    assert!(!host.get_status().host.is_draining);
+}
+
+#[test]
+fn a_member_that_was_stored_without_a_slot_is_in_the_first() {
+    let member: Member = serde_json::from_str(r#"{"replica": "01", "node": "02"}"#).unwrap();
+    assert_eq!(member, Member { replica: ReplicaId(1), node: NodeId(2), slot: Slot(0) });
+}

@@ -6,6 +6,7 @@ use super::{
     context::Context,
     disk::{AfterSync, Disk, QueryOwner},
     doubt::Doubt,
+    leases::LeaseState,
     records::{ReplicaRecord, save_record},
     resync::Resync,
     retention::RepairState,
@@ -15,32 +16,14 @@ use crate::{
     BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS,
     Message, NodeId, Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId,
     ReplicaReply, ReplicaReport, ReplicaRequest, Storage, VolumeConfig, Weight,
-    incident::check_invariant,
-    is_valid_range,
-    timing::{ORPHAN_DELAY, from_millis, get_lease_duration},
+    incident::check_invariant, is_valid_range,
 };
-
-/// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
-const RANK_DELAY: Duration = from_millis(150);
-const MAX_ELECTION_JITTER: Duration = from_millis(50);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Replica {
     pub id: ReplicaId,
     pub record: ReplicaRecord,
-    /// Until then, pre-votes are refused in favor of the promised epoch.
-    pub lease_expiry: Duration,
-    /// Until then, the promised epoch's controller counts as running, with or without progress.
-    pub contact_expiry: Duration,
-    /// The sender and the time of the last lease, of any epoch, unless it was idle.
-    last_renewal: Option<(Endpoint, Duration)>,
-    /// The controller of the adopted config has reported progress since the last promise.
-    pub has_served: bool,
-    /// How long after `lease_expiry` this replica's node becomes a candidate.
-    pub election_delay: Duration,
-    pub is_promise_pending: bool,
-    /// The latest promise that followed a time in which the volume may have had no majority.
-    pub outage_promise: Option<Epoch>,
+    pub lease: LeaseState,
     pub doubt: Doubt,
     pub durable_complete_index: LogIndex,
     /// See [`crate::ReplicaVersion::refusal_count`].
@@ -60,13 +43,7 @@ impl Replica {
         Self {
             id,
             record,
-            lease_expiry: now,
-            contact_expiry: now,
-            last_renewal: None,
-            has_served: false,
-            election_delay: Duration::ZERO,
-            is_promise_pending: false,
-            outage_promise: None,
+            lease: LeaseState::new(now),
             doubt: Doubt::for_created_replica(),
             durable_complete_index: 0,
             refusal_count: 0,
@@ -101,21 +78,15 @@ impl Replica {
             .map(|member| member.node)
     }
 
-    pub fn has_lease(&self, now: Duration) -> bool {
-        self.is_promise_pending || now < self.lease_expiry
-    }
-
     /// Whether the replica neither votes nor starts a candidacy, in favor of a controller that it hears.
     /// That one may wait for this slow disk without having measured it, and a successor would only
     /// wait for it again.
     pub fn is_deferring_votes(&self, context: &Context, disk: &Disk<impl Storage>) -> bool {
-        // A controller that serves has itself waited for one `failure_timeout`.
-        let delay = context.settings.failure_timeout * if self.has_served { 1 } else { 2 };
-        disk.is_slow(context) && context.now < self.contact_expiry.min(self.lease_expiry + delay)
+        disk.is_slow(context) && self.lease.is_within_slow_disk_delay(context)
     }
 
     pub fn has_controller(&self, now: Duration) -> bool {
-        self.is_intact() && self.has_served && now < self.lease_expiry
+        self.is_intact() && self.lease.has_controller(now)
     }
 
     pub fn get_weight(&self) -> Weight {
@@ -158,17 +129,12 @@ impl Replica {
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {
         let (epoch, promised) = (address.epoch, self.record.promised);
-        // A deposed controller's lease counts too, or a starved one would be deposed again and again.
         if let ReplicaRequest::Lease(lease) = &request {
-            let renewal = (!lease.is_idle).then_some((from, context.now));
-            let previous = std::mem::replace(&mut self.last_renewal, renewal);
-            if let Some((_, previous_at)) = previous.filter(|(sender, _)| *sender == from) {
-                context.latencies.record_renewal(from, previous_at, context.now);
-            }
+            self.lease.record_arrival(context, from, lease.is_idle);
         }
         if let Some(config) = &self.record.config {
             if let ReplicaRequest::PreVote { handover_from } = request {
-                let is_free = !self.has_lease(context.now) || handover_from == Some(promised);
+                let is_free = !self.lease.is_held(context.now) || handover_from == Some(promised);
                 let is_granted = is_free && !self.is_deferring_votes(context, disk);
                 return Some(ReplicaReply::PreVote {
                     is_granted,
@@ -184,7 +150,7 @@ impl Replica {
         }
         let is_adopted = self.record.config.as_ref().is_some_and(|own| own.version.epoch == epoch);
         if is_adopted && matches!(request, ReplicaRequest::Lease(_)) {
-            self.contact_expiry = self.get_lease_end(context, false);
+            self.lease.record_contact(context, promised);
         }
         match request {
             // A pending replica has no vote.
@@ -264,27 +230,8 @@ impl Replica {
         disk.writes.release_replica(self.id);
         context.needs_update = true;
         self.record.promised = epoch;
-        self.has_served = false;
         self.resync = None;
-        self.extend_lease(context);
-    }
-
-    pub fn extend_lease(&mut self, context: &Context) {
-        self.lease_expiry = self.get_lease_end(context, false);
-    }
-
-    /// Returns when a lease of the promised epoch ends if it starts now.
-    pub fn get_lease_end(&self, context: &Context, is_idle: bool) -> Duration {
-        let failure_timeout = context.latencies.get_failure_timeout(self.record.promised);
-        context.now + get_lease_duration(failure_timeout, is_idle)
-    }
-
-    /// A restart of the controller's own host is left out, because every majority has another member.
-    fn may_have_lost_majority(&self, context: &Context) -> bool {
-        let promised = self.record.promised;
-        let is_unclaimed = self.doubt.is_recovered_promise(promised) && !self.has_served;
-        (is_unclaimed && promised.node != context.id)
-            || context.get_elapsed(self.lease_expiry) > ORPHAN_DELAY
+        self.lease.start_epoch(context, epoch);
     }
 
     fn handle_prepare(
@@ -297,12 +244,14 @@ impl Replica {
         let Some(config) = self.record.config.clone() else { return };
         let is_fresh = address.epoch > self.record.promised;
         if is_fresh {
-            if self.may_have_lost_majority(context) {
-                self.outage_promise = Some(address.epoch);
-            }
+            // A restart of the controller's own host is no outage, because every majority has another member.
+            let promised = self.record.promised;
+            let has_restarted =
+                self.doubt.is_recovered_promise(promised) && promised.node != context.id;
+            self.lease.record_outage(context, address.epoch, has_restarted);
             self.raise_promise(context, disk, address.epoch);
             self.save(disk);
-        } else if self.is_promise_pending {
+        } else if self.lease.is_promise_pending() {
             return;
         }
         let (commit_index, complete_index) = disk.get_indexes(self.id);
@@ -327,7 +276,7 @@ impl Replica {
         // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
         if is_fresh {
             let action = AfterSync::Promise { replica: self.id, to: from, message };
-            self.is_promise_pending = disk.run_after_sync(context, action);
+            self.lease.set_promise_pending(disk.run_after_sync(context, action));
         } else {
             disk.run_after_sync(context, AfterSync::Send { to: from, message });
         }
@@ -409,16 +358,7 @@ impl Replica {
         for archive in &config.epoch_archives {
             disk.storage.commit_entries(self.id, archive.get_last_index());
         }
-        // A member on the controller's node is likely to fail with it, so it takes no rank.
-        let rank = config
-            .get_members()
-            .take_while(|member| member.replica != self.id)
-            .filter(|member| member.node != config.version.epoch.node)
-            .count();
-        self.election_delay = RANK_DELAY * rank as u32;
-        if config.version.epoch != Epoch::default() {
-            self.election_delay += context.draw_jitter(MAX_ELECTION_JITTER);
-        }
+        self.lease.set_rank(context, &config, self.id);
     }
 
     pub fn holds_entry(&self, disk: &Disk<impl Storage>, entry: &Entry) -> bool {
@@ -489,9 +429,8 @@ impl Replica {
     ) -> Option<ReplicaReply> {
         if lease.has_progress {
             context.needs_update |= !self.has_controller(context.now);
-            self.has_served = true;
             self.doubt.clear_contradiction();
-            self.lease_expiry = self.get_lease_end(context, lease.is_idle);
+            self.lease.record_progress(context, self.record.promised, lease.is_idle);
         }
         // The controller no longer waits for these.
         disk.writes.drop_entries(self.id, lease.commit_index);

@@ -1,34 +1,148 @@
-//! Ends the long leases of idle volumes once somebody needs a controller.
+//! One replica's lease: for how long it favors its promised epoch, and when its host becomes a candidate.
+//!
+//! Only liveness depends on these times.
 
-use super::{context::Context, replicas::Replicas};
+use std::time::Duration;
+
+use super::context::Context;
 use crate::{
-    Message, NodeId, ReplicaReply, VolumeId,
-    timing::{LEASE_INTERVAL, SLOW_TICK},
+    Endpoint, Epoch, ReplicaId, VolumeConfig,
+    timing::{ORPHAN_DELAY, from_millis, get_lease_duration},
 };
 
-impl Replicas {
-    /// Gives the controller of `volume` one `failure_timeout` to show that it is there.
-    pub fn shorten_idle_lease(&mut self, context: &mut Context, volume: VolumeId) {
-        for replica in self.values_mut() {
-            let max_expiry = replica.get_lease_end(context, false);
-            if replica.record.volume == volume
-                && replica.is_intact()
-                && replica.lease_expiry > max_expiry
-            {
-                replica.lease_expiry = max_expiry;
-                let address = replica.get_address();
-                let request = Message::FromReplica(address, ReplicaReply::NeedsLease);
-                context.send(address.epoch, request);
-            }
+/// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
+const RANK_DELAY: Duration = from_millis(150);
+const MAX_ELECTION_JITTER: Duration = from_millis(50);
+
+/// Returns when a lease of `epoch` ends if it starts now.
+fn get_lease_end(context: &Context, epoch: Epoch, is_idle: bool) -> Duration {
+    context.now + get_lease_duration(context.latencies.get_failure_timeout(epoch), is_idle)
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct LeaseState {
+    /// Until then, pre-votes are refused in favor of the promised epoch.
+    expiry: Duration,
+    /// Until then, the promised epoch's controller counts as running, with or without progress.
+    contact_expiry: Duration,
+    /// The sender and the time of the last lease, of any epoch, unless it was idle.
+    last_renewal: Option<(Endpoint, Duration)>,
+    /// The controller of the adopted config has reported progress since the last promise.
+    has_served: bool,
+    /// How long after `expiry` this replica's host becomes a candidate.
+    election_delay: Duration,
+    /// A fresh promise waits for its sync.
+    is_promise_pending: bool,
+    outage_promise: Option<Epoch>,
+}
+
+impl LeaseState {
+    pub fn new(expiry: Duration) -> Self {
+        Self { expiry, ..Self::default() }
+    }
+
+    pub fn get_expiry(&self) -> Duration {
+        self.expiry
+    }
+
+    pub fn has_served(&self) -> bool {
+        self.has_served
+    }
+
+    pub fn has_controller(&self, now: Duration) -> bool {
+        self.has_served && now < self.expiry
+    }
+
+    pub fn is_held(&self, now: Duration) -> bool {
+        self.is_promise_pending || now < self.expiry
+    }
+
+    pub fn is_election_due(&self, now: Duration) -> bool {
+        !self.is_promise_pending && now >= self.expiry + self.election_delay
+    }
+
+    /// Whether a replica on a slow disk still favors its controller, which it hears.
+    pub fn is_within_slow_disk_delay(&self, context: &Context) -> bool {
+        // A controller that serves has itself waited for one `failure_timeout`.
+        let delay = context.settings.failure_timeout * if self.has_served { 1 } else { 2 };
+        context.now < self.contact_expiry.min(self.expiry + delay)
+    }
+
+    /// Spaces the candidacies of the members of `config`.
+    pub fn set_rank(&mut self, context: &mut Context, config: &VolumeConfig, replica: ReplicaId) {
+        // A member on the controller's node is likely to fail with it, so it takes no rank.
+        let rank = config
+            .get_members()
+            .take_while(|member| member.replica != replica)
+            .filter(|member| member.node != config.version.epoch.node)
+            .count();
+        self.election_delay = RANK_DELAY * rank as u32;
+        if config.version.epoch != Epoch::default() {
+            self.election_delay += context.draw_jitter(MAX_ELECTION_JITTER);
         }
     }
 
-    /// A control connection to `node` broke, so its process has probably ended. A controller that
-    /// is still there renews its lease in time.
-    pub fn shorten_leases_of(&mut self, context: &Context, node: NodeId) {
-        let expiry = context.now + LEASE_INTERVAL + SLOW_TICK * 2;
-        for replica in self.values_mut().filter(|replica| replica.record.promised.node == node) {
-            replica.lease_expiry = replica.lease_expiry.min(expiry);
+    /// Measures how late the leases of `from` come. A deposed controller's count too, or a starved one
+    /// would be deposed again and again.
+    pub fn record_arrival(&mut self, context: &mut Context, from: Endpoint, is_idle: bool) {
+        let renewal = (!is_idle).then_some((from, context.now));
+        let previous = std::mem::replace(&mut self.last_renewal, renewal);
+        if let Some((_, previous_at)) = previous.filter(|(sender, _)| *sender == from) {
+            context.latencies.record_renewal(from, previous_at, context.now);
         }
+    }
+
+    pub fn record_contact(&mut self, context: &Context, promised: Epoch) {
+        self.contact_expiry = get_lease_end(context, promised, false);
+    }
+
+    pub fn record_progress(&mut self, context: &Context, promised: Epoch, is_idle: bool) {
+        (self.has_served, self.expiry) = (true, get_lease_end(context, promised, is_idle));
+    }
+
+    pub fn start_epoch(&mut self, context: &Context, promised: Epoch) {
+        (self.has_served, self.expiry) = (false, get_lease_end(context, promised, false));
+    }
+
+    pub fn is_promise_pending(&self) -> bool {
+        self.is_promise_pending
+    }
+
+    pub fn set_promise_pending(&mut self, is_pending: bool) {
+        self.is_promise_pending = is_pending;
+    }
+
+    /// The promise is durable, so its grace period starts.
+    pub fn finish_promise(&mut self, context: &Context, promised: Epoch) {
+        (self.is_promise_pending, self.expiry) = (false, get_lease_end(context, promised, false));
+    }
+
+    /// Gives a takeover back the `duration` for which it has waited for this disk.
+    pub fn extend(&mut self, context: &Context, promised: Epoch, duration: Duration) {
+        self.expiry = get_lease_end(context, promised, false).min(self.expiry + duration);
+    }
+
+    pub fn shorten(&mut self, max_expiry: Duration) {
+        self.expiry = self.expiry.min(max_expiry);
+    }
+
+    /// Cuts the long lease of an idle volume to the usual length. Returns whether it was longer.
+    pub fn shorten_if_idle(&mut self, context: &Context, promised: Epoch) -> bool {
+        let old_expiry = self.expiry;
+        self.shorten(get_lease_end(context, promised, false));
+        self.expiry < old_expiry
+    }
+
+    /// Precedes a fresh promise to `epoch`. `has_restarted` says that the replica has, since its last
+    /// promise to a controller on another host.
+    pub fn record_outage(&mut self, context: &Context, epoch: Epoch, has_restarted: bool) {
+        if (has_restarted && !self.has_served) || context.get_elapsed(self.expiry) > ORPHAN_DELAY {
+            self.outage_promise = Some(epoch);
+        }
+    }
+
+    /// Returns the latest promise that followed a time in which the volume may have had no majority.
+    pub fn get_outage_promise(&self) -> Option<Epoch> {
+        self.outage_promise
     }
 }

@@ -210,11 +210,9 @@ impl<S: Storage> ReplicaSet<S> {
             AfterSync::Ack { address, version, indexes } => {
                 if !indexes.is_empty() {
                     context.record_guest_latency(LatencyKind::Sync, started_at);
-                } else if !replica.has_served && address.epoch == replica.record.promised {
+                } else if !replica.lease.has_served() && address.epoch == replica.record.promised {
                     // The takeover is still under way, and has waited for this disk.
-                    let max_expiry = replica.get_lease_end(context, false);
-                    replica.lease_expiry =
-                        max_expiry.min(replica.lease_expiry + context.get_elapsed(started_at));
+                    replica.lease.extend(context, address.epoch, context.get_elapsed(started_at));
                     self.disk.wait_for_next_step(context, started_at);
                 }
                 if let Some(disk_position) = self.disk.get_published_position() {
@@ -224,8 +222,7 @@ impl<S: Storage> ReplicaSet<S> {
                 }
             }
             AfterSync::Promise { to, message, .. } => {
-                replica.is_promise_pending = false;
-                replica.extend_lease(context);
+                replica.lease.finish_promise(context, replica.record.promised);
                 self.disk.wait_for_next_step(context, started_at);
                 context.send(to, message);
             }

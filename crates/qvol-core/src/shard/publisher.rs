@@ -149,15 +149,14 @@ pub(super) fn summarize_replica(
             resync: replica.resync.as_ref().map(|resync| resync.get_status(context.now)),
         },
         is_intact: replica.is_intact(),
-        lease_expiry: (!has_controller).then_some(replica.lease_expiry),
+        lease_expiry: (!has_controller).then_some(replica.lease.get_expiry()),
         is_election_due: !is_starting
             && replica.is_intact()
             && replica.record.config.is_some()
             && replica.get_retention().is_none()
             && foreign_node.is_none()
-            && !replica.is_promise_pending
-            && context.now >= replica.lease_expiry + replica.election_delay
+            && replica.lease.is_election_due(context.now)
             && !replica.is_deferring_votes(context, disk),
-        outage_promise: replica.outage_promise,
+        outage_promise: replica.lease.get_outage_promise(),
     }
 }

@@ -6,11 +6,13 @@ use super::{
     acceptor::Replica,
     context::Context,
     disk::Disk,
+    leases::LeaseState,
     records::{ReplicaRecord, save_record},
 };
 use crate::{
-    CallError, Endpoint, EpochHistory, Location, Message, RecordKey, ReplicaCondition, ReplicaId,
-    Storage, VolumeConfig, VolumeId,
+    CallError, Endpoint, EpochHistory, Location, Message, NodeId, RecordKey, ReplicaCondition,
+    ReplicaId, ReplicaReply, Storage, VolumeConfig, VolumeId,
+    timing::{LEASE_INTERVAL, SLOW_TICK},
 };
 
 /// A pending replica has never voted, so deleting one too early costs a replacement, not data.
@@ -137,7 +139,7 @@ impl Replicas {
         };
         let replica = self.get_mut(&member.replica).ok_or(CallError::NotFound)?;
         if replica.is_pending(config.volume) {
-            replica.lease_expiry = context.now;
+            replica.lease = LeaseState::new(context.now);
             replica.adopt_config(context, disk, config);
         }
         Ok(())
@@ -207,6 +209,25 @@ impl Replicas {
         }
     }
 
+    /// Gives the controller of an idle `volume` one `failure_timeout` to show that it is there.
+    pub fn shorten_idle_lease(&mut self, context: &mut Context, volume: VolumeId) {
+        for replica in self.values_mut().filter(|it| it.record.volume == volume && it.is_intact()) {
+            let address = replica.get_address();
+            if replica.lease.shorten_if_idle(context, address.epoch) {
+                context
+                    .send(address.epoch, Message::FromReplica(address, ReplicaReply::NeedsLease));
+            }
+        }
+    }
+
+    /// A control connection to `node` broke, so its process has probably ended. A controller that
+    /// is still there renews its lease in time.
+    pub fn shorten_leases_of(&mut self, context: &Context, node: NodeId) {
+        for replica in self.values_mut().filter(|replica| replica.record.promised.node == node) {
+            replica.lease.shorten(context.now + LEASE_INTERVAL + SLOW_TICK * 2);
+        }
+    }
+
     fn save_tombstone(&mut self, disk: &mut Disk<impl Storage>, config: &VolumeConfig) {
         let known = self.tombstones.get(&config.volume);
         if known.is_none_or(|known| {
@@ -230,7 +251,7 @@ impl Replicas {
         now: Duration,
     ) {
         self.delete_replicas(disk, |replica| {
-            replica.record.config.is_none() && now > replica.lease_expiry + PENDING_TIMEOUT
+            replica.record.config.is_none() && now > replica.lease.get_expiry() + PENDING_TIMEOUT
         });
     }
 

@@ -187,7 +187,7 @@ fn handle_rollback(
     let host = context.get_host_name(witness);
     let own_host = context.get_host_name(context.id);
     for replica in replicas.values_mut() {
-        replica.is_promise_pending = false;
+        replica.lease.set_promise_pending(false);
         if !is_affected(replica) || !replica.doubt.may_be_rolled_back() {
             continue;
         }

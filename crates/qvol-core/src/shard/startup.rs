@@ -7,6 +7,7 @@ use super::{
     context::Context,
     disk::{AfterSync, Disk},
     doubt::Doubt,
+    leases::LeaseState,
     records::{NodeRecord, RecordError, Records},
     replicas::Replicas,
 };
@@ -44,7 +45,7 @@ pub(super) fn open_disk<S: Storage>(
         replica.doubt = Doubt::for_recovered_replica(replica.record.promised);
         // A live controller gets one lease interval to claim the replica.
         if replica.record.promised.node != context.id {
-            replica.lease_expiry += LEASE_INTERVAL + SLOW_TICK;
+            replica.lease = LeaseState::new(context.now + LEASE_INTERVAL + SLOW_TICK);
         }
         replicas.insert(replica);
     }

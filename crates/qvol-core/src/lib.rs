@@ -32,32 +32,63 @@ mod storage;
 mod timing;
 mod witness;
 
-pub use block::*;
-pub use call::*;
-pub use catalog::*;
-pub use client::*;
+pub use block::{
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Checksums, ENTRY_OVERHEAD_BYTES,
+    Entry, Extent, MAX_ENTRY_BLOCKS, Operation, compute_checksum,
+};
+pub use call::{Call, CallError, CallResult, Copies, HostCall, NodeClient, Reply, VolumeCall};
+pub use catalog::{
+    CatalogCopy, HostInfo, NameQuery, StoredName, VolumeLocation, compute_name_hash,
+};
+pub use client::{
+    ClientCheck, CloseKind, ConnectionId, IoError, IoReply, IoRequest, OpenError, OpenedVolume,
+    Segment,
+};
 pub use client_id::{ClientId, NamespacedPid, ProcessId};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
-pub use ids::*;
+pub use ids::{
+    AttachmentId, ClusterId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex,
+    MAX_COUNTER, NodeId, ReplicaId, VolumeId,
+};
 pub use incident::{Incident, IncidentKind};
 pub use marker::{DiskEvidence, DiskMarker, MarkerState, WalIdentity};
-pub use memory_storage::*;
-pub use metrics::*;
+pub use memory_storage::MemoryStorage;
+pub use metrics::{LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, RequestMetrics};
 pub use patch::Patch;
-pub use placement::*;
-pub use protocol::command::*;
-pub use protocol::config::*;
+pub use placement::{PlacementCandidate, choose_host};
+pub use protocol::command::{
+    Command, CommandAction, CommandOutcome, CommandRecord, DeleteCondition, ReplicaAction,
+    ReplicaCommand, ReplicaVersion,
+};
+pub use protocol::config::{
+    ConfigEvent, MAX_NAME_LENGTH, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, RetainedReplica,
+    VolumeConfig, validate_name, validate_size,
+};
 pub use protocol::endpoint::{Endpoint, Part, Slot};
 pub use protocol::history::{EpochArchive, EpochHistory};
 pub use protocol::limits::{VolumeLimits, Weight};
-pub use protocol::message::*;
+pub use protocol::message::{
+    AttachmentReport, Channel, ConnectedClient, ControllerMessage, Credit, DiskHeartbeat,
+    FrontendMessage, Heartbeat, Lease, Location, MAX_MESSAGE_BYTES, Message, NameAnswer, Promise,
+    ReadKind, ReplicaAddress, ReplicaReply, ReplicaReport, ReplicaRequest, ResyncOrder,
+    SessionAddress, SessionStatus, WitnessReport, Write,
+};
 pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
-pub use protocol::writer::*;
+pub use protocol::writer::{Claim, ConnectionNumber, Departure, Fence, MAX_FENCE_COUNT, Writer};
 pub use selector::VolumeSelector;
-pub use settings::*;
+pub use settings::{ResyncLimits, Settings};
 pub use shard::{RecordError, Shard, ShardOptions, VersionList};
-pub use status::*;
-pub use storage::*;
+pub use status::{
+    AttachmentStatus, ClosedListener, Counters, HostStatus, MemberState, MemberStatus,
+    ReplicaCondition, ReplicaStatus, ResyncStatus, ShardState, VolumeState, VolumeStatus,
+};
+pub use storage::{
+    DiskSpace, Priority, Progress, Query, QueryResult, REQUEST_COST, RecordKey, Storage,
+    StorageError, StorageEvent, WalPosition,
+};
 pub use witness::{DiskHistory, DiskPosition};
+
+use block::{MAX_VOLUME_BLOCKS, get_covering_blocks, is_overlapping, is_valid_range};
+use protocol::writer::MAX_CLIENT_COUNT;

@@ -190,10 +190,6 @@ pub trait Storage {
     fn get_capacity(&self, _priority: Priority) -> u64 {
         u64::MAX
     }
-    /// Whether the disk should get another entry of a busy guest now.
-    fn has_credit(&self) -> bool {
-        self.get_capacity(Priority::Bulk) > 0
-    }
     /// Starts writing a large payload to unused space, ahead of the mutation that names it, so that
     /// the mutations after that one do not wait for the payload. This is no mutation, and it may be
     /// repeated or left unused. The payload is identified by the address of its bytes.

@@ -75,7 +75,6 @@ impl<D: Disk> Storage for AnyEngine<D> {
         fn estimate_cost(self: &Self, replica: ReplicaId, operation: &Operation) -> u64;
         fn estimate_query_cost(self: &Self, replica: ReplicaId, query: &Query) -> u64;
         fn get_capacity(self: &Self, priority: Priority) -> u64;
-        fn has_credit(self: &Self) -> bool;
         fn stage_data(self: &mut Self, replica: ReplicaId, first_block: u64, data: &BlockData) -> bool;
         fn append_entry(self: &mut Self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError>;
         fn append_recovered_entry(self: &mut Self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError>;

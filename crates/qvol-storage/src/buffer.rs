@@ -16,6 +16,8 @@ use bytes::Bytes;
 use qvol_core::BLOCK_SIZE;
 use rustix::mm::{self, MapFlags, ProtFlags};
 
+use crate::streaming::StreamingWriter;
+
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// An arena that grows keeps up to this many chunks prefaulted, or being prefaulted.
 const MAX_SPARE_COUNT: usize = 4;
@@ -211,6 +213,13 @@ impl Arena {
     pub fn copy(&mut self, bytes: &[u8]) -> Buffer {
         let mut buffer = self.allocate(bytes.len());
         buffer.copy_from_slice(bytes);
+        buffer
+    }
+
+    /// As [`Self::copy`], for bytes that stay unread for long, or that only the device reads.
+    pub fn copy_uncached(&mut self, bytes: &[u8]) -> Buffer {
+        let mut buffer = self.allocate(bytes.len());
+        StreamingWriter::new(&mut buffer).write(bytes);
         buffer
     }
 

@@ -66,7 +66,7 @@ pub struct FrameBuilder {
 }
 
 impl FrameBuilder {
-    /// Adds `mutation`, whose payload is aligned for direct I/O. Returns its metadata length.
+    /// Adds `mutation`, and returns its metadata length. [`Self::encode`] needs an aligned payload.
     pub fn push(&mut self, mutation: &Mutation) -> usize {
         let old_length = self.encoded_mutations.len();
         append_value(&mut self.encoded_mutations, mutation);

@@ -11,7 +11,7 @@ use slab::Slab;
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Response,
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
-    flow::{IoClass, IoScheduler},
+    flow::{IoClass, IoScheduler, SplitWrite},
 };
 
 /// A retry delay of at least this length starts with a *probe*: a read of the WAL, which succeeds
@@ -148,9 +148,15 @@ impl Read {
     }
 }
 
+/// What may follow a request under the same purpose.
+enum Continuation {
+    Read(Read),
+    Write(SplitWrite),
+}
+
 pub struct Io<D, P> {
     scheduler: IoScheduler<D>,
-    requests: Slab<(P, Option<Read>)>,
+    requests: Slab<(P, Option<Continuation>)>,
 }
 
 impl<D, P> Deref for Io<D, P> {
@@ -180,12 +186,13 @@ impl<D: Disk, P: RequestPurpose> Io<D, P> {
         self.requests.len()
     }
 
-    pub fn start(&mut self, purpose: P, request: Request) {
-        let read = match &request {
+    pub fn start(&mut self, purpose: P, mut request: Request) {
+        let class = purpose.get_io_class();
+        let continuation = match &request {
             &Request::Read { file, offset, ref buffer } => {
                 let (length, stage) = (buffer.len(), ReadStage::Reading);
                 let subject = purpose.get_read_subject(file);
-                Some(Read {
+                Some(Continuation::Read(Read {
                     subject,
                     file,
                     offset,
@@ -193,15 +200,14 @@ impl<D: Disk, P: RequestPurpose> Io<D, P> {
                     failure_count: 0,
                     probe_count: 0,
                     stage,
-                })
+                }))
+            }
+            _ if class >= IoClass::Bulk => {
+                SplitWrite::split_request(&mut request).map(Continuation::Write)
             }
             _ => None,
         };
-        self.scheduler.start(
-            purpose.get_io_class(),
-            self.requests.insert((purpose, read)),
-            request,
-        );
+        self.scheduler.start(class, self.requests.insert((purpose, continuation)), request);
     }
 
     /// A read is repeated only while `may_retry` accepts its replica. While `is_write_back_blocking`, a
@@ -214,11 +220,14 @@ impl<D: Disk, P: RequestPurpose> Io<D, P> {
         loop {
             let (tag, result) = self.scheduler.pop_completion()?;
             let step = match &mut self.requests[tag] {
-                (_, Some(read)) => {
+                (_, Some(Continuation::Read(read))) => {
                     let is_blocking = is_write_back_blocking && read.subject.is_write_back;
                     read.advance(result, &may_retry, is_blocking)
                 }
-                (_, None) => ControlFlow::Break(result),
+                (_, Some(Continuation::Write(write))) if result.is_ok() => {
+                    write.pop_request().map_or(ControlFlow::Break(result), ControlFlow::Continue)
+                }
+                _ => ControlFlow::Break(result),
             };
             match step {
                 ControlFlow::Continue(request) => {

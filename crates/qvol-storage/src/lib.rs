@@ -27,6 +27,7 @@ mod scan;
 #[cfg(feature = "simulation")]
 mod simulated_disk;
 mod state;
+mod streaming;
 mod table;
 mod wal;
 

@@ -184,10 +184,6 @@ impl Storage for ObservedStorage {
         self.backend.stage_data(replica, first_block, data)
     }
 
-    fn has_credit(&self) -> bool {
-        self.backend.has_credit()
-    }
-
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         self.backend.append_entry(replica, entry.clone())?;
         self.observe_entry(replica, entry);

@@ -15,7 +15,8 @@ use qvol_core::{ReplicaId, WalPosition};
 
 use super::{Engine, Purpose, write_back::WriteBack, write_back_failures::WriteBackFailures};
 use crate::{
-    Disk, DiskResult, FORMAT_VERSION, FileId, Request,
+    Disk, DiskError, DiskResult, FORMAT_VERSION, FileId, Request,
+    blocking::MIN_FAILURE_COUNT,
     checkpoint_copies::CheckpointHeader,
     frame::FrameBuilder,
     generation::{OpenGeneration, RETRY_DELAY},
@@ -40,6 +41,7 @@ pub struct RunningCheckpoint {
     /// Set once the write-back is done.
     frame: Vec<Bytes>,
     written_copy_count: u8,
+    failed_write_count: u32,
     /// Some data may not have been written, so the generation has to be written back again.
     must_retry: bool,
 }
@@ -131,6 +133,7 @@ impl<D: Disk> Engine<D> {
             write_back,
             frame: Vec::new(),
             written_copy_count: 0,
+            failed_write_count: 0,
             must_retry: false,
         });
     }
@@ -205,7 +208,17 @@ impl<D: Disk> Engine<D> {
     /// either one can be lost without harm.
     pub(super) fn finish_checkpoint_write(&mut self, result: DiskResult) {
         if let Err(error) = result {
-            self.abort_checkpoint();
+            // Writing the frame again is far cheaper than another write-back.
+            if let Some(running) = &mut self.checkpointer.running
+                && matches!(error, DiskError::Failed(_))
+                && running.failed_write_count < MIN_FAILURE_COUNT
+            {
+                running.failed_write_count += 1;
+                let frame = running.frame.clone();
+                self.io.start(Purpose::Checkpoint, self.build_checkpoint_write(frame));
+            } else {
+                self.abort_checkpoint();
+            }
             return self.handle_log_failure(error);
         }
         self.checkpointer.next_copy ^= 1;

@@ -11,6 +11,9 @@ use crate::{
     wal::WalWrite,
 };
 
+/// A smaller copy loses more by the fence after it than it gains. See `journal/wal-stamps.md`.
+const MIN_UNCACHED_BYTES: usize = 32 << 10;
+
 impl<D: Disk> Engine<D> {
     /// Checks that the replica can take changes with `payload_bytes` of data.
     pub(super) fn admit_changes(
@@ -40,24 +43,36 @@ impl<D: Disk> Engine<D> {
         self.budget.record_use(self.now);
         let is_discard = matches!(change.content, ChangeContent::Zero { .. });
         self.checkpointer.open.record_change(self.now, if is_discard { block_count } else { 0 });
-        let mut is_staged = false;
+        let (mut is_staged, mut aligned_bytes) = (false, None);
         if let Some(payload) = change.get_payload_mut() {
             let key = StagingKey::new(replica, blocks.start, &payload.bytes);
             if let Some((bytes, placement)) = self.stager.take_payload(key) {
                 (payload.bytes, payload.placement, is_staged) = (bytes, Some(placement), true);
             } else {
-                payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
                 if block_count as usize * BLOCK_SIZE == payload.get_length() {
                     payload.placement = self.choose_side(replica, blocks).map(Placement::from);
+                }
+                if payload.bytes.len() < MIN_UNCACHED_BYTES {
+                    payload.bytes = self.write_arena.copy(&payload.bytes).freeze();
+                } else {
+                    let bytes = self.write_arena.copy_uncached(&payload.bytes).freeze();
+                    // A frame copies its payloads again, and the caller's bytes are in the CPU's cache.
+                    match payload.placement {
+                        Some(_) => payload.bytes = bytes,
+                        None => aligned_bytes = Some(bytes),
+                    }
                 }
             }
         }
         if self.priority == Priority::Light {
             self.wal.mark_light();
         }
-        let mutation = Mutation::Replica(replica, build_mutation(change));
+        let mut mutation = Mutation::Replica(replica, build_mutation(change));
         let position =
             if is_staged { self.wal.append_staged(&mutation) } else { self.wal.append(&mutation) };
+        if let Some((payload, bytes)) = mutation.get_payload_mut().zip(aligned_bytes) {
+            payload.bytes = bytes;
+        }
         self.apply_mutation(mutation, position);
     }
 

@@ -50,7 +50,7 @@ impl<D: Disk> Engine<D> {
                 && let Some(side) = self.choose_side(id, blocks.clone())
             {
                 self.reserve_staged_blocks(id, blocks, side);
-                let bytes = self.write_arena.copy(&source).freeze();
+                let bytes = self.write_arena.copy_uncached(&source).freeze();
                 self.stager.insert(key, source, bytes, side.into(), self.priority);
             }
             is_ready &= self.stager.is_durable(key) != Some(false);
@@ -76,8 +76,8 @@ impl<D: Disk> Engine<D> {
 
     /// Payloads stay here while the device is busy, where adjacent ones can still be merged.
     pub(super) fn advance_staging(&mut self) {
-        while !self.io.is_queued(IoClass::Bulk)
-            && let Some((write, request)) = self.stager.pop_write(self.io.get_window())
+        while self.io.is_ready_for(IoClass::Staged)
+            && let Some((write, request)) = self.stager.pop_write()
         {
             // The write would recreate the file of a deleted replica.
             if self.state.get_replica(write.keys[0].replica).is_some() {

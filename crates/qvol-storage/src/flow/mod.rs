@@ -5,12 +5,14 @@
 
 mod credit;
 mod scheduler;
+mod split_write;
 mod staging;
 mod window;
 
 pub use self::{
     credit::{WalCredit, WalUsage},
     scheduler::{FreeStep, IoClass, IoScheduler},
+    split_write::SplitWrite,
     staging::{StagedWrite, Stager, StagingKey, split_payload},
     window::DeviceState,
 };

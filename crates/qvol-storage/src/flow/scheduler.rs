@@ -22,8 +22,10 @@ pub enum IoClass {
     Light,
     /// Any other part of a WAL batch. It starts at once, because a light commit may follow it.
     Log,
-    /// The reads and staged payloads of other guests. This and the later classes share the window.
+    /// The reads of other guests. This and the later classes share the window.
     Bulk,
+    /// Their staged payloads.
+    Staged,
     /// What frees the WAL: the write-back and its checkpoint.
     WriteBack,
     Background,
@@ -75,7 +77,7 @@ struct Tracked {
     file: Option<FileId>,
     cost: u64,
     start_time: Duration,
-    /// No request of the window was in flight at the start.
+    /// No request of the window was in flight at the start, or shortly before.
     is_quiet: bool,
 }
 
@@ -120,6 +122,8 @@ pub struct IoScheduler<D> {
     /// A light request has completed since the last submission. The window is then refilled even if
     /// another one runs, so that light requests cannot starve the others.
     has_turn: bool,
+    /// Until then, other nodes on the same device may still run their copies of the same bulk work.
+    quiet_time: Duration,
     light_end_time: Duration,
     guest_end_time: Duration,
     is_freeing: bool,
@@ -139,6 +143,7 @@ impl<D: Disk> IoScheduler<D> {
             urgent_requests: BTreeSet::new(),
             light_request_count: 0,
             has_turn: false,
+            quiet_time: Duration::ZERO,
             light_end_time: Duration::ZERO,
             guest_end_time: Duration::ZERO,
             is_freeing: false,
@@ -159,9 +164,14 @@ impl<D: Disk> IoScheduler<D> {
         self.now < self.light_end_time
     }
 
-    /// Whether a request of `class` waits. Later ones gain nothing by being started now.
-    pub fn is_queued(&self, class: IoClass) -> bool {
-        self.queue.get_backlog(class).item_count > 0
+    /// Whether a request of `class` would start at once, or would need to compete with other classes.
+    /// Otherwise it gains nothing by being started now.
+    pub fn is_ready_for(&self, class: IoClass) -> bool {
+        if self.queue.is_empty() {
+            self.has_room()
+        } else {
+            self.queue.get_backlog(class).item_count == 0
+        }
     }
 
     /// Whether a request for `file` waits or runs.
@@ -190,7 +200,7 @@ impl<D: Disk> IoScheduler<D> {
     /// As [`Disk::start`]. Only reads and writes ever wait.
     pub fn start(&mut self, class: IoClass, tag: usize, request: Request) {
         let tracked = Tracked::new(class, &request);
-        if tracked.is_transfer() && class <= IoClass::Bulk {
+        if tracked.is_transfer() && class <= IoClass::Staged {
             self.guest_end_time = self.now + ACTIVITY_TIMEOUT;
         }
         let (cost, must_wait) =
@@ -242,6 +252,7 @@ impl<D: Disk> IoScheduler<D> {
             self.window.record_latency(latency, request.cost, is_durable);
             if request.uses_window() {
                 self.in_flight_cost -= request.cost;
+                self.quiet_time = self.now + MAX_LATENCY;
             } else {
                 self.urgent_requests.remove(&(request.start_time, tag));
             }
@@ -278,7 +289,8 @@ impl<D: Disk> IoScheduler<D> {
 
     fn dispatch_request(&mut self, tag: usize, request: Request) {
         let tracked = self.requests[tag].as_mut().expect("the request was started");
-        (tracked.start_time, tracked.is_quiet) = (self.now, self.in_flight_cost == 0);
+        tracked.start_time = self.now;
+        tracked.is_quiet = self.in_flight_cost == 0 && self.now >= self.quiet_time;
         if tracked.uses_window() {
             self.in_flight_cost += tracked.cost;
         } else if tracked.is_transfer() {

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, BlockData, MAX_ENTRY_BLOCKS, Priority, ReplicaId};
 
-use super::IoClass;
+use super::{IoClass, split_write::MAX_WRITE_BYTES};
 use crate::{
     Request,
     mutation::{MAX_BLOCK_COUNT, Placement},
@@ -19,8 +19,6 @@ use crate::{
 
 /// Bounds the memory of payloads that are never logged (64 MiB).
 const MAX_PAYLOAD_COUNT: usize = 256;
-/// Adjacent payloads are written together up to this size, because each write flushes the device.
-const MAX_WRITE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StagingKey {
@@ -109,9 +107,9 @@ impl Stager {
         self.payloads.len() < MAX_PAYLOAD_COUNT
     }
 
-    /// Whether enough payloads are pending to refill a `window` of the device.
+    /// Whether enough payloads are pending to refill a `window` of the device with merged writes.
     pub fn is_backlogged(&self, window: u64) -> bool {
-        self.pending_bytes >= window + MAX_WRITE_BYTES
+        self.pending_bytes >= window + 2 * MAX_WRITE_BYTES
     }
 
     pub fn has_replica(&self, replica: ReplicaId) -> bool {
@@ -132,7 +130,7 @@ impl Stager {
         placement: Placement,
         priority: Priority,
     ) {
-        let class = IoClass::from(priority).max(IoClass::Bulk);
+        let class = IoClass::from(priority).max(IoClass::Staged);
         let (stage, is_old) = (Stage::Waiting, false);
         self.payloads
             .insert(key, Staged { _source: source, bytes, placement, class, stage, is_old });
@@ -146,8 +144,9 @@ impl Stager {
         self.payloads.remove(&key).map(|staged| (staged.bytes, staged.placement))
     }
 
-    /// Returns the next write, of at most half of `window` unless it has only one payload.
-    pub fn pop_write(&mut self, window: u64) -> Option<(StagedWrite, Request)> {
+    /// Returns the write of the oldest waiting payload, with the waiting ones that follow it,
+    /// because each write flushes the device.
+    pub fn pop_write(&mut self) -> Option<(StagedWrite, Request)> {
         let is_waiting = |staged: &Staged| staged.stage == Stage::Waiting;
         let first_key = std::iter::from_fn(|| self.waiting_keys.pop_front())
             .find(|key| self.payloads.get(key).is_some_and(is_waiting))?;
@@ -159,8 +158,7 @@ impl Stager {
             let is_adjacent = key.replica == first_key.replica
                 && location == (file, first_block + length / BLOCK_BYTES);
             length += key.length as u64;
-            let fits = keys.is_empty() || length <= MAX_WRITE_BYTES.min(window / 2);
-            if !(is_adjacent && fits && is_waiting(staged)) {
+            if !(is_adjacent && length <= MAX_WRITE_BYTES && is_waiting(staged)) {
                 break;
             }
             staged.stage = Stage::Writing;

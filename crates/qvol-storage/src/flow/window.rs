@@ -12,12 +12,13 @@ const MAX_WINDOW: u64 = 4 << 20;
 const INITIAL_LIGHT_WINDOW: u64 = 1 << 20;
 /// A request that takes this long halves the window, so that a vote waits behind no longer queue.
 pub const MAX_LATENCY: Duration = Duration::from_millis(50);
-/// A light request is late after twice the base latency plus this, as a light guest is promised.
-const LIGHT_TOLERANCE: Duration = Duration::from_millis(2);
-/// A late light request takes 1/8 of the window, and a timely one adds a constant. So nodes that
-/// share a device converge on equal windows.
+/// A light request is late after twice its quiet latency plus this: half of what a guest is promised.
+const LIGHT_TOLERANCE: Duration = Duration::from_millis(1);
+/// A late light request takes 1/8 of the window, and a timely one adds a constant. So the window
+/// follows about their median, which the device's own outliers do not move, and nodes that share a
+/// device converge on equal windows.
 const CUT_DIVISOR: u64 = 8;
-const WINDOW_GROWTH: u64 = 16 << 10;
+const WINDOW_GROWTH: u64 = 64 << 10;
 /// After this many late durable writes in a row, the cause is the device and not a pause of it.
 const MIN_SLOW_WRITE_COUNT: u32 = 8;
 
@@ -36,8 +37,8 @@ pub struct Window {
     size: u64,
     /// Follows the latency of light requests, and applies while a light guest is active.
     light_size: u64,
-    /// The lowest recent latency of light reads, and of light writes.
-    base_latencies: [Option<Duration>; 2],
+    /// Of light reads and of light writes: about the lower tercile, while no bulk work runs.
+    quiet_latencies: [Duration; 2],
     /// Whether a request has waited for the window since the last light request.
     was_full: bool,
     late_write_count: u32,
@@ -48,7 +49,7 @@ impl Default for Window {
         Self {
             size: MAX_WINDOW,
             light_size: INITIAL_LIGHT_WINDOW,
-            base_latencies: [None; 2],
+            quiet_latencies: [LIGHT_TOLERANCE / 2; 2],
             was_full: false,
             late_write_count: 0,
         }
@@ -90,16 +91,16 @@ impl Window {
         }
     }
 
-    /// Follows a light request. `is_quiet` says that no bulk request was in flight at its start.
+    /// Follows a light request. `is_quiet` says that no bulk request ran at or shortly before its start.
     pub fn record_light_latency(&mut self, latency: Duration, is_write: bool, is_quiet: bool) {
-        let base = self.base_latencies[usize::from(is_write)].get_or_insert(latency);
-        // It rises only slowly, because another node may keep the same device busy.
-        *base = latency.min(*base + *base / 256 * u32::from(is_quiet));
-        let is_late = latency > 2 * *base + LIGHT_TOLERANCE;
+        let quiet_latency = &mut self.quiet_latencies[usize::from(is_write)];
         let was_full = std::mem::take(&mut self.was_full);
-        if is_late && !is_quiet {
+        if is_quiet {
+            let factor = if latency > *quiet_latency { 17.0 / 16.0 } else { 7.0 / 8.0 };
+            *quiet_latency = quiet_latency.mul_f64(factor).clamp(LIGHT_TOLERANCE / 64, MAX_LATENCY);
+        } else if latency > 2 * *quiet_latency + LIGHT_TOLERANCE {
             self.light_size -= self.light_size / CUT_DIVISOR;
-        } else if !is_late && was_full {
+        } else if was_full {
             self.light_size += WINDOW_GROWTH;
         }
         self.light_size = self.light_size.clamp(MIN_WINDOW, MAX_WINDOW);

@@ -123,7 +123,7 @@ impl Placer {
                 && let Some(address) =
                     self.place_extent(store, replica, (source.len() / BLOCK_SIZE) as u64)
             {
-                let bytes = self.arena.copy(&source).freeze();
+                let bytes = self.arena.copy_uncached(&source).freeze();
                 self.stager.insert(key, source, bytes, Placement::Address(address), priority);
             }
             is_ready &= self.stager.is_durable(key) != Some(false);
@@ -132,8 +132,8 @@ impl Placer {
     }
 
     /// Returns whether there was a write of staged payloads to start.
-    pub fn start_staged_write(&mut self, store: &mut Store, window: u64) -> bool {
-        let write = self.stager.pop_write(window);
+    pub fn start_staged_write(&mut self, store: &mut Store) -> bool {
+        let write = self.stager.pop_write();
         write
             .map(|(write, request)| store.requests.push((Purpose::Stage(write), request)))
             .is_some()

@@ -4,7 +4,6 @@ pub mod file;
 pub mod replay;
 pub mod scan;
 pub mod stamp;
-mod streaming;
 
 use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 

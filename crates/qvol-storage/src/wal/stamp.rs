@@ -11,8 +11,8 @@ use zerocopy::{
     little_endian::{U16, U32},
 };
 
-use super::{BatchHeader, streaming::StreamingWriter};
-use crate::{Buffer, SECTOR_SIZE, buffer::Arena};
+use super::BatchHeader;
+use crate::{Buffer, SECTOR_SIZE, buffer::Arena, streaming::StreamingWriter};
 
 /// The bytes of a frame that one sector holds.
 pub const BODY_SIZE: usize = SECTOR_SIZE - size_of::<Trailer>();

@@ -8,7 +8,7 @@ use std::{
 
 use qvol_core::{
     BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex, Operation,
-    Query, QueryResult, ReplicaId, Storage, StorageError, StorageEvent,
+    Priority, Query, QueryResult, ReplicaId, Storage, StorageError, StorageEvent,
 };
 use qvol_storage::{
     AnyEngine, BlockLocations, Disk, EngineOptions, FileDisk, FileId, Layout, OpenError, Side,
@@ -185,6 +185,10 @@ impl<D: TestDisk> Harness<D> {
     pub fn run_for(&mut self, duration: Duration) {
         let deadline = self.now + duration;
         self.run_until(|harness| harness.now >= deadline);
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.get_capacity(Priority::Bulk) > 0
     }
 
     pub fn sync(&mut self) {

@@ -141,6 +141,27 @@ fn light_commits_pass_large_reads_which_keep_most_of_the_device() {
 }
 
 #[test]
+fn large_reads_and_large_writes_share_the_device() {
+    let (mut harness, data) = (create_harness(64 * MIB), build_data(0..64, 1));
+    harness.write(SECOND, 64..128, 1);
+    harness.checkpoint();
+    let mut writer = HeavyWriter::new(64, |number| {
+        Some(Operation::Write { first_block: number * 64, data: data.clone() })
+    });
+    (0..64).for_each(|_| harness.start_query(0, SECOND, Query::Blocks(64..128)));
+    let mut read_count = 0;
+    run_light_writer(&mut harness, Duration::from_millis(500), |harness| {
+        for _ in std::mem::take(&mut harness.results) {
+            harness.start_query(0, SECOND, Query::Blocks(64..128));
+            read_count += 1;
+        }
+        writer.advance(harness);
+    });
+    let share = writer.last_index as f64 / f64::from(read_count);
+    assert!((0.8..1.25).contains(&share), "{} writes, {read_count} reads", writer.last_index);
+}
+
+#[test]
 fn light_commits_pass_small_writes_that_outrun_the_write_back() {
     let (mut harness, mut rng) = (create_harness(32 * MIB), fastrand::Rng::with_seed(1));
     let mut writer = HeavyWriter::new(128, |_| {
@@ -150,6 +171,20 @@ fn light_commits_pass_small_writes_that_outrun_the_write_back() {
     let duration = Duration::from_secs(2);
     assert_isolated(&run_light_writer(&mut harness, duration, |harness| writer.advance(harness)));
     assert!(writer.last_index > 50_000, "{} blocks were written", writer.last_index);
+}
+
+#[test]
+fn light_commits_pass_a_checkpoint_that_holds_a_long_tail() {
+    let options = EngineOptions { min_bypass_blocks: u64::MAX, ..<_>::default() };
+    let mut harness = Harness::create(options);
+    let tail = Vec::from_iter((1..=200).map(|index| build_entry(index, build_write(0..64, index))));
+    tail.iter().for_each(|entry| harness.append_entry(FIRST, entry.clone()).unwrap());
+    harness.sync();
+    let mut harness = harness.restart(|disk| disk.set_costs(COSTS));
+    let latencies = run_light_writer(&mut harness, Duration::from_millis(500), |_| {});
+    assert!(latencies.iter().all(|latency| *latency < MAX_LIGHT_LATENCY), "{latencies:?}");
+    assert!(harness.get_backlog_bytes() < MIB);
+    assert!(harness.restart(|_| {}).get_tail(FIRST) == tail);
 }
 
 #[test]
@@ -316,8 +351,8 @@ fn outage_of_the_device_damages_nothing_although_writes_wait() {
     is_failing.set(true);
     let mut writer = HeavyWriter::new(1000, |_| Some(build_write(0..1, 3)));
     while harness.now < Duration::from_secs(8) {
-        writer.advance(&mut harness);
         harness.run_step();
+        writer.advance(&mut harness);
     }
     assert_eq!(harness.get_capacity(Priority::Bulk), 0);
     is_failing.set(false);

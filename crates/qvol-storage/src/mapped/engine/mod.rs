@@ -322,8 +322,8 @@ impl<D: Disk> MappedEngine<D> {
             self.io.start(Purpose::Wal(write, addresses), request);
         });
         // Payloads stay with the placer while the device is busy, where adjacent ones can merge.
-        while !self.io.is_queued(IoClass::Bulk)
-            && self.placer.start_staged_write(&mut self.store, self.io.get_window())
+        while self.io.is_ready_for(IoClass::Staged)
+            && self.placer.start_staged_write(&mut self.store)
         {
             self.start_requests();
         }

@@ -1,12 +1,10 @@
-//! Fills a buffer that only the device reads, past the CPU's caches.
+//! Fills a buffer that the CPU does not read soon, past the CPU's caches.
 //!
 //! An ordinary store first fetches its cache line, which doubles the time of a batch's copy. See
 //! `journal/wal-stamps.md`.
 
 #[cfg(target_arch = "x86_64")]
 use std::arch::x86_64::{_mm_loadu_si128, _mm_sfence, _mm_stream_si128};
-
-use crate::Buffer;
 
 type Word = [u8; 16];
 
@@ -16,7 +14,7 @@ pub struct StreamingWriter<'a> {
 }
 
 impl<'a> StreamingWriter<'a> {
-    pub fn new(buffer: &'a mut Buffer) -> Self {
+    pub fn new(buffer: &'a mut [u8]) -> Self {
         assert!(buffer.as_ptr().addr().is_multiple_of(size_of::<Word>()), "buffer is unaligned");
         Self { remainder: buffer.as_chunks_mut().0 }
     }

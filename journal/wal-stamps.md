@@ -50,5 +50,27 @@ It blocks the start. Holding back batches while an ordinary checkpoint runs woul
 
 Five alternating runs against 0.1.0 on a quiet machine: on tmpfs (9b95d4c) the medians fell by 6% for 4 KiB writes and 11% for 64 KiB, at 4 to 8%
 more CPU. The ranges overlap. On the disk (2d19a71) the rates varied twofold, and the median CPU for a 4 KiB write rose by 2 to 4%. So the
-target of 3% is missed. This was not profiled, so the copy's share of it is not known. Not tried: stamping only the metadata sectors, and
+target of 3% is missed. Not tried: stamping only the metadata sectors, and
 leaving the payload where it is, which needs another proof that a payload sector is old and not damaged.
+
+## The profile
+
+On tmpfs, `write_sectors` had 0.9% of all samples of `engine_bench` with 4 KiB writes, and 3.0% with 64 KiB. No checksum function was among the first 17.
+The first copy, into the overlay's memory, had 5% and 7%, page faults aside. It needs no cache either, if the frame is stamped from the caller's bytes.
+Median nanoseconds for each 4 KiB, the first copy plus the stamped one, with the variants alternating within one run:
+
+| Writes | Plain first copy | Non-temporal first copy |
+|---|---|---|
+| 4 KiB, tmpfs | 1,031 + 283 | 1,372 + 666 |
+| 4 KiB, disk | 1,122 + 320 | 1,433 + 609 |
+| 64 KiB, tmpfs | 578 + 498 | 496 + 275 |
+| 64 KiB, disk | 532 + 417 | 604 + 367 |
+
+So payloads of 32 KiB or more take the second way. One engine on tmpfs, thousands of requests a second, three alternating runs on a noisy VM:
+
+| Writes | 0.1.0 | Plain | Non-temporal |
+|---|---|---|---|
+| 4 KiB | 105, 93, 80 | 93, 92, 86 | 71, 90, 93 |
+| 64 KiB | 14.0, 13.6, 15.0 | 10.6, 11.6, 11.3 | 14.7, 12.9, 11.4 |
+
+At 4 KiB the stamps cost 0.3 us of the engine's 10, which is within the noise. At 64 KiB about half of the loss is won back, and the target is still missed.

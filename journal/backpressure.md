@@ -1,5 +1,7 @@
 # When to skip a member
 
+[Credit](flow-control.md) has since replaced these rules.
+
 With 8 volumes of 1 MiB writes at depth 8, healthy members were skipped and resynced: 29 to 62 times
 and a fifth of the data on a loaded machine. At saturation one member is always a little slower than
 the quorum, so its window is full most of the time, and the first rule counted all that time against it.

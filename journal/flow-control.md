@@ -1,0 +1,67 @@
+# Fair queues at the shard, and credit
+
+A shard passed entries to the WAL in order of arrival, so a light guest waited behind up to 8 MiB of each heavy volume.
+The controller guessed from its own idle time whether a member was slow or only busy ([backpressure.md](backpressure.md)), and
+under overload it guessed wrong. `docs/flow-control.md` describes what replaced both.
+
+## The simulator first
+
+It showed none of this, because its device had no bandwidth and its links were one FIFO queue. It now charges the device
+for requests, bytes and punches, and schedules links by volume. `scenarios/isolation.rs` has four light guests and four heavy ones.
+The light guests' p99 in ms, on a device of 300 MiB/s, where the quiet p99 is 0.6. One run each; each column includes the earlier ones.
+
+| Beside | Before | Shard queues | Links by volume, scrub in 256 KiB | [Device scheduler](device-scheduler.md) |
+|---|---|---|---|---|
+| 1 MiB writes at depth 16 | 74 | 6.9 | 6.8 | 3.9 |
+| The same, on links of 250 MiB/s | 84 | 65 | 8.7 | 5.1 |
+| 4 KiB writes at depth 256 | 70 | 23 | 23 | 15 |
+| 1 MiB reads | 44 | 5.2 | 5.2 | 2.9 |
+| Discards and writes | 97 | 64 | 19 | 26 |
+| Scrubs | 6.6 | 7.0 | 2.1 | 2.0 |
+| A host fails and resyncs | 157 | 21 | 19 | 3.3 |
+
+The third column also has credit. Tracing the device's queue explained the rows that stayed high.
+
+- A checkpoint was one write that held every tail: 4 MB, or 14 ms. It is now written in pieces.
+- A large write that could not be staged, behind one of its replica that was, was counted as metadata. Several MiB of them went
+  into the WAL at once.
+- The window's mean delay counted a discard like a large write, so small requests opened it for large ones. It is weighted by bytes.
+
+The scenarios now use the 1 GiB/s of the reference disk. At 300 MiB/s one merged write of 1 MiB alone exceeds the allowance.
+
+## Who is skipped
+
+| Rule | Verdict |
+|---|---|
+| Compare the members' acknowledgement latencies | Not built. A saturated member's latency is its queue, and is as long as a slow one's |
+| Compare the time in the storage, which the window keeps short | 73 skips in 5 s of overload. Staged payloads and the write-back fill the device for up to 57 ms, outside the window |
+| **The same, less 100 ms while the storage has no capacity** | 0 skips, against 262 before. A disk of 100 operations a second takes 300 to 500 ms then |
+| Silence of this volume alone | Not built. With 45 volumes a turn comes every 190 ms on a busy disk. So the reported queue time excuses a gap, and so does any other volume's acknowledgement |
+
+The old window waited first and buffered afterwards. The new buffer opens after 25 ms of silence, and the wait comes at its end,
+so a short pause costs a heavy guest 25 ms and no resync.
+
+A member behind a slow link that acknowledges steadily now sets the volume's rate. The old rule skipped it, unless other volumes shared the link.
+
+## A slow majority
+
+45 volumes on a disk of 100 operations a second, with the third member dead. The longest wait in 90 s, simulated:
+
+| | Depth 16, with a restart | Depth 128 |
+|---|---|---|
+| Before | 15.4 s | 80 s |
+| Queues, credit and the device scheduler | 4.4 s | 38 s |
+| The window holds at least 4 MiB/s times the disk's latency | 4.3 s | 36 s |
+| The WAL releases 1/90 of its free space in a step, not 1/180 | 2.9 s | 24 s, but a WAL of 32 MiB ran out sooner, and another scenario waited 10.6 s |
+| **1/256 of its size, or 1/64 of the free space if that is less** | 3.6 s | 24 s |
+
+Depth 128 is 5,760 requests, so 30 s needs 192 a second. The disk gives less than that, and the rest comes from the WAL.
+After about two minutes it is used up, which is why a missing member is replaced early in that state.
+
+## What was kept, and left out
+
+- Reads and writes have separate queues. In one queue, cached reads would be held to the share of a writer that waits for the WAL.
+  So weights apply among readers and among writers, and the device divides itself between the two.
+- The resync's rate controller ([herd.md](herd.md)) stays. The shard's queue alone gave bystanders a p99 of 1.4 ms in the simulated herd,
+  against 0.68 ms with it, because no scheduler of ours divides a link between hosts.
+- A flow gets no credit for the time in which it had nothing queued. A writer of 1 MiB at depth 1 got 70% of a deep queue's share.

@@ -14,6 +14,9 @@ use crate::{
 /// A replica is light while it has at most this many requests and bytes queued or in the storage.
 const MAX_LIGHT_COUNT: usize = 4;
 const MAX_LIGHT_BYTES: usize = 80 << 10;
+/// A replica that had twice as much is not light for this long. Its requests come in batches, and the
+/// first of each would otherwise find the queue empty.
+const HEAVY_DURATION: Duration = Duration::from_millis(100);
 /// The cost by which requests may get ahead of their turns. Only those that are served in turn earn
 /// it back, so at most half of a busy disk is used out of turn.
 const MAX_PASSING_COST: u64 = 16 << 20;
@@ -66,6 +69,7 @@ pub(super) struct DiskQueue<T> {
     total_bytes: usize,
     /// Those that have a request queued.
     light_flows: BTreeSet<Flow>,
+    heavy_until: BTreeMap<Flow, Duration>,
     passing_cost: u64,
     min_background_rate: u64,
     background_budget: ByteBudget,
@@ -79,6 +83,7 @@ impl<T> Default for DiskQueue<T> {
             usages: BTreeMap::new(),
             total_bytes: 0,
             light_flows: BTreeSet::new(),
+            heavy_until: BTreeMap::new(),
             passing_cost: 0,
             min_background_rate: 0,
             background_budget: ByteBudget::default(),
@@ -92,6 +97,14 @@ impl<T> DiskQueue<T> {
         usage.request_count += 1;
         usage.bytes += ticket.bytes;
         self.total_bytes += ticket.bytes;
+        let now = ticket.queued_at;
+        if usage.request_count > 2 * MAX_LIGHT_COUNT || usage.bytes > 2 * MAX_LIGHT_BYTES {
+            if self.heavy_until.insert(ticket.flow, now + HEAVY_DURATION).is_none() {
+                self.heavy_until.retain(|_, until| now < *until);
+            }
+        } else if self.heavy_until.get(&ticket.flow).is_some_and(|until| *until <= now) {
+            self.heavy_until.remove(&ticket.flow);
+        }
         self.scheduler.push(ticket.flow, weight, ticket.cost, (ticket, item));
         self.classify_flow(ticket.flow);
     }
@@ -103,6 +116,7 @@ impl<T> DiskQueue<T> {
     fn classify_flow(&mut self, flow: Flow) {
         let Usage { request_count, bytes } = self.get_usage(flow);
         if flow != Flow::Background
+            && !self.heavy_until.contains_key(&flow)
             && request_count <= MAX_LIGHT_COUNT
             && bytes <= MAX_LIGHT_BYTES
             && self.scheduler.get_backlog(flow).item_count > 0
@@ -211,5 +225,68 @@ impl<T> DiskQueue<T> {
     /// Returns the recent time that the storage took for a request.
     pub fn get_service_time(&self) -> Duration {
         self.window.get_delay()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COST: u64 = 36 << 10;
+    const HEAVY: Flow = Flow::Guest(ReplicaId(0));
+
+    fn push_request(queue: &mut DiskQueue<()>, flow: Flow, now: Duration) {
+        queue.push(Ticket::new(flow, COST, 4096, now), Weight::default(), ());
+    }
+
+    /// Starts the next request, without finishing it.
+    fn start_request(queue: &mut DiskQueue<()>, now: Duration, is_full: bool) -> Option<Ticket> {
+        let (mut ticket, ()) =
+            queue.pop(now, |priority| priority == Priority::Light || !is_full)?;
+        queue.start_request(&mut ticket, 4096, now);
+        Some(ticket)
+    }
+
+    /// Runs `count` requests of `flow` together, and returns how many were light.
+    fn run_batch(queue: &mut DiskQueue<()>, flow: Flow, count: usize, now: Duration) -> usize {
+        let mut tickets = Vec::new();
+        for _ in 0..count {
+            push_request(queue, flow, now);
+            tickets.extend(start_request(queue, now, false));
+        }
+        tickets.iter().for_each(|ticket| queue.finish_request(*ticket, now));
+        tickets.iter().filter(|ticket| ticket.priority == Priority::Light).count()
+    }
+
+    #[test]
+    fn replica_that_sends_batches_is_not_light_until_it_stops() {
+        let mut queue = DiskQueue::default();
+        run_batch(&mut queue, HEAVY, 16, Duration::ZERO);
+        assert_eq!(run_batch(&mut queue, HEAVY, 16, HEAVY_DURATION / 2), 0);
+        assert_eq!(run_batch(&mut queue, HEAVY, 1, HEAVY_DURATION * 2), 1);
+    }
+
+    #[test]
+    fn light_replicas_pass_a_blocked_one_by_a_bounded_cost() {
+        let (mut queue, now) = (DiskQueue::default(), Duration::ZERO);
+        (0..16).for_each(|_| push_request(&mut queue, HEAVY, now));
+        let run_light_request = |index: &u64| {
+            push_request(&mut queue, Flow::Guest(ReplicaId(*index)), now);
+            start_request(&mut queue, now, true).is_some()
+        };
+        let passed_count = (1..10_000).take_while(run_light_request).count();
+        assert_eq!(passed_count as u64, MAX_PASSING_COST.div_ceil(COST));
+    }
+
+    #[test]
+    fn shares_of_a_full_window_follow_the_weights() {
+        let (mut queue, now) = (DiskQueue::default(), Duration::ZERO);
+        for (id, weight) in [(0, 100), (1, 300)].repeat(100) {
+            let ticket = Ticket::new(Flow::Guest(ReplicaId(id)), COST, 4096, now);
+            queue.push(ticket, Weight::try_from(weight).unwrap(), ());
+        }
+        let tickets = Vec::from_iter(std::iter::from_fn(|| start_request(&mut queue, now, false)));
+        let low_count = tickets.iter().filter(|ticket| ticket.flow == HEAVY).count();
+        assert_eq!((low_count, tickets.len()), (16, 64));
     }
 }

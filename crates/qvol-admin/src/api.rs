@@ -52,6 +52,8 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(resize_volume))
         .routes(routes!(start_move, abort_move))
         .routes(routes!(hand_over_volume))
+        .routes(routes!(set_limits))
+        .routes(routes!(get_top))
         .routes(routes!(start_scrub))
         .routes(routes!(plan_recovery, recover_volume))
         .routes(routes!(list_intents))
@@ -356,7 +358,27 @@ async fn hand_over_volume(
     Body(request): Body<HandoverRequest>,
 ) -> ApiResult<()> {
     service.find_frontend(request.to.as_deref()).await?;
-    commands::change_writer_role(&*service, &selector, RequestedAction::Handover(request)).await
+    commands::change_volume(&*service, &selector, RequestedAction::Handover(request)).await
+}
+
+/// Reads the volume's version, and then changes its rate limits or its weight.
+#[utoipa::path(put, path = "/v1/volumes/{name}/limits", params(Name, IdQuery), request_body = LimitsRequest, responses((status = OK, description = "Success")))]
+async fn set_limits(
+    State(service): Shared,
+    Selected(selector): Selected,
+    Body(request): Body<LimitsRequest>,
+) -> ApiResult<()> {
+    qvol_core::LimitsChange::try_from(request)?;
+    commands::change_volume(&*service, &selector, RequestedAction::SetLimits(request)).await
+}
+
+/// The volumes with requests in the last few seconds, the busiest first.
+#[utoipa::path(get, path = "/v1/top", params(TopQuery), responses((status = OK, description = "Success", body = TopReport)))]
+async fn get_top(
+    State(service): Shared,
+    Options(query): Options<TopQuery>,
+) -> JsonResult<TopReport> {
+    usage::build_top(&service.cluster, query).await.map(Json)
 }
 
 /// Starts to verify every replica of a volume against its checksums.

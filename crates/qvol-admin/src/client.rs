@@ -128,11 +128,7 @@ impl Client {
         selector: &VolumeSelector,
         request: HandoverRequest,
     ) -> ApiResult<()> {
-        self.block_on(commands::change_writer_role(
-            self,
-            selector,
-            RequestedAction::Handover(request),
-        ))
+        self.block_on(commands::change_volume(self, selector, RequestedAction::Handover(request)))
     }
 
     pub fn unfence_clients(
@@ -140,11 +136,17 @@ impl Client {
         selector: &VolumeSelector,
         clients: Vec<String>,
     ) -> ApiResult<()> {
-        self.block_on(commands::change_writer_role(
-            self,
-            selector,
-            RequestedAction::Unfence(clients),
-        ))
+        self.block_on(commands::change_volume(self, selector, RequestedAction::Unfence(clients)))
+    }
+
+    pub fn set_limits(&self, selector: &VolumeSelector, request: LimitsRequest) -> ApiResult<()> {
+        self.block_on(commands::change_volume(self, selector, RequestedAction::SetLimits(request)))
+    }
+
+    pub fn get_top(&self, TopQuery { sort, count }: TopQuery) -> ApiResult<TopReport> {
+        let sort = serde_json::json!(sort.unwrap_or_default());
+        let (sort, count) = (sort.as_str().unwrap_or_default(), count.unwrap_or(0));
+        self.get(&format!("/v1/top?sort={sort}&count={count}"))
     }
 
     pub fn start_scrub(&self, name: &str) -> ApiResult<BroadcastReport> {

@@ -75,19 +75,7 @@ impl Cluster {
     }
 
     pub async fn get_host_status(&self, node: NodeId) -> Option<HostStatus> {
-        self.request_status(node, HostCall::GetStatus, STATUS_TIMEOUT).await
-    }
-
-    async fn request_status(
-        &self,
-        node: NodeId,
-        call: HostCall,
-        timeout: Duration,
-    ) -> Option<HostStatus> {
-        match self.call(Call::Host(node, call), timeout).await {
-            Ok(Reply::Host(status)) => Some(*status),
-            _ => None,
-        }
+        to_host_status(self.call(Call::Host(node, HostCall::GetStatus), STATUS_TIMEOUT).await.ok()?)
     }
 
     /// Asks every known host for its status.
@@ -99,16 +87,24 @@ impl Cluster {
 
     /// The configs in the answers have no events.
     pub async fn survey_hosts(&self, catalog: CatalogCopy, nodes: &[NodeId]) -> Survey {
+        let replies = self.ask_hosts(nodes, HostCall::GetBriefStatus).await.into_iter();
+        let answers = replies.filter_map(|(node, reply)| Some((node, to_host_status(reply)?)));
+        Survey { catalog, answers: answers.collect() }
+    }
+
+    /// Returns the replies of the `nodes` that answer in time.
+    pub async fn ask_hosts(&self, nodes: &[NodeId], call: HostCall) -> BTreeMap<NodeId, Reply> {
         let _permit = self.survey_permits.acquire().await;
+        let call = &call;
         let mut pending = FuturesUnordered::from_iter(nodes.iter().map(|&node| async move {
-            (node, self.request_status(node, HostCall::GetBriefStatus, MAX_SURVEY_DURATION).await)
+            (node, self.call(Call::Host(node, call.clone()), MAX_SURVEY_DURATION).await)
         }));
         let mut answers = BTreeMap::new();
         let start = Instant::now();
         let mut deadline = start + STATUS_TIMEOUT;
-        while let Ok(Some((node, status))) = timeout_at(deadline, pending.next()).await {
-            if let Some(status) = status {
-                answers.insert(node, status);
+        while let Ok(Some((node, result))) = timeout_at(deadline, pending.next()).await {
+            if let Ok(reply) = result {
+                answers.insert(node, reply);
                 let now = Instant::now();
                 let mut idle_deadline = now + SURVEY_IDLE_TIMEOUT;
                 if pending.len() * 10 <= nodes.len() {
@@ -118,7 +114,7 @@ impl Cluster {
                 deadline = idle_deadline.max(start + STATUS_TIMEOUT);
             }
         }
-        Survey { catalog, answers }
+        answers
     }
 
     /// Asks `first_nodes`, and every node that appears in their configs of the volume `name`.
@@ -202,6 +198,10 @@ impl Cluster {
         }
         report
     }
+}
+
+fn to_host_status(reply: Reply) -> Option<HostStatus> {
+    if let Reply::Host(status) = reply { Some(*status) } else { None }
 }
 
 /// Returns the members and controllers in the configs of the volume `name` that `status` holds.

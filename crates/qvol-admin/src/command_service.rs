@@ -1,4 +1,4 @@
-//! The node's side of a delete or a handover. It reads a version, or carries one command, and never
+//! The node's side of a command. It reads a version, or carries one command, and never
 //! replaces the state that the caller saw by a newer one.
 
 use std::time::Duration;
@@ -61,6 +61,7 @@ impl CommandTarget for Service {
             RequestedAction::Delete => CommandAction::Delete(DeleteCondition::Unused),
             RequestedAction::ForceDelete => CommandAction::Delete(DeleteCondition::NoWriter),
             RequestedAction::FenceWriter => CommandAction::FenceWriter,
+            RequestedAction::SetLimits(request) => CommandAction::SetLimits((*request).try_into()?),
             RequestedAction::Cancel => CommandAction::Cancel,
             RequestedAction::Handover(HandoverRequest { to, client }) => CommandAction::Handover {
                 to: self.find_frontend(to.as_deref()).await?,

@@ -1,4 +1,4 @@
-//! The caller's side of a delete or a handover: read the volume's version, send a compare-and-swap,
+//! The caller's side of a command: read the volume's version, send a compare-and-swap,
 //! and learn its outcome. The client runs this. A node runs it only for a request that has no version.
 
 use std::time::Duration;
@@ -59,6 +59,7 @@ pub enum RequestedAction {
     Handover(HandoverRequest),
     /// Ends the fences of these clients, which must never run again.
     Unfence(Vec<String>),
+    SetLimits(LimitsRequest),
     /// Keeps the command with the same `id` and `expected` from taking effect, and returns its outcome.
     Cancel,
 }
@@ -196,9 +197,9 @@ pub(crate) async fn delete_volume(
     fail(ApiError::refused("its config keeps changing. Stop its clients, and retry"), has_fenced)
 }
 
-/// Runs a handover or an unfence. Repeats it only while the writer and the fences are those that the
-/// first read found.
-pub(crate) async fn change_writer_role(
+/// Runs a handover, an unfence or a change of limits, on the volume that the first read found. Repeats
+/// the first two only while the writer and the fences are those of that read.
+pub(crate) async fn change_volume(
     target: &impl CommandTarget,
     selector: &VolumeSelector,
     action: RequestedAction,
@@ -206,6 +207,7 @@ pub(crate) async fn change_writer_role(
     let name = &selector.name;
     let (verb, noun) = match action {
         RequestedAction::Unfence(_) => ("unfence clients of", "unfencing"),
+        RequestedAction::SetLimits(_) => ("set the limits of", "change of limits"),
         _ => ("hand over", "handover"),
     };
     let first = target.read_version(selector).await?;
@@ -226,7 +228,9 @@ pub(crate) async fn change_writer_role(
             let cause = format!("it has no reachable majority; see `qvol volume show {name}`");
             return Err(describe(ApiError::unavailable(cause)));
         }
-        if expected.writer_generation != first.writer_generation {
+        if expected.writer_generation != first.writer_generation
+            && !matches!(action, RequestedAction::SetLimits(_))
+        {
             break;
         }
         match decide_command(target, name, &expected, action.clone()).await.map_err(describe)? {

@@ -48,7 +48,7 @@ impl LatencyHistory {
     }
 }
 
-fn summarize_interval(
+pub fn summarize_interval(
     start: &LatencyHistogram,
     end: &LatencyHistogram,
     interval: Duration,

@@ -30,6 +30,7 @@ mod split_groups;
 mod survey;
 mod surveyed_volume;
 mod uri;
+mod usage;
 
 pub use certificates::{CertificateReport, ConnectedClient};
 pub use client::Client;
@@ -40,3 +41,4 @@ pub use recovery::{AbandonmentPlan, CopyReport, RecoveryPlan, RecoveryReport};
 pub use report::*;
 pub use server::{FutureListener, ServerOptions, serve};
 pub use uri::{Bus, Endpoint, GuestDisk};
+pub use usage::*;

@@ -1,18 +1,20 @@
 //! This node's Prometheus metrics, read at each scrape. `docs/metrics.md` lists them.
 //!
-//! Only gauges of volumes that are in trouble carry a `volume` label, so that a healthy node's
-//! series do not grow with its volumes.
+//! Only volumes that are in use or have a fault carry a `volume` label, so that a node's series do
+//! not grow with its idle volumes.
 
 use std::{collections::BTreeMap, fmt, time::SystemTime};
 
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, NoLabelSet, text},
+    encoding::{DescriptorEncoder, EncodeCounterValue, EncodeLabelSet, NoLabelSet, text},
     metrics::MetricType,
     registry::Registry,
 };
 use qvol_catalog::{StoreHealth, StoreState};
-use qvol_core::{HostStatus, LATENCY_BOUNDS_MICROS, LoopMetrics, ReplicaCondition, VolumeState};
+use qvol_core::{
+    HostStatus, LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, ReplicaCondition, VolumeState,
+};
 
 #[derive(Debug)]
 pub struct Snapshot {
@@ -56,6 +58,7 @@ impl Collector for Snapshot {
         if let Some(host) = &self.host {
             write_host(&mut writer, host)?;
             write_volumes(&mut writer, host)?;
+            write_usage(&mut writer, host)?;
             write_counters(&mut writer, host)?;
         }
         Ok(())
@@ -93,15 +96,31 @@ impl MetricWriter<'_> {
         })
     }
 
+    fn write_histograms<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        series: impl IntoIterator<Item = (impl EncodeLabelSet, &'a LatencyHistogram)>,
+    ) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        series.into_iter().try_for_each(|(labels, latency)| {
+            let bounds = LATENCY_BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6);
+            let buckets = Vec::from_iter(bounds.chain([f64::INFINITY]).zip(latency.bucket_counts));
+            let (sum, count) = (latency.sum.as_secs_f64(), latency.get_count());
+            metric
+                .encode_family(&labels)?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+        })
+    }
+
     fn write_counters(
         &mut self,
         name: &str,
         help: &str,
-        series: impl IntoIterator<Item = (&'static str, u64)>,
+        series: impl IntoIterator<Item = (impl EncodeLabelSet, impl EncodeCounterValue)>,
     ) -> fmt::Result {
         let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
-        series.into_iter().try_for_each(|(operation, value)| {
-            let labels = [("operation", operation)];
+        series.into_iter().try_for_each(|(labels, value)| {
             metric.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&value, None)
         })
     }
@@ -117,25 +136,30 @@ fn write_store(writer: &mut MetricWriter<'_>, store: &StoreHealth) -> fmt::Resul
 fn write_requests(writer: &mut MetricWriter<'_>, metrics: &LoopMetrics) -> fmt::Result {
     let operations =
         [("read", &metrics.reads), ("write", &metrics.writes), ("discard", &metrics.discards)];
-    let bytes = operations.map(|(operation, totals)| (operation, totals.bytes));
+    let operations = operations.map(|(operation, totals)| ([("operation", operation)], totals));
+    let bytes = operations.map(|(labels, totals)| (labels, totals.bytes));
     writer.write_counters("nbd_bytes", "Bytes in successful NBD requests.", bytes)?;
-    let errors = operations.map(|(operation, totals)| (operation, totals.error_count));
+    let errors = operations.map(|(labels, totals)| (labels, totals.error_count));
     writer.write_counters("nbd_errors", "NBD requests answered with an error.", errors)?;
+    let latencies = operations.map(|(labels, totals)| (labels, &totals.latency));
+    writer.write_histograms("nbd_latency_seconds", "Latency of successful NBD requests.", latencies)
+}
 
-    let (name, help) = ("nbd_latency_seconds", "Latency of successful NBD requests.");
-    let mut metric = writer.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
-    for (operation, totals) in operations {
-        let bounds = LATENCY_BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6);
-        let buckets: Vec<_> =
-            bounds.chain([f64::INFINITY]).zip(totals.latency.bucket_counts).collect();
-        metric.encode_family(&[("operation", operation)])?.encode_histogram::<NoLabelSet>(
-            totals.latency.sum.as_secs_f64(),
-            totals.latency.get_count(),
-            &buckets,
-            None,
-        )?;
-    }
-    Ok(())
+#[rustfmt::skip]
+fn write_usage(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+    // Two volumes here may share a name, and a series may appear only once.
+    let volumes = BTreeMap::from_iter(host.volumes.iter().filter_map(|volume| {
+        Some((&*volume.config.name, &volume.usage.as_ref()?.totals))
+    }));
+    let operations = volumes.iter().flat_map(|(name, totals)| {
+        [("read", &totals.reads), ("write", &totals.writes), ("discard", &totals.discards)]
+            .map(|(operation, totals)| ([("volume", *name), ("operation", operation)], totals))
+    });
+    writer.write_counters("volume_requests", "Successful requests to a volume controlled here.", operations.clone().map(|(labels, totals)| (labels, totals.latency.get_count())))?;
+    writer.write_counters("volume_bytes", "Bytes that those requests read or wrote.", operations.clone().map(|(labels, totals)| (labels, totals.bytes)))?;
+    writer.write_histograms("volume_latency_seconds", "Latency of those requests.", operations.map(|(labels, totals)| (labels, &totals.latency)))?;
+    let throttled_times = volumes.iter().map(|(name, totals)| ([("volume", *name)], totals.throttled_time.as_secs_f64()));
+    writer.write_counters("volume_throttled_seconds", "Time in which a request waited for a rate limit.", throttled_times)
 }
 
 #[rustfmt::skip]

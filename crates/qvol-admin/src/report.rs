@@ -153,6 +153,10 @@ pub struct VolumeReport {
     pub is_moving: bool,
     /// Reads that failed because every copy was corrupt.
     pub failed_read_count: u64,
+    /// Null if no node that holds the volume answered.
+    pub limits: Option<crate::LimitsReport>,
+    /// Null if the controller did not answer, or has had no request recently.
+    pub usage: Option<crate::UsageReport>,
     /// Recent takeovers and membership changes, oldest first. Empty in lists.
     pub events: Vec<EventReport>,
 }

@@ -172,6 +172,8 @@ impl Survey {
             replicas,
             is_moving: config.is_joint() || !config.learners.is_empty(),
             failed_read_count: controller.map_or(0, |status| status.failed_read_count),
+            limits: Some(config.limits.into()),
+            usage: controller.and_then(|status| status.usage.as_deref()).map(UsageReport::from),
             events: Vec::new(),
         };
         Some(SurveyedVolume { location: (&**config).into(), config: Some(config.clone()), report })
@@ -272,6 +274,8 @@ impl Survey {
             replicas: replicas.collect(),
             is_moving: false,
             failed_read_count: 0,
+            limits: None,
+            usage: None,
             events: Vec::new(),
         };
         SurveyedVolume { location: location.clone(), config: None, report }

@@ -40,6 +40,8 @@ pub enum HostCall {
     /// Returns [`Reply::Host`], whose configs have no `events` and no `epoch_history`. Those are
     /// most of the bytes, and a survey of all hosts needs neither.
     GetBriefStatus,
+    /// Returns [`Reply::Volumes`]: those controlled here that have recent requests, with brief configs.
+    ListBusyVolumes,
     /// Returns [`Reply::Replicas`]: those whose [`crate::compute_name_hash`] is one of these.
     FindReplicas(Arc<[u32]>),
     /// Returns [`Reply::Copies`].
@@ -116,6 +118,7 @@ pub enum Reply {
     /// The name's hash and the volume of each.
     Replicas(Vec<(u32, VolumeId)>),
     Volume(Box<VolumeStatus>),
+    Volumes(Vec<VolumeStatus>),
     Outcome(CommandOutcome),
     Copies(Copies),
     Listing(StoredName),

@@ -54,7 +54,9 @@ pub use ids::{
 pub use incident::{Incident, IncidentKind};
 pub use marker::{DiskEvidence, DiskMarker, MarkerState, WalIdentity};
 pub use memory_storage::MemoryStorage;
-pub use metrics::{LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, RequestMetrics};
+pub use metrics::{
+    LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, RequestMetrics, UsageTotals, VolumeUsage,
+};
 pub use patch::Patch;
 pub use placement::{PlacementCandidate, choose_host};
 pub use protocol::command::{
@@ -67,7 +69,7 @@ pub use protocol::config::{
 };
 pub use protocol::endpoint::{Endpoint, Part, Slot};
 pub use protocol::history::{EpochArchive, EpochHistory};
-pub use protocol::limits::{VolumeLimits, Weight};
+pub use protocol::limits::{LimitsChange, RequestShare, VolumeLimits, Weight};
 pub use protocol::message::{
     AttachmentReport, Channel, ConnectedClient, ControllerMessage, Credit, DiskHeartbeat,
     FrontendMessage, Heartbeat, Lease, Location, MAX_MESSAGE_BYTES, Message, NameAnswer, Promise,

@@ -91,6 +91,8 @@ pub struct VolumeStatus {
     pub connected_clients: Vec<ClientId>,
     /// Reads that failed, under this controller, because every copy was corrupt.
     pub failed_read_count: u64,
+    /// Under this controller. `None` without requests, or a while after the last client has left.
+    pub usage: Option<Box<crate::VolumeUsage>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -130,7 +130,9 @@ impl GatewayActor {
         let mut has_completion = false;
         while let Some(event) = gateway.pop_event() {
             match event {
-                Event::Send { to, message } => links.send(to, message),
+                Event::Send { to, message } => {
+                    links.send_weighted(to, gateway.get_weight(&message), message)
+                }
                 Event::Opened { connection, result } => {
                     let size_bytes = result.map(|opened| opened.size_bytes);
                     self.clients.finish_open(connection, size_bytes, gateway);

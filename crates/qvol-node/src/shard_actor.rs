@@ -88,7 +88,7 @@ impl<S: Storage> ShardActor<S> {
             writer.save_start(position);
         }
         while let Some((to, message)) = self.shard.pop_message() {
-            links.send(to, message);
+            links.send_weighted(to, self.shard.get_weight(&message), message);
         }
         links.flush(iteration.instant);
     }

@@ -45,7 +45,7 @@ impl IssuedCommand {
 }
 
 /// Returns the id, the volume and the kind of the command in `call`. A cancellation has no kind,
-/// and neither has an unfence, which changes nothing for the living.
+/// and neither has an unfence or a change of limits, which changes no result.
 fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)> {
     match call {
         Call::Volume(location, VolumeCall::Command(command)) => {
@@ -57,7 +57,9 @@ fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)>
                 CommandAction::Handover { to, client } => {
                     Some(CommandKind::Handover { to, client })
                 }
-                CommandAction::Unfence(_) | CommandAction::Cancel => None,
+                CommandAction::Unfence(_) | CommandAction::SetLimits(_) | CommandAction::Cancel => {
+                    None
+                }
             };
             Some((command.id, location.volume, kind))
         }

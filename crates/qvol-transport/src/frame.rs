@@ -3,7 +3,7 @@
 
 use std::io::Write;
 
-use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES, Message, Part};
+use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES, Message, Part, Weight};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::error::ConnectionError;
@@ -38,6 +38,9 @@ pub struct Envelope {
     pub from: Part,
     pub to: Part,
     pub message: Message,
+    /// Of the message's volume, for the sender's queue.
+    #[serde(skip)]
+    pub weight: Weight,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ struct Cli {
 enum Command {
     /// Show the store, the hosts, the volumes, and what needs attention
     Status(commands::status::StatusArgs),
+    /// Show the busiest volumes: requests, bytes, latency, and time spent throttled
+    Top(commands::top::TopArgs),
     /// Create, inspect and change volumes
     Volume(commands::volume::VolumeArgs),
     /// List and maintain hosts
@@ -68,6 +70,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
     let load_config = || Config::find_and_load(config_path);
     match cli.command {
         Command::Status(arguments) => arguments.run(&load_config()?),
+        Command::Top(arguments) => arguments.run(&load_config()?),
         Command::Volume(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Node(arguments) => arguments.run(&load_config()?),

@@ -96,7 +96,7 @@ async fn handover_is_repeated_only_while_the_writer_is_unchanged() {
         let reads = [(true, 0), (true, second_generation)];
         let target = ScriptedTarget::new(&reads, &[Outcome::Failed, Outcome::Done]);
         let action = RequestedAction::Handover(HandoverRequest { to: None, client: None });
-        let result = change_writer_role(&target, &"vm".into(), action).await;
+        let result = change_volume(&target, &"vm".into(), action).await;
         assert_eq!(result.err().and_then(|error| error.outcome), expected);
     }
 }

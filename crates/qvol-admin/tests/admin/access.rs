@@ -65,6 +65,10 @@ fn bad_requests_get_a_json_error_and_change_nothing() {
         ("PUT", "/v1/volumes/vm/move", r#"{"from":"host1","to":"host9"}"#, "not_found"),
         ("PUT", "/v1/volumes/vm/move", r#"{"from":"host3"}"#, "refused"),
         ("POST", "/v1/volumes/vm/handover", r#"{"to":"abc"}"#, "not_found"),
+        ("PUT", "/v1/volumes/vm/limits", "{}", "invalid"),
+        ("PUT", "/v1/volumes/vm/limits", r#"{"iops":1}"#, "invalid"),
+        ("PUT", "/v1/volumes/vm/limits", r#"{"iops":100,"bandwidth":1}"#, "invalid"),
+        ("GET", "/v1/top?sort=name", "", "invalid"),
         ("POST", "/v1/ok-to-stop", "{}", "invalid"),
         ("PUT", "/v1/resync-limits", "{}", "invalid"),
     ] {

@@ -99,6 +99,7 @@ impl Fleet {
                 complete_index: COMMIT_INDEX,
             })),
             connected_clients: Vec::new(),
+            usage: None,
             frontends: Vec::new(),
             failed_read_count: 0,
         });
@@ -175,6 +176,10 @@ impl Fleet {
             _ if self.silent_hosts.contains(&get_node_id(0)) => None,
             Call::Host(node, HostCall::GetStatus | HostCall::GetBriefStatus) => {
                 Some(Reply::Host(self.hosts[node].clone().into()))
+            }
+            Call::Host(node, HostCall::ListBusyVolumes) => {
+                let volumes = self.hosts[node].volumes.iter().filter(|it| it.usage.is_some());
+                Some(Reply::Volumes(volumes.cloned().collect()))
             }
             Call::Host(node, HostCall::GetListing(_)) => Some(Reply::Listing(
                 self.listings.get(node).cloned().unwrap_or(StoredName::Unknown),

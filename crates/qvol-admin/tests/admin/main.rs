@@ -8,6 +8,7 @@ mod page;
 mod recovery;
 mod server;
 mod uri;
+mod usage;
 mod view;
 
 #[track_caller]

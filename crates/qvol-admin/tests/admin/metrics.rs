@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, process::Command, time::Duration};
 
 use qvol_core::{AttachmentStatus, VolumeState};
 
-use crate::{assert_contains, fleet::Fleet, run_command, server::TestServer};
+use crate::{assert_contains, fleet::Fleet, run_command, server::TestServer, usage::build_usage};
 
 const RULES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus");
 const RULES: &str = include_str!("../../../../packaging/prometheus/alerts.yml");
@@ -19,6 +19,8 @@ fn scrape_node_with_every_fault() -> String {
     fleet.get_controller("blocked").state = VolumeState::Unavailable;
     fleet.get_replica(0, "blocked").controller_absence = Some(Duration::from_secs(7));
     fleet.add_volume("fine", [0, 1, 2]);
+    fleet.add_volume("busy", [0, 1, 2]);
+    fleet.get_controller("busy").usage = Some(build_usage(20, 4096));
     fleet.get_host(0).attachments.push(AttachmentStatus {
         volume: config.volume,
         name: config.name.clone(),
@@ -36,9 +38,11 @@ fn list_metric_names(text: &str) -> BTreeSet<&str> {
 }
 
 #[test]
-fn only_volumes_with_a_fault_have_series() {
+fn only_volumes_in_use_or_with_a_fault_have_series() {
     let text = scrape_node_with_every_fault();
-    let volume_series: Vec<&str> = text.lines().filter(|line| line.contains("volume=")).collect();
+    assert_contains(&text, r#"qvol_volume_bytes_total{volume="busy",operation="write"} 81920"#);
+    let lines = text.lines().filter(|line| !line.contains(r#"volume="busy""#));
+    let volume_series: Vec<&str> = lines.filter(|line| line.contains("volume=")).collect();
     let expected = [
         r#"qvol_volume_unavailable_seconds{volume="blocked"} 90.0"#,
         r#"qvol_volume_degraded_seconds{volume="degraded"} 90.0"#,
@@ -60,8 +64,8 @@ fn rules_and_manual_name_exactly_the_metrics_that_exist() {
     let named = list_metric_names(RULES);
     assert!(named.len() > 10 && named.is_subset(&exported), "{:?}", named.difference(&exported));
 
-    exported.retain(|name| !name.starts_with("qvol_nbd_latency_seconds_"));
-    exported.insert("qvol_nbd_latency_seconds");
+    exported.retain(|name| !name.contains("_latency_seconds_"));
+    exported.extend(["qvol_nbd_latency_seconds", "qvol_volume_latency_seconds"]);
     assert_eq!(list_metric_names(include_str!("../../../../docs/metrics.md")), exported);
 }
 

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use super::{Gateway, lookup::Waiter, shard_calls::Caller};
 use crate::{
     Call, CallError, CallResult, Copies, DiskSpace, Endpoint, Epoch, Event, HostCall, HostStatus,
-    Message, ReplicaStatus, Reply, StoredName, VolumeId, compute_name_hash,
-    timing::RETRANSMIT_INTERVAL,
+    Message, ReplicaStatus, Reply, StoredName, VolumeConfig, VolumeId, VolumeStatus,
+    compute_name_hash, timing::RETRANSMIT_INTERVAL,
 };
 
 const MAX_CALL_COUNT: usize = 1 << 15;
@@ -132,6 +132,7 @@ impl Gateway {
         let reply = match &call {
             HostCall::GetStatus => self.build_status().map(Reply::Host),
             HostCall::GetBriefStatus => self.build_status().map(remove_histories).map(Reply::Host),
+            HostCall::ListBusyVolumes => Some(Reply::Volumes(self.list_busy_volumes())),
             HostCall::FindReplicas(name_hashes) => self.find_replicas(name_hashes),
             HostCall::ListCopies(volume) => self.list_copies(*volume),
             HostCall::GetListing(name) => {
@@ -176,6 +177,15 @@ impl Gateway {
             .then(|| Reply::Copies(Copies { replicas, location: self.get_location(volume) }))
     }
 
+    fn list_busy_volumes(&self) -> Vec<VolumeStatus> {
+        let statuses = self.controllers.values().filter_map(|it| it.build_status(&self.context));
+        let mut statuses = Vec::from_iter(
+            statuses.filter(|it| it.usage.as_ref().is_some_and(|it| it.totals != it.earlier)),
+        );
+        statuses.iter_mut().for_each(|status| remove_history(&mut status.config));
+        statuses
+    }
+
     fn build_status(&self) -> Option<Box<HostStatus>> {
         let context = &self.context;
         let disks = || self.shards.list_disks().map(|(_, disk)| disk);
@@ -215,11 +225,13 @@ impl Gateway {
 
 fn remove_histories(mut status: Box<HostStatus>) -> Box<HostStatus> {
     let replica_configs = status.replicas.iter_mut().filter_map(|replica| replica.config.as_mut());
-    for config in replica_configs.chain(status.volumes.iter_mut().map(|volume| &mut volume.config))
-    {
-        let config = Arc::make_mut(config);
-        (config.events, config.epoch_history, config.epoch_archives) = Default::default();
-        config.rollbacks = Default::default();
-    }
+    let volume_configs = status.volumes.iter_mut().map(|volume| &mut volume.config);
+    replica_configs.chain(volume_configs).for_each(remove_history);
     status
+}
+
+fn remove_history(config: &mut Arc<VolumeConfig>) {
+    let config = Arc::make_mut(config);
+    (config.events, config.epoch_history, config.epoch_archives) = Default::default();
+    config.rollbacks = Default::default();
 }

@@ -30,7 +30,7 @@ use self::{
 use crate::{
     CallResult, CatalogCopy, Channel, ClientCheck, ClientId, CloseKind, ClosedListener,
     ConnectionId, Endpoint, HostInfo, Incident, IoError, IoReply, IoRequest, Message, NodeId,
-    OpenError, OpenedVolume, Part, Settings, Slot, VolumeId, VolumeSelector,
+    OpenError, OpenedVolume, Part, Settings, Slot, VolumeId, VolumeSelector, Weight,
     clock::Clock,
     context::Context,
     discovery::{directory::Directory, search::Overlay},
@@ -213,6 +213,15 @@ impl Gateway {
 
     pub fn pop_event(&mut self) -> Option<Event> {
         self.context.events.pop_front()
+    }
+
+    /// Returns the weight by which a link schedules `message`. A relay does not know it.
+    pub fn get_weight(&self, message: &Message) -> Weight {
+        let weight = message.get_flow().and_then(|volume| match self.controllers.get(&volume) {
+            Some(controller) => Some(controller.get_config().limits.weight),
+            None => self.frontend.get_weight(volume),
+        });
+        weight.unwrap_or_default()
     }
 
     /// A connection to `peer` was established, by either side; a seed is introduced this way.

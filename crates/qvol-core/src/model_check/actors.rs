@@ -253,7 +253,8 @@ impl Proposer {
         let data = BlockData::new(vec![1; BLOCK_SIZE].into());
         let write = Write::Blocks(Operation::Write { first_block: block, data });
         self.run_controller(|controller, context| {
-            let message = FrontendMessage::Write { number: block, watermark: 0, write };
+            let share = crate::RequestShare::default();
+            let message = FrontendMessage::Write { number: block, watermark: 0, write, share };
             let epoch = controller.get_epoch();
             let address =
                 SessionAddress { volume: VOLUME, epoch, attachment: WRITER, writer_generation: 0 };

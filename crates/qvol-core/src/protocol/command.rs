@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, CommandId, ConfigVersion, Epoch, Incarnation, LogIndex, NodeId, ReplicaId,
-    VolumeConfig, VolumeId,
+    ClientId, CommandId, ConfigVersion, Epoch, Incarnation, LimitsChange, LogIndex, NodeId,
+    ReplicaId, VolumeConfig, VolumeId,
 };
 
 /// Takes effect only as the config that directly follows `expected_version`.
@@ -31,6 +31,7 @@ pub enum CommandAction {
     },
     /// Ends the fences of clients that the operator knows to be dead.
     Unfence(Vec<ClientId>),
+    SetLimits(LimitsChange),
     /// Commits a config that changes nothing. The outcome is that of the command with the same id.
     Cancel,
 }

@@ -8,8 +8,9 @@ use crate::{
     AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogCopy, Claim, ClientId,
     ConfigVersion, ConnectionNumber, Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch,
     GatewayUpdate, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
-    Operation, Patch, Query, QueryResult, ReplicaId, Reply, SearchResult, SearchTarget, Segment,
-    ShardUpdate, Slot, StoredName, VersionList, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
+    Operation, Patch, Query, QueryResult, ReplicaId, Reply, RequestShare, SearchResult,
+    SearchTarget, Segment, ShardUpdate, Slot, StoredName, VersionList, VolumeCall, VolumeConfig,
+    VolumeId, VolumeLocation,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -355,17 +356,17 @@ pub enum FrontendMessage {
         offset: u64,
         length: u64,
         is_retry: bool,
+        share: RequestShare,
     },
     /// `watermark` is the lowest unanswered write number.
-    Write {
-        number: u64,
-        watermark: u64,
-        write: Write,
-    },
+    Write { number: u64, watermark: u64, write: Write, share: RequestShare },
     /// Asks about a request that has had no answer. A repetition would add its data to the queue in
     /// which the request or its reply may be waiting. See `journal/overload.md`.
     Check {
         number: u64,
+        /// The write's connection has closed. New connections wait for its outcome, so it fails
+        /// rather than wait for a rate limit.
+        is_orphaned: bool,
     },
 }
 

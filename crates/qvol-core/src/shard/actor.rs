@@ -183,6 +183,13 @@ impl<S: Storage> Shard<S> {
         }
     }
 
+    /// Returns the weight by which a link schedules `message`.
+    pub fn get_weight(&self, message: &Message) -> crate::Weight {
+        let Message::FromReplica(address, _) = message else { return Default::default() };
+        let replica = self.set.replicas.get(&address.replica);
+        replica.map(|replica| replica.get_weight()).unwrap_or_default()
+    }
+
     /// Returns the position for a [`crate::DiskMarker`], once this start is durable. Whenever its
     /// `boot_number` is new, the caller must save it durably before it sends another message.
     pub fn get_disk_position(&self) -> Option<DiskPosition> {

@@ -80,6 +80,7 @@ fn run_call(
     match call {
         HostCall::GetStatus
         | HostCall::GetBriefStatus
+        | HostCall::ListBusyVolumes
         | HostCall::FindReplicas(_)
         | HostCall::ListCopies(_)
         | HostCall::GetListing(_)

@@ -117,6 +117,7 @@ fn recover_replica(
     let voters = vec![Member { replica: id, node: context.id, slot: context.slot }];
     let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
     config.recovered_from = Some(old.volume);
+    config.limits = old.limits;
     config.former_members = old.get_members().filter(|member| member.replica != id).collect();
     config.inherit_fences(old);
     config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));

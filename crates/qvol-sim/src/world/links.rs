@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{Channel, Endpoint, Message, Part, VolumeId, Weight, flow::Scheduler};
+use qvol_core::{Channel, Endpoint, Message, Part, VolumeId, flow::Scheduler};
 
 use super::{NodeIndex, Task, World};
 use crate::{Action, Envelope, RuleId, from_millis, input::Input, random::Draw};
@@ -136,7 +136,11 @@ impl World {
             }
             let flow = (to, channel, envelope.message.get_flow());
             let cost = envelope.message.estimate_bytes() as u64;
-            return machine.send_queue.push(flow, Weight::default(), cost, envelope);
+            let weight = machine.process.as_ref().map(|process| match parts[0] {
+                Part::Gateway => process.gateway.get_weight(&envelope.message),
+                Part::Shard(_) => process.shard.get_weight(&envelope.message),
+            });
+            return machine.send_queue.push(flow, weight.unwrap_or_default(), cost, envelope);
         }
         self.transmit_message(envelope);
     }

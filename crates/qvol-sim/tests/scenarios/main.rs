@@ -14,6 +14,7 @@ mod durability;
 mod hung_shards;
 mod idle;
 mod latency;
+mod limits;
 mod membership;
 mod names;
 mod only_copies;

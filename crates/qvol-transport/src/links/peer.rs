@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qvol_core::{
-    Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId, VolumeId, Weight,
+    Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId, VolumeId,
     flow::{MAX_LIGHT_BYTES, Scheduler},
 };
 
@@ -114,7 +114,7 @@ impl Peers {
         if !link.has_messages() {
             link.last_progress = self.push_count;
         }
-        link.queue.push(flow, Weight::default(), size as u64, message);
+        link.queue.push(flow, message.weight, size as u64, message);
         self.queued_bytes += size;
         true
     }

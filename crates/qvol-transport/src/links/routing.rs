@@ -3,6 +3,8 @@
 //! Data and resync messages take a link between their two endpoints. Control messages all take the
 //! link between the two gateways. Any link can stand in for one that cannot be dialed.
 
+use qvol_core::Weight;
+
 use super::*;
 
 /// What a queued connection counts for in a mailbox, so that a hung shard holds 256 descriptors at most.
@@ -55,12 +57,16 @@ impl Links {
     /// Queues `message` for the next [`Links::flush`], which dials if need be. It is dropped if a
     /// queue is full, if the dial fails, or if `to` is not running.
     pub fn send(&mut self, to: impl Into<Endpoint>, message: Message) {
-        let to = to.into();
+        self.send_weighted(to.into(), Weight::default(), message);
+    }
+
+    /// As [`Links::send`]. The volumes on a busy link share it by their `weight`.
+    pub fn send_weighted(&mut self, to: Endpoint, weight: Weight, message: Message) {
         if to.node == self.id {
             let from = Endpoint { node: self.id, part: self.part };
             self.deliver_message(from, to.part, message);
         } else {
-            self.send_envelope(to.node, Envelope { from: self.part, to: to.part, message });
+            self.send_envelope(to.node, Envelope { from: self.part, to: to.part, message, weight });
         }
     }
 
@@ -99,7 +105,7 @@ impl Links {
     pub(super) fn handle_envelope(
         &mut self,
         index: usize,
-        Envelope { from, to, message }: Envelope,
+        Envelope { from, to, message, .. }: Envelope,
     ) -> Result<(), ConnectionError> {
         let (ConnectionState::Established(node) | ConnectionState::Closing(node)) =
             self.connections[index].state

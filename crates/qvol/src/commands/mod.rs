@@ -13,6 +13,7 @@ pub mod join;
 pub mod node;
 mod rotation;
 pub mod status;
+pub mod top;
 pub mod volume;
 
 use std::io::{self, Write};

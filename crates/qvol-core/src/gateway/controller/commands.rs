@@ -92,6 +92,10 @@ fn apply_action(
             Ok(change.and_then(|change| change.apply_to(draft)))
         }
         CommandAction::Unfence(clients) => Ok(role.plan_unfence(config, clients)?.apply_to(draft)),
+        CommandAction::SetLimits(change) => {
+            draft.limits = change.apply_to(config.limits)?;
+            Ok(Some(format!("set the limits: {}", draft.limits)))
+        }
         CommandAction::Cancel => Ok(None),
     }
 }

@@ -99,6 +99,7 @@ impl Health {
             frontends: sessions.list_frontends(),
             connected_clients: sessions.list_connected_clients(),
             failed_read_count,
+            usage: None,
             config,
         })
     }

@@ -2,6 +2,7 @@
 //!
 //! [`Controller`] only routes inputs to its parts. A write goes through [`Writes`], which gives it an
 //! index in [`Replication`]. A read goes through [`Reads`], and its reply waits for [`Confirmations`].
+//! Under a rate limit, both first wait in the [`Limiter`].
 
 mod absences;
 mod calls;
@@ -9,7 +10,9 @@ mod commands;
 mod confirmations;
 mod health;
 mod idle;
+mod limiter;
 mod membership;
+mod meter;
 mod ranking;
 mod reads;
 mod replication;
@@ -24,17 +27,19 @@ use self::{
     confirmations::Confirmations,
     health::Health,
     idle::Activity,
+    limiter::{Limiter, ReceivedRequest},
     membership::Membership,
-    reads::{ClientRead, Reads},
+    meter::{Meter, Receipt},
+    reads::{ClientRead, HeldReply, Reads},
     replication::{Follower, Replication},
     sessions::Sessions,
     writer_role::{RoleChange, WriterRole},
     writes::Writes,
 };
 use crate::{
-    AttachmentId, AttachmentReport, Channel, ControllerMessage, Epoch, FrontendMessage, IoReply,
-    Location, Member, NodeId, QueryResult, ReplicaReply, SessionAddress, VolumeCall, VolumeConfig,
-    VolumeState, VolumeStatus,
+    AttachmentId, AttachmentReport, Channel, ControllerMessage, Epoch, FrontendMessage, IoError,
+    IoReply, Location, Member, NodeId, QueryResult, ReadKind, ReplicaReply, SessionAddress,
+    VolumeCall, VolumeConfig, VolumeState, VolumeStatus,
     context::{Context, Timer},
     flow::Exchange,
     gateway::candidate::Takeover,
@@ -43,6 +48,8 @@ use crate::{
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Controller {
     replication: Replication,
+    limiter: Limiter,
+    meter: Meter,
     writes: Writes,
     reads: Reads,
     confirmations: Confirmations,
@@ -60,6 +67,8 @@ impl Controller {
         Self {
             role: WriterRole::new(config.version.epoch, context.now),
             replication: Replication::new(context, config, commit_index, recovered),
+            limiter: Limiter::default(),
+            meter: Meter::default(),
             writes: Writes::default(),
             reads: Reads::default(),
             confirmations: Confirmations::default(),
@@ -93,7 +102,14 @@ impl Controller {
     pub fn build_status(&self, context: &Context) -> Option<VolumeStatus> {
         let (absences, failed_count) =
             (self.membership.get_absences(), self.reads.get_failed_count());
-        self.health.build_status(context, &self.replication, &self.sessions, absences, failed_count)
+        let status = self.health.build_status(
+            context,
+            &self.replication,
+            &self.sessions,
+            absences,
+            failed_count,
+        )?;
+        Some(VolumeStatus { usage: self.meter.build_usage(context.now), ..status })
     }
 
     pub fn is_serving(&self) -> bool {
@@ -107,7 +123,13 @@ impl Controller {
 
     /// Whether a write is queued or uncommitted.
     fn is_writing(&self) -> bool {
-        !self.replication.get_log().is_empty() || self.writes.has_queued()
+        !self.replication.get_log().is_empty()
+            || self.writes.has_queued()
+            || self
+                .get_config()
+                .writer
+                .as_ref()
+                .is_some_and(|it| self.limiter.has_writes(it.attachment))
     }
 
     fn is_busy(&self) -> bool {
@@ -249,6 +271,64 @@ impl Controller {
             }
             _ if !self.sessions.record_message(attachment, from, context.now) => {}
             FrontendMessage::Report(report) => self.handle_report(context, address, &report),
+            FrontendMessage::Read { number, share, .. }
+            | FrontendMessage::Write { number, share, .. } => {
+                let receipt = Receipt { share, received_at: context.now };
+                let request = ReceivedRequest { address, number, receipt, message };
+                if self.needs_tokens(&request) {
+                    self.limiter.push_request(&group.get_config().limits, request);
+                } else {
+                    self.start_request(context, request, false);
+                }
+            }
+            FrontendMessage::Check { number, is_orphaned } => {
+                let key = (attachment, number);
+                if is_orphaned && let Some(request) = self.limiter.take_request(context.now, key) {
+                    self.start_request(context, request, true);
+                } else if !self.limiter.record_check(context.now, key)
+                    && !self.writes.is_pending(group, attachment, number)
+                    && !self.reads.is_pending(attachment, number)
+                {
+                    let message = ControllerMessage::NotPending { number };
+                    self.sessions.send_message(context, group, attachment, message);
+                }
+            }
+        }
+    }
+
+    /// Block status, stale writes and repetitions pass a rate limit.
+    fn needs_tokens(&self, request: &ReceivedRequest) -> bool {
+        let ReceivedRequest { address, number, .. } = *request;
+        (self.get_config().limits.has_rate_limit() || self.limiter.has_queued())
+            && match request.message {
+                FrontendMessage::Read { kind, is_retry, .. } => {
+                    kind == ReadKind::Data
+                        && !(is_retry && self.reads.is_pending(address.attachment, number))
+                }
+                _ => self.writes.is_new(self.replication.get_group(), address, number),
+            }
+    }
+
+    /// A write that `is_cancelled` fails, and so does any later copy of it.
+    fn start_request(
+        &mut self,
+        context: &mut Context,
+        request: ReceivedRequest,
+        is_cancelled: bool,
+    ) {
+        let ReceivedRequest { address, number, receipt, message } = request;
+        let (group, attachment) = (self.replication.get_group(), address.attachment);
+        match message {
+            FrontendMessage::Write { watermark, write, .. } => {
+                if self.writes.accept_write(context, group, address, number, watermark, receipt) {
+                    match is_cancelled {
+                        true => self.writes.finish_write(number, Err(IoError::NotWriter)),
+                        false => self.writes.queue_write(number, write),
+                    }
+                }
+                self.send_write_replies(context);
+            }
+            _ if is_cancelled => {}
             // It may come from a client that is fenced, and the frontend does not know that yet.
             FrontendMessage::Read { .. }
                 if group.get_committed_config().is_some_and(|config| {
@@ -258,11 +338,11 @@ impl Controller {
             {
                 context.counters.stale_requests_rejected += 1;
             }
-            FrontendMessage::Read { number, is_retry: true, .. }
+            FrontendMessage::Read { is_retry: true, .. }
                 if self.reads.is_pending(attachment, number) => {}
-            FrontendMessage::Read { number, kind, offset, length, .. } => {
+            FrontendMessage::Read { kind, offset, length, .. } => {
                 let bytes = offset..offset.saturating_add(length);
-                let read = ClientRead { attachment, number, kind, bytes };
+                let read = ClientRead { attachment, number, kind, bytes, receipt };
                 self.reads.start_client_read(
                     context,
                     &self.replication,
@@ -270,18 +350,7 @@ impl Controller {
                     read,
                 );
             }
-            FrontendMessage::Write { number, watermark, write } => {
-                self.writes.handle_write(context, group, address, number, watermark, write);
-                self.send_write_replies(context);
-            }
-            FrontendMessage::Check { number } => {
-                if !self.writes.is_pending(group, attachment, number)
-                    && !self.reads.is_pending(attachment, number)
-                {
-                    let message = ControllerMessage::NotPending { number };
-                    self.sessions.send_message(context, group, attachment, message);
-                }
-            }
+            _ => {}
         }
     }
 
@@ -348,7 +417,10 @@ impl Controller {
     fn send_write_replies(&mut self, context: &mut Context) {
         let group = self.replication.get_group();
         let writer = group.get_committed_config().and_then(|config| config.writer.as_ref());
-        while let Some((number, result)) = self.writes.pop_reply() {
+        while let Some((number, result, receipt)) = self.writes.pop_reply() {
+            if let Some(receipt) = receipt {
+                self.meter.record_reply(context.now, receipt, true, &result);
+            }
             self.role.presence.record_write(context.now);
             if let Some(writer) = writer {
                 let reply = ControllerMessage::Reply { number, result };
@@ -363,6 +435,11 @@ impl Controller {
             return;
         }
         self.advance_commit(context);
+        while let Some(request) =
+            self.limiter.pop_request(context.now, &self.replication.get_config().limits)
+        {
+            self.start_request(context, request, false);
+        }
         self.writes.admit_writes(context, &mut self.replication, &mut self.reads);
         self.confirmations.flush(context, &self.replication);
         let read_deadline = self.reads.retry_late_reads(context, &self.replication, &self.sessions);
@@ -380,7 +457,12 @@ impl Controller {
         if is_blocked && self.replication.can_append(context) {
             write_deadline = Some(context.now);
         }
-        let deadlines = [read_deadline, write_deadline, self.confirmations.get_deadline()];
+        let deadlines = [
+            read_deadline,
+            write_deadline,
+            self.confirmations.get_deadline(),
+            self.limiter.get_deadline(),
+        ];
         let timer = Timer::Controller(self.get_config().volume);
         context.deadlines.set_deadline(timer, deadlines.into_iter().flatten().min());
     }
@@ -424,10 +506,14 @@ impl Controller {
 
     /// Answers the reads and handshakes whose round a quorum has confirmed.
     fn send_confirmed_replies(&mut self, context: &mut Context) {
-        let Self { replication, confirmations, reads, sessions, role, .. } = self;
+        let Self { replication, confirmations, reads, sessions, role, meter, .. } = self;
         let group = replication.get_group();
 
-        for (attachment, reply) in reads.take_replies(confirmations) {
+        for HeldReply { attachment, number, result, receipt, .. } in
+            reads.take_replies(confirmations)
+        {
+            meter.record_reply(context.now, receipt, false, &result);
+            let reply = ControllerMessage::Reply { number, result };
             sessions.send_message(context, group, attachment, reply);
         }
         while let Some((attachment, token, number)) =
@@ -459,6 +545,9 @@ impl Controller {
             self.role.presence.restart_timers(context.now);
         }
         self.reads.remove_lost_requests(context);
+        self.limiter.remove_unchecked(context.now);
+        let throttled_time = self.limiter.take_throttled_time(context.now);
+        self.meter.take_sample(context.now, throttled_time, self.sessions.has_open());
         self.sessions.remove_expired(context, self.replication.get_group());
         self.check_clients(context);
         self.membership.track_absences(context, self.replication.get_group());

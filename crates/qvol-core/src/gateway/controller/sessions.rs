@@ -101,6 +101,10 @@ impl Sessions {
         self.list_open().any(|attachment| attachment.frontend != context.id)
     }
 
+    pub fn has_open(&self) -> bool {
+        self.list_open().next().is_some()
+    }
+
     fn list_open(&self) -> impl Iterator<Item = AttachmentId> {
         self.sessions.iter().filter(|(_, session)| session.is_open()).map(|(id, _)| *id)
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{
+    meter::Receipt,
     reads::{FinishedPatch, Reads},
     replication::{Follower, Group, Replication},
 };
@@ -13,15 +14,22 @@ use crate::{
 
 type WriteResult = Result<IoReply, IoError>;
 
+#[derive(Clone, Debug, Hash)]
+enum WriteState {
+    Pending(Receipt),
+    Finished(WriteResult),
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Writes {
     /// The writer has had an answer for every lower number, so such a request is a stale copy.
     watermark: u64,
     /// Every number seen from the watermark on, with its result once there is one.
-    results: BTreeMap<u64, Option<WriteResult>>,
+    results: BTreeMap<u64, WriteState>,
     /// The requests that have no index yet.
     queued: VecDeque<(u64, Write)>,
-    replies: VecDeque<(u64, WriteResult)>,
+    /// Only a request's first reply has its receipt.
+    replies: VecDeque<(u64, WriteResult, Option<Receipt>)>,
 }
 
 /// Returns the attachment whose writes are admitted, and the `writer_generation` from which they
@@ -46,24 +54,34 @@ impl Writes {
 
     pub fn is_pending(&self, group: &Group, attachment: AttachmentId, number: u64) -> bool {
         get_admitted_writer(group).is_some_and(|(admitted, _)| admitted == attachment)
-            && matches!(self.results.get(&number), Some(None))
+            && matches!(self.results.get(&number), Some(WriteState::Pending(_)))
     }
 
-    pub fn handle_write(
+    fn is_current(&self, group: &Group, address: SessionAddress, number: u64) -> bool {
+        number >= self.watermark
+            && get_admitted_writer(group).is_some_and(|(attachment, grant)| {
+                attachment == address.attachment && address.writer_generation >= grant
+            })
+    }
+
+    /// Whether write `number` is the writer's, and is neither stale nor a repetition.
+    pub fn is_new(&self, group: &Group, address: SessionAddress, number: u64) -> bool {
+        self.is_current(group, address, number) && !self.results.contains_key(&number)
+    }
+
+    /// Returns true if the write is new. [`Self::queue_write`] or [`Self::finish_write`] must follow.
+    pub fn accept_write(
         &mut self,
         context: &mut Context,
         group: &Group,
         address: SessionAddress,
         number: u64,
         watermark: u64,
-        write: Write,
-    ) {
-        let is_admitted = get_admitted_writer(group).is_some_and(|(attachment, grant)| {
-            attachment == address.attachment && address.writer_generation >= grant
-        });
-        if !is_admitted || number < self.watermark {
+        receipt: Receipt,
+    ) -> bool {
+        if !self.is_current(group, address, number) {
             context.counters.stale_requests_rejected += 1;
-            return;
+            return false;
         }
         self.watermark = self.watermark.max(watermark);
         while let Some(first) = self.results.first_entry().filter(|first| *first.key() < watermark)
@@ -71,27 +89,34 @@ impl Writes {
             first.remove();
         }
         if number.wrapping_sub(self.watermark) >= MAX_WRITE_NUMBER_SPAN {
-            return;
+            return false;
         }
         match self.results.get(&number) {
-            Some(Some(result)) => self.replies.push_back((number, result.clone())),
-            Some(None) => {}
-            None => {
-                self.results.insert(number, None);
-                self.queued.push_back((number, write));
+            Some(WriteState::Finished(result)) => {
+                self.replies.push_back((number, result.clone(), None))
             }
+            Some(WriteState::Pending(_)) => {}
+            None => return self.results.insert(number, WriteState::Pending(receipt)).is_none(),
         }
+        false
+    }
+
+    pub fn queue_write(&mut self, number: u64, write: Write) {
+        self.queued.push_back((number, write));
     }
 
     pub fn finish_write(&mut self, number: u64, result: WriteResult) {
-        if let Some(stored) = self.results.get_mut(&number) {
-            *stored = Some(result.clone());
-        }
-        self.replies.push_back((number, result));
+        let receipt = self.results.get_mut(&number).and_then(|state| {
+            match std::mem::replace(state, WriteState::Finished(result.clone())) {
+                WriteState::Pending(receipt) => Some(receipt),
+                WriteState::Finished(_) => None,
+            }
+        });
+        self.replies.push_back((number, result, receipt));
     }
 
     /// Returns the next answer for the committed config's writer.
-    pub fn pop_reply(&mut self) -> Option<(u64, WriteResult)> {
+    pub fn pop_reply(&mut self) -> Option<(u64, WriteResult, Option<Receipt>)> {
         self.replies.pop_front()
     }
 

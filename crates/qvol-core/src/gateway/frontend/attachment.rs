@@ -9,7 +9,7 @@ use super::{
 use crate::{
     AttachmentId, AttachmentReport, AttachmentStatus, ClientId, CloseKind, ConnectionId,
     ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Location, Message, NodeId,
-    SessionAddress, SessionStatus, VolumeConfig, VolumeLocation,
+    SessionAddress, SessionStatus, VolumeConfig, VolumeLocation, Weight,
     context::Context,
     flow::Backoff,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
@@ -343,6 +343,10 @@ impl Attachment {
         {
             self.send_report(context, report);
         }
+    }
+
+    pub fn get_weight(&self) -> Weight {
+        self.config.limits.weight
     }
 
     pub fn build_status(&self, context: &Context) -> AttachmentStatus {

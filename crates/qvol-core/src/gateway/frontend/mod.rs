@@ -15,7 +15,7 @@ pub(crate) use self::queue::MAX_WRITE_NUMBER_SPAN;
 use crate::{
     AttachmentStatus, ClientCheck, ClientId, CloseKind, ConnectionId, ControllerMessage, Event,
     FrontendMessage, IoRequest, MAX_CLIENT_COUNT, Message, NodeId, SessionAddress, VolumeConfig,
-    VolumeId, context::Context,
+    VolumeId, Weight, context::Context,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -156,6 +156,10 @@ impl Frontend {
             let message = FrontendMessage::DeadClients(dead_clients);
             context.send(next_hop, Message::ToController(address, message));
         }
+    }
+
+    pub fn get_weight(&self, volume: VolumeId) -> Option<Weight> {
+        self.attachments.get(&volume).map(Attachment::get_weight)
     }
 
     pub fn list_statuses(&self, context: &Context) -> Vec<AttachmentStatus> {

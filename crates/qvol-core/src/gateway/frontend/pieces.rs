@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     BLOCK_BYTES, BLOCK_SIZE, BlockData, ConnectionId, IoError, IoReply, IoRequest,
-    MAX_ENTRY_BLOCKS, Operation, Patch, ReadKind, Segment, Write,
+    MAX_ENTRY_BLOCKS, Operation, Patch, ReadKind, RequestShare, Segment, Write,
 };
 
 const MAX_PIECE_BYTES: u64 = MAX_ENTRY_BLOCKS * BLOCK_BYTES;
@@ -19,6 +19,7 @@ pub(super) struct ReadPiece {
     pub index: usize,
     pub kind: ReadKind,
     pub bytes: Range<u64>,
+    pub share: PieceShare,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -29,6 +30,36 @@ pub(super) struct WritePiece {
     pub connection: ConnectionId,
     pub blocks: Range<u64>,
     pub write: Write,
+    pub share: PieceShare,
+}
+
+/// A [`RequestShare`] whose age is not known yet.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct PieceShare {
+    request_count: u32,
+    data_bytes: u32,
+    submitted_at: Duration,
+}
+
+impl PieceShare {
+    /// A request counts with its last piece.
+    pub fn new(is_last: bool, data_bytes: u64, submitted_at: Duration) -> Self {
+        Self { request_count: is_last.into(), data_bytes: data_bytes as u32, submitted_at }
+    }
+
+    pub fn merge_later(&mut self, later: Self) {
+        self.request_count = self.request_count.saturating_add(later.request_count);
+        self.data_bytes = self.data_bytes.saturating_add(later.data_bytes);
+    }
+
+    pub fn to_wire(self, now: Duration) -> RequestShare {
+        let age_micros = now.saturating_sub(self.submitted_at).as_micros();
+        RequestShare {
+            request_count: self.request_count,
+            data_bytes: self.data_bytes,
+            age_micros: age_micros.try_into().unwrap_or(u32::MAX),
+        }
+    }
 }
 
 /// A client's request, until all its pieces are answered.

@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use super::pieces::{ReadPiece, Request, WritePiece, check_range, split_read, split_write};
+use super::pieces::{
+    PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write,
+};
 use crate::{
     ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind, Write,
     context::Context, is_overlapping,
@@ -32,11 +34,14 @@ impl<Piece> InFlight<Piece> {
         now: Duration,
         interval: Duration,
         send: &mut impl FnMut(FrontendMessage),
+        is_orphaned: impl FnOnce(&Piece) -> bool,
         build_request: impl FnOnce(&Piece) -> FrontendMessage,
     ) {
         match self.sent_at {
             None => send(build_request(&self.piece)),
-            Some(at) if now >= at + interval => send(FrontendMessage::Check { number }),
+            Some(at) if now >= at + interval => {
+                send(FrontendMessage::Check { number, is_orphaned: is_orphaned(&self.piece) })
+            }
             Some(_) => return,
         }
         self.sent_at = Some(now);
@@ -63,9 +68,22 @@ impl ReadPiece {
         if self.kind == ReadKind::Data { self.bytes.end - self.bytes.start } else { 0 }
     }
 
-    fn to_message(&self, number: u64, is_retry: bool) -> FrontendMessage {
+    /// Whether this is the query by which a connection learns that its volume answers.
+    fn is_liveness_check(&self) -> bool {
+        self.kind == ReadKind::Extents && self.bytes == (0..1)
+    }
+
+    fn to_message(&self, number: u64, is_retry: bool, now: Duration) -> FrontendMessage {
         let (offset, length) = (self.bytes.start, self.bytes.end - self.bytes.start);
-        FrontendMessage::Read { number, kind: self.kind, offset, length, is_retry }
+        let share = self.share.to_wire(now);
+        FrontendMessage::Read { number, kind: self.kind, offset, length, is_retry, share }
+    }
+}
+
+impl WritePiece {
+    fn to_message(&self, number: u64, watermark: u64, now: Duration) -> FrontendMessage {
+        let (write, share) = (self.write.clone(), self.share.to_wire(now));
+        FrontendMessage::Write { number, watermark, write, share }
     }
 }
 
@@ -88,13 +106,21 @@ impl RequestQueue {
         self.last_request += 1;
         let id = self.last_request;
         let mut request = Request::new(connection, cookie, context.now);
-        let mut queue_read = |kind, bytes| {
-            self.queued_reads.push_back(ReadPiece {
-                request: id,
-                index: request.unanswered_count,
-                kind,
-                bytes,
-            });
+        let end = bytes.end;
+        let mut queue_read = |kind, bytes: Range<u64>| {
+            let share = match kind {
+                ReadKind::Data => {
+                    PieceShare::new(bytes.end == end, bytes.end - bytes.start, context.now)
+                }
+                ReadKind::Extents => PieceShare::new(false, 0, context.now),
+            };
+            let piece =
+                ReadPiece { request: id, index: request.unanswered_count, kind, bytes, share };
+            // A window of reads can wait long for a rate limit.
+            match piece.is_liveness_check() {
+                true => self.queued_reads.push_front(piece),
+                false => self.queued_reads.push_back(piece),
+            }
             request.unanswered_count += 1;
         };
         match io {
@@ -104,9 +130,13 @@ impl RequestQueue {
             IoRequest::Extents { .. } => queue_read(ReadKind::Extents, bytes),
             IoRequest::Write { .. } | IoRequest::Zero { .. } => {
                 let data = if let IoRequest::Write { data, .. } = io { Some(data) } else { None };
-                for write in split_write(bytes, data) {
+                let has_data = data.is_some();
+                let mut writes = split_write(bytes, data).peekable();
+                while let Some(write) = writes.next() {
                     request.unanswered_count += 1;
-                    self.queue_write(id, connection, write);
+                    let data_bytes = if has_data { write.get_payload_bytes() as u64 } else { 0 };
+                    let share = PieceShare::new(writes.peek().is_none(), data_bytes, context.now);
+                    self.queue_write(id, connection, write, share);
                 }
             }
         }
@@ -115,7 +145,13 @@ impl RequestQueue {
 
     /// A write merges with a queued one to the same blocks, which is then answered with it and counts
     /// as ordered just before it. Otherwise a hot block would take one round trip for each write.
-    fn queue_write(&mut self, request: u64, connection: ConnectionId, write: Write) {
+    fn queue_write(
+        &mut self,
+        request: u64,
+        connection: ConnectionId,
+        write: Write,
+        share: PieceShare,
+    ) {
         let blocks = write.get_blocks();
         let mut recent = self.queued_writes.iter_mut().rev().take(WINDOW_COUNT);
         match recent.find(|queued| is_overlapping(&queued.blocks, &blocks)) {
@@ -125,6 +161,7 @@ impl RequestQueue {
             {
                 queued.superseded.push(std::mem::replace(&mut queued.request, request));
                 queued.write = merged;
+                queued.share.merge_later(share);
             }
             _ => self.queued_writes.push_back(WritePiece {
                 request,
@@ -132,19 +169,21 @@ impl RequestQueue {
                 connection,
                 blocks,
                 write,
+                share,
             }),
         }
     }
 
     pub fn start_reads(&mut self, now: Duration, mut send: impl FnMut(FrontendMessage)) {
-        while self.reads.len() < WINDOW_COUNT
-            && self.read_bytes < WINDOW_BYTES
+        while let Some(next) = self.queued_reads.front()
+            && ((self.reads.len() < WINDOW_COUNT && self.read_bytes < WINDOW_BYTES)
+                || (next.is_liveness_check() && self.reads.len() < 2 * WINDOW_COUNT))
             && let Some(piece) = self.queued_reads.pop_front()
         {
             self.read_count += 1;
             let number = self.read_count * 2 + 1;
             self.read_bytes += piece.get_reply_bytes();
-            send(piece.to_message(number, false));
+            send(piece.to_message(number, false, now));
             self.reads.insert(number, InFlight { piece, sent_at: Some(now) });
         }
     }
@@ -182,7 +221,7 @@ impl RequestQueue {
             } else if let Some(piece) = self.queued_writes.remove(index) {
                 self.write_count += 1;
                 self.write_bytes += piece.write.get_payload_bytes() as u64;
-                send(FrontendMessage::Write { number, watermark, write: piece.write.clone() });
+                send(piece.to_message(number, watermark, now));
                 self.writes.insert(number, InFlight { piece, sent_at: Some(now) });
             }
         }
@@ -209,14 +248,20 @@ impl RequestQueue {
     ) {
         let watermark = self.writes.first_key_value().map_or(0, |(first, _)| *first);
         for (&number, sent) in &mut self.writes {
-            sent.retry(number, now, interval, &mut send, |piece| FrontendMessage::Write {
-                number,
-                watermark,
-                write: piece.write.clone(),
+            let is_orphaned = |piece: &WritePiece| !self.requests.contains_key(&piece.request);
+            sent.retry(number, now, interval, &mut send, is_orphaned, |piece| {
+                piece.to_message(number, watermark, now)
             });
         }
         for (&number, sent) in &mut self.reads {
-            sent.retry(number, now, interval, &mut send, |piece| piece.to_message(number, true));
+            sent.retry(
+                number,
+                now,
+                interval,
+                &mut send,
+                |_| false,
+                |piece| piece.to_message(number, true, now),
+            );
         }
     }
 

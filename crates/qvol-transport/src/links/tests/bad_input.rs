@@ -19,7 +19,12 @@ fn encode_frame(value: &impl serde::Serialize) -> Vec<u8> {
 }
 
 fn encode_message(message: Message) -> Vec<u8> {
-    encode_frame(&Frame::Message(Envelope { from: Part::Gateway, to: Part::Gateway, message }))
+    encode_frame(&Frame::Message(Envelope {
+        from: Part::Gateway,
+        to: Part::Gateway,
+        message,
+        weight: Default::default(),
+    }))
 }
 
 fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
@@ -74,6 +79,7 @@ fn bad_frames_and_identities_close_only_their_connection() {
     let message = encode_message(build_control_message(1));
     let host_only = encode_message(Message::Catalog(CatalogCopy::default()));
     let from_shard = Envelope {
+        weight: Default::default(),
         from: Part::Shard(Slot(0)),
         to: Part::Gateway,
         message: build_control_message(1),

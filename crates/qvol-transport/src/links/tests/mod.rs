@@ -173,7 +173,10 @@ fn wrap_payload(number: u64, bytes: Bytes) -> Message {
         writer_generation: 0,
     };
     let write = Write::Patch(qvol_core::Patch::new(0, bytes));
-    Message::ToController(address, FrontendMessage::Write { number, watermark: 0, write })
+    Message::ToController(
+        address,
+        FrontendMessage::Write { number, watermark: 0, write, share: Default::default() },
+    )
 }
 
 fn build_control_message(number: u64) -> Message {

@@ -2,6 +2,7 @@
 
 mod create;
 mod delete;
+mod limits;
 mod moving;
 mod recover;
 mod show;
@@ -42,7 +43,7 @@ enum VolumeCommand {
     Create(create::CreateArgs),
     /// List the volumes, from the nodes' own reports
     List,
-    /// Show a volume's state, replicas, and recent epochs and membership changes
+    /// Show a volume's state, limits, load, replicas, and recent epochs and membership changes
     Show(SelectorArgs),
     /// Print a volume's NBD URI, QEMU options or libvirt XML
     Uri(uri::UriArgs),
@@ -54,6 +55,8 @@ enum VolumeCommand {
         #[arg(long, value_parser = parse_volume_size)]
         size: u64,
     },
+    /// Limit a volume's requests or bytes a second, or set its weight. Other values stay
+    Set(limits::SetArgs),
     /// Delete a volume and its data
     Delete(delete::DeleteArgs),
     /// Move a replica to another host, without the store
@@ -87,6 +90,7 @@ impl VolumeArgs {
                 let text = format!("resized {} to {}", volume.name, format_size(size));
                 print_change(&client, output, &selector, text)
             }
+            VolumeCommand::Set(arguments) => arguments.run(&client, output),
             VolumeCommand::Delete(arguments) => arguments.run(&client, output),
             VolumeCommand::Move(arguments) => arguments.run(&client, output),
             VolumeCommand::Handover(arguments) => arguments.run(&client, output),

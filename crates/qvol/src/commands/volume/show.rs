@@ -7,6 +7,7 @@ use qvol_admin::{ReplicaReport, ReplicaRole, ReplicaState, VolumeReport, diagnos
 use crate::commands::{
     admin::*,
     status::{format_problem, format_resync},
+    top::{format_limits, format_usage},
 };
 
 pub fn format_list(volumes: &[VolumeReport]) -> String {
@@ -73,6 +74,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
         ("Controller", format_optional(volume.controller.as_ref(), String::clone)),
         ("Writer", format_optional(volume.writer.as_ref(), String::clone)),
         ("Open on", join_names(&volume.frontends)),
+        ("Limits", format_optional(volume.limits, format_limits)),
     ];
     let replicas = volume.replicas.iter().map(|replica| {
         [
@@ -88,6 +90,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
         format_table(["REPLICA", "ROLE", "STATE", "ALLOCATED", "RESYNC"], replicas),
     ];
     sections.extend(format_clients(volume));
+    sections.extend(volume.usage.as_ref().map(format_usage));
     if !volume.events.is_empty() {
         let events = volume.events.iter().map(|event| {
             let time = UNIX_EPOCH + Duration::from_secs(event.unix_time);

@@ -13,14 +13,15 @@ use self::{
 };
 use super::{
     confirmations::Confirmations,
+    meter::Receipt,
     ranking::choose_member,
     replication::{Group, Replication},
     sessions::Sessions,
 };
 use crate::{
-    AttachmentId, BlockContent, BlockData, BlockRun, ControllerMessage, IoError, IoReply,
-    MAX_ENTRY_BLOCKS, Member, Patch, Query, QueryResult, ReadKind, context::Context,
-    flow::Exchange, get_covering_blocks, is_overlapping,
+    AttachmentId, BlockContent, BlockData, BlockRun, IoError, IoReply, MAX_ENTRY_BLOCKS, Member,
+    Patch, Query, QueryResult, ReadKind, context::Context, flow::Exchange, get_covering_blocks,
+    is_overlapping,
 };
 
 /// Beyond these, a read is dropped: its frontend retries, and the next scrub finds a block again.
@@ -33,6 +34,7 @@ pub(super) struct ClientRead {
     pub number: u64,
     pub kind: ReadKind,
     pub bytes: Range<u64>,
+    pub receipt: Receipt,
 }
 
 /// The writer's request `number`, with the block that it changes. `None` is a block of zeros.
@@ -44,11 +46,12 @@ pub(super) struct FinishedPatch {
 }
 
 #[derive(Clone, Debug, Hash)]
-struct HeldReply {
+pub(super) struct HeldReply {
     round: u64,
-    attachment: AttachmentId,
-    number: u64,
-    result: Result<IoReply, IoError>,
+    pub attachment: AttachmentId,
+    pub number: u64,
+    pub result: Result<IoReply, IoError>,
+    pub receipt: Receipt,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -90,7 +93,7 @@ impl Reads {
         context: &mut Context,
         replication: &Replication,
         confirmations: &mut Confirmations,
-        ClientRead { attachment, number, kind, bytes }: ClientRead,
+        ClientRead { attachment, number, kind, bytes, receipt }: ClientRead,
     ) {
         if self.get_count() + self.held.len() >= MAX_READ_COUNT {
             return;
@@ -99,14 +102,14 @@ impl Reads {
         let is_too_long = kind == ReadKind::Data && blocks.end - blocks.start > MAX_ENTRY_BLOCKS;
         if bytes.is_empty() || bytes.end > replication.get_config().size_bytes || is_too_long {
             let result = Err(IoError::OutOfRange);
-            return self.held.push(HeldReply { round: 0, attachment, number, result });
+            return self.held.push(HeldReply { round: 0, attachment, number, result, receipt });
         }
         let query = match kind {
             ReadKind::Data => Query::Blocks(blocks),
             ReadKind::Extents => Query::Extents(blocks),
         };
         let round = confirmations.request_round();
-        let purpose = Purpose::Client { attachment, number, bytes, round };
+        let purpose = Purpose::Client { attachment, number, bytes, round, receipt };
         self.start_read(context, replication, query, purpose);
     }
 
@@ -287,8 +290,8 @@ impl Reads {
     }
 
     fn hold_reply(&mut self, purpose: Purpose, result: Result<IoReply, IoError>) {
-        if let Purpose::Client { attachment, number, round, .. } = purpose {
-            self.held.push(HeldReply { round, attachment, number, result });
+        if let Purpose::Client { attachment, number, round, receipt, .. } = purpose {
+            self.held.push(HeldReply { round, attachment, number, result, receipt });
         }
     }
 
@@ -296,11 +299,8 @@ impl Reads {
     pub fn take_replies(
         &mut self,
         confirmations: &Confirmations,
-    ) -> impl Iterator<Item = (AttachmentId, ControllerMessage)> {
-        let replies = self.held.extract_if(.., |reply| confirmations.is_confirmed(reply.round));
-        replies.map(|HeldReply { attachment, number, result, .. }| {
-            (attachment, ControllerMessage::Reply { number, result })
-        })
+    ) -> impl Iterator<Item = HeldReply> {
+        self.held.extract_if(.., |reply| confirmations.is_confirmed(reply.round))
     }
 
     /// Hedges or repeats the reads that are late, and returns when the next one is.

@@ -6,6 +6,7 @@ use super::merge::{find_run, is_exact_cover, merge_runs};
 use crate::{
     AttachmentId, BlockRun, LogIndex, Member, Patch, Query, ReplicaRequest, VolumeConfig,
     context::Context,
+    gateway::controller::meter::Receipt,
     gateway::controller::replication::{Follower, Group},
 };
 
@@ -15,7 +16,13 @@ const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
     /// The reply also waits until a quorum has confirmed the epoch in `round`.
-    Client { attachment: AttachmentId, number: u64, bytes: Range<u64>, round: u64 },
+    Client {
+        attachment: AttachmentId,
+        number: u64,
+        bytes: Range<u64>,
+        round: u64,
+        receipt: Receipt,
+    },
     /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
     Patch { number: u64, patch: Patch },
     /// Goes on until `suspects` have answered: the member that reported corruption, or two that differ.

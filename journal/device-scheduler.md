@@ -43,6 +43,21 @@ Sequential writes of 256 KiB at depth 64. The light writer alone had a p50 of 2.
 
 In such a run, a light entry took 1.8 ms from its append to being durable, and 4 to 6 ms at the p99. The rest of the guests' 46 ms arose above the storage.
 
+## Whole nodes
+
+`benchmarks/isolation`, three nodes on that VM, one run of 5 s, with the other flow control of that day. The runs were minutes apart.
+
+| Beside | 0.1.0: p99 in ms, heavy MiB/s | Cut of 1/16 | Cut of 1/8 (kept) |
+|---|---|---|---|
+| 1 MiB writes | 4,432, 598 | 41, 548 | 59, 362 |
+| 4 KiB writes at depth 128 | 4,012, 133 | 19, 123 | 30, 96 |
+| 1 MiB reads | 3,330, 2,837 | 6.1, 3,295 | 9.7, 2,219 |
+| Trims of every other 8 KiB | | 4.1, 49 | 5.9, 50 |
+
+The quiet p99 was 1.0 to 1.6 ms in the second column's runs, and 1.3 to 4.5 ms in the third's, so the two cuts do not compare. Neither meets the p99 target beside
+writes. In `benchmarks/compare`, alternating with 0.1.0, the heavy guests kept 0.69 of their rate beside 4 KiB writes and 1.04 beside 1 MiB writes. Try the smaller cut
+again on a quiet machine.
+
 ## The WAL's credit
 
 The delay of batches slowed every writer, the light ones and the votes too. The credit that only a congested disk used now always applies, and

@@ -20,6 +20,7 @@ because it counts as in flight.
 To choose the member, a moving average of each one's latency was considered. It needs a rule for a member that
 is silent, and a correction for the batch's own delay. A race is simpler: one entry goes to all, and the last
 to acknowledge it is deferred. The deferred member gets its backlog with that entry, so it tends to stay deferred.
+An [average](latency-estimator.md) has since replaced the race.
 
 ## Results
 

@@ -65,6 +65,27 @@ fn a_failed_member_costs_a_guest_with_large_requests_at_most_25_ms() {
     check_cost_of_failed_members(&build_workload(16, 100, 50));
 }
 
+/// Such a writer fills a silent member's buffer within 40 ms.
+#[test]
+fn a_frozen_member_costs_a_writer_that_fills_its_link_at_most_25_ms() {
+    let mut cluster = Cluster::new(build_options(), BLOCK_COUNT * 4096);
+    let client = cluster.attach_writer(A);
+    let workload = Workload {
+        write_percent: 100,
+        sparse_percent: 0,
+        unaligned_percent: 0,
+        ..build_workload(4, 0, 100)
+    };
+    cluster.set_workload(client, Some(workload));
+    cluster.run_for(from_millis(50));
+    let control = cluster.get_longest_stall();
+    cluster.set_paused(C, true);
+    cluster.run_for(from_millis(130));
+    assert_eq!(cluster.get_counters(A).members_skipped, 1);
+    let stall = cluster.get_longest_stall();
+    assert!(stall <= control + from_millis(25), "{stall:?} after {control:?}");
+}
+
 #[test]
 fn a_slow_disk_does_not_delay_the_reads_that_follow_the_first() {
     let mut cluster = Cluster::new(build_options(), 16 * 4096);

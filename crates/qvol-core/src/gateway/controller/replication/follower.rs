@@ -171,14 +171,15 @@ impl Follower {
     }
 
     /// Returns when writes stop waiting for a silent member and fill its buffer instead, and from
-    /// when a full buffer skips it: a silence below a tenth of the failure timeout is often a busy
-    /// CPU's. Acknowledgements of other volumes postpone both, since volumes take turns on the link.
+    /// when a full buffer skips it. A skip costs a resync, so that takes much longer than the member's
+    /// usual pauses. Acknowledgements of other volumes postpone both: volumes take turns on the link.
     pub(super) fn get_silence_deadlines(&self, context: &Context) -> Option<[Duration; 2]> {
         let latency = context.latencies.get(self.member, Exchange::Write);
         let start =
             self.window.get_ack_due_time()?.max(latency.get_replied_at().unwrap_or_default());
-        let max_pause = context.latencies.get_failure_timeout(self.member) / 10;
-        Some([start + latency.get_timeout().min(max_pause / 8), start + max_pause])
+        let max_pause = (latency.get_timeout() * 8)
+            .min(context.latencies.get_failure_timeout(self.member) / 10);
+        Some([start + max_pause / 8, start + max_pause])
     }
 
     /// Whether the member lacks entry `index`, and it is not on its way.

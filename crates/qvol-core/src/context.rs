@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Channel, Counters, DiskId, Endpoint, Epoch, Event, Incarnation, IncidentKind, Member, Message,
-    NodeId, ReplicaRequest, Settings, VolumeId,
+    Channel, Counters, Endpoint, Epoch, Event, Incarnation, IncidentKind, MachineId, Member,
+    Message, NodeId, ReplicaRequest, Settings, VolumeId,
     deferred::DeferredMessages,
     discovery::directory::Directory,
     discovery::peers::Peers,
@@ -29,8 +29,7 @@ pub(crate) enum Timer {
 pub(crate) struct Context {
     pub id: NodeId,
     pub incarnation: Incarnation,
-    /// Of the host's first open disk. The default without one.
-    pub disk: DiskId,
+    pub machine: MachineId,
     pub settings: Settings,
     /// See [`crate::clock::Clock`].
     pub now: Duration,
@@ -65,7 +64,7 @@ impl Context {
         Self {
             id,
             incarnation: Incarnation(rng.u64(..)),
-            disk: DiskId::default(),
+            machine: MachineId::default(),
             latencies: PeerLatencies::new(settings.failure_timeout),
             deadlines: DeadlineQueue::default(),
             settings,

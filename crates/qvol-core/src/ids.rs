@@ -74,6 +74,10 @@ define_id!(
     DiskId
 );
 define_id!(
+    /// Tells a host that has restarted from another machine that has joined under its name.
+    MachineId
+);
+define_id!(
     /// Random, made by the caller of a [`crate::Command`].
     CommandId
 );

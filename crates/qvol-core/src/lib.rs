@@ -49,7 +49,7 @@ pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarge
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::{
     AttachmentId, ClusterId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex,
-    MAX_COUNTER, NodeId, ReplicaId, VolumeId,
+    MAX_COUNTER, MachineId, NodeId, ReplicaId, VolumeId,
 };
 pub use incident::{Incident, IncidentKind};
 pub use marker::{DiskEvidence, DiskMarker, MarkerState, WalIdentity};

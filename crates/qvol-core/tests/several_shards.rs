@@ -18,6 +18,7 @@ struct Host {
 impl Host {
     fn new(slots: &[Slot]) -> Self {
         let gateway = Gateway::new(GatewayOptions {
+            machine: Default::default(),
             role: Role::Host(HostInfo::new("host".into(), String::new())),
             settings: Settings::default(),
             seed: 100,

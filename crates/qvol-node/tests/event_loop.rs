@@ -37,6 +37,7 @@ fn start_loop(directory: &Path, nbd: NbdOptions) -> (Handle, JoinHandle<()>) {
         gateway: GatewayOptions {
             role: Role::Frontend { id, preferred_controller: None },
             settings: Settings::default(),
+            machine: Default::default(),
             seed: 1,
             start_time: Duration::ZERO,
             catalog: CatalogCopy::default(),

@@ -38,6 +38,7 @@ fn build_host() -> Host {
     let gateway = GatewayOptions {
         role: Role::Host(HostInfo { name: "host".into(), ..HostInfo::default() }),
         settings: Settings::default(),
+        machine: MachineId(1),
         seed: 1,
         start_time: Duration::ZERO,
         catalog: CatalogCopy::default(),

@@ -45,7 +45,15 @@ impl<S: Storage> Node<S> {
             evidence,
         };
         let slots = if matches!(role, Role::Host(_)) { vec![slot] } else { Vec::new() };
-        let gateway_options = GatewayOptions { role, settings, seed, start_time, catalog, slots };
+        let gateway_options = GatewayOptions {
+            role,
+            machine: Default::default(),
+            settings,
+            seed,
+            start_time,
+            catalog,
+            slots,
+        };
         let mut node = Self {
             shard: Shard::new(shard_options, storage)?,
             gateway: Gateway::new(gateway_options),

@@ -29,8 +29,8 @@ use self::{
 };
 use crate::{
     CallResult, CatalogCopy, Channel, ClientCheck, ClientId, CloseKind, ClosedListener,
-    ConnectionId, Endpoint, HostInfo, Incident, IoError, IoReply, IoRequest, Message, NodeId,
-    OpenError, OpenedVolume, Part, Settings, Slot, VolumeId, VolumeSelector, Weight,
+    ConnectionId, Endpoint, HostInfo, Incident, IoError, IoReply, IoRequest, MachineId, Message,
+    NodeId, OpenError, OpenedVolume, Part, Settings, Slot, VolumeId, VolumeSelector, Weight,
     clock::Clock,
     context::Context,
     discovery::{directory::Directory, search::Overlay},
@@ -57,6 +57,8 @@ impl Role {
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
     pub role: Role,
+    /// The same at each start of a host, whether or not its disks open.
+    pub machine: MachineId,
     pub settings: Settings,
     /// Source of the incarnation, of new ids and of jitter. Must differ at each start.
     pub seed: u64,
@@ -119,11 +121,11 @@ pub struct Gateway {
 impl Gateway {
     /// Starts with `now` at zero. Each shard introduces itself once its disk is open.
     pub fn new(options: GatewayOptions) -> Self {
-        let GatewayOptions { role, settings, seed, start_time, catalog, slots } = options;
+        let GatewayOptions { role, machine, settings, seed, start_time, catalog, slots } = options;
         let id = role.get_id();
         let is_draining = catalog.hosts.get(&id).is_some_and(|host| host.is_draining);
         let mut context = Context::new(id, settings, seed, Directory::new(catalog));
-        context.unix_time = start_time.as_secs();
+        (context.machine, context.unix_time) = (machine, start_time.as_secs());
         let preferred_controller = match role {
             Role::Host(host) => {
                 context.directory.set_own_host(HostInfo { is_draining, ..host }, context.unix_time);

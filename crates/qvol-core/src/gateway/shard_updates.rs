@@ -13,9 +13,6 @@ impl Gateway {
         if !self.shards.apply_update(context, slot, &update) {
             return self.send_gateway_update(slot, Vec::new());
         }
-        if let Some((_, first_disk)) = self.shards.list_disks().next() {
-            context.disk = first_disk.id;
-        }
         let is_draining = self.shards.list_disks().any(|(_, disk)| disk.is_draining);
         let own_host = context.directory.get_own_host();
         if let Some(host) = own_host.filter(|host| host.is_draining != is_draining) {

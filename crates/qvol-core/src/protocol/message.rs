@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogCopy, Claim, ClientId,
-    ConfigVersion, ConnectionNumber, Departure, DiskHistory, DiskId, DiskPosition, Entry, Epoch,
-    GatewayUpdate, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, Member, NodeId,
-    Operation, Patch, Query, QueryResult, ReplicaId, Reply, RequestShare, SearchResult,
+    ConfigVersion, ConnectionNumber, Departure, DiskHistory, DiskPosition, Entry, Epoch,
+    GatewayUpdate, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, MachineId, Member,
+    NodeId, Operation, Patch, Query, QueryResult, ReplicaId, Reply, RequestShare, SearchResult,
     SearchTarget, Segment, ShardUpdate, Slot, StoredName, VersionList, VolumeCall, VolumeConfig,
     VolumeId, VolumeLocation,
 };
@@ -385,8 +385,7 @@ pub enum Write {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AttachmentReport {
     pub preferred_controller: Option<NodeId>,
-    /// Tells a host that has restarted from another machine that has joined under its name.
-    pub disk: DiskId,
+    pub machine: MachineId,
     /// Empty once the attachment is closed.
     pub clients: Vec<ConnectedClient>,
     /// A token for each handshake that waits for [`ControllerMessage::Numbered`].

@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    Counters, DiskId, DiskPosition, DiskSpace, Epoch, HostInfo, Incarnation, Incident, MarkerState,
-    NodeId, ReplicaId, ReplicaStatus, ResyncLimits, VolumeConfig, VolumeId,
+    Counters, DiskPosition, DiskSpace, Epoch, HostInfo, Incarnation, Incident, MarkerState, NodeId,
+    ReplicaId, ReplicaStatus, ResyncLimits, VolumeConfig, VolumeId,
 };
 
 /// What has changed in a shard since its previous update. It is sent at least once in each lease
@@ -34,7 +34,6 @@ pub struct ShardUpdate {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct DiskSummary {
-    pub id: DiskId,
     pub boot_number: u64,
     /// `None` until this boot is durable.
     pub position: Option<DiskPosition>,

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{AttachmentId, ClientId, DiskId, Epoch, VolumeConfig};
+use crate::{AttachmentId, ClientId, Epoch, MachineId, VolumeConfig};
 
 /// A fence is never dropped for room. A displacement that would exceed this count is refused.
 pub const MAX_FENCE_COUNT: usize = 1024;
@@ -28,9 +28,9 @@ pub struct Writer {
     pub attachment: AttachmentId,
     /// One client with an ID, or clients without. A config of 0.1.0 can list several with an ID.
     pub clients: Vec<ClientId>,
-    /// See [`crate::AttachmentReport::disk`].
-    #[serde(default)]
-    pub disk: DiskId,
+    /// That of `attachment`.
+    #[serde(default, rename = "disk")]
+    pub machine: MachineId,
     /// The writing connection of a client with an ID.
     #[serde(default)]
     pub connection: ConnectionNumber,

@@ -101,7 +101,6 @@ fn summarize_disk(
 ) -> DiskSummary {
     let record = &disk.record;
     DiskSummary {
-        id: record.history.get_disk(),
         boot_number: record.history.get_boot_number(),
         position: disk.get_published_position(),
         space: disk.storage.get_space(),

@@ -16,7 +16,8 @@ pub struct DiskSnapshot {
 }
 
 impl World {
-    /// Cuts the power, and replaces the disk with an empty one. The host list survives as its seeds.
+    /// Cuts the power, and replaces the machine with one whose disk is empty. The host list survives
+    /// as its seeds.
     pub fn wipe_disk(&mut self, node: NodeIndex) {
         self.cut_power(node);
         self.trace(format_args!("n{node} is wiped"));
@@ -24,6 +25,7 @@ impl World {
         machine.image = Some(self.options.storage.create_image(self.rng.u64(..)));
         machine.catalog.volumes = Default::default();
         machine.markers.replace_wal_file(&mut self.rng);
+        machine.wipe_count += 1;
     }
 
     /// Kills the process if it runs, and damages its data directory.

@@ -6,8 +6,8 @@ use std::{
 };
 
 use qvol_core::{
-    CatalogCopy, Channel, Event, Gateway, GatewayOptions, NodeId, ReplicaId, Role, Shard,
-    ShardOptions, Slot,
+    CatalogCopy, Channel, Event, Gateway, GatewayOptions, MachineId, NodeId, ReplicaId, Role,
+    Shard, ShardOptions, Slot,
 };
 
 use super::{
@@ -38,6 +38,8 @@ pub(super) struct Process {
 
 pub(super) struct Machine {
     pub id: NodeId,
+    /// Each wipe gives the machine another [`MachineId`].
+    pub wipe_count: u64,
     pub role: Role,
     /// Exactly one of `process` and `image` is present.
     pub process: Option<Box<Process>>,
@@ -65,6 +67,7 @@ impl Machine {
     pub fn new(role: Role, image: Box<dyn Image>, catalog: CatalogCopy) -> Self {
         Self {
             id: role.get_id(),
+            wipe_count: 0,
             role,
             process: None,
             image: Some(image),
@@ -95,6 +98,7 @@ impl World {
         let (seed, slot) = (self.rng.u64(..), Slot::default());
         let gateway_options = GatewayOptions {
             role: machine.role.clone(),
+            machine: MachineId((node as u64 + 1) << 32 | machine.wipe_count),
             settings: self.options.settings.clone(),
             seed,
             start_time: UNIX_START_TIME + now,

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use qvol_core::{Call, NodeClient, NodeId, Reply};
+use qvol_core::{Call, MachineId, NodeClient, NodeId, Reply};
 use qvol_node::{Handle, Host, NbdOptions, Options};
 use qvol_transport::{
     LinkOptions,
@@ -60,7 +60,7 @@ impl AttachArgs {
         let preferred_controller = self.node.as_deref().map(NodeId::from_name);
         let role = qvol_core::Role::Frontend { id, preferred_controller };
         let options = Options {
-            gateway: runtime::build_gateway_options(role, &config.node),
+            gateway: runtime::build_gateway_options(role, MachineId::default(), &config.node),
             links: LinkOptions {
                 credentials: credentials.clone(),
                 instance: Some(instance),

@@ -17,7 +17,7 @@ use crate::{
     config::{Config, NodeConfig},
     runtime::{
         self, Supervisor,
-        cache_directory::prepare_cache_directory,
+        cache_directory::{load_machine_id, prepare_cache_directory},
         disk::{self, DataDirectory},
         listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
@@ -57,8 +57,10 @@ impl NodeArgs {
         let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
         let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
         let role = qvol_core::Role::Host(describe_host(&identity.name, host));
+        let cache_directory = prepare_cache_directory(host, &identity);
+        let machine = load_machine_id(cache_directory.as_deref(), &host.nbd_socket);
         let options = Options {
-            gateway: runtime::build_gateway_options(role, host),
+            gateway: runtime::build_gateway_options(role, machine, host),
             links: LinkOptions {
                 credentials: credentials.clone(),
                 instance: None,
@@ -72,7 +74,7 @@ impl NodeArgs {
                 tls_config: Some(credentials.build_nbd_server_config()),
                 ..NbdOptions::default()
             },
-            cache_directory: Some(prepare_cache_directory(host, &identity)),
+            cache_directory,
         };
         let process = Host::new(options)?;
         let node = process.get_handle();

@@ -1,13 +1,15 @@
-//! Where a node keeps the catalog and its peers' addresses, which it needs before any disk is open.
+//! Where a node keeps what it needs before any disk is open: the catalog, addresses and a machine id.
 
 use std::{
     fs,
+    hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
     time::Duration,
 };
 
+use qvol_core::{MachineId, compute_checksum};
 use qvol_node::{ADDRESS_FILE, CATALOG_FILE};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::fs::{Access, access};
@@ -15,11 +17,12 @@ use rustix::fs::{Access, access};
 use super::disk::read_cluster_id;
 use crate::config::NodeConfig;
 
+const MACHINE_ID_FILE: &str = "machine-id";
 /// Keeps a hung disk from stopping the first start. The seeds then supply the catalog.
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns a directory in the state directory or, if that is not writable, the data directory.
-pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> PathBuf {
+/// Returns a directory in the state directory or, if that is not writable, a formatted data directory.
+pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> Option<PathBuf> {
     // A state directory outlives the disks, so the host may have been in another cluster.
     let directory = config.state_directory.join(&identity.name).join(identity.cluster.to_string());
     let result = durable_files::create_directory(&directory, 0o700);
@@ -29,7 +32,8 @@ pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> Path
             "keeping the catalog in the data directory, so a start waits for that disk; check \
              `state_directory`"
         );
-        return config.data_directory.clone();
+        let is_own = read_cluster_id(&config.data_directory) == Some(identity.cluster);
+        return is_own.then(|| config.data_directory.clone());
     }
     if !directory.join(CATALOG_FILE).exists() {
         let (from, to, cluster) = (config.data_directory.clone(), &directory, identity.cluster);
@@ -44,7 +48,21 @@ pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> Path
             }
         }
     }
-    directory
+    Some(directory)
+}
+
+/// Returns the same id at each start, or else a random one, which only keeps the clients without an
+/// ID from sharing a volume across a restart. Two nodes on one machine differ in `nbd_socket`.
+pub fn load_machine_id(cache_directory: Option<&Path>, nbd_socket: &Path) -> MachineId {
+    let path = cache_directory.map(|directory| directory.join(MACHINE_ID_FILE));
+    let saved = path.as_ref().and_then(|path| fs::read_to_string(path).ok()?.trim().parse().ok());
+    let id = saved.unwrap_or_else(|| MachineId(RandomState::new().hash_one(nbd_socket)));
+    if let Some(path) = path.filter(|_| saved.is_none())
+        && let Err(error) = durable_files::write_atomically(&path, format!("{id}\n"), 0o600)
+    {
+        tracing::warn!(path = %path.display(), %error, "cannot save the machine id");
+    }
+    MachineId(id.0 ^ u64::from(compute_checksum(nbd_socket.as_os_str().as_encoded_bytes())))
 }
 
 /// Returns the files that release 0.1.0 kept in `data_directory`. The catalog marks a whole import,

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use qvol_core::{CatalogCopy, GatewayOptions, Role};
+use qvol_core::{CatalogCopy, GatewayOptions, MachineId, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::supervisor::{Supervisor, notify_ready};
@@ -36,10 +36,15 @@ pub fn raise_open_files_limit(minimum: u64) -> anyhow::Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
-pub fn build_gateway_options(role: Role, config: &NodeConfig) -> GatewayOptions {
+pub fn build_gateway_options(
+    role: Role,
+    machine: MachineId,
+    config: &NodeConfig,
+) -> GatewayOptions {
     let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     GatewayOptions {
         role,
+        machine,
         settings: config.get_settings(),
         // The standard library keys this hasher from the kernel's random source.
         seed: RandomState::new().hash_one(start_time),

@@ -19,7 +19,12 @@ use rustix::{
 };
 use tempfile::TempDir;
 
-use crate::{common::*, injection::check_root, scenario::*};
+use crate::{
+    common::*,
+    injection::check_root,
+    raw_client::{RawClient, Transport},
+    scenario::*,
+};
 
 const HOST: &str = "node4";
 
@@ -209,6 +214,25 @@ fn node_serves_while_its_predecessor_waits_for_a_hung_disk() {
     wait_until("the disk is found locked", || host.0.read_log().contains("locked"));
     assert!(predecessor.is_running());
     check_service_until_repair(&scenario, &host.1, || drop(hang));
+}
+
+#[test]
+fn plain_clients_still_share_the_role_after_a_restart_without_the_disk() {
+    let Some(disk) = LoopDisk::create() else { return };
+    let scenario = disk.start_scenario();
+    let node = scenario.get_node(HOST);
+    let write_from_two_clients = || {
+        let transports = [Transport::Unix, Transport::Tcp];
+        let mut clients = transports.map(|transport| RawClient::open(&node, transport, VOLUME));
+        clients.iter_mut().for_each(|client| client.write_block(0, 1));
+        clients
+    };
+    scenario.control_nodes("start", &[HOST]);
+    let _clients = write_from_two_clients();
+    scenario.control_nodes("kill", &[HOST]);
+    disk.run("xfs_io -x -c 'shutdown -f' inner");
+    let _host = spawn_host(&scenario);
+    write_from_two_clients();
 }
 
 #[test]

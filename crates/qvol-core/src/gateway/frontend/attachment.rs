@@ -289,7 +289,7 @@ impl Attachment {
         self.connections.start_probes(context, &self.queue, &view);
         let report = AttachmentReport {
             preferred_controller: self.choose_controller(context, preferred),
-            disk: context.disk,
+            machine: context.machine,
             ..self.connections.build_report(&self.queue, &view)
         };
         if self.last_report.as_deref() != Some(&report) {

@@ -11,8 +11,8 @@ use std::time::Duration;
 pub(super) use self::successor::Successor;
 use self::{numbering::Numbering, presence::Presence};
 use crate::{
-    AttachmentId, AttachmentReport, Claim, ClientId, Departure, DiskId, Epoch, MAX_CLIENT_COUNT,
-    MAX_FENCE_COUNT, NodeId, VolumeConfig, Writer, context::Context, flow::Backoff,
+    AttachmentId, AttachmentReport, Claim, ClientId, Departure, Epoch, MAX_CLIENT_COUNT,
+    MAX_FENCE_COUNT, MachineId, NodeId, VolumeConfig, Writer, context::Context, flow::Backoff,
 };
 
 /// How long `handover --to` reserves the role. If the target is absent nobody writes meanwhile, so
@@ -46,16 +46,16 @@ impl RoleChange {
 struct Claimant<'a> {
     client: &'a ClientId,
     attachment: AttachmentId,
-    disk: DiskId,
+    machine: MachineId,
 }
 
 impl Claimant<'_> {
     /// Whether `member`, one of the clients of `writer`, keeps the role when this one gets it.
     fn may_share_with(&self, writer: &Writer, member: &ClientId) -> bool {
-        let Self { client, attachment, disk } = *self;
-        // A machine that joins under a dead host's name is another frontend. 0.1.0 recorded no disk.
+        let Self { client, attachment, machine } = *self;
+        // A machine that joins under a dead host's name is another frontend. 0.1.0 recorded no machine.
         let is_same_frontend = writer.attachment.frontend == attachment.frontend
-            && [disk, DiskId::default()].contains(&writer.disk);
+            && [machine, MachineId::default()].contains(&writer.machine);
         member.may_be(client)
             || (is_same_frontend
                 && !(client.has_id() || member.has_id() || is_other_boot(member, client)))
@@ -113,7 +113,7 @@ impl WriterRole {
             is_changed |= self.apply_departure(&mut change.draft, attachment, departure);
         }
         for claim in &report.claims {
-            is_changed |= self.apply_claim(context, &mut change, attachment, report.disk, claim);
+            is_changed |= self.apply_claim(context, &mut change, attachment, report.machine, claim);
         }
         is_changed.then_some(change)
     }
@@ -142,7 +142,7 @@ impl WriterRole {
         context: &Context,
         change: &mut RoleChange,
         attachment: AttachmentId,
-        disk: DiskId,
+        machine: MachineId,
         &Claim { ref client, connection }: &Claim,
     ) -> bool {
         let (draft, last_number) = (&mut change.draft, self.numbering.get_last_number());
@@ -156,12 +156,12 @@ impl WriterRole {
         let mut new = Writer {
             attachment,
             clients: Vec::new(),
-            disk,
+            machine,
             connection,
             grant: draft.writer_generation,
         };
         if let Some(old) = draft.writer.clone() {
-            let claimant = Claimant { client, attachment, disk };
+            let claimant = Claimant { client, attachment, machine };
             let is_kept = |member: &ClientId| claimant.may_share_with(&old, member);
             let kept_count = old.clients.iter().filter(|member| is_kept(member)).count();
             let displaced_count = old.clients.len() - kept_count;
@@ -341,11 +341,11 @@ impl WriterRole {
         self.reset_for_new_writer(context.now, None);
         if let Successor::Frontend(to) = successor {
             self.reservation = Some((to, context.now + RESERVATION_DURATION));
-        } else if let Successor::Client { client, attachment, disk } = successor {
+        } else if let Successor::Client { client, attachment, machine } = successor {
             // A write that the client sent while it was fenced may still be on its way.
             let connection = self.numbering.issue_number();
             let (clients, grant) = (vec![client.clone()], draft.writer_generation);
-            draft.writer = Some(Writer { attachment, clients, disk, connection, grant });
+            draft.writer = Some(Writer { attachment, clients, machine, connection, grant });
             draft.connection_floor = connection;
         }
         change.description = Some(format!("handed over to {target}"));
@@ -378,10 +378,12 @@ mod tests {
     fn plain_clients_that_0_1_0_recorded_still_share_the_role() {
         let [first, second]: [ClientId; 2] =
             ["boot/process,inode=1", "192.0.2.1"].map(|text| text.parse().unwrap());
-        let claimant = Claimant { client: &first, attachment: Default::default(), disk: DiskId(1) };
+        let claimant =
+            Claimant { client: &first, attachment: Default::default(), machine: MachineId(1) };
         assert!(claimant.may_share_with(&Writer::default(), &second));
         assert!(
-            !claimant.may_share_with(&Writer { disk: DiskId(2), ..Writer::default() }, &second)
+            !claimant
+                .may_share_with(&Writer { machine: MachineId(2), ..Writer::default() }, &second)
         );
     }
 }

@@ -1,7 +1,7 @@
 //! Resolves the `--to` and `--client` of a handover.
 
 use crate::{
-    AttachmentId, AttachmentReport, ClientId, DiskId, NodeId, VolumeConfig, context::Context,
+    AttachmentId, AttachmentReport, ClientId, MachineId, NodeId, VolumeConfig, context::Context,
 };
 
 /// Who gets the writer role.
@@ -10,11 +10,11 @@ pub(in crate::gateway::controller) enum Successor<'a> {
     Anyone,
     /// Any client of this frontend.
     Frontend(NodeId),
-    /// `attachment` and `disk` are where the client is connected, or is expected.
+    /// `attachment` and `machine` are where the client is connected, or is expected.
     Client {
         client: &'a ClientId,
         attachment: AttachmentId,
-        disk: DiskId,
+        machine: MachineId,
     },
     /// The current writer, so nothing changes.
     Writer,
@@ -32,12 +32,12 @@ impl<'a> Successor<'a> {
         let is_target = |attachment: AttachmentId| to.is_none_or(|to| to == attachment.frontend);
         let connected: Vec<_> = (reports.filter(|(attachment, _)| is_target(*attachment)))
             .flat_map(|(attachment, report)| {
-                report.clients.iter().map(move |other| (&other.client, attachment, report.disk))
+                report.clients.iter().map(move |other| (&other.client, attachment, report.machine))
             })
             .collect();
         let writer = config.writer.as_ref();
         let writer_on_target = writer.filter(|writer| is_target(writer.attachment));
-        let (client, attachment, disk) = match (client, to) {
+        let (client, attachment, machine) = match (client, to) {
             (None, None) => return Ok(Self::Anyone),
             (Some(client), _) => {
                 if writer_on_target.is_some_and(
@@ -47,10 +47,14 @@ impl<'a> Successor<'a> {
                 }
                 let own_attachment = AttachmentId { frontend: context.id, ..Default::default() };
                 let fenced = config.fenced_clients.iter().map(|fence| {
-                    (&fence.client, fence.attachment.unwrap_or(own_attachment), DiskId::default())
+                    (
+                        &fence.client,
+                        fence.attachment.unwrap_or(own_attachment),
+                        MachineId::default(),
+                    )
                 });
                 let writing = writer.into_iter().flat_map(|writer| {
-                    writer.clients.iter().map(|member| (member, writer.attachment, writer.disk))
+                    writer.clients.iter().map(|member| (member, writer.attachment, writer.machine))
                 });
                 let mut known = connected.into_iter().chain(fenced).chain(writing);
                 known.find(|(other, ..)| other.may_be(client)).ok_or_else(|| {
@@ -82,6 +86,6 @@ impl<'a> Successor<'a> {
                 }
             }
         };
-        Ok(Self::Client { client, attachment, disk })
+        Ok(Self::Client { client, attachment, machine })
     }
 }

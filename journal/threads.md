@@ -1,0 +1,70 @@
+# A thread for the gateway and for each shard
+
+## Problem
+
+One thread served guests and submitted disk I/O. When the device hung, io_uring's submission slept in the kernel, and
+every guest of that host waited, even those with no replica there. A start waited for the disk too. On a loop device whose
+backing file system is frozen, the old binary serves nothing for the whole fault. Now the longest stall in that test was
+25 and 37 ms in two runs of a debug build on a loaded machine.
+
+## Links
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a connection finds its thread | A port for each shard: firewalls and the host table would change. A plaintext preamble or SNI: each thread would need its own flood limits, and an unauthenticated peer could fill a shard's queue | The gateway does the handshake, admits the process, and passes the connection on after the hello |
+| Who owns the connections | One thread for all sockets: a hop for each replica write, and all encryption on one core | Each thread has its own `Links`. Addresses and peer processes are shared under one lock |
+| Control messages of shards | A control link for each pair of endpoints: the handshakes of a storm grow with the square of the shards | An envelope names both ends, and the gateways' link carries it |
+| Duplicates | Each thread ranks the processes that it sees: a shard with no connection to the newer one would admit the older | One table. Each connection holds a token of its process |
+
+A dial back, a silent connection and a replaced process now concern several threads, so each is passed on in memory.
+
+A gateway's address has no incarnation. Most senders want the host's current gateway and do not know one. A second gateway in a
+process, as for a duplicated name, is a `Host` with an instance id of its own.
+
+## What the gateway used to take from the disk
+
+| | Now |
+|---|---|
+| The catalog and the known addresses | In the state directory, imported once |
+| The disk's id, which tells a restarted host from its replacement | A machine id in the state directory. The first version reported no id until the disk was open. So after a restart, the first plain client to write fenced those that had shared its role. Reading the uses of that id found it; no existing test did |
+| The disk's birth time, which ranks duplicates | The lowest rank until the shard's thread has read it |
+| The lock, which kept a second node out | The peer port. A lock without that port is a predecessor with hung I/O, so the shard waits for it |
+
+## Cost
+
+Three nodes and `qvol bench` on one 8-core virtual machine, 8 volumes of 64 MiB. Both clusters stay up, and runs of 1.5 s
+alternate. Each cell has the median and the range of 7 runs, or of 3 for the peak rates. The new build has the core's
+split and the threads, and no other change. The machine shared its hardware with other benchmarks.
+
+| Row | Disk, one thread | Disk, threads | tmpfs, one thread | tmpfs, threads |
+|---|---|---|---|---|
+| Depth 1, median latency, µs | 376 (324 to 406) | 362 (313 to 392) | 158 (141 to 180) | 160 (136 to 171) |
+| Depth 1, CPU for each write, with polling, µs | 818 | 1,089 | 419 | 569 |
+| 2,000 writes a second, CPU for each, µs | 323 (251 to 377) | 326 (298 to 396) | 381 (315 to 425) | 409 (365 to 501) |
+| 4 KiB writes, thousands a second | 32.7 (31.7 to 41.4) | 30.8 (26.6 to 37.2) | 80 (80 to 89) | 115 (114 to 154) |
+| 4 KiB reads, thousands a second | 324 (304 to 351) | 247 (242 to 267) | 315 (310 to 397) | 247 (197 to 247) |
+| 1 MiB writes a second | 398 (397 to 443) | 275 (270 to 301) | 769 (712 to 957) | 1,115 (1,097 to 1,126) |
+
+The worse runs: three other comparisons of the CPU at 2,000 a second on the disk gave 369 to 482, 399 to 493 and, with all cores
+busy, 284 to 379 µs. So expect up to a third more. A write has 5.1 context switches instead of 3.3, because the controller's own
+replica now wakes twice. A second comparison of 1 MiB writes on the disk gave 337 and 319.
+
+Reads lose a fifth at the peak, and cost 18 µs instead of 10. Each now crosses to the shard and back. The profile has no single
+cause: wake-ups, copies between cores, and about a tenth in `malloc` and `free` across threads. One arena made it worse.
+
+## Tried for the wake-ups
+
+| Change | Result |
+|---|---|
+| The queue wakes only a sleeping receiver, once for each iteration, after the sockets are written | Kept. Not timed by itself |
+| The gateway polls while a local shard polls for a serial writer | Kept. Without it the median latency at depth 1 was 553 µs instead of 489, and on tmpfs 273 instead of 209. It costs a second idle core |
+| A local acknowledgement does not wake a gateway that waits for a peer's. This replaced the [suppressed wake-up](third-copy.md#the-controllers-own-disk) | CPU for each write went from 326 to 321, 409 to 399, 379 to 368, 404 to 408 and 493 to 520 µs. Under 5%, so both are deleted |
+| Pin a host's two threads to one core | 388 µs instead of 482 at 2,000 a second, as little as one thread. But depth 1 took 1.15 ms, and a shard's checkpoint would delay the gateway. Rejected |
+
+## What remains
+
+- Linux ends a killed process only once its disk I/O has ended, and its sockets stay open until then. SIGTERM closes them first.
+  Only a process for each disk would avoid that.
+- The start reads the config, the certificates and the state directory, and the executable's pages can be evicted. So the root file system
+  must answer.
+- Status calls a disk hung only if it blocks the shard's thread. One that merely completes nothing shows as degraded volumes.

@@ -53,7 +53,7 @@ impl Claimant<'_> {
     /// Whether `member`, one of the clients of `writer`, keeps the role when this one gets it.
     fn may_share_with(&self, writer: &Writer, member: &ClientId) -> bool {
         let Self { client, attachment, machine } = *self;
-        // A machine that joins under a dead host's name is another frontend. 0.1.0 recorded no machine.
+        // A machine that joins under a dead host's name is another frontend. 0.1.0 recorded no id.
         let is_same_frontend = writer.attachment.frontend == attachment.frontend
             && [machine, MachineId::default()].contains(&writer.machine);
         member.may_be(client)

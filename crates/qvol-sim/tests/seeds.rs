@@ -28,6 +28,18 @@ fn fixed_seeds_pass() {
 }
 
 #[test]
+fn seeds_pass_with_requests_that_wait_for_a_rate_limit() {
+    let results = run_seeds(&Vec::from_iter(0..FIXED_SEED_COUNT / 10), |seed| {
+        let mut plan = Plan::new(seed);
+        plan.world.limits.requests_per_second = [50, 100, 400][seed as usize % 3].try_into().ok();
+        plan.world.limits.bytes_per_second = (4 << 20).try_into().ok();
+        plan
+    });
+    let failures = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds: Vec<u64> =

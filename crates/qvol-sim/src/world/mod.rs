@@ -19,6 +19,7 @@ pub use clients::ClientIndex;
 pub use directories::DiskSnapshot;
 use qvol_core::{
     CallResult, CatalogCopy, ConnectionId, HostInfo, Incident, NodeId, Part, Role, Settings,
+    VolumeLimits,
 };
 use qvol_storage::EngineOptions;
 pub use volumes::{Volume, VolumeIndex};
@@ -42,6 +43,8 @@ pub struct WorldOptions {
     /// For [`StorageKind::Engine`].
     pub engine: EngineOptions,
     pub settings: Settings,
+    /// Of each new volume.
+    pub limits: VolumeLimits,
     /// A message between a gateway and its shard takes up to this long.
     pub max_thread_delay: Duration,
     /// Turns off the invariants over entries, whose memory grows with each write.
@@ -60,6 +63,7 @@ impl Default for WorldOptions {
             storage: StorageKind::Model,
             engine: EngineOptions::for_simulation(),
             settings: Settings::default(),
+            limits: VolumeLimits::default(),
             max_thread_delay: crate::from_micros(20),
             skips_entry_checks: false,
             is_tracing: false,

@@ -74,8 +74,9 @@ impl World {
                 other => panic!("creating a replica on n{host} returned {other:?}"),
             };
             let voters = hosts.iter().zip(tokens).map(to_voter).collect();
-            let config =
+            let mut config =
                 VolumeConfig::new(volume.id, volume.name.clone(), volume.size_bytes, voters);
+            config.limits = self.options.limits;
             for host in hosts {
                 let call = HostCall::ActivateVolume(Box::new(config.clone()));
                 self.start_call(*host, Call::Host(self.get_node_id(*host), call));

@@ -196,6 +196,20 @@ fn a_new_connection_does_not_wait_for_the_backlog_of_a_closed_one() {
 }
 
 #[test]
+fn a_writer_that_reconnects_does_not_wait_for_its_throttled_writes() {
+    let mut cluster = start_cluster();
+    let client = build_backlog(&mut cluster, Access::Write);
+    cluster.reconnect_client(client, A);
+    cluster.run_until(SECOND, |world| world.is_connected(client));
+    cluster.run_until(3 * TIMEOUT, |world| world.get_pending_count(client) == 0);
+    let value = cluster.write(client, 255);
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.read(client, 255), value);
+    cluster.check_no_request_failed();
+    cluster.check_history();
+}
+
+#[test]
 fn a_throttled_write_of_a_fenced_writer_is_never_applied() {
     let mut cluster = start_cluster();
     build_backlog(&mut cluster, Access::Write);

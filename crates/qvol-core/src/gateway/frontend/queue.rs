@@ -373,3 +373,32 @@ impl RequestQueue {
         self.requests.first_key_value().map(|(_, request)| request.submitted_at)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeId, Settings, discovery::directory::Directory};
+
+    #[test]
+    fn a_liveness_check_passes_a_full_window_of_reads() {
+        let directory = Directory::new(Default::default());
+        let mut context = Context::new(NodeId::from_name("a"), Settings::default(), 0, directory);
+        let mut queue = RequestQueue::default();
+        let mut list_started_kinds = |request| {
+            queue.submit(&mut context, ConnectionId(1), 0, request, 1 << 30);
+            let mut kinds = Vec::new();
+            queue.start_reads(Duration::ZERO, |message| {
+                if let FrontendMessage::Read { kind, .. } = message {
+                    kinds.push(kind);
+                }
+            });
+            kinds
+        };
+        assert!(
+            !list_started_kinds(IoRequest::Read { offset: 0, length: 2 * WINDOW_BYTES }).is_empty()
+        );
+        assert_eq!(list_started_kinds(IoRequest::Extents { offset: 0, length: 512 }), []);
+        let liveness_check = IoRequest::Extents { offset: 0, length: 1 };
+        assert_eq!(list_started_kinds(liveness_check), [ReadKind::Extents]);
+    }
+}

@@ -11,7 +11,7 @@ use qvol_core::{
     ReplicaCondition, ShardState, VolumeState,
 };
 
-use crate::{survey::Survey, *};
+use crate::{paths::PathFaults, survey::Survey, *};
 
 /// Well below the 30 s after which a guest remounts its disk read-only.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -48,6 +48,7 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
     problems.extend(split_groups::list_split_volumes(survey).into_iter().map(diagnose_split));
+    problems.extend(PathFaults::new(survey).diagnose(survey));
     problems.extend(diagnose_duplicates(survey));
     problems.extend(diagnose_suspension(survey));
     problems.extend(diagnose_store(&store));
@@ -62,7 +63,7 @@ impl Problem {
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
             | StateLost | InvariantViolated | NameConflict | DuplicateNode => Severity::Critical,
-            HostUnreachable | HostSlow | HostFull | DiskCopied | MarkerUnwritable
+            HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | DrainBlocked | LeftoverVolume | VolumeDegraded => {
                 Severity::Warning

@@ -21,6 +21,7 @@ mod maintenance;
 mod metrics;
 mod names;
 mod page;
+mod paths;
 mod recovery;
 mod report;
 mod selection;

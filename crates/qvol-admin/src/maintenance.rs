@@ -6,8 +6,8 @@ use bytesize::ByteSize;
 use qvol_core::{CatalogCopy, HostCall, Member, NodeId, ResyncLimits, VolumeConfig, VolumeState};
 
 use crate::{
-    cluster::Cluster, diagnosis::describe_defect, survey::Survey, surveyed_volume::SurveyedVolume,
-    *,
+    cluster::Cluster, diagnosis::describe_defect, paths::PathFaults, survey::Survey,
+    surveyed_volume::SurveyedVolume, *,
 };
 
 pub fn find_host(catalog: &CatalogCopy, name: &str) -> ApiResult<NodeId> {
@@ -36,12 +36,12 @@ pub fn check_stop(survey: &Survey, selection: &HostSelection) -> ApiResult<StopV
     if nodes.is_empty() {
         return Err(ApiError::invalid("name at least one host, or a rack"));
     }
-    let volumes = survey.list_volumes();
+    let (volumes, paths) = (survey.list_volumes(), PathFaults::new(survey));
     // A leftover has no majority to lose, and would block its hosts until it is deleted.
     let blockers: Vec<StopBlocker> = (survey.group_by_name(&volumes))
         .flat_map(|group| group.volumes.iter().filter(move |volume| !group.is_leftover(volume)))
         .filter(|volume| volume.location.nodes.iter().any(|node| nodes.contains(node)))
-        .filter_map(|volume| find_blocker(volume, &nodes))
+        .filter_map(|volume| find_blocker(volume, &nodes, &paths))
         .collect();
     let attached_volumes: BTreeSet<String> = (nodes.iter())
         .filter_map(|node| survey.answers.get(node))
@@ -59,15 +59,25 @@ pub fn check_stop(survey: &Survey, selection: &HostSelection) -> ApiResult<StopV
 }
 
 /// A stale replica would keep the volume writable, but some blocks would be left with one copy.
-fn find_blocker(volume: &SurveyedVolume, stopping: &[NodeId]) -> Option<StopBlocker> {
+fn find_blocker(
+    volume: &SurveyedVolume,
+    stopping: &[NodeId],
+    paths: &PathFaults,
+) -> Option<StopBlocker> {
     let report = &volume.report;
     let cause = match (&volume.config, report.state) {
         (None, _) | (_, VolumeState::Unknown) => "its state is unknown".to_owned(),
         (_, VolumeState::Unavailable) => "it is unavailable".to_owned(),
         (Some(config), _) => {
             let replicas = || config.get_members().zip(&report.replicas);
+            let can_take_data = |member: Member| {
+                let voters = config.voters.iter().map(|voter| voter.node);
+                (voters.chain([config.version.epoch.node]).filter(|node| !stopping.contains(node)))
+                    .all(|node| paths.has_route(node, member.node, stopping))
+            };
             let stays_complete = |voter: Member| {
                 !stopping.contains(&voter.node)
+                    && can_take_data(voter)
                     && replicas().any(|(member, replica)| {
                         member == voter && replica.state == ReplicaState::Complete
                     })
@@ -87,6 +97,10 @@ fn find_blocker(volume: &SurveyedVolume, stopping: &[NodeId]) -> Option<StopBloc
                 stops
                     .then(|| format!("{} stops", replica.node))
                     .or_else(|| describe_defect(replica))
+                    .or_else(|| {
+                        (!can_take_data(member))
+                            .then(|| format!("{} is on a failing path", replica.node))
+                    })
             });
             causes.collect::<Vec<_>>().join(", ")
         }

@@ -262,6 +262,7 @@ pub enum ProblemKind {
     NameConflict,
     DuplicateNode,
     HostUnreachable,
+    PathFailing,
     HostSlow,
     HostFull,
     DiskUnavailable,

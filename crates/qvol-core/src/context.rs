@@ -1,6 +1,6 @@
 //! What the roles of a gateway share: time, randomness, the outbox and the hints about other nodes.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use crate::{
     Channel, Counters, Endpoint, Epoch, Event, Incarnation, IncidentKind, MachineId, Member,
@@ -12,6 +12,7 @@ use crate::{
     discovery::search::Searches,
     flow::{DeadlineQueue, PeerLatencies},
     incident::Incidents,
+    paths::PathFault,
 };
 
 /// What waits for an exact time. Everything else runs at the next tick.
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub searches: Searches,
     pub peers: Peers,
     pub latencies: PeerLatencies,
+    pub path_faults: Arc<[PathFault]>,
     pub deadlines: DeadlineQueue<Timer>,
     /// The controllers that hold entries for a member without credit, as of the last slow tick.
     pub buffering_volume_count: usize,
@@ -81,6 +83,7 @@ impl Context {
             directory,
             routes: Routes::default(),
             peers: Peers::default(),
+            path_faults: Arc::default(),
             buffering_volume_count: 0,
             commit_times: Vec::new(),
             is_restarted: false,

@@ -22,6 +22,7 @@ mod metrics;
 #[cfg(test)]
 mod model_check;
 mod patch;
+pub mod paths;
 mod placement;
 mod protocol;
 mod selector;

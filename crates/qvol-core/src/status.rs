@@ -32,6 +32,7 @@ pub struct HostStatus {
     pub incidents: Vec<Incident>,
     /// The names under which this node hears from two live processes.
     pub duplicate_peers: Vec<String>,
+    pub path_faults: Vec<crate::paths::PathFault>,
     pub closed_listeners: Vec<ClosedListener>,
     pub counters: Counters,
 }

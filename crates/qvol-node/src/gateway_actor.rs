@@ -235,6 +235,7 @@ impl Actor for GatewayActor {
         if has_more_events || instant.elapsed() > MAX_EVENT_AGE {
             self.clients.probe_hangups(&mut self.gateway);
         }
+        self.gateway.set_path_faults(links.get_path_faults());
         self.gateway.poll();
         self.update_addresses(links);
         self.handle_gateway_events(links);

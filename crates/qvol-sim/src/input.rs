@@ -1,10 +1,10 @@
 //! What waits in a node's sockets and queues until its next iteration.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use qvol_core::{
     Call, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, Endpoint, Gateway, IoRequest,
-    Message, NodeId, Part, Slot, VolumeSelector,
+    Message, NodeId, Part, Slot, VolumeSelector, paths::PathFault,
 };
 
 #[derive(Debug)]
@@ -25,6 +25,7 @@ pub(crate) enum Input {
     AnswerCheck(ClientCheck, Vec<ClientId>),
     SetSilent(ConnectionId, bool),
     Call(u64, Call, Duration),
+    PathFaults(Arc<[PathFault]>),
     Shutdown,
 }
 
@@ -55,6 +56,7 @@ impl Input {
                 gateway.set_connection_silent(connection, is_silent)
             }
             Self::Call(token, call, timeout) => gateway.start_call(token, call, timeout),
+            Self::PathFaults(faults) => gateway.set_path_faults(&faults),
             Self::Shutdown => gateway.start_shutdown(),
         }
     }

@@ -36,7 +36,8 @@ pub use seeds::{Failure, run_seeds};
 pub use swarm::{DiskFault, Fault, Plan, Summary, run_plan};
 pub use workload::Workload;
 pub use world::{
-    CallToken, ClientIndex, DiskSnapshot, NodeIndex, Volume, VolumeIndex, World, WorldOptions,
+    CallToken, ClientIndex, DiskSnapshot, NodeIndex, PathDefect, Volume, VolumeIndex, World,
+    WorldOptions,
 };
 
 pub const SECTORS_PER_BLOCK: u64 = qvol_core::BLOCK_SIZE as u64 / SECTOR_SIZE;

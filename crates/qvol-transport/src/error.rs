@@ -15,6 +15,8 @@ pub enum ConnectionError {
     Duplicate,
     #[error("the connection is silent, and one that the same side dialed is dead")]
     Silent,
+    #[error("the route to the peer has changed")]
+    Rerouted,
     #[error("no handshake within {0:?}")]
     HandshakeTimeout(Duration),
     #[error("too many handshakes are pending, and this was the oldest")]
@@ -45,6 +47,7 @@ impl ConnectionError {
             Self::Io(_)
                 | Self::Closed
                 | Self::Silent
+                | Self::Rerouted
                 | Self::HandshakeTimeout(_)
                 | Self::Evicted
                 | Self::UnknownPart(_)

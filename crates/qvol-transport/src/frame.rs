@@ -3,7 +3,10 @@
 
 use std::io::Write;
 
-use qvol_core::{Channel, Incarnation, MAX_MESSAGE_BYTES, Message, Part, Weight};
+use bytes::Bytes;
+use qvol_core::{
+    Channel, Incarnation, MAX_MESSAGE_BYTES, Message, NodeId, Part, Weight, paths::PeerRoute,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::error::ConnectionError;
@@ -30,6 +33,19 @@ pub struct Hello {
     pub instance: Option<String>,
     /// The acceptor closes the connection, because a newer process has the dialer's id.
     pub is_refusal: bool,
+    pub purpose: Purpose,
+    /// From the dialer, the route of this connection. From the acceptor, the newest that it knows.
+    pub route: PeerRoute,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Link,
+    /// The acceptor only answers [`Frame::EchoRequest`].
+    Probe,
+    /// After its hello, the acceptor forwards the socket's bytes to this host's peer port.
+    Relay(NodeId),
 }
 
 /// Names both ends of a message, which need not be those of the connection that carries it.
@@ -51,6 +67,9 @@ pub enum Frame {
     Pong {
         ping_count: usize,
     },
+    /// The receiver returns the padding on the same connection. At most one is unanswered.
+    EchoRequest(Bytes),
+    EchoReply(Bytes),
 }
 
 impl Hello {

@@ -2,7 +2,6 @@
 //!
 //! From the bottom up: `handshake` and `record` are TLS 1.3, `frame` is the wire format, `stream`
 //! puts them on one socket, and [`Links`] keeps one thread's streams to all peers.
-#![forbid(unsafe_code)]
 
 pub mod credentials;
 pub mod durable_files;
@@ -12,12 +11,16 @@ mod handshake;
 mod keepalive;
 mod links;
 mod mailbox;
+mod path_monitor;
 mod pending;
 mod record;
 mod send_window;
 mod stream;
+mod tcp_info;
+mod tunnel;
 
 pub use error::ConnectionError;
 pub use keepalive::set_silence_timeout;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links, Router};
 pub use pending::PendingConnections;
+pub use tcp_info::read_tcp_info;

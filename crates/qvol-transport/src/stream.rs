@@ -5,7 +5,7 @@
 use std::{
     io::{self, Read, Write},
     mem,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     time::{Duration, Instant},
 };
 
@@ -19,8 +19,10 @@ use crate::{
     error::ConnectionError,
     frame::{Envelope, Frame, FrameDecoder, Hello, decode_payload, write_frame},
     handshake::{Handshake, PeerConfigs},
+    path_monitor::{Activity, MAX_SAMPLE_BYTES},
     record::{Record, RecordLayer, find_record},
     send_window::SendWindow,
+    tunnel::RELAY_MARKER,
 };
 
 /// How long a SYN or data may go without any acknowledgement. TCP retransmits data after 0.2, 0.6
@@ -36,6 +38,8 @@ pub enum Input {
     Authenticated(Identity, Vec<CertificateDer<'static>>),
     Hello(Hello),
     Message(Envelope),
+    EchoRequest(Bytes),
+    EchoReply,
     /// The peer closes an idle connection.
     CloseNotify,
 }
@@ -58,22 +62,17 @@ pub struct Stream {
     unsent: Bytes,
     /// A short read proves that the socket is drained, unless a FIN or an error waits behind it.
     has_hangup: bool,
+    /// `unsent` holds an echo reply. A peer that does not read gets no second one.
+    has_unsent_echo: bool,
+    is_relayed: bool,
+    activity: Activity,
 }
 
 impl Stream {
     pub fn connect(address: SocketAddr, configs: &PeerConfigs) -> Result<Self, ConnectionError> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        // Otherwise this socket's ephemeral port could keep a local node from binding its own.
-        socket.set_reuse_address(true)?;
-        configure_socket(&socket)?;
-        if let Err(error) = socket.connect(&address.into())
-            && error.raw_os_error() != Some(libc::EINPROGRESS)
-        {
-            return Err(error.into());
-        }
+        let socket = connect_socket(address)?;
         let mut client_hello = Vec::new();
         let handshake = Handshake::start_client(configs, address.ip(), &mut client_hello)?;
-        let socket = TcpStream::from_std(socket.into());
         Ok(Self { unsent: client_hello.into(), ..Self::new(socket, handshake) })
     }
 
@@ -90,7 +89,41 @@ impl Stream {
             partial_record: Vec::new(),
             unsent: Bytes::new(),
             has_hangup: false,
+            has_unsent_echo: false,
+            is_relayed: false,
+            activity: Activity::Bytes,
         }
+    }
+
+    /// Ends the session with a relay, and starts one with the host to which that now forwards.
+    pub fn restart_handshake(
+        &mut self,
+        address: IpAddr,
+        configs: &PeerConfigs,
+    ) -> Result<(), ConnectionError> {
+        let mut client_hello = Vec::new();
+        let handshake = Handshake::start_client(configs, address, &mut client_hello)?;
+        (self.handshake, self.session) = (Some(Box::new(handshake)), None);
+        Ok(self.write(&client_hello)?)
+    }
+
+    /// Returns the socket, and the bytes that it has not taken yet.
+    pub fn into_socket(self) -> (TcpStream, Bytes) {
+        (self.socket, self.unsent)
+    }
+
+    pub fn get_socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Whether this accepted stream came through a relay.
+    pub fn is_relayed(&self) -> bool {
+        self.is_relayed
+    }
+
+    /// Returns what was written since the last call.
+    pub fn take_activity(&mut self) -> Activity {
+        mem::take(&mut self.activity)
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -164,17 +197,35 @@ impl Stream {
 
     /// Retries the bytes that the socket refused earlier.
     pub fn write_unsent(&mut self) -> io::Result<()> {
+        self.activity = self.activity.max(Activity::Bytes);
         let written_bytes = write_available(&self.socket, &self.unsent)?;
         self.unsent.advance(written_bytes);
         if self.unsent.is_empty() {
             self.unsent = Bytes::new(); // Frees the allocation.
+            self.has_unsent_echo = false;
         }
         Ok(())
     }
 
     pub fn write_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
+        self.write_value(hello)
+    }
+
+    pub fn write_echo_request(&mut self, padding_bytes: usize) -> Result<(), ConnectionError> {
+        self.write_value(&Frame::EchoRequest(vec![0; padding_bytes].into()))
+    }
+
+    pub fn write_echo_reply(&mut self, padding: Bytes) -> Result<(), ConnectionError> {
+        if !self.has_unsent_echo {
+            self.write_value(&Frame::EchoReply(padding))?;
+            self.has_unsent_echo = self.is_blocked();
+        }
+        Ok(())
+    }
+
+    fn write_value(&mut self, value: &impl serde::Serialize) -> Result<(), ConnectionError> {
         let mut output = Vec::new();
-        self.get_session()?.records.write_data(&mut output, |writer| write_frame(hello, writer))?;
+        self.get_session()?.records.write_data(&mut output, |writer| write_frame(value, writer))?;
         Ok(self.write(&output)?)
     }
 
@@ -210,6 +261,7 @@ impl Stream {
             }
             Ok(())
         })?;
+        self.activity = Activity::Messages;
         self.write(buffer)?;
         Ok(buffer.len())
     }
@@ -220,6 +272,7 @@ impl Stream {
     }
 
     fn write(&mut self, ciphertext: &[u8]) -> io::Result<()> {
+        self.activity = self.activity.max(Activity::Bytes);
         let written_bytes =
             if self.is_blocked() { 0 } else { write_available(&self.socket, ciphertext)? };
         if written_bytes < ciphertext.len() {
@@ -237,6 +290,9 @@ impl Stream {
         record: &[u8],
         inputs: &mut Vec<Input>,
     ) -> Result<(), ConnectionError> {
+        if record == RELAY_MARKER && !mem::replace(&mut self.is_relayed, true) {
+            return Ok(());
+        }
         let mut handshake = mem::take(&mut self.handshake).ok_or(ConnectionError::Closed)?;
         let mut output = Vec::new();
         let result = handshake.process_record(record, &mut output);
@@ -275,6 +331,11 @@ impl Session {
                 }
                 match decode_payload(payload)? {
                     Frame::Message(envelope) => inputs.push(Input::Message(envelope)),
+                    Frame::EchoRequest(padding) if padding.len() > MAX_SAMPLE_BYTES => {
+                        return Err(ConnectionError::Protocol("an echo request is too large"));
+                    }
+                    Frame::EchoRequest(padding) => inputs.push(Input::EchoRequest(padding)),
+                    Frame::EchoReply(_) => inputs.push(Input::EchoReply),
                     Frame::Ping => self.unanswered_ping_count += 1,
                     Frame::Pong { ping_count } => (self.window.record_pong(ping_count, now))
                         .ok_or(ConnectionError::Protocol("a pong answers no ping"))?,
@@ -286,6 +347,19 @@ impl Session {
         }
         Ok(())
     }
+}
+
+pub fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    // Otherwise this socket's ephemeral port could keep a local node from binding its own.
+    socket.set_reuse_address(true)?;
+    configure_socket(&socket)?;
+    if let Err(error) = socket.connect(&address.into())
+        && error.raw_os_error() != Some(libc::EINPROGRESS)
+    {
+        return Err(error);
+    }
+    Ok(TcpStream::from_std(socket.into()))
 }
 
 fn configure_socket(socket: &Socket) -> io::Result<()> {
@@ -301,7 +375,7 @@ fn configure_socket(socket: &Socket) -> io::Result<()> {
 }
 
 /// Returns how many bytes the socket took. After a short write, it reports when it is writable.
-fn write_available(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+pub fn write_available(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
     if bytes.is_empty() {
         return Ok(0);
     }

@@ -213,6 +213,7 @@ impl Gateway {
             resync_limits: first_disk.map_or(context.settings.resync, |disk| disk.resync_limits),
             is_replacement_suspended: context.is_replacement_suspended(),
             incidents: self.list_incidents(),
+            path_faults: self.context.path_faults.to_vec(),
             closed_listeners: self.closed_listeners.clone(),
             duplicate_peers: (self.duplicate_peers.iter())
                 .map(|peer| context.directory.get_host_name(*peer))

@@ -38,6 +38,11 @@ impl Gateway {
                 Some(slot) => self.shard_calls.handle_reply(context, slot, token, result),
                 None => self.finish_call(token, result),
             },
+            Message::TakeOver(config) if !is_host => {
+                if let Some(attachment) = self.frontend.mark_dirty(config.volume) {
+                    attachment.handle_resignation(context, config.version.epoch);
+                }
+            }
             _ if !is_host => {}
 
             Message::ToReplica(..) | Message::WitnessReport(_) | Message::GatewayUpdate(_) => {}

@@ -16,7 +16,7 @@ impl Gateway {
         let handover_from = Some(config.version.epoch);
         let config =
             if from.is_frontend() { self.choose_safe_config(&config) } else { Some(config) };
-        if let Some(config) = config {
+        if let Some(config) = config.filter(|config| self.context.has_paths_to_quorum(config)) {
             self.start_candidacy(&config, handover_from);
         }
     }

@@ -12,6 +12,7 @@ mod invitations;
 mod local_shards;
 mod lookup;
 mod name_queries;
+mod path_faults;
 mod rivals;
 mod shard_calls;
 mod shard_updates;

@@ -1,12 +1,8 @@
 //! Tells a TCP client whose machine has gone silent from one that is idle or paused.
 
-use std::{
-    io,
-    os::fd::{AsFd, AsRawFd},
-    time::Duration,
-};
+use std::{io, os::fd::AsFd, time::Duration};
 
-use qvol_transport::set_silence_timeout;
+use qvol_transport::{read_tcp_info, set_silence_timeout};
 use rustix::net::sockopt;
 
 /// The shortest that Linux allows.
@@ -54,17 +50,4 @@ impl SilenceMonitor {
         self.next_check_time = self.next_check_time.max(now + timeout.saturating_sub(quiet_time));
         (std::mem::replace(&mut self.is_silent, is_silent) != is_silent).then_some(is_silent)
     }
-}
-
-#[expect(unsafe_code)]
-fn read_tcp_info(socket: impl AsFd) -> io::Result<libc::tcp_info> {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` holds only integers, so zeroes are valid, and the kernel writes at most
-    // `length` bytes of it.
-    let (result, info) = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let (descriptor, value) = (socket.as_fd().as_raw_fd(), (&raw mut info).cast());
-        (libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length), info)
-    };
-    if result == 0 { Ok(info) } else { Err(io::Error::last_os_error()) }
 }

@@ -11,6 +11,7 @@ mod lost_blocks;
 mod majority;
 mod names;
 mod operator;
+mod paths;
 mod plan;
 mod recovery;
 
@@ -78,6 +79,7 @@ struct Run {
 
 /// Runs `plan`, and panics if a check fails.
 pub fn run_plan(plan: Plan) -> Summary {
+    paths::check_progress_on_defective_paths(&plan);
     let mut run = Run::new(plan);
     run.inject_faults();
     run.check_majority_is_writable();

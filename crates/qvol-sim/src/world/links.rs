@@ -89,6 +89,19 @@ impl World {
         }
     }
 
+    /// Replaces the connections of `node` to `peer`, as a change of their route does.
+    pub(super) fn replace_links(&mut self, node: NodeIndex, peer: NodeIndex) {
+        for channel in [Channel::Control, Channel::Data, Channel::Resync] {
+            for (from, to) in [(node, peer), (peer, node)] {
+                if let Some(link) = self.get_link(from, to, channel).filter(|link| link.is_up) {
+                    link.last_arrival = Duration::ZERO;
+                    self.push_input(from, Input::LinkDown(self.get_node_id(to), channel));
+                    self.push_input(from, Input::LinkUp(self.get_node_id(to), channel));
+                }
+            }
+        }
+    }
+
     fn get_link(
         &mut self,
         node: NodeIndex,
@@ -158,12 +171,17 @@ impl World {
         let (from, to, channel) = (envelope.from, envelope.to, envelope.message.get_channel());
         let transfer_time = conditions.get_transfer_time(envelope.message.estimate_bytes());
         self.machines[from].send_end_time = now + transfer_time;
+        let Some(route_delay) = self.cross_route(from, to, envelope.message.estimate_bytes())
+        else {
+            return self.trace(format_args!("n{from} -x n{to} {:?}", envelope.message));
+        };
         // Only the receiver's own backlog is charged to it. A slow sender must not delay others.
         let receiver = &mut self.machines[to];
         receiver.receive_end_time =
             receiver.receive_end_time.max(now) + transfer_time * receiver.receive_slowdown;
         let mut arrival = receiver.receive_end_time
             + conditions.latency[channel as usize]
+            + route_delay
             + self.rng.draw_duration(conditions.jitter);
         if let Some(link) = self.get_link(from, to, channel) {
             arrival = arrival.max(link.last_arrival);

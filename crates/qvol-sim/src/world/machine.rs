@@ -7,13 +7,14 @@ use std::{
 
 use qvol_core::{
     CatalogCopy, Channel, Event, Gateway, GatewayOptions, MachineId, NodeId, ReplicaId, Role,
-    Shard, ShardOptions, Slot,
+    Shard, ShardOptions, Slot, paths::PathSelector,
 };
 
 use super::{
     ClientIndex, NodeIndex, World,
     links::{Link, SendQueue},
     markers::Markers,
+    paths::PathState,
     threads::{SHARD, Thread},
 };
 use crate::{
@@ -33,6 +34,7 @@ pub(super) struct Process {
     pub gateway_thread: Thread,
     pub shard_thread: Thread,
     pub links: BTreeMap<(NodeIndex, Channel), Link>,
+    pub paths: PathState,
     pub is_paused: bool,
 }
 
@@ -122,6 +124,7 @@ impl World {
             gateway_thread: Thread::default(),
             shard_thread: Thread::default(),
             links: BTreeMap::new(),
+            paths: PathState::new(PathSelector::new(machine.id)),
             is_paused: false,
         }));
         self.trace(format_args!("n{node} starts"));

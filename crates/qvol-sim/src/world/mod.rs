@@ -8,6 +8,7 @@ mod links;
 mod machine;
 mod markers;
 mod namesake;
+mod paths;
 mod proxies;
 mod threads;
 mod volumes;
@@ -17,6 +18,7 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 pub use admin::CallToken;
 pub use clients::ClientIndex;
 pub use directories::DiskSnapshot;
+pub use paths::PathDefect;
 use qvol_core::{
     CallResult, CatalogCopy, ConnectionId, HostInfo, Incident, NodeId, Part, Role, Settings,
     VolumeLimits,
@@ -76,6 +78,7 @@ enum Task {
     Transmit(NodeIndex),
     Poll(NodeIndex, Part),
     Deliver(Envelope),
+    CheckPaths(NodeIndex),
     Input(NodeIndex, Input),
     /// From the other thread of the process that the machine started as its `start_count`th.
     LocalInput {
@@ -107,6 +110,8 @@ pub struct World {
     node_indexes: BTreeMap<NodeId, NodeIndex>,
     namesake: Option<Namesake>,
     rules: Rules,
+    /// By sender and receiver.
+    path_defects: BTreeMap<(NodeIndex, NodeIndex), PathDefect>,
     clients: Vec<Client>,
     held_traffic: BTreeMap<ConnectionId, HeldTraffic>,
     volumes: Vec<Volume>,
@@ -168,6 +173,7 @@ impl World {
             machines,
             namesake: None,
             rules: Rules::default(),
+            path_defects: BTreeMap::new(),
             clients: Vec::new(),
             held_traffic: BTreeMap::new(),
             volumes: Vec::new(),
@@ -224,6 +230,7 @@ impl World {
                 Some(Task::Transmit(node)) => self.transmit_next_message(node),
                 Some(Task::Poll(node, part)) => self.poll_thread(node, part),
                 Some(Task::Deliver(envelope)) => self.deliver_message(envelope),
+                Some(Task::CheckPaths(node)) => self.check_paths(node),
                 Some(Task::Input(node, input)) => self.push_input(node, input),
                 Some(Task::LocalInput { node, start_count, input }) => {
                     if self.machines[node].start_count == start_count {

@@ -19,6 +19,7 @@ mod membership;
 mod names;
 mod only_copies;
 mod overload;
+mod paths;
 mod reads;
 mod retention;
 mod search;

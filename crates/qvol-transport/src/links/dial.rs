@@ -43,7 +43,11 @@ impl Seed {
 impl Links {
     /// Dials a link that has messages and no connection, or arranges to. Returns whether it dialed.
     pub(super) fn dial_link(&mut self, key: LinkKey) -> bool {
-        let Some(address) = self.router.get_address(key.peer.node) else {
+        let route = self.router.get_route(key.peer.node);
+        let Some(address) = self.router.get_address(route.relay.unwrap_or(key.peer.node)) else {
+            if route.relay.is_some() {
+                self.report_failed_dial(key.peer.node, route);
+            }
             self.peers.clear_queue(key);
             return false;
         };
@@ -55,9 +59,13 @@ impl Links {
             Poll::Ready(Some(index)) => {
                 link.dialed = Some(index);
                 self.connections[index].link = Some(key);
+                self.connections[index].set_route(key.peer.node, route);
                 self.schedule_maintenance(self.now + one_way::DIAL_BACK_INTERVAL);
             }
-            Poll::Ready(None) => self.report_link_down(key, true),
+            Poll::Ready(None) => {
+                self.report_failed_dial(key.peer.node, route);
+                self.report_link_down(key, true);
+            }
             Poll::Pending => {}
         }
         result.is_ready()
@@ -65,11 +73,16 @@ impl Links {
 
     /// Whether this host has just started, and has a backlog of handshakes.
     pub(super) fn has_startup_backlog(&self) -> bool {
-        let is_opening =
-            |(_, connection): &(_, &Connection)| connection.state == ConnectionState::Opening;
         self.listener.is_some()
             && self.now < self.start_time + STARTUP_DURATION
-            && self.connections.iter().filter(is_opening).count() >= MIN_HANDSHAKE_BACKLOG
+            && self.has_handshake_backlog()
+    }
+
+    pub(super) fn has_handshake_backlog(&self) -> bool {
+        let opening = self.connections.iter().filter(|(_, connection)| {
+            connection.state == ConnectionState::Opening && matches!(connection.usage, Usage::Link)
+        });
+        opening.count() >= MIN_HANDSHAKE_BACKLOG
     }
 
     pub(super) fn dial_seeds(&mut self) {

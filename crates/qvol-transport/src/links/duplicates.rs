@@ -72,6 +72,11 @@ impl PeerProcesses {
         Some(admission.clone())
     }
 
+    pub fn is_current(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        let current = self.successions.get(&node).and_then(|succession| succession.current);
+        current.is_some_and(|(_, known)| known == incarnation)
+    }
+
     /// Returns the ids under which a process was refused lately.
     pub fn list_recent_duplicates(&mut self, now: Instant) -> Vec<NodeId> {
         self.refused_at.retain(|_, refused_at| now < *refused_at + REPORT_DURATION);

@@ -1,7 +1,7 @@
 //! Admits connections, ties them to the link of the peer that they prove to reach, and closes them.
 
 use super::*;
-use crate::frame::Hello;
+use crate::frame::{Hello, Purpose};
 
 const ACCEPTS_PER_ITERATION: usize = 32;
 
@@ -49,6 +49,10 @@ impl Links {
             identity: None,
             certificate: None,
             admission: None,
+            usage: Usage::Link,
+            route: PeerRoute::default(),
+            relay_target: None,
+            monitor: PathMonitor::default(),
             rotation_count: self.credentials.get_rotation_count(),
             state: ConnectionState::Opening,
             deadline: self.now + HANDSHAKE_TIMEOUT,
@@ -57,6 +61,7 @@ impl Links {
             is_readable: false,
             is_writable: false,
         })?;
+        self.schedule_path_check();
         if let Some(oldest) = self.pending[usize::from(is_dialed)].insert(index) {
             self.close_connection(oldest, Some(ConnectionError::Evicted));
         }
@@ -84,6 +89,9 @@ impl Links {
         chain: &[CertificateDer<'static>],
     ) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
+        if let Some(target) = connection.relay_target {
+            return self.request_relay(index, &identity, target);
+        }
         connection.certificate =
             Some(self.credentials.track_peer(chain, connection.address.ip(), None)?);
         let identity = connection.identity.insert(identity);
@@ -91,6 +99,10 @@ impl Links {
             return Ok(());
         }
         let peer = identity.get_node_id(None).map_err(ConnectionError::Identity)?;
+        if let Usage::OwnProbe(run) = &connection.usage {
+            let probe = run.get_probe();
+            return self.start_samples(index, probe, peer);
+        }
         if let Some(seed) = connection.seed.take() {
             self.seeds[seed].mark_reached(peer == self.id);
         }
@@ -99,7 +111,11 @@ impl Links {
             expected_key.map_or(LinkKey { peer: peer.into(), channel: Channel::Control }, |key| {
                 LinkKey { peer: Endpoint { node: peer, ..key.peer }, ..key }
             });
-        if expected_key == Some(key) {
+        if connection.route.relay.is_some() {
+            if expected_key != Some(key) {
+                return Err(ConnectionError::WrongPeer(peer));
+            }
+        } else if expected_key == Some(key) {
             self.router.confirm_address(peer, connection.address);
         } else {
             if let Some(expected_key) = connection.link.take() {
@@ -129,7 +145,13 @@ impl Links {
         index: usize,
         hello: Hello,
     ) -> Result<(), ConnectionError> {
-        let connection = &self.connections[index];
+        let connection = &mut self.connections[index];
+        if connection.relay_target.take().is_some() {
+            return connection.stream.restart_handshake(connection.address.ip(), &self.configs);
+        }
+        if matches!(connection.usage, Usage::OwnProbe(_)) {
+            return Ok(());
+        }
         let identity = connection.identity.as_ref().ok_or(rustls::Error::HandshakeNotComplete)?;
         let id =
             identity.get_node_id(hello.instance.as_deref()).map_err(ConnectionError::Identity)?;
@@ -138,12 +160,18 @@ impl Links {
         if id == self.id || (is_dialed && connection.link != Some(key)) {
             return Err(ConnectionError::Protocol("the hello names the wrong node or channel"));
         }
+        match hello.purpose {
+            Purpose::Relay(target) if !is_dialed => return self.open_tunnel(index, id, target),
+            Purpose::Probe if !is_dialed => return self.accept_probe(index),
+            _ => {}
+        }
         connection.stream.disable_keepalive()?;
         // Only an answer counts, since only a host is dialed.
         if is_dialed && hello.is_refusal {
             self.router.record_own_refusal();
             return Err(ConnectionError::Duplicate);
         }
+        let is_restart = !self.router.is_known_process(id, &hello);
         let admission = self.router.admit_process(id, &hello, self.now);
         if !is_dialed && admission.is_err() {
             let hello = self.router.build_hello(hello.to, hello.from, hello.channel);
@@ -151,7 +179,11 @@ impl Links {
         }
         self.connections[index].admission = Some(admission?);
         self.pending[usize::from(is_dialed)].remove_if(|pending| *pending == index);
-        self.announce_peer_change(id, PeerChange::Connected);
+        self.announce_peer_change(id, PeerChange::Connected { is_restart });
+        if !is_dialed {
+            self.connections[index].route = hello.route;
+        }
+        self.merge_route(id, hello.route);
         if is_dialed || hello.to == self.part {
             return self.establish_connection(index, key);
         }
@@ -184,7 +216,12 @@ impl Links {
         let (id, is_dialed) = (key.peer.node, self.connections[index].is_dialed);
         if !is_dialed {
             if let Some(previous) = self.peers.get_or_insert_link(key).accepted {
-                self.close_connection(previous, Some(ConnectionError::Replaced));
+                let error = match self.connections[previous].route == self.connections[index].route
+                {
+                    true => ConnectionError::Replaced,
+                    false => ConnectionError::Rerouted,
+                };
+                self.close_connection(previous, Some(error));
             }
             self.write_hello(index, key)?;
             self.handle_redial(key, index);
@@ -219,7 +256,12 @@ impl Links {
 
     fn write_hello(&mut self, index: usize, key: LinkKey) -> Result<(), ConnectionError> {
         let hello = self.router.build_hello(self.part, key.peer.part, key.channel);
-        self.connections[index].stream.write_hello(&hello)
+        let connection = &mut self.connections[index];
+        let route = match connection.is_dialed {
+            true => connection.route,
+            false => self.router.get_route(key.peer.node),
+        };
+        connection.stream.write_hello(&Hello { route, ..hello })
     }
 
     /// Closes the connections to earlier processes of `node`, although no FIN or RST has arrived.
@@ -238,12 +280,22 @@ impl Links {
     pub(super) fn close_connection(&mut self, index: usize, error: Option<ConnectionError>) {
         let Some(connection) = self.connections.try_remove(index) else { return };
         self.pending[usize::from(connection.is_dialed)].remove_if(|pending| *pending == index);
+        match &connection.usage {
+            Usage::Link => {}
+            Usage::OwnProbe(run) => {
+                return self.paths.finish_probe(run.get_probe(), None, self.now - self.start_time);
+            }
+            Usage::PeerProbe => return,
+        }
         let error = error.filter(|_| !matches!(connection.state, ConnectionState::Closing(_)));
         if let Some(seed) = connection.seed {
             self.seeds[seed].is_dialing = false;
         }
         if let Some(key) = connection.link {
             self.detach_connection(index, key, error.is_some());
+            if connection.state == ConnectionState::Opening && error.is_some() {
+                self.report_failed_dial(key.peer.node, connection.route);
+            }
             if connection.is_established() && error.as_ref().is_some_and(|error| error.is_timeout())
             {
                 let is_dialed = connection.is_dialed;

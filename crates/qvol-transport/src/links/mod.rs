@@ -13,7 +13,10 @@ mod duplicates;
 mod lifecycle;
 mod log;
 mod one_way;
+mod paths;
 mod peer;
+mod probes;
+mod relay;
 mod resolver;
 mod router;
 mod routing;
@@ -32,7 +35,9 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, event::Event};
-use qvol_core::{Channel, Endpoint, Message, NodeId, Part, Slot, flow::WorkBudget};
+use qvol_core::{
+    Channel, Endpoint, Message, NodeId, Part, Slot, flow::WorkBudget, paths::PeerRoute,
+};
 use rustls::pki_types::CertificateDer;
 use slab::Slab;
 
@@ -41,7 +46,9 @@ use self::{
     dial::Seed,
     duplicates::Admission,
     log::FailureLog,
+    paths::Paths,
     peer::*,
+    probes::ProbeRun,
     routing::{Mail, PeerChange},
 };
 use crate::{
@@ -50,8 +57,10 @@ use crate::{
     frame::Envelope,
     handshake::PeerConfigs,
     mailbox::Mailbox,
+    path_monitor::PathMonitor,
     pending::{MAX_PENDING_COUNT, PendingConnections},
     stream::{Input, Stream},
+    tunnel::Tunnels,
 };
 
 /// A paused peer accepts TCP but never answers. Long, so that a host that is merely overloaded by
@@ -135,6 +144,9 @@ pub struct Links {
     pending: [PendingConnections<usize>; 2],
     peers: Peers,
     seeds: Vec<Seed>,
+    paths: Paths,
+    /// The connections of other nodes that this host relays.
+    tunnels: Tunnels,
     /// Connections whose socket has work, in order of arrival.
     ready_connections: VecDeque<usize>,
     /// Links that have queued messages and may be able to write or dial.
@@ -164,6 +176,11 @@ pub struct Connection {
     certificate: Option<PeerCertificate>,
     /// Present from the peer's hello.
     admission: Option<Admission>,
+    usage: Usage,
+    route: PeerRoute,
+    /// The peer of a dial that has so far reached only its relay.
+    relay_target: Option<NodeId>,
+    monitor: PathMonitor,
     /// That of our own credentials when the connection was opened.
     rotation_count: u64,
     state: ConnectionState,
@@ -174,6 +191,13 @@ pub struct Connection {
     received_at: Instant,
     is_readable: bool,
     is_writable: bool,
+}
+
+enum Usage {
+    Link,
+    OwnProbe(Box<ProbeRun>),
+    /// It stays [`ConnectionState::Opening`], so its number and lifetime are bounded.
+    PeerProbe,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -222,13 +246,14 @@ impl Links {
         router: Arc<Router>,
         part: Part,
         registry: &Registry,
-        tokens: Range<usize>,
+        mut tokens: Range<usize>,
     ) -> io::Result<Self> {
         let (id, credentials) = (router.get_id(), router.get_credentials().clone());
         let (registry, now) = (registry.try_clone()?, Instant::now());
         let token = Token(tokens.start + MAILBOX_TOKEN);
         let mailbox = Arc::new(Mailbox::new(MAX_MAILBOX_BYTES, &registry, token)?);
         router.insert_mailbox(part, mailbox.clone())?;
+        let tunnels = Tunnels::new(&mut tokens);
         Ok(Self {
             id,
             part,
@@ -246,6 +271,8 @@ impl Links {
             pending: [MAX_PENDING_COUNT; 2].map(PendingConnections::new),
             peers: Peers::default(),
             seeds: Vec::new(),
+            paths: Paths::new(id),
+            tunnels,
             ready_connections: VecDeque::new(),
             ready_links: Vec::new(),
             events: Vec::new(),
@@ -282,6 +309,9 @@ impl Links {
 
     /// Only records readiness; [`Links::receive`] does the I/O.
     pub fn handle_event(&mut self, event: &Event) {
+        if event.token().0 >= self.tokens.end {
+            return self.tunnels.handle_event(event);
+        }
         let offset = event.token().0 - self.tokens.start;
         let Some(index) = offset.checked_sub(FIRST_CONNECTION_TOKEN) else {
             self.is_listener_ready |= offset != MAILBOX_TOKEN;
@@ -304,6 +334,7 @@ impl Links {
         if self.is_listener_ready {
             self.accept_connections();
         }
+        self.tunnels.forward_bytes(&mut self.read_buffer);
         let (mut budget, mut handshake_budget) =
             (WorkBudget::default(), HANDSHAKE_STEPS_PER_ITERATION);
         for _ in 0..self.ready_connections.len() {
@@ -331,6 +362,7 @@ impl Links {
         if now >= self.next_maintenance_time {
             self.run_maintenance();
         }
+        self.run_path_checks();
         let (mut budget, mut dial_budget) = (WorkBudget::default(), HANDSHAKE_STEPS_PER_ITERATION);
         let ready_count = self.ready_links.len();
         let has_backlog = ready_count > 0 && self.has_startup_backlog();
@@ -357,6 +389,9 @@ impl Links {
         // The first link has the first claim on the budget.
         let shift = self.ready_links.len().min(1);
         self.ready_links.rotate_left(shift);
+        if ready_count > 0 {
+            self.schedule_path_check();
+        }
         // Last, because the answers of other hosts take longer.
         self.unwoken_mailboxes.drain(..).for_each(|mailbox| mailbox.wake_receiver());
     }
@@ -378,8 +413,10 @@ impl Links {
             && self.events.is_empty()
             && self.unwoken_mailboxes.is_empty()
             && !self.is_listener_ready
+            && !self.tunnels.has_work()
+            && !self.paths.has_work()
             && !self.has_mail();
-        if is_idle { self.next_maintenance_time } else { self.now }
+        if is_idle { self.paths.limit_deadline(self.next_maintenance_time) } else { self.now }
     }
 
     pub fn get_metrics(&self) -> LinkMetrics {
@@ -416,6 +453,7 @@ impl Links {
         self.dial_seeds();
         if self.part == Part::Gateway {
             self.router.run_maintenance(self.now);
+            self.remove_unused_paths();
         }
         for key in self.peers.list_waiting_links() {
             self.mark_link_ready(key);

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use qvol_core::{Channel, Incarnation, NodeId, Part};
+use qvol_core::{Channel, Incarnation, NodeId, Part, paths::PeerRoute};
 
 use super::{
     duplicates::{Admission, PeerProcesses},
@@ -21,7 +21,7 @@ use super::{
 use crate::{
     credentials::Credentials,
     error::ConnectionError,
-    frame::{Hello, WIRE_VERSION},
+    frame::{Hello, Purpose, WIRE_VERSION},
     mailbox::Mailbox,
 };
 
@@ -41,6 +41,8 @@ struct State {
     birth_time: Option<Duration>,
     /// `HOST:PORT`. A frontend has none.
     addresses: HashMap<NodeId, String>,
+    /// A copy of the gateway's choices.
+    routes: HashMap<NodeId, PeerRoute>,
     resolver: Resolver,
     processes: PeerProcesses,
     was_refused_as_duplicate: bool,
@@ -102,6 +104,8 @@ impl Router {
             birth_time: self.lock_state().birth_time.unwrap_or_default(),
             instance: self.instance.clone(),
             is_refusal: false,
+            purpose: Purpose::Link,
+            route: PeerRoute::default(),
         }
     }
 
@@ -117,12 +121,33 @@ impl Router {
         admission.ok_or(ConnectionError::Duplicate)
     }
 
+    /// Whether the process that sent `hello` is the last one admitted under the id `node`.
+    pub(super) fn is_known_process(&self, node: NodeId, hello: &Hello) -> bool {
+        self.lock_state().processes.is_current(node, hello.incarnation)
+    }
+
     pub(super) fn record_own_refusal(&self) {
         self.lock_state().was_refused_as_duplicate = true;
     }
 
     pub(super) fn get_address(&self, node: NodeId) -> Option<String> {
         self.lock_state().addresses.get(&node).cloned()
+    }
+
+    pub(super) fn list_hosts(&self) -> Vec<NodeId> {
+        self.lock_state().addresses.keys().copied().collect()
+    }
+
+    pub(super) fn get_route(&self, node: NodeId) -> PeerRoute {
+        self.lock_state().routes.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Returns the previous route.
+    pub(super) fn set_route(&self, node: NodeId, route: PeerRoute) -> PeerRoute {
+        let routes = &mut self.lock_state().routes;
+        let is_default = route == PeerRoute::default();
+        if is_default { routes.remove(&node) } else { routes.insert(node, route) }
+            .unwrap_or_default()
     }
 
     /// Returns whether that changed the address.

@@ -3,7 +3,7 @@
 //! Data and resync messages take a link between their two endpoints. Control messages all take the
 //! link between the two gateways. Any link can stand in for one that cannot be dialed.
 
-use qvol_core::Weight;
+use qvol_core::{Weight, paths::Symptom};
 
 use super::*;
 
@@ -20,14 +20,20 @@ pub enum Mail {
     /// The peer cannot dial this link.
     DialBack(LinkKey),
     PeerChange(NodeId, PeerChange),
+    /// For the gateway, which chooses the routes.
+    Symptom(NodeId, Symptom),
+    AnnouncedRoute(NodeId, PeerRoute),
 }
 
 /// What one thread has learned about a peer, which concerns the links of all threads.
 #[derive(Clone, Copy)]
 pub enum PeerChange {
     Moved,
-    /// It is reachable, and may have restarted.
-    Connected,
+    Rerouted,
+    /// It is reachable. `is_restart` is also set for its first process.
+    Connected {
+        is_restart: bool,
+    },
     /// A connection has died that this side dialed, or else accepted.
     Silent {
         is_dialed: bool,
@@ -160,7 +166,11 @@ impl Links {
     fn apply_peer_change(&mut self, node: NodeId, change: PeerChange) {
         match change {
             PeerChange::Moved => self.redial_moved_peer(node),
-            PeerChange::Connected => {
+            PeerChange::Rerouted => self.close_rerouted_connections(node),
+            PeerChange::Connected { is_restart } => {
+                if is_restart {
+                    self.paths.record_restart(node);
+                }
                 self.close_replaced_connections(node);
                 self.reset_backoff(node);
             }
@@ -196,6 +206,8 @@ impl Links {
                 Mail::Event(event) => self.events.push(event),
                 Mail::Outgoing(node, envelope) => self.send_envelope(node, envelope),
                 Mail::Connection(key, connection) => self.adopt_connection(key, *connection),
+                Mail::Symptom(node, symptom) => self.report_symptom(node, symptom),
+                Mail::AnnouncedRoute(node, route) => self.merge_route(node, route),
                 Mail::DialBack(key) => self.dial_back(key),
                 Mail::PeerChange(node, change) => self.apply_peer_change(node, change),
             }

@@ -112,10 +112,30 @@ impl Network {
 
     /// Drops every packet of each (sender, receiver), and no others.
     pub fn drop_packets(&self, pairs: &[(&str, &str)]) {
+        self.drop_matching_packets(pairs, "");
+    }
+
+    /// Drops the packets of each (sender, receiver) that match the nftables expression `filter`.
+    pub fn drop_matching_packets(&self, pairs: &[(&str, &str)], filter: &str) {
+        self.set_rules(&self.format_rules(pairs, &format!("{filter} drop")));
+    }
+
+    /// Makes the packets of each (sender, receiver) share a queue of `rate`, which loses none.
+    pub fn cap_packets(&self, pairs: &[(&str, &str)], rate: &str) {
+        for arguments in [
+            "qdisc add dev lo root handle 1: htb",
+            &format!("class add dev lo parent 1: classid 1:1 htb rate {rate}"),
+        ] {
+            run_command(Command::new("tc").args(arguments.split(' ')));
+        }
+        self.set_chains(&self.format_rules(pairs, "meta priority set 1:1"), "");
+    }
+
+    fn format_rules(&self, pairs: &[(&str, &str)], statement: &str) -> String {
         let rules = pairs.iter().flat_map(|&(from, to)| {
             [self.format_dialed_rule(from, to), self.format_accepted_rule(from, to)]
         });
-        self.set_rules(&rules.flatten().collect::<String>());
+        rules.flatten().map(|rule| rule.replace("drop", statement)).collect()
     }
 
     /// Cuts only the connections of each (dialer, listener), as a firewall does.
@@ -144,6 +164,10 @@ impl Network {
 
     /// Drops on input, so that the sender sees a loss and not an error.
     fn set_rules(&self, rules: &str) {
+        self.set_chains("", rules);
+    }
+
+    fn set_chains(&self, output_rules: &str, input_rules: &str) {
         let groups = (FIRST_GROUP_ID..).take(self.processes.len());
         let marks =
             groups.map(|group| format!("ct state new meta skgid {group} ct mark set {group}\n"));
@@ -155,10 +179,11 @@ impl Network {
                  chain output {{
                      type filter hook output priority 0
                      {marks}
+                     {output_rules}
                  }}
                  chain input {{
                      type filter hook input priority 0
-                     {rules}
+                     {input_rules}
                  }}
              }}"
         );

@@ -17,6 +17,7 @@ mod injection;
 mod late_writes;
 mod membership;
 mod partitions;
+mod paths;
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "../nbd_raw/client.rs"]
 mod raw_client;

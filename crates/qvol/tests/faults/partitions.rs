@@ -110,7 +110,8 @@ fn partial_partitions_cause_no_takeover_loop() {
 #[test]
 fn controller_that_cannot_send_or_cannot_receive_is_replaced() {
     run_partition_test(|test| {
-        let peers = ["node2", "node3"];
+        // With a path to node4, node1 would reach the other members through it.
+        let peers = ["node2", "node3", "node4"];
         for pairs in [peers.map(|peer| ("node1", peer)), peers.map(|peer| (peer, "node1"))] {
             test.scenario.wait_for_controllers("node1");
             test.network.drop_packets(&pairs);

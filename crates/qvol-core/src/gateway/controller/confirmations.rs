@@ -115,6 +115,13 @@ impl Confirmations {
         }
     }
 
+    /// The link to `member` has broken, perhaps with the last round in it.
+    pub fn repeat_round(&mut self, context: &mut Context, group: &Group, member: Member) {
+        if self.confirmed_round < self.sent_round && !self.has_confirmed(member, self.sent_round) {
+            self.ask_member(context, group, member);
+        }
+    }
+
     /// Asks every member that has not confirmed the last round.
     fn hedge_round(&mut self, context: &mut Context, group: &Group) {
         for member in group.get_followers().iter().map(|follower| follower.get_member()) {

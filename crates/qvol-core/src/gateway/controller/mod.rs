@@ -229,6 +229,8 @@ impl Controller {
                 (Channel::Data, false) => {
                     context.latencies.record_timeout(member, Exchange::Confirm, context.now);
                     self.replication.handle_link_down(context, index);
+                    self.confirmations.repeat_round(context, self.replication.get_group(), member);
+                    self.reads.repeat_queries(context, member);
                 }
                 (Channel::Control, _) => {
                     self.activity.record(&mut self.replication, context.now);

@@ -44,6 +44,8 @@ pub(crate) struct Attachment {
     last_report: Option<Arc<AttachmentReport>>,
     report_backoff: Backoff,
     needs_retransmit: bool,
+    resigned_epoch: Option<Epoch>,
+    takeover_request_count: u8,
 }
 
 impl Attachment {
@@ -67,6 +69,8 @@ impl Attachment {
             last_report: None,
             report_backoff: Backoff::default(),
             needs_retransmit: false,
+            resigned_epoch: None,
+            takeover_request_count: 0,
         }
     }
 
@@ -225,7 +229,33 @@ impl Attachment {
 
     /// A standalone frontend that needs a relay wants the controller there.
     fn choose_controller(&self, context: &Context, preferred: Option<NodeId>) -> Option<NodeId> {
-        if preferred == Some(context.id) { preferred } else { self.relay.or(preferred) }
+        let node = if preferred == Some(context.id) { preferred } else { self.relay.or(preferred) };
+        node.filter(|node| !context.is_impaired(*node))
+    }
+
+    /// The controller of `epoch` has no route to a quorum.
+    pub fn handle_resignation(&mut self, context: &mut Context, epoch: Epoch) {
+        self.resigned_epoch = Some(epoch);
+        self.replace_impaired_controller(context);
+    }
+
+    /// Asks one voter after another to take over from a controller whose paths complete no data. An
+    /// invitation would have to come over those paths.
+    fn replace_impaired_controller(&mut self, context: &mut Context) {
+        let epoch = self.config.version.epoch;
+        let is_usable = |node| {
+            !context.is_impaired(node) && (node != epoch.node || self.resigned_epoch != Some(epoch))
+        };
+        let is_writer = self.config.writer.as_ref().is_some_and(|it| it.attachment == self.id);
+        if !is_writer || self.epoch != Some(epoch) || is_usable(epoch.node) {
+            return;
+        }
+        let voters = self.config.voters.iter().map(|voter| voter.node);
+        let mut successors = voters.filter(|node| is_usable(*node)).cycle();
+        if let Some(node) = successors.nth(self.takeover_request_count.into()) {
+            self.takeover_request_count = self.takeover_request_count.wrapping_add(1);
+            context.send(node, Message::TakeOver(self.config.clone()));
+        }
     }
 
     /// A relay that has never answered may have been cut off together with this frontend.
@@ -331,6 +361,9 @@ impl Attachment {
                 context.routes.add_hint(hint, context.now);
             }
             context.locate_volume(self.config.volume);
+        }
+        if is_report_due {
+            self.replace_impaired_controller(context);
         }
         self.needs_retransmit |= has_status;
         let view = RoleView { attachment: self.id, config: &self.config };

@@ -8,7 +8,9 @@ use std::{
 use rustls::{ClientConnection, StreamOwned};
 
 use super::*;
-use crate::frame::{Frame, FrameDecoder, Hello, WIRE_VERSION, decode_payload, write_frame};
+use crate::frame::{
+    Frame, FrameDecoder, Hello, Purpose, WIRE_VERSION, decode_payload, write_frame,
+};
 
 type Client = StreamOwned<ClientConnection, TcpStream>;
 
@@ -28,8 +30,12 @@ fn encode_message(message: Message) -> Vec<u8> {
 }
 
 fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
+    encode_frame(&build_hello(version, instance))
+}
+
+fn build_hello(version: u32, instance: Option<&str>) -> Hello {
     let instance = instance.map(str::to_owned);
-    encode_frame(&Hello {
+    Hello {
         version,
         from: Part::Gateway,
         to: Part::Gateway,
@@ -38,7 +44,9 @@ fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
         birth_time: Duration::ZERO,
         instance,
         is_refusal: false,
-    })
+        purpose: Purpose::Link,
+        route: PeerRoute::default(),
+    }
 }
 
 fn connect_client(credentials: &Credentials, host: &TestNode) -> Client {
@@ -176,4 +184,52 @@ fn stock_rustls_follows_records_key_updates_and_close() {
     host.clock_offset += IDLE_TIMEOUT * 2;
     run_until([&mut host], |_| client.is_finished());
     assert!(client.join().unwrap() == messages);
+}
+
+fn encode_relay_request(target: NodeId) -> Vec<u8> {
+    encode_frame(&Hello { purpose: Purpose::Relay(target), ..build_hello(WIRE_VERSION, None) })
+}
+
+#[test]
+fn relay_forwards_only_for_a_peer_to_another_known_host() {
+    let cluster = Cluster::new();
+    let (mut relay, target) = (cluster.start_host("relay"), cluster.start_host("target"));
+    relay.learn_address(&target);
+    relay.links.set_addresses([(relay.id, relay.address.as_str())]);
+    for (role, node) in [
+        (Role::Host, NodeId::from_name("unknown")),
+        (Role::Host, relay.id),
+        (Role::Admin, target.id),
+    ] {
+        let client = connect_client(&cluster.issue(role, "client"), &relay);
+        assert_refused(&mut relay, client, encode_relay_request(node));
+    }
+}
+
+#[test]
+fn relayed_stream_reaches_its_target_but_no_second_relay() {
+    let cluster = Cluster::new();
+    let [mut first, mut second, mut third] = ["a", "b", "c"].map(|name| cluster.start_host(name));
+    first.learn_address(&second);
+    second.learn_address(&third);
+    let credentials = cluster.issue(Role::Host, "client");
+    let mut open_tunnel = |bytes: Vec<u8>, second: &mut TestNode| {
+        let (mut outer, target) = (connect_client(&credentials, &first), second.id);
+        let config = credentials.build_client_config();
+        let client = thread::spawn(move || {
+            outer.write_all(&encode_relay_request(target)).unwrap();
+            assert!(outer.read(&mut [0; 256]).unwrap() > 0);
+            let inner = ClientConnection::new(config, "host".try_into().unwrap()).unwrap();
+            let mut inner = StreamOwned::new(inner, outer.sock);
+            inner.write_all(&bytes).unwrap();
+            inner.read(&mut [0; 256]).is_ok_and(|hello_bytes| hello_bytes > 0)
+        });
+        run_until([&mut first, second], |_| client.is_finished());
+        client.join().unwrap()
+    };
+    assert!(!open_tunnel(encode_relay_request(third.id), &mut second));
+    assert!(!third.run_iteration() || third.get_connection_count() == 0);
+    let frames = [encode_hello(WIRE_VERSION, None), encode_message(build_control_message(1))];
+    assert!(open_tunnel(frames.concat(), &mut second));
+    assert!(second.has_message(NodeId::from_name("client"), 1));
 }

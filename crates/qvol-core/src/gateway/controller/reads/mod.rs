@@ -370,6 +370,16 @@ impl Reads {
         }
     }
 
+    /// The link to `member` has broken. A read with no other member left to ask would wait long.
+    pub fn repeat_queries(&mut self, context: &mut Context, member: Member) {
+        let hedged = self.hedged.values().map(|(read, _)| read);
+        for read in self.pending.values().chain(hedged) {
+            if read.asked.contains(&member) && !read.has_reply(member) {
+                read.send_query(context, member);
+            }
+        }
+    }
+
     pub fn remove_lost_requests(&mut self, context: &Context) {
         self.hedging.remove_lost_requests(context);
     }

@@ -108,6 +108,10 @@ impl Read {
             self.asked.push(member);
         }
         self.asked_at = context.now;
+        self.send_query(context, member);
+    }
+
+    pub fn send_query(&self, context: &mut Context, member: Member) {
         let Self { token, commit_index, .. } = *self;
         let request = ReplicaRequest::Query { token, commit_index, query: self.query.clone() };
         context.send_to_replica(self.config.volume, self.config.version.epoch, member, request);

@@ -1,0 +1,130 @@
+use super::*;
+use crate::timing::from_millis;
+
+const OWN: NodeId = NodeId(0);
+const PEER: NodeId = NodeId(1);
+const FAST: Option<Duration> = Some(from_millis(1));
+const STEP: Duration = from_millis(10);
+
+struct Fixture {
+    selector: PathSelector,
+    now: Duration,
+    host_count: u64,
+    /// With their end and their result.
+    probes: Vec<(Duration, Probe, Option<Duration>)>,
+    probe_count: usize,
+    relay_history: Vec<Option<NodeId>>,
+}
+
+impl Fixture {
+    fn new(host_count: u64) -> Self {
+        let (selector, now) = (PathSelector::new(OWN), Duration::ZERO);
+        let (probes, relay_history) = (Vec::new(), Vec::new());
+        Self { selector, now, host_count, probes, probe_count: 0, relay_history }
+    }
+
+    /// `measure` gives a relay's round trip. `symptom` is reported while the route in use is not fast.
+    fn run(
+        &mut self,
+        millis: u64,
+        symptom: Symptom,
+        measure: impl Fn(Option<NodeId>) -> Option<Duration>,
+    ) {
+        let end = self.now + from_millis(millis);
+        while self.now < end {
+            self.now += STEP;
+            let (selector, now) = (&mut self.selector, self.now);
+            if measure(selector.get_route(PEER).relay) != FAST {
+                let list_hosts = || (0..self.host_count).map(NodeId).collect();
+                selector.record_symptom(PEER, symptom, now, list_hosts);
+            }
+            for (_, probe, result) in self.probes.extract_if(.., |(end, ..)| *end <= now) {
+                selector.finish_probe(probe, result, now);
+            }
+            selector.poll(now);
+            while let Some(action) = selector.pop_action() {
+                match action {
+                    PathAction::StartProbe(probe) => {
+                        let result = measure(probe.relay);
+                        self.probes.push((now + result.unwrap_or(PROBE_TIMEOUT), probe, result));
+                        self.probe_count += 1;
+                    }
+                    PathAction::CancelProbe(probe) => self.probes.retain(|it| it.1 != probe),
+                    PathAction::SetRoute(_, route) => self.relay_history.push(route.relay),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stalled_path_is_left_at_once_and_used_again_after_three_rechecks() {
+    let mut fixture = Fixture::new(3);
+    fixture.run(100, Symptom::Stalled, |relay| relay.and(FAST));
+    assert_eq!(fixture.selector.list_faults(), [PathFault { peer: PEER, relay: Some(NodeId(2)) }]);
+    fixture.run(2500, Symptom::Stalled, |_| FAST);
+    assert_eq!(fixture.relay_history.len(), 1);
+    fixture.run(1000, Symptom::Stalled, |_| FAST);
+    assert_eq!(fixture.relay_history, [Some(NodeId(2)), None]);
+    assert_eq!((fixture.selector.list_faults(), fixture.selector.get_deadline()), (vec![], None));
+}
+
+#[test]
+fn a_flapping_path_is_used_ever_more_rarely() {
+    let mut fixture = Fixture::new(3);
+    for _ in 0..10 {
+        fixture.run(2000, Symptom::Stalled, |relay| relay.and(FAST));
+        fixture.run(8000, Symptom::Stalled, |_| FAST);
+    }
+    let relay = Some(NodeId(2));
+    assert_eq!(fixture.relay_history, [relay, None, relay, None, relay]);
+}
+
+#[test]
+fn a_delayed_path_is_left_only_for_a_much_faster_one() {
+    for (direct_millis, expected_change_count) in [(4, 0), (20, 0), (40, 1)] {
+        let mut fixture = Fixture::new(3);
+        let measure = |relay: Option<_>| Some(from_millis(relay.map_or(direct_millis, |_| 10)));
+        fixture.run(60_000, Symptom::Slow, measure);
+        assert_eq!(fixture.relay_history.len(), expected_change_count, "{direct_millis} ms");
+    }
+}
+
+#[test]
+fn a_peer_that_pauses_causes_no_change_of_route() {
+    for pause_millis in (10..1000).step_by(10) {
+        let mut fixture = Fixture::new(10);
+        fixture.run(pause_millis, Symptom::Unanswered, |_| None);
+        fixture.run(10_000, Symptom::Unanswered, |_| FAST);
+        assert!(fixture.relay_history.iter().all(Option::is_none), "{pause_millis} ms");
+        assert_eq!(fixture.selector.list_faults(), []);
+    }
+}
+
+#[test]
+fn successive_trials_find_the_only_relay() {
+    let mut fixture = Fixture::new(30);
+    fixture.run(5000, Symptom::Stalled, |relay| relay.filter(|it| it.0 == 29).and(FAST));
+    assert_eq!(fixture.relay_history, [Some(NodeId(29))]);
+}
+
+#[test]
+fn a_dead_peer_costs_a_few_probes_a_second_in_any_fleet() {
+    let mut fixture = Fixture::new(6000);
+    fixture.run(100_000, Symptom::Stalled, |_| None);
+    assert_eq!(fixture.selector.list_faults(), [PathFault { peer: PEER, relay: None }]);
+    assert!(fixture.probe_count < 350, "{}", fixture.probe_count);
+    fixture.selector.record_restart(PEER);
+    assert_eq!(fixture.selector.list_faults(), []);
+}
+
+#[test]
+fn only_the_end_that_chose_a_relay_leaves_it() {
+    let mut fixture = Fixture::new(3);
+    let route = PeerRoute { version: 1, owner: Some(PEER), relay: Some(NodeId(2)) };
+    for route in [route, PeerRoute::default()] {
+        fixture.selector.merge_route(PEER, route, Duration::ZERO);
+    }
+    fixture.run(60_000, Symptom::Stalled, |_| FAST);
+    assert_eq!((fixture.relay_history, fixture.probe_count), (vec![route.relay], 0));
+}

@@ -1,0 +1,260 @@
+//! Joins the connections of every thread to the gateway's [`PathSelector`].
+
+use qvol_core::paths::{PathAction, PathFault, PathSelector, Probe, STALL_TIMEOUT, Symptom};
+
+use super::*;
+use crate::{path_monitor::Activity, read_tcp_info};
+
+const CHECK_INTERVAL: Duration = STALL_TIMEOUT.checked_div(2).unwrap();
+/// At this interval one control link carries a full-sized sample, however many peers there are. So
+/// a fault shows before a guest needs the path.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// Exceeds a jumbo frame.
+const SAMPLE_BYTES: usize = 12 << 10;
+
+pub(super) struct Paths {
+    /// Has input only on the gateway's thread.
+    selector: PathSelector,
+    has_selector_input: bool,
+    selector_deadline: Option<Instant>,
+    /// `None` while no connection has anything in flight.
+    next_check_time: Option<Instant>,
+    sampled_at: Option<Instant>,
+    faults: Arc<[PathFault]>,
+}
+
+impl Paths {
+    pub fn new(id: NodeId) -> Self {
+        Self {
+            selector: PathSelector::new(id),
+            has_selector_input: false,
+            selector_deadline: None,
+            next_check_time: None,
+            sampled_at: None,
+            faults: Arc::default(),
+        }
+    }
+
+    pub fn limit_deadline(&self, deadline: Instant) -> Instant {
+        self.selector_deadline.into_iter().chain(self.next_check_time).fold(deadline, Instant::min)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_selector_input
+    }
+
+    pub fn record_restart(&mut self, peer: NodeId) {
+        self.selector.record_restart(peer);
+        self.has_selector_input = true;
+    }
+
+    pub fn finish_probe(&mut self, probe: Probe, round_trip: Option<Duration>, uptime: Duration) {
+        self.selector.finish_probe(probe, round_trip, uptime);
+        self.has_selector_input = true;
+    }
+}
+
+impl Connection {
+    /// `has_blind_spot`: this side's kernel does not see every loss, and no other node acts on it.
+    fn find_symptom(
+        &mut self,
+        activity: Activity,
+        has_blind_spot: bool,
+        now: Instant,
+    ) -> Option<Symptom> {
+        let is_opening = self.state == ConnectionState::Opening;
+        if activity == Activity::None && !is_opening && !self.monitor.is_waiting() {
+            return None;
+        }
+        let info = read_tcp_info(self.stream.get_socket()).ok()?;
+        // A host's handshake is often slow when a fleet starts.
+        let handshake_symptom = (is_opening && now >= self.received_at + STALL_TIMEOUT)
+            .then_some(if has_blind_spot { Symptom::Unanswered } else { Symptom::Slow });
+        let symptom = self.monitor.find_symptom(&info, now).or(handshake_symptom);
+        symptom.filter(|symptom| *symptom == Symptom::Stalled || !self.is_readable)
+    }
+}
+
+impl Links {
+    /// The peers whose direct path fails. The list is replaced only when it changes.
+    pub fn get_path_faults(&self) -> &Arc<[PathFault]> {
+        &self.paths.faults
+    }
+
+    /// Must follow each write.
+    pub(super) fn schedule_path_check(&mut self) {
+        self.paths.next_check_time.get_or_insert(self.now + CHECK_INTERVAL);
+    }
+
+    pub(super) fn run_path_checks(&mut self) {
+        if self.paths.next_check_time.take_if(|time| *time <= self.now).is_some() {
+            self.check_connections();
+            self.paths.has_selector_input |= self.paths.selector_deadline.is_some();
+        }
+        if self.paths.has_work() || self.paths.selector_deadline.is_some_and(|at| at <= self.now) {
+            self.run_selector();
+        }
+    }
+
+    fn check_connections(&mut self) {
+        let (mut symptoms, mut echoes, mut sample_candidates) =
+            (Vec::new(), Vec::new(), Vec::new());
+        let mut is_waiting = false;
+        for (index, connection) in &mut self.connections {
+            let activity = connection.stream.take_activity();
+            // A frontend cannot be probed, so it watches both directions itself.
+            let Some(key) = connection.link.filter(|key| !key.peer.node.is_frontend()) else {
+                continue;
+            };
+            let has_blind_spot = connection.route.relay.is_some() || self.id.is_frontend();
+            let symptom = connection.find_symptom(activity, has_blind_spot, self.now);
+            symptoms.extend(symptom.map(|symptom| (key.peer.node, symptom)));
+            let monitor = &connection.monitor;
+            is_waiting |= monitor.is_waiting() || !connection.is_established();
+            if activity == Activity::Messages && !monitor.is_echo_pending() {
+                if key.channel == Channel::Control {
+                    sample_candidates.push((monitor.get_sampled_at(), index));
+                }
+                if has_blind_spot || monitor.is_kernel_round_trip_slow() {
+                    echoes.push(index);
+                }
+            }
+        }
+        if self.paths.sampled_at.is_none_or(|at| self.now >= at + SAMPLE_INTERVAL)
+            && let Some((_, index)) = sample_candidates.into_iter().min()
+        {
+            self.paths.sampled_at = Some(self.now);
+            echoes.retain(|other| *other != index);
+            self.send_echo(index, SAMPLE_BYTES);
+        }
+        echoes.into_iter().for_each(|index| self.send_echo(index, 0));
+        symptoms.into_iter().for_each(|(peer, symptom)| self.report_symptom(peer, symptom));
+        if is_waiting {
+            self.schedule_path_check();
+        }
+    }
+
+    fn send_echo(&mut self, index: usize, padding_bytes: usize) {
+        let Some(connection) = self.connections.get_mut(index) else { return };
+        connection.monitor.record_echo_request(padding_bytes > 0, self.now);
+        match connection.stream.write_echo_request(padding_bytes) {
+            Ok(()) => self.schedule_path_check(),
+            Err(error) => self.close_connection(index, Some(error)),
+        }
+    }
+
+    /// A direct dial mostly fails because the peer is not running, which no relay mends.
+    pub(super) fn report_failed_dial(&mut self, peer: NodeId, route: PeerRoute) {
+        self.report_symptom(peer, route.relay.map_or(Symptom::Slow, |_| Symptom::Unanswered));
+    }
+
+    pub(super) fn report_symptom(&mut self, peer: NodeId, symptom: Symptom) {
+        if self.part != Part::Gateway {
+            return self.post_mail(Part::Gateway, Mail::Symptom(peer, symptom));
+        }
+        // Probes would add to the handshakes that cause the symptom.
+        if self.has_startup_backlog() || (symptom == Symptom::Slow && self.has_handshake_backlog())
+        {
+            return;
+        }
+        // The connected hosts are those that share a volume with this node.
+        let list_hosts = || {
+            let mut hosts = self.router.list_hosts();
+            hosts.sort_by_cached_key(|host| {
+                (self.peers.find_working_link(*host).is_none(), host.0 ^ self.id.0 ^ peer.0)
+            });
+            hosts
+        };
+        self.paths.selector.record_symptom(peer, symptom, self.now - self.start_time, list_hosts);
+        self.paths.has_selector_input = true;
+    }
+
+    /// Takes the route in a hello of `peer`. A frontend dials all its connections, so it decides alone.
+    pub(super) fn merge_route(&mut self, peer: NodeId, route: PeerRoute) {
+        if peer.is_frontend() || route <= self.router.get_route(peer) {
+            return;
+        }
+        if self.part != Part::Gateway {
+            return self.post_mail(Part::Gateway, Mail::AnnouncedRoute(peer, route));
+        }
+        self.paths.selector.merge_route(peer, route, self.now - self.start_time);
+        self.paths.has_selector_input = true;
+    }
+
+    pub(super) fn remove_unused_paths(&mut self) {
+        let is_connected = |peer| self.peers.find_working_link(peer).is_some();
+        self.paths.selector.remove_unused(self.now - self.start_time, is_connected);
+        self.paths.has_selector_input = true;
+    }
+
+    fn run_selector(&mut self) {
+        let uptime = self.now - self.start_time;
+        let probe_deadline = self.close_silent_probes();
+        self.paths.selector.poll(uptime);
+        while let Some(action) = self.paths.selector.pop_action() {
+            match action {
+                PathAction::StartProbe(probe) => {
+                    if self.start_probe(probe).is_none() {
+                        self.paths.finish_probe(probe, None, uptime);
+                    }
+                }
+                PathAction::CancelProbe(probe) => self.cancel_probe(probe),
+                PathAction::SetRoute(peer, route) => self.apply_route(peer, route),
+            }
+        }
+        let deadline = self.paths.selector.get_deadline().map(|uptime| self.start_time + uptime);
+        // A probe that is new or readable has no deadline yet.
+        let has_probe = |(_, it): (_, &Connection)| matches!(it.usage, Usage::OwnProbe(_));
+        let recheck_time =
+            self.connections.iter().any(has_probe).then(|| self.now + CHECK_INTERVAL);
+        self.paths.selector_deadline =
+            [deadline, probe_deadline, recheck_time].into_iter().flatten().min();
+        self.paths.has_selector_input = false;
+        self.update_path_faults();
+    }
+
+    fn apply_route(&mut self, peer: NodeId, route: PeerRoute) {
+        if self.router.set_route(peer, route).relay != route.relay {
+            let address = |host| self.router.get_address(host).unwrap_or_default();
+            let (peer_address, relay_address) = (address(peer), route.relay.map(address));
+            tracing::info!(peer_address, ?relay_address, "the route to a peer has changed");
+            self.announce_peer_change(peer, PeerChange::Rerouted);
+        }
+    }
+
+    fn update_path_faults(&mut self) {
+        let mut faults = self.paths.selector.list_faults();
+        faults.extend(self.connections.iter().filter_map(|(_, connection)| {
+            let key = connection.link.filter(|key| key.channel == Channel::Control)?;
+            let (peer, relay) = (key.peer.node, connection.route.relay);
+            (peer.is_frontend() && relay.is_some()).then_some(PathFault { peer, relay })
+        }));
+        if *self.paths.faults != *faults {
+            self.paths.faults = faults.into();
+        }
+    }
+
+    pub(super) fn close_rerouted_connections(&mut self, peer: NodeId) {
+        let relay = self.router.get_route(peer).relay;
+        for key in self.peers.list_links(peer) {
+            let link = self.peers.get_or_insert_link(key);
+            link.backoff = Default::default();
+            let mut has_closed = false;
+            for index in [link.dialed, link.accepted].into_iter().flatten() {
+                let connection = &self.connections[index];
+                if connection.route.relay != relay {
+                    // A dial has lost nothing, and its failure would drop the link's queue.
+                    let error = connection.is_established().then_some(ConnectionError::Rerouted);
+                    self.close_connection(index, error);
+                    has_closed = true;
+                }
+            }
+            // Even without a message: the peer learns the route from the hello, and may be the sender.
+            let link = self.peers.get_or_insert_link(key);
+            if has_closed && link.dialed.or(link.accepted).is_none() {
+                self.dial_link(key);
+            }
+            self.mark_link_ready(key);
+        }
+    }
+}

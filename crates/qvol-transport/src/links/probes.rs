@@ -1,0 +1,140 @@
+//! Measures one route with full-sized samples, on a connection that carries nothing else.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use qvol_core::paths::{PROBE_TIMEOUT, Probe, STALL_TIMEOUT};
+
+use super::*;
+use crate::{frame::Purpose, path_monitor::MAX_SAMPLE_BYTES};
+
+const SAMPLE_COUNT: usize = 8;
+/// The first echo of each group is the sample, and the others are empty. TCP soon repairs a loss
+/// among many packets, but a lone packet waits for its timer. So 5% loss fails 99.7% of the probes.
+const ECHOES_PER_SAMPLE: usize = 8;
+
+pub(super) struct ProbeRun {
+    probe: Probe,
+    first_sent_at: Instant,
+    last_sent_at: Instant,
+    echo_count: usize,
+    /// Of the samples.
+    round_trips: Vec<Duration>,
+}
+
+impl ProbeRun {
+    fn new(probe: Probe, now: Instant) -> Self {
+        Self {
+            probe,
+            first_sent_at: now,
+            last_sent_at: now,
+            echo_count: 0,
+            round_trips: Vec::new(),
+        }
+    }
+
+    pub fn get_probe(&self) -> Probe {
+        self.probe
+    }
+
+    /// Continues with the size of the next echo, or ends with the samples' median round trip. A slow
+    /// route gets fewer samples.
+    fn record_reply(&mut self, now: Instant) -> ControlFlow<Duration, usize> {
+        let round_trip = now - mem::replace(&mut self.last_sent_at, now);
+        if self.echo_count.is_multiple_of(ECHOES_PER_SAMPLE) {
+            self.round_trips.push(round_trip);
+        }
+        self.echo_count += 1;
+        if self.echo_count == SAMPLE_COUNT * ECHOES_PER_SAMPLE
+            || now >= self.first_sent_at + STALL_TIMEOUT
+        {
+            let middle = (self.round_trips.len() - 1) / 2;
+            return ControlFlow::Break(*self.round_trips.select_nth_unstable(middle).1);
+        }
+        let is_sample = self.echo_count.is_multiple_of(ECHOES_PER_SAMPLE);
+        ControlFlow::Continue(if is_sample { MAX_SAMPLE_BYTES } else { 0 })
+    }
+}
+
+impl Links {
+    pub(super) fn start_probe(&mut self, probe: Probe) -> Option<()> {
+        let address = self.resolve_host(probe.relay.unwrap_or(probe.peer))?;
+        let stream = Stream::connect(address, &self.configs).ok()?;
+        let index = self.insert_connection(stream, address, true).ok()?;
+        let connection = &mut self.connections[index];
+        connection.set_route(probe.peer, PeerRoute { relay: probe.relay, ..PeerRoute::default() });
+        connection.usage = Usage::OwnProbe(Box::new(ProbeRun::new(probe, self.now)));
+        Some(())
+    }
+
+    pub(super) fn cancel_probe(&mut self, probe: Probe) {
+        let found = self.connections.iter().find(
+            |(_, connection)| matches!(&connection.usage, Usage::OwnProbe(run) if run.probe == probe),
+        );
+        if let Some((index, _)) = found {
+            self.close_connection(index, None);
+        }
+    }
+
+    /// Connection `index` has reached `peer`.
+    pub(super) fn start_samples(
+        &mut self,
+        index: usize,
+        probe: Probe,
+        peer: NodeId,
+    ) -> Result<(), ConnectionError> {
+        if peer != probe.peer {
+            return Err(ConnectionError::WrongPeer(peer));
+        }
+        self.write_gateway_hello(index, Purpose::Probe)?;
+        let connection = &mut self.connections[index];
+        connection.usage = Usage::OwnProbe(Box::new(ProbeRun::new(probe, self.now)));
+        connection.stream.write_echo_request(MAX_SAMPLE_BYTES)
+    }
+
+    pub(super) fn accept_probe(&mut self, index: usize) -> Result<(), ConnectionError> {
+        self.connections[index].usage = Usage::PeerProbe;
+        self.write_gateway_hello(index, Purpose::Probe)
+    }
+
+    pub(super) fn answer_echo(
+        &mut self,
+        index: usize,
+        padding: Bytes,
+    ) -> Result<(), ConnectionError> {
+        let connection = &mut self.connections[index];
+        if connection.is_established() || matches!(connection.usage, Usage::PeerProbe) {
+            connection.stream.write_echo_reply(padding)?;
+            self.schedule_path_check();
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_echo_reply(&mut self, index: usize) -> Result<(), ConnectionError> {
+        let connection = &mut self.connections[index];
+        if let Usage::OwnProbe(run) = &mut connection.usage {
+            let round_trip = match run.record_reply(self.now) {
+                ControlFlow::Continue(bytes) => return connection.stream.write_echo_request(bytes),
+                ControlFlow::Break(round_trip) => round_trip,
+            };
+            self.paths.finish_probe(run.probe, Some(round_trip), self.now - self.start_time);
+            self.close_connection(index, None);
+        } else if let Some(symptom) = connection.monitor.record_echo_reply(self.now)
+            && let Some(key) = connection.link
+        {
+            self.report_symptom(key.peer.node, symptom);
+        }
+        Ok(())
+    }
+
+    /// Fails the probes that have timed out. Returns when the next one does.
+    pub(super) fn close_silent_probes(&mut self) -> Option<Instant> {
+        let probes = self.connections.iter().filter(|(_, connection)| {
+            matches!(connection.usage, Usage::OwnProbe(_)) && !connection.is_readable
+        });
+        let deadlines = probes.map(|(index, it)| (index, it.received_at + PROBE_TIMEOUT));
+        let (silent, running): (Vec<_>, Vec<_>) = deadlines.partition(|(_, at)| *at <= self.now);
+        silent.into_iter().for_each(|(index, _)| self.close_connection(index, None));
+        running.into_iter().map(|(_, deadline)| deadline).min()
+    }
+}

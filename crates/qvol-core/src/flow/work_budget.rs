@@ -14,7 +14,11 @@ impl WorkBudget {
     /// About 0.2 ms of copying and encryption.
     const TOTAL_BYTES: usize = 256 << 10;
     /// A system call costs as much as copying this.
-    const CALL_BYTES: usize = 8 << 10;
+    pub const CALL_BYTES: usize = 8 << 10;
+
+    pub fn new_exhausted() -> Self {
+        Self { remaining_bytes: 0 }
+    }
 
     pub fn has_room(&self) -> bool {
         self.remaining_bytes > 0

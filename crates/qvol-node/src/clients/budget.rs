@@ -33,6 +33,11 @@ impl Account {
         self.volume.clone()
     }
 
+    /// Returns a number that the connections of this volume share, while any is open.
+    pub fn get_volume_key(&self) -> usize {
+        Rc::as_ptr(&self.volume).addr()
+    }
+
     pub fn get_volume_bytes(&self) -> usize {
         self.volume.get()
     }

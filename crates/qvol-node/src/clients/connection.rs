@@ -81,6 +81,9 @@ pub struct Connection {
     pub is_scheduled: bool,
     /// The last iteration that visited the connection may have started requests of it.
     pub has_had_turn: bool,
+    pub is_awaiting_turn: bool,
+    /// What the last turn read, as an estimate of the next.
+    pub turn_bytes: usize,
     input: Input,
     handshake: Handshake,
     tls_config: Option<Arc<ServerConfig>>,
@@ -107,6 +110,8 @@ impl Connection {
             volume: VolumeSelector::default(),
             is_scheduled: false,
             has_had_turn: false,
+            is_awaiting_turn: false,
+            turn_bytes: 0,
             input: Input::default(),
             tls_config: accepted.tls_config,
             has_undecoded_input: false,
@@ -169,6 +174,11 @@ impl Connection {
         let is_runnable = match &self.phase {
             _ if self.stream.has_hung_up() && !self.is_draining => true,
             _ if self.is_flush_deferred => true,
+            _ if self.is_awaiting_turn
+                && !self.get_requests().is_some_and(|it| it.probe.is_running()) =>
+            {
+                false
+            }
             Phase::Negotiating => {
                 self.output.is_empty() && (is_readable || self.has_undecoded_input)
             }
@@ -185,12 +195,7 @@ impl Connection {
         if is_runnable { Readiness::Runnable } else { Readiness::Idle }
     }
 
-    /// Whether the volume has so little outstanding that it needs no [`WorkBudget`].
-    pub fn is_light(&self) -> bool {
-        self.get_requests().is_some_and(|it| it.account.get_volume_bytes() <= MAX_LIGHT_BYTES)
-    }
-
-    /// Reads and handles what the client has sent.
+    /// Reads and handles what the client has sent: once, and then while `budget` has room.
     pub fn receive(
         &mut self,
         node: &mut Gateway,
@@ -199,6 +204,7 @@ impl Connection {
         now: Duration,
     ) -> Result<(), CloseReason> {
         let mut has_turn = true;
+        (self.has_had_turn, self.turn_bytes) = (true, 0);
         loop {
             self.advance_probe(node)?;
             self.check_hangup()?;
@@ -208,6 +214,7 @@ impl Connection {
             }
             let received_bytes = self.stream.receive(self.input.get_receive_buffer())?;
             budget.charge_call(received_bytes);
+            self.turn_bytes += received_bytes;
             has_turn = budget.has_room();
             if received_bytes > 0 && self.silence.record_input() {
                 self.report_silence(node, false);
@@ -417,7 +424,7 @@ impl Connection {
             Phase::Serving(_) => self.is_draining && !self.output.is_empty(),
             Phase::OpenRequested | Phase::Opening(..) => false,
         };
-        self.waited_seconds += u32::from(is_waiting_for_client);
+        self.waited_seconds += u32::from(is_waiting_for_client && !self.is_awaiting_turn);
         if self.waited_seconds > CLIENT_TIMEOUT_SECONDS {
             match self.phase {
                 Phase::Serving(_) | Phase::Closing => self.is_output_discarded = true,

@@ -10,10 +10,11 @@ mod probe;
 mod requests;
 mod silence;
 mod stream;
+mod turns;
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    io,
+    io, mem,
     net::TcpListener,
     ops::Range,
     sync::Arc,
@@ -37,6 +38,7 @@ use self::{
     listener::{Accepted, Listener, ListenerSocket},
     probe::PROBE_POLL_INTERVAL,
     silence::MIN_CHECK_INTERVAL,
+    turns::Turns,
 };
 use crate::NbdOptions;
 
@@ -69,8 +71,10 @@ pub struct Clients {
     /// Taken by the TCP listener.
     tcp_access: Option<(Vec<IpNet>, Option<Arc<ServerConfig>>)>,
     connections: Slab<Connection>,
-    /// The connections that have something to read or send, or that are blocked.
+    /// The connections that have something to read or send, or that are blocked. One that only waits
+    /// in `turns` is not here, so that an iteration does not visit it.
     scheduled: VecDeque<usize>,
+    turns: Turns,
     policy: ExportPolicy,
     admission: Admission,
     processes: ProcessTable,
@@ -98,6 +102,7 @@ impl Clients {
             tcp_access: Some((options.allowed_networks, options.tls_config)),
             connections: Slab::new(),
             scheduled: VecDeque::new(),
+            turns: Turns::default(),
             policy: ExportPolicy {
                 allowed_volumes: options.allowed_volumes,
                 is_read_only: options.is_read_only,
@@ -170,25 +175,37 @@ impl Clients {
         if self.is_accepting {
             self.accept_connections(node);
         }
-        let mut budget = WorkBudget::default();
-        let (mut position, mut turn_count) = (0, 0);
-        self.visit_scheduled(node, |connection, node, policy| {
-            position += 1;
-            if budget.has_room() {
-                turn_count = position;
+        // Who goes first changes, because the first has the first claim on the memory budget.
+        self.scheduled.rotate_left(usize::from(self.scheduled.len() > 1));
+        let mut turns = mem::take(&mut self.turns);
+        self.visit_scheduled(node, |index, connection, node, policy| {
+            connection.has_had_turn = false;
+            connection.check_hangup()?;
+            match connection.get_readiness() {
+                Readiness::Runnable if !turns.is_light(connection) => {
+                    turns.enqueue(index, connection)
+                }
+                Readiness::Runnable | Readiness::Probing => {
+                    connection.receive(node, policy, &mut WorkBudget::new_exhausted(), now)?
+                }
+                Readiness::Blocked | Readiness::Idle => {}
             }
-            connection.has_had_turn = budget.has_room() || connection.is_light();
-            match connection.has_had_turn {
-                true => connection.receive(node, policy, &mut budget, now),
-                false => connection.check_hangup(),
-            }
+            Ok(())
         });
+        let mut budget = WorkBudget::default();
+        while budget.has_room()
+            && let Some(index) = turns.pop(&mut self.connections)
+        {
+            self.schedule(index);
+            let connection = &mut self.connections[index];
+            if let Err(reason) = connection.receive(node, &self.policy, &mut budget, now) {
+                self.close_connection(index, &reason, node);
+            }
+        }
+        self.turns = turns;
         for position in 0..self.scheduled.len() {
             self.open_if_requested(self.scheduled[position], node, now);
         }
-        // Who goes first changes, because the first has the first claim on both budgets.
-        let shift = if turn_count < self.scheduled.len() { turn_count } else { 1 };
-        self.scheduled.rotate_left(shift.min(self.scheduled.len()));
         if now >= self.silence_check_time {
             let check_times = (self.connections.iter_mut()).filter_map(|(_, connection)| {
                 connection.check_silence(node, self.writer_timeout, now)
@@ -200,7 +217,7 @@ impl Clients {
 
     /// Finds the hangups since the last wait among the connections that were read after it.
     pub fn probe_hangups(&mut self, node: &mut Gateway) {
-        self.visit_scheduled(node, |connection, _, _| {
+        self.visit_scheduled(node, |_, connection, _, _| {
             if connection.has_had_turn {
                 connection.stream.probe_hangup();
             }
@@ -264,7 +281,11 @@ impl Clients {
             connection.is_scheduled = readiness != Readiness::Idle;
             connection.is_scheduled
         });
-        if self.needs_poll || is_runnable { Duration::ZERO } else { timeout }
+        if self.needs_poll || is_runnable || !self.turns.is_empty() {
+            Duration::ZERO
+        } else {
+            timeout
+        }
     }
 
     /// Called once a second: applies timeouts, and retries failed accepts.
@@ -401,7 +422,7 @@ impl Clients {
     }
 
     fn schedule(&mut self, index: usize) {
-        if !std::mem::replace(&mut self.connections[index].is_scheduled, true) {
+        if !mem::replace(&mut self.connections[index].is_scheduled, true) {
             self.scheduled.push_back(index);
         }
     }
@@ -410,11 +431,16 @@ impl Clients {
     fn visit_scheduled(
         &mut self,
         node: &mut Gateway,
-        mut visit: impl FnMut(&mut Connection, &mut Gateway, &ExportPolicy) -> Result<(), CloseReason>,
+        mut visit: impl FnMut(
+            usize,
+            &mut Connection,
+            &mut Gateway,
+            &ExportPolicy,
+        ) -> Result<(), CloseReason>,
     ) {
         let mut position = 0;
         while let Some(&index) = self.scheduled.get(position) {
-            match visit(&mut self.connections[index], node, &self.policy) {
+            match visit(index, &mut self.connections[index], node, &self.policy) {
                 Ok(()) => position += 1,
                 Err(reason) => self.close_connection(index, &reason, node),
             }

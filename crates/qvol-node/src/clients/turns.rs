@@ -1,0 +1,49 @@
+//! The order in which connections with input are read: fairly by volume, however many each has.
+
+use qvol_core::{
+    Weight,
+    flow::{MAX_LIGHT_BYTES, Scheduler, WorkBudget},
+};
+use slab::Slab;
+
+use super::connection::Connection;
+
+/// Holds each connection at most once.
+#[derive(Default)]
+pub struct Turns {
+    /// Connection indexes by volume. The handshakes are one flow.
+    scheduler: Scheduler<Option<usize>, usize>,
+}
+
+impl Turns {
+    pub fn is_empty(&self) -> bool {
+        self.scheduler.is_empty()
+    }
+
+    /// Whether the volume has so little outstanding, here and in the gateway, that `connection`
+    /// need not wait for a turn.
+    pub fn is_light(&self, connection: &Connection) -> bool {
+        connection.get_requests().is_some_and(|requests| {
+            requests.account.get_volume_bytes() <= MAX_LIGHT_BYTES
+                && self.scheduler.get_backlog(get_flow(connection)).item_count == 0
+        })
+    }
+
+    pub fn enqueue(&mut self, index: usize, connection: &mut Connection) {
+        if !std::mem::replace(&mut connection.is_awaiting_turn, true) {
+            let cost = (WorkBudget::CALL_BYTES + connection.turn_bytes) as u64;
+            self.scheduler.push(get_flow(connection), Weight::default(), cost, index);
+        }
+    }
+
+    /// Returns the next connection to read. Skips those that have closed.
+    pub fn pop(&mut self, connections: &mut Slab<Connection>) -> Option<usize> {
+        std::iter::from_fn(|| self.scheduler.pop()).map(|(_, index)| index).find(|index| {
+            connections.get_mut(*index).is_some_and(|it| std::mem::take(&mut it.is_awaiting_turn))
+        })
+    }
+}
+
+fn get_flow(connection: &Connection) -> Option<usize> {
+    connection.get_requests().map(|requests| requests.account.get_volume_key())
+}

@@ -23,6 +23,17 @@ Measured once on a busy machine, with both ends on one thread over loopback: 11.
 message, 3.1 µs each in batches of 32, and 340 µs for one of 256 KiB. An idle connection takes 5 KB of
 user memory at each end.
 
+Later the record layer of rustls was built too, in the commit "Use the record layer of rustls", which is 430 lines shorter. On a quiet
+32-core machine, three nodes on tmpfs, 1 MiB writes on 8 volumes, four alternating runs:
+
+| | CPU for each write, µs | Writes a second |
+|---|---|---|
+| Sealed in place | 4,043, 4,159, 4,259, and 7,049 on cold memory | 935, 908, 897, 791 |
+| rustls | 4,329, 4,408, 4,495, and 5,385 with a starved vCPU | 878, 845, 849, 661 |
+
+So it saves about 6% of a large write's CPU, just over the 5% that it had to, and it stays. At 4 KiB and 64 KiB, on a noisier machine
+with two or three runs each, no difference showed.
+
 Queues hold messages, not bytes, and a message is encoded when the socket has room. The queues of a
 volume's replicas then share one copy of the data, and nothing is encrypted for a paused peer.
 

@@ -40,7 +40,8 @@ others' queue for the path's delay, so one FIFO for many links still holds one e
 Each connection had its own quantum, so an iteration grew with their number. One budget for each phase (`WorkBudget`) showed no gain
 that the noise did not hide, and with 4,000 connections the light p99 stayed at 1.0 to 2.4 s. Timing every iteration showed why: a volume
 whose requests wait in its sockets holds little memory, so all 100 passed for light, and each iteration visited all 4,000 connections.
-With turns by volume, and waiting connections off the list, that row went to a p99 of 20 ms, and the heavy rate from 8,000 to 15,000 to 23,800.
+With turns by volume, and waiting connections off the list, that row's p99 is 264 to 599 ms (five runs), which still misses. The
+shard had single iterations of 250 ms there.
 
 The same trace, for the rows that still miss. Iterations of over 3 ms beside large writes took 1.6 s in the gateways and 1.3 s in the shards.
 About 40% of that was waiting for a core, since three nodes and their clients shared eight. The longest, 17 to 55 ms, slept while taking page faults as

@@ -136,6 +136,10 @@ impl Connection {
         if let Phase::Serving(requests) = &self.phase { Some(requests) } else { None }
     }
 
+    pub fn is_probing(&self) -> bool {
+        self.get_requests().is_some_and(|requests| requests.probe.is_running())
+    }
+
     /// Says what an end without NBD_CMD_DISC proves.
     pub fn classify_close(&mut self) -> CloseKind {
         if self.stream.is_closed_by_client() { CloseKind::ProvenClosed } else { CloseKind::Lost }
@@ -174,16 +178,12 @@ impl Connection {
         let is_runnable = match &self.phase {
             _ if self.stream.has_hung_up() && !self.is_draining => true,
             _ if self.is_flush_deferred => true,
-            _ if self.is_awaiting_turn
-                && !self.get_requests().is_some_and(|it| it.probe.is_running()) =>
-            {
-                false
-            }
+            _ if self.is_probing() => return Readiness::Probing,
+            _ if self.is_awaiting_turn => false,
             Phase::Negotiating => {
                 self.output.is_empty() && (is_readable || self.has_undecoded_input)
             }
             Phase::OpenRequested => return Readiness::Blocked,
-            Phase::Serving(requests) if requests.probe.is_running() => return Readiness::Probing,
             Phase::Serving(requests) => match requests.wait {
                 Wait::Input => is_readable || self.has_undecoded_input,
                 Wait::Budget(bytes) if !requests.can_admit(bytes) => return Readiness::Blocked,

@@ -180,17 +180,14 @@ impl Clients {
         let mut turns = mem::take(&mut self.turns);
         self.visit_scheduled(node, |index, connection, node, policy| {
             connection.has_had_turn = false;
-            connection.check_hangup()?;
-            match connection.get_readiness() {
-                Readiness::Runnable if !turns.is_light(connection) => {
-                    turns.enqueue(index, connection)
-                }
-                Readiness::Runnable | Readiness::Probing => {
-                    connection.receive(node, policy, &mut WorkBudget::new_exhausted(), now)?
-                }
-                Readiness::Blocked | Readiness::Idle => {}
+            let is_runnable = connection.get_readiness() == Readiness::Runnable;
+            if connection.is_probing() || (is_runnable && turns.is_light(connection)) {
+                return connection.receive(node, policy, &mut WorkBudget::new_exhausted(), now);
             }
-            Ok(())
+            if is_runnable {
+                turns.enqueue(index, connection);
+            }
+            connection.check_hangup()
         });
         let mut budget = WorkBudget::default();
         while budget.has_room()

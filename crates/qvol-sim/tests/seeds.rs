@@ -1,11 +1,15 @@
 //! The randomized runs that every change must pass.
 
-use qvol_sim::{Plan, Summary, run_seeds};
+use qvol_sim::{Plan, StorageKind, Summary, run_seeds};
 
 const FIXED_SEED_COUNT: u64 = 1500;
 
 fn check_seeds(seeds: &[u64]) -> Vec<Summary> {
-    let results = run_seeds(seeds, Plan::new);
+    check_plans(seeds, Plan::new)
+}
+
+fn check_plans(seeds: &[u64], build_plan: fn(u64) -> Plan) -> Vec<Summary> {
+    let results = run_seeds(seeds, build_plan);
     let failures: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
     assert!(failures.is_empty(), "replay with `qvol-sim replay SEED`: {failures:#?}");
     results.into_iter().flatten().collect()
@@ -45,6 +49,13 @@ fn seeds_that_once_failed_pass() {
     let seeds: Vec<u64> =
         lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect();
     assert!(!check_seeds(&seeds).is_empty());
+    // Those that now draw the mapped layout failed on the model.
+    let seeds = Vec::from_iter(seeds.into_iter().filter(|seed| seed % 8 == 2));
+    check_plans(&seeds, |seed| {
+        let mut plan = Plan::new(seed);
+        plan.world.storage = StorageKind::Model;
+        plan
+    });
 }
 
 #[test]

@@ -162,10 +162,15 @@ impl<R: ReplicaState> State<R> {
 
     /// Starts the next generation. Returns the mutations that rebuild everything but the blocks.
     pub fn take_state_image(&mut self) -> Vec<Mutation> {
-        self.generation += 1;
         let records = self.records.iter();
-        let mut mutations: Vec<_> =
+        let mutations =
             records.map(|(key, value)| Mutation::PutRecord(*key, value.clone())).collect();
+        self.complete_state_image(mutations)
+    }
+
+    /// As [`Self::take_state_image`], given the `mutations` that rebuild the records.
+    pub fn complete_state_image(&mut self, mut mutations: Vec<Mutation>) -> Vec<Mutation> {
+        self.generation += 1;
         for (&id, replica) in &mut self.replicas {
             if replica.deletion_position.is_none() {
                 let state_image = replica.take_state_image(self.generation).into_iter();

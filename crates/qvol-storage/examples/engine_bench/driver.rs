@@ -12,7 +12,10 @@ use qvol_core::{
     Priority, Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
 };
 use qvol_storage::{AnyEngine, Backend, EngineOptions, FileDisk, FileDiskOptions, Layout};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    time::{ClockId, clock_gettime},
+};
 use slab::Slab;
 
 use crate::Arguments;
@@ -20,6 +23,7 @@ use crate::Arguments;
 /// Data comes from a pool of random blocks, so that making it adds nothing to the measured CPU time.
 const POOL_BLOCKS: u64 = 1021;
 const VERIFIED_READ_COUNT: u64 = 20_000;
+const SCATTERING_PRIME: u64 = 2_654_435_761;
 /// Stands for the block of the pool in a discard.
 const NO_POOL_BLOCK: u16 = u16::MAX;
 const LIGHT_WRITE_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,6 +33,8 @@ const LIGHT_WRITE_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Latencies {
     pub heavy: Histogram<u64>,
     pub light: Histogram<u64>,
+    /// The most CPU time of one call of the engine's event loop.
+    pub longest_call: Duration,
 }
 
 pub struct Driver<'a> {
@@ -47,6 +53,7 @@ pub struct Driver<'a> {
     writes: VecDeque<(WalPosition, u64, LogIndex, Instant)>,
     /// The requests of the heavy volumes that have not completed.
     request_depth: usize,
+    has_light_writer: bool,
     /// Absent while a light write runs, or if there is no light writer.
     next_light_time: Option<Instant>,
     reads: Slab<(u64, Instant)>,
@@ -55,13 +62,14 @@ pub struct Driver<'a> {
 
 fn open_engine(path: &Path, arguments: &Arguments) -> AnyEngine<FileDisk> {
     let backend = if arguments.threads { Backend::Threads } else { Backend::IoUring };
-    let disk =
-        FileDisk::open(path, FileDiskOptions { may_format: true, backend, ..<_>::default() });
+    let capacity_limit = arguments.capacity_mib.map(|mib| mib << 20);
+    let disk = FileDisk::open(path, FileDiskOptions { may_format: true, backend, capacity_limit });
     let mut options = EngineOptions { wal_bytes: arguments.wal_mib << 20, ..<_>::default() };
     if arguments.no_bypass {
         (options.min_bypass_blocks, options.min_extent_blocks) = (u64::MAX, u64::MAX);
     }
     options.layout = if arguments.mapped { Layout::Mapped } else { Layout::Sparse };
+    options.moves_hot_blocks = arguments.move_hot_blocks;
     options.table_cache_bytes = arguments.table_cache_mib << 20;
     disk.and_then(|disk| AnyEngine::open(disk, options)).unwrap_or_else(|error| panic!("{error}"))
 }
@@ -86,23 +94,29 @@ impl<'a> Driver<'a> {
             staged_entries: VecDeque::new(),
             writes: VecDeque::new(),
             request_depth: 0,
+            has_light_writer: false,
             next_light_time: None,
             reads: Slab::new(),
-            latencies: Latencies { heavy: histogram.clone(), light: histogram },
+            latencies: Latencies {
+                heavy: histogram.clone(),
+                light: histogram,
+                longest_call: Duration::ZERO,
+            },
         };
-        driver.engine.create_replica(ReplicaId(arguments.volumes)).expect("the replica is new");
-        for volume in 0..arguments.volumes {
+        for volume in 0..=arguments.volumes {
             driver.engine.create_replica(ReplicaId(volume)).expect("the replica is new");
-            for block in (0..volume_blocks as u64).step_by(64).filter(|_| !arguments.no_prefill) {
-                driver.start_write(volume, block, 64);
-                driver.wait_for_depth(31);
-            }
+        }
+        if let Some(block_count) = arguments.pinned_blocks {
+            driver.pin_space(block_count);
+        }
+        if !arguments.no_prefill {
+            driver.prefill_volumes();
         }
         driver.wait_for_depth(0);
-        while arguments.read && driver.engine.get_backlog_bytes() > 0 {
-            driver.run_iteration();
+        if arguments.read {
+            driver.wait_for_checkpoint();
         }
-        driver.request_count = 0;
+        (driver.request_count, driver.has_light_writer) = (0, arguments.light);
         driver.next_light_time = arguments.light.then(Instant::now);
         driver
     }
@@ -110,6 +124,7 @@ impl<'a> Driver<'a> {
     pub fn run_load(&mut self, duration: Duration) -> Latencies {
         self.latencies.heavy.reset();
         self.latencies.light.reset();
+        self.latencies.longest_call = Duration::ZERO;
         let deadline = Instant::now() + duration;
         while Instant::now() < deadline {
             while self.request_depth < self.arguments.depth {
@@ -166,16 +181,68 @@ impl<'a> Driver<'a> {
             request_count / volumes * group_length + group_index
         } else if self.arguments.discard {
             request_count / volumes * 2
-        } else if zipf == 0.0 {
-            self.rng.u64(..slot_count)
         } else {
-            // Inverts the distribution function of a power law, then scatters the ranks.
-            let get_power = |rank: f64| rank.powf(1.0 - zipf);
-            let (low, high) = (get_power(0.5), get_power(slot_count as f64 + 0.5));
-            let rank = (low + self.rng.f64() * (high - low)).powf(1.0 / (1.0 - zipf)).round();
-            rank as u64 * 2_654_435_761
+            self.draw_slot(slot_count, zipf)
         };
         (request_count % volumes, slot % slot_count * blocks)
+    }
+
+    fn draw_slot(&mut self, slot_count: u64, zipf: f64) -> u64 {
+        if zipf == 0.0 {
+            return self.rng.u64(..slot_count);
+        }
+        // Inverts the distribution function of a power law, then scatters the ranks.
+        let get_power = |rank: f64| rank.powf(1.0 - zipf);
+        let (low, high) = (get_power(0.5), get_power(slot_count as f64 + 0.5));
+        let rank = (low + self.rng.f64() * (high - low)).powf(1.0 / (1.0 - zipf)).round();
+        rank as u64 * SCATTERING_PRIME % slot_count
+    }
+
+    fn prefill_volumes(&mut self) {
+        let Arguments { volumes, volume_mib, scattered_prefill, aging_writes, aging_zipf, .. } =
+            *self.arguments;
+        let (block_count, step) =
+            (volume_mib * 256, if scattered_prefill { 1 } else { MAX_ENTRY_BLOCKS });
+        for volume in 0..volumes {
+            for index in (0..block_count).step_by(step as usize) {
+                let block =
+                    if scattered_prefill { index * SCATTERING_PRIME % block_count } else { index };
+                self.start_write(volume, block, step);
+                self.wait_for_depth(if scattered_prefill { 255 } else { 31 });
+            }
+        }
+        for number in 0..aging_writes * volumes {
+            let block = self.draw_slot(block_count, aging_zipf);
+            self.start_write(number % volumes, block, 1);
+            self.wait_for_depth(255);
+        }
+    }
+
+    /// Uses the light writer's volume, beyond the blocks that it writes.
+    fn pin_space(&mut self, piece_block_count: u64) {
+        let (volume, mut end) = (self.arguments.volumes, 256);
+        while !self.engine.get_space().is_full {
+            self.expected[volume as usize].resize((end + MAX_ENTRY_BLOCKS) as usize, (0, 0));
+            self.start_write(volume, end, MAX_ENTRY_BLOCKS);
+            self.wait_for_depth(31);
+            end += MAX_ENTRY_BLOCKS;
+        }
+        for block in (256..end).step_by(piece_block_count as usize) {
+            if self.rng.u8(..4) > 0 {
+                self.start_discard(volume, block, piece_block_count.min(end - block));
+                self.wait_for_depth(255);
+            }
+        }
+        self.wait_for_checkpoint();
+    }
+
+    fn wait_for_checkpoint(&mut self) {
+        while self.request_depth > 0
+            || self.engine.get_backlog_bytes() > 0
+            || self.engine.is_reclaiming()
+        {
+            self.run_iteration();
+        }
     }
 
     fn start_write(&mut self, volume: u64, first_block: u64, block_count: u64) {
@@ -269,15 +336,24 @@ impl<'a> Driver<'a> {
 
     fn run_iteration(&mut self) {
         self.admit_entries();
-        self.engine.submit();
+        self.time_call(AnyEngine::submit);
         let light_delay = (self.next_light_time)
             .filter(|_| self.engine.get_capacity(Priority::Light) > 0)
             .map(|time| time.saturating_duration_since(Instant::now()));
         let delay = light_delay.unwrap_or(Duration::from_millis(50));
         let timeout = Timespec::try_from(delay).expect("the delay is short");
         _ = poll(&mut [PollFd::new(self.engine.get_disk(), PollFlags::IN)], Some(&timeout));
-        self.engine.complete(self.start_time.elapsed());
+        let now = self.start_time.elapsed();
+        self.time_call(|engine| engine.complete(now));
         self.handle_results();
+    }
+
+    fn time_call(&mut self, call: impl FnOnce(&mut AnyEngine<FileDisk>)) {
+        let get_time =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let start_time = get_time();
+        call(&mut self.engine);
+        self.latencies.longest_call = self.latencies.longest_call.max(get_time() - start_time);
     }
 
     fn handle_results(&mut self) {
@@ -287,7 +363,7 @@ impl<'a> Driver<'a> {
         {
             self.engine.commit_entries(ReplicaId(volume), index);
             let latency = (now - start_time).as_micros() as u64;
-            if volume == self.arguments.volumes {
+            if volume == self.arguments.volumes && self.has_light_writer {
                 self.latencies.light += latency;
                 self.next_light_time = Some(now + LIGHT_WRITE_INTERVAL);
             } else {

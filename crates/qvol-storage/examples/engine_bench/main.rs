@@ -30,6 +30,8 @@ struct Arguments {
     /// Use the mapped layout instead of sparse files.
     #[arg(long)]
     mapped: bool,
+    #[arg(long, requires = "mapped")]
+    move_hot_blocks: bool,
     /// Requests in flight on each engine.
     #[arg(long, default_value_t = 256)]
     depth: usize,
@@ -52,6 +54,21 @@ struct Arguments {
     /// Start with empty volumes.
     #[arg(long)]
     no_prefill: bool,
+    /// Fill the volumes with single blocks in a scattered order, as a clone's guest does.
+    #[arg(long)]
+    scattered_prefill: bool,
+    /// Overwrite this many blocks of each volume after filling it, with this skew.
+    #[arg(long, default_value_t = 0)]
+    aging_writes: u64,
+    #[arg(long, default_value_t = 0.0)]
+    aging_zipf: f64,
+    /// The limit of each engine's files.
+    #[arg(long)]
+    capacity_mib: Option<u64>,
+    /// First fill the capacity, and then discard all but a random quarter of it, in pieces of this
+    /// many blocks. Old snapshots leave such free space.
+    #[arg(long, requires = "capacity_mib")]
+    pinned_blocks: Option<u64>,
     /// Send large writes through the WAL too.
     #[arg(long)]
     no_bypass: bool,
@@ -99,13 +116,14 @@ fn main() {
     let rate = latencies.len() as f64 / arguments.engines as f64 / arguments.seconds;
     println!(
         "per engine: {rate:.0} requests/s, {:.0} MiB/s, {:.1} us CPU/request; latency p50 {} p99 {} \
-         p99.9 {} max {} us; restart {:.0?}; verified",
+         p99.9 {} max {} us; longest call {:.1?}; restart {:.0?}; verified",
         rate * arguments.blocks as f64 / 256.0,
         results[0].1.as_secs_f64() * 1e6 / latencies.len() as f64,
         latencies.value_at_quantile(0.5),
         latencies.value_at_quantile(0.99),
         latencies.value_at_quantile(0.999),
         latencies.max(),
+        results.iter().map(|result| result.0.longest_call).max().unwrap_or_default(),
         results.iter().map(|result| result.2).max().unwrap_or_default(),
     );
     if arguments.light {

@@ -79,6 +79,10 @@ pub struct EngineOptions {
     pub min_bypass_blocks: u64,
     /// The same for the mapped layout, in which a bypass costs less.
     pub min_extent_blocks: u64,
+    /// The mapped layout writes blocks that are often overwritten to new, adjacent addresses. Uniform
+    /// overwrites of small volumes gain 30%. It is off because reading them in order is then 2.5 times
+    /// slower; turn it on if no guest does that. See `journal/mapped-layout.md`.
+    pub moves_hot_blocks: bool,
     /// Up to this much unused space, and an eighth of the free space, waits for a stream of large
     /// writes to end before it is punched.
     pub max_deferred_punch_bytes: u64,
@@ -93,6 +97,7 @@ impl Default for EngineOptions {
             block_cache_bytes: 256 << 20,
             min_bypass_blocks: 32,
             min_extent_blocks: 16,
+            moves_hot_blocks: false,
             max_deferred_punch_bytes: 4 << 30,
         }
     }
@@ -108,6 +113,7 @@ impl EngineOptions {
             block_cache_bytes: 64 << 10,
             min_bypass_blocks: 8,
             min_extent_blocks: 8,
+            moves_hot_blocks: false,
             max_deferred_punch_bytes: 256 << 10,
         }
     }

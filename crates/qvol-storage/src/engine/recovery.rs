@@ -183,9 +183,9 @@ fn replay_unstamped_wal(
     replay: &mut Replay<Replica>,
 ) -> Result<(), OpenError> {
     let mut bytes = Vec::with_capacity(ring.capacity as usize);
-    let unreadable_ranges = read_ring(disk, ring, |pages| {
+    let unreadable_ranges = read_ring(disk, ring, 0..ring.capacity, |_, pages| {
         bytes.extend_from_slice(pages);
-        Ok(())
+        Ok(true)
     })?;
     format_1::replay_ring(&bytes, ring, replay).map_err(|error| error.for_file(FileId::Wal))?;
     let mut next_ranges = ring.list_batch_ranges(replay.get_head().offset).into_iter();

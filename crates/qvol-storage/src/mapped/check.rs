@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
+use qvol_core::BLOCK_SIZE;
 
 use super::{
     allocator::{
         Allocator,
         group::{self, Bitmap, Class, GROUP_BLOCKS, GROUP_REGIONS},
     },
-    map::{Map, Subtree, page::PageId, update::Node},
+    map::{Map, Subtree, update::Node},
     replica::Replica,
     run::{Address, Run},
     store::{Inventory, Store},
@@ -43,18 +43,6 @@ impl SpaceReport {
         self.is_safe()
             && self.unreadable_page_count + self.lost_group_count + self.leaked_block_count == 0
     }
-}
-
-/// Returns the page `id` of `subtree`, unless it does not verify.
-pub fn read_page(
-    disk: &mut impl Disk,
-    map: &Map,
-    subtree: &Subtree,
-    id: PageId,
-) -> Result<Option<Buffer>, DiskError> {
-    let (file, index) = FileId::locate_address(id.address);
-    let (bytes, _) = read_sectors(disk, file, index * BLOCK_BYTES, Buffer::new(BLOCK_SIZE))?;
-    Ok(map.verify_page(subtree, id, &bytes).then_some(bytes))
 }
 
 /// Returns the content of the group's slot.
@@ -106,7 +94,7 @@ impl Census {
         let (pointer, Some(id)) = (root.pointer, root.pointer.page) else { return Ok(()) };
         self.report.page_count += 1;
         self.mark_used(id.address..id.address + 1, Class::Map);
-        let Some(bytes) = read_page(disk, map, &root, id)? else {
+        let Some(bytes) = map.read_page(disk, &root, id)? else {
             self.report.unreadable_page_count += 1;
             return Ok(());
         };
@@ -146,7 +134,7 @@ impl Census {
     }
 
     fn visit_replicas(&mut self, disk: &mut impl Disk, store: &Store) -> Result<(), DiskError> {
-        let mut replicas = store.state.replicas.values();
+        let mut replicas = store.list_trees();
         replicas.try_for_each(|replica| self.visit_tree(disk, &store.map, replica.root, u64::MAX))
     }
 
@@ -234,14 +222,14 @@ pub fn locate_block(
     use super::map::page::{decode_runs, find_pointer};
     let locate = |address| {
         let (file, index) = FileId::locate_address(address);
-        (file, index * BLOCK_BYTES)
+        (file, index * qvol_core::BLOCK_BYTES)
     };
     let (mut locations, blocks) = (BlockLocations::default(), block..block + 1);
     let Some(replica) = store.state.replicas.get(&id) else { return locations };
     let (mut subtree, mut runs) = (replica.root, Vec::new());
     while let Some(id) = subtree.pointer.page {
         locations.pages.push(locate(id.address));
-        let Ok(Some(bytes)) = read_page(disk, &store.map, &subtree, id) else { break };
+        let Ok(Some(bytes)) = store.map.read_page(disk, &subtree, id) else { break };
         if subtree.level == 0 {
             runs.extend(decode_runs(&bytes, blocks.clone()));
             break;

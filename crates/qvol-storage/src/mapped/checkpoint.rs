@@ -6,19 +6,21 @@
 //! No step of that needs room in the WAL, so a full WAL always drains.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map},
     mem,
     ops::Range,
     time::Duration,
 };
 
 use bytes::Bytes;
-use qvol_core::{ReplicaId, WalPosition};
+use qvol_core::{ReplicaId, VolumeId, WalPosition};
 
 use super::{
+    archive::ARCHIVE_ID,
+    map::page::PageId,
     placer::{Reservations, embed_unwritten_payloads},
     purpose::{CheckpointIo, Purpose},
-    run::Address,
+    run::{Address, Run},
     store::{Store, StoredLayout, describe_lost_page},
     transaction::Outcome,
     write_back::WriteBack,
@@ -44,6 +46,7 @@ const FINAL_CHANGE_COUNT: usize = 64;
 pub struct ClosedGeneration {
     pub generation: Generation,
     pub state_image: Vec<Mutation>,
+    pub unarchived_ids: Vec<VolumeId>,
     pub salvaged_numbers: BTreeMap<ReplicaId, u32>,
     pub reservations: Reservations,
     pub end_sequence: u64,
@@ -67,6 +70,34 @@ enum Stage {
     Releasing,
 }
 
+/// What ends with a checkpoint. Freeing all of it at once would take several milliseconds.
+#[derive(Default)]
+struct Remains {
+    overlays: Vec<btree_map::IntoValues<u64, Run>>,
+    pages: Vec<(ReplicaId, PageId)>,
+    holds: Vec<Range<Address>>,
+}
+
+impl Remains {
+    /// Returns whether nothing is left. A page leaves the cache before its address is reused.
+    fn release_some(&mut self, store: &mut Store) -> bool {
+        for _ in 0..MAX_CALL_COST {
+            if let Some(runs) = self.overlays.last_mut() {
+                if runs.next().is_none() {
+                    self.overlays.pop();
+                }
+            } else if let Some((replica, id)) = self.pages.pop() {
+                store.map.remove_page(replica, id);
+            } else if let Some(addresses) = self.holds.pop() {
+                store.allocator.release(addresses);
+            } else {
+                return true;
+            }
+        }
+        false
+    }
+}
+
 /// The checkpoint of the first closed generation.
 struct Running {
     stage: Stage,
@@ -82,8 +113,7 @@ struct Running {
     damage: BTreeMap<ReplicaId, String>,
     space_pages: Vec<(u64, Bytes)>,
     frame: Vec<Bytes>,
-    /// The holds that end with the checkpoint.
-    holds: Vec<Range<Address>>,
+    remains: Remains,
     /// The work that was left when its progress was last taken.
     reported_count: usize,
 }
@@ -188,7 +218,7 @@ impl Checkpointer {
             damage: BTreeMap::new(),
             space_pages: Vec::new(),
             frame: Vec::new(),
-            holds: Vec::new(),
+            remains: Remains::default(),
         });
         deleted_replicas
     }
@@ -295,7 +325,7 @@ impl Checkpointer {
             Stage::WritingCopy { is_last: true } | Stage::Releasing => {
                 self.next_copy ^= 1;
                 store.space.finish_recording();
-                running.holds.extend(self.closed[0].reservations.addresses.iter().cloned());
+                running.remains.holds.extend(self.closed[0].reservations.addresses.iter().cloned());
                 Stage::Releasing
             }
         }
@@ -311,6 +341,8 @@ fn build_content(
     let roots = store.state.replicas.values().map(|replica| replica.root);
     let layout = StoredLayout {
         roots: roots.filter(|root| root.pointer.max_version > 0).collect(),
+        archive_root: store.archive.get_replica().root,
+        unarchived_ids: mem::take(&mut closed.unarchived_ids),
         salvaged_numbers: mem::take(&mut closed.salvaged_numbers),
         inventory: store.inventory.clone(),
         sections: store.allocator.list_sections().to_vec(),
@@ -392,11 +424,7 @@ impl Running {
                 write_back.is_finished() && !self.has_failed
             }
             Stage::UpdatingGroups(_) => self.update_groups(store),
-            Stage::Releasing => {
-                let start = self.holds.len().saturating_sub(MAX_CALL_COST);
-                self.holds.drain(start..).for_each(|addresses| store.allocator.release(addresses));
-                self.holds.is_empty()
-            }
+            Stage::Releasing => self.remains.release_some(store),
             _ => true,
         };
         while self.in_flight_count < depth
@@ -417,15 +445,16 @@ impl Running {
     ) -> Stage {
         for root in outcome.roots {
             let replica = store.state.replicas.get_mut(&root.replica);
-            replica
-                .expect("only a checkpoint removes replicas")
-                .replace_root(root, closed.generation);
+            let overlay = replica.unwrap_or(store.archive.get_replica_mut()).replace_root(root);
+            self.remains.overlays.push(overlay.into_runs());
         }
         // What the old trees referred to will be reused.
         store.map.advance_revision();
-        outcome.old_pages.into_iter().for_each(|(replica, id)| store.map.remove_page(replica, id));
+        self.remains.pages = outcome.old_pages;
         for (subtree, id) in outcome.lost_pages {
-            if closed.salvaged_numbers.get(&subtree.replica) < Some(&id.number) {
+            if subtree.replica != ARCHIVE_ID
+                && closed.salvaged_numbers.get(&subtree.replica) < Some(&id.number)
+            {
                 self.damage.insert(subtree.replica, describe_lost_page(&subtree));
             }
         }
@@ -450,7 +479,7 @@ impl Running {
             for (addresses, is_used) in changes.drain(changes.len().saturating_sub(MAX_CALL_COST)..)
             {
                 allocator.set_used(addresses.clone(), is_used);
-                self.holds.push(addresses);
+                self.remains.holds.push(addresses);
                 cost += 1;
             }
             finished_groups.extend(changes.is_empty().then_some(group));

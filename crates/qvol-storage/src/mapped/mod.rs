@@ -6,6 +6,7 @@
 //! See `docs/mapped-layout.md`.
 
 mod allocator;
+mod archive;
 mod check;
 mod checkpoint;
 mod engine;
@@ -19,6 +20,7 @@ mod replica;
 mod run;
 mod scan;
 mod space;
+mod staging;
 mod store;
 mod transaction;
 mod write_back;

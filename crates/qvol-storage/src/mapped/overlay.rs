@@ -1,11 +1,15 @@
 //! One generation's changes to one replica: applied in memory, but not yet in its map.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, btree_map},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, compute_checksum};
+use rangemap::RangeSet;
 
-use super::run::{Address, Content, Run, merge_runs};
+use super::run::{Address, Content, Run, merge_runs_with, push_run};
 use crate::mutation::{Change, ChangeContent, Payload, Placement};
 
 #[derive(Default)]
@@ -13,6 +17,9 @@ pub struct Overlay {
     /// Disjoint, by their first block.
     runs: BTreeMap<u64, Run>,
     data_block_count: u64,
+    /// Blocks whose data is only in memory, and is to overwrite the placed data that it has replaced.
+    /// That keeps a large write contiguous when its guest changes a part soon afterwards.
+    overwriting_blocks: RangeSet<u64>,
 }
 
 pub fn get_address(payload: &Payload) -> Option<Address> {
@@ -60,7 +67,9 @@ impl Overlay {
         let last = self.runs.range_mut(..run.blocks.end).next_back().map(|(_, last)| last);
         match last.filter(|last| last.blocks.end > run.blocks.start) {
             None => self.insert_disjoint(run),
-            Some(last) if last.blocks == run.blocks => {
+            Some(last)
+                if last.blocks == run.blocks && !self.overwriting_blocks.overlaps(&run.blocks) =>
+            {
                 if run.supersedes(last) {
                     self.data_block_count += run.get_data_block_count();
                     self.data_block_count -= last.get_data_block_count();
@@ -71,7 +80,19 @@ impl Overlay {
                 let keys = self.get_keys(&run.blocks);
                 let older: Vec<_> = self.runs.extract_if(keys, |_, _| true).map(|e| e.1).collect();
                 self.data_block_count -= older.iter().map(Run::get_data_block_count).sum::<u64>();
-                merge_runs(older, [run]).into_iter().for_each(|run| self.insert_disjoint(run));
+                let mut runs = Vec::new();
+                merge_runs_with(older, [run], &mut runs, |mut run, replaced, runs| {
+                    let old_addresses = replaced.and_then(|old| old.run.get_addresses());
+                    match (&mut run.content, old_addresses) {
+                        (Content::Data { address: address @ None, .. }, Some(old)) => {
+                            *address = Some(old.start);
+                            self.overwriting_blocks.insert(run.blocks.clone());
+                        }
+                        _ => self.overwriting_blocks.remove(run.blocks.clone()),
+                    }
+                    push_run(runs, run);
+                });
+                runs.into_iter().for_each(|run| self.insert_disjoint(run));
             }
         }
     }
@@ -97,6 +118,7 @@ impl Overlay {
     pub fn release_data(&mut self, blocks: &Range<u64>, is_written: impl Fn(&Range<u64>) -> bool) {
         for (_, run) in self.runs.range_mut(self.get_keys(blocks)) {
             if run.get_addresses().is_some_and(|addresses| is_written(&addresses))
+                && !self.overwriting_blocks.overlaps(&run.blocks)
                 && let Content::Data { bytes, .. } = &mut run.content
             {
                 *bytes = Bytes::new();
@@ -112,6 +134,10 @@ impl Overlay {
                 run.content = Content::Corrupt;
             }
         }
+    }
+
+    pub fn into_runs(self) -> btree_map::IntoValues<u64, Run> {
+        self.runs.into_values()
     }
 
     pub fn get_run_count(&self) -> usize {

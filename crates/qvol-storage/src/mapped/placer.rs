@@ -10,13 +10,15 @@ use super::{
     allocator::group::Class,
     map::MissingPage,
     overlay::get_placed_addresses,
-    purpose::Purpose,
+    purpose::StagingIo,
+    replica::Detail,
     run::{Address, Content},
+    staging::StagedWriter,
     store::Store,
 };
 use crate::{
     buffer::Arena,
-    flow::{StagedWrite, Stager, StagingKey, split_payload},
+    flow::{Stager, StagingKey, split_payload},
     mutation::{Change, Mutation, Placement},
 };
 
@@ -47,6 +49,7 @@ pub struct Placer {
     /// Holds written data until it is durable in the data files.
     arena: Arena,
     stager: Stager,
+    writer: StagedWriter,
     /// Of the open generation.
     reservations: Reservations,
     /// Committed blocks that were placed and whose data is still in memory, by WAL position.
@@ -55,8 +58,8 @@ pub struct Placer {
 
 impl Placer {
     pub fn new(min_extent_blocks: u64, arena: Arena) -> Self {
-        let (stager, reservations, placed_blocks) = Default::default();
-        Self { min_extent_blocks, arena, stager, reservations, placed_blocks }
+        let (stager, writer, reservations, placed_blocks) = Default::default();
+        Self { min_extent_blocks, arena, stager, writer, reservations, placed_blocks }
     }
 
     pub fn get_arena_mut(&mut self) -> &mut Arena {
@@ -133,14 +136,20 @@ impl Placer {
 
     /// Returns whether there was a write of staged payloads to start.
     pub fn start_staged_write(&mut self, store: &mut Store) -> bool {
-        let write = self.stager.pop_write();
-        write
-            .map(|(write, request)| store.requests.push((Purpose::Stage(write), request)))
-            .is_some()
+        self.writer.start_write(&mut self.stager, &mut store.requests)
     }
 
-    pub fn finish_staged_write(&mut self, write: &StagedWrite, is_success: bool) {
-        self.stager.finish_write(write, is_success);
+    pub fn start_staged_sync(&mut self, store: &mut Store) {
+        self.writer.start_sync(&mut store.requests);
+    }
+
+    pub fn finish_staging_io(&mut self, io: StagingIo, is_success: bool) {
+        self.writer.finish_io(&mut self.stager, io, is_success);
+    }
+
+    /// Follows any request that failed.
+    pub fn record_failure(&mut self) {
+        self.writer.record_failure();
     }
 
     /// Notes that placed `blocks` have entered an overlay at `position`.
@@ -235,7 +244,7 @@ impl Placer {
 }
 
 /// Returns how many of `blocks` hold data, so that a write through the WAL needs no space for them.
-pub fn count_stored_blocks(
+fn count_stored_blocks(
     store: &mut Store,
     id: ReplicaId,
     blocks: Range<u64>,
@@ -244,4 +253,41 @@ pub fn count_stored_blocks(
     let runs = replica.resolve_blocks(&mut store.map, blocks)?;
     let data_runs = runs.iter().filter(|run| matches!(run.content, Content::Data { .. }));
     Ok(data_runs.map(|run| run.get_block_count()).sum())
+}
+
+/// Whether the disk has room for data in each of `writes`. Blocks that hold data need none.
+pub fn has_room_for_writes(
+    store: &mut Store,
+    id: ReplicaId,
+    writes: impl Iterator<Item = Range<u64>> + Clone,
+) -> Result<bool, MissingPage> {
+    let free_count = store.space.get_free_block_count(&store.allocator);
+    let mut new_count: u64 = writes.clone().map(|blocks| blocks.end - blocks.start).sum();
+    if new_count > free_count && !store.space.is_exhausted(&store.allocator) {
+        for blocks in writes {
+            new_count -= count_stored_blocks(store, id, blocks)?;
+        }
+    }
+    Ok(new_count <= free_count)
+}
+
+/// Whether the map has room to grow by a discard of `blocks`, or the discard frees more than that.
+pub fn has_room_for_discard(
+    store: &mut Store,
+    id: ReplicaId,
+    mut blocks: Range<u64>,
+) -> Result<bool, MissingPage> {
+    let is_exhausted = store.space.is_exhausted(&store.allocator);
+    let Some(replica) = store.state.get_replica(id).filter(|_| is_exhausted) else {
+        return Ok(true);
+    };
+    while !blocks.is_empty() {
+        let runs;
+        (runs, blocks.start) =
+            replica.resolve_prefix(&mut store.map, blocks.clone(), Detail::Allocation)?;
+        if runs.iter().any(|run| run.content != Content::Zero) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use qvol_core::{Priority, ReplicaId};
 
-use super::{map::MissingPage, run::Address};
+use super::{archive::ARCHIVE_ID, map::MissingPage, run::Address};
 use crate::{
     FileId, Request,
     flow::{IoClass, StagedWrite},
@@ -18,12 +18,21 @@ pub type Requests = Vec<(Purpose, Request)>;
 pub enum Purpose {
     /// With the addresses that a write beside the WAL covers.
     Wal(WalWrite, Range<Address>),
-    Stage(StagedWrite),
+    Stage(StagingIo),
     Query(QueryIo, Priority),
     Checkpoint(CheckpointIo),
     Space(SpaceIo),
     /// Wakes the event loop.
     Timer,
+}
+
+pub enum StagingIo {
+    /// If the write is not durable, `unsynced` has its file and the count of failures before it.
+    Write {
+        write: StagedWrite,
+        unsynced: Option<(FileId, u64)>,
+    },
+    Sync,
 }
 
 pub enum QueryIo {
@@ -53,7 +62,8 @@ impl RequestPurpose for Purpose {
     fn get_io_class(&self) -> IoClass {
         match self {
             Self::Wal(write, _) => write.get_io_class(),
-            Self::Stage(write) => write.class,
+            Self::Stage(StagingIo::Write { write, .. }) => write.class,
+            Self::Stage(StagingIo::Sync) => IoClass::Staged,
             Self::Query(_, priority) => (*priority).into(),
             Self::Checkpoint(_) | Self::Space(_) | Self::Timer => IoClass::WriteBack,
         }
@@ -64,7 +74,7 @@ impl RequestPurpose for Purpose {
             Self::Query(QueryIo::Data { replica, .. }, _) => (Some(*replica), false),
             Self::Query(QueryIo::Page { page, .. }, _)
             | Self::Checkpoint(CheckpointIo::Page { page, is_garbage: false }) => {
-                (Some(page.subtree.replica), true)
+                (Some(page.subtree.replica).filter(|id| *id != ARCHIVE_ID), true)
             }
             _ => (None, true),
         };

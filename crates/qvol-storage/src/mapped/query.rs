@@ -171,7 +171,10 @@ impl Queries {
 
     fn evaluate(&mut self, store: &mut Store, query_key: usize) {
         let pending = &mut self.pending[query_key];
-        let Some(replica) = pending.get_replica(&store.state) else {
+        // The engine has not applied the damage that this call has found.
+        let is_defective = store.defects.iter().any(|(id, _)| *id == pending.replica);
+        let replica = pending.get_replica(&store.state);
+        let Some(replica) = replica.filter(|_| pending.accepts_damage || !is_defective) else {
             return self.finish(query_key, Err(StorageError::Unavailable));
         };
         match scan::scan_query(replica, &mut store.map, &pending.query) {

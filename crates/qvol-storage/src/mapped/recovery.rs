@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, RecordKey};
 use rangemap::RangeSet;
 
 use super::{
@@ -13,7 +13,8 @@ use super::{
         },
         split_addresses,
     },
-    check::{read_group, read_page, rebuild_space},
+    archive::Archive,
+    check::{read_group, rebuild_space},
     map::Map,
     overlay::get_placed_addresses,
     replica::Replica,
@@ -61,7 +62,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
     let file_lengths: BTreeMap<_, _> = disk.list_files()?.into_iter().collect();
     let get_length = |file| file_lengths.get(&file).copied().unwrap_or(0);
     let mut checkpoint = StoredCheckpoint::read(disk, &file_lengths, MAPPED_FORMAT_VERSION)?;
-    let (state, layout, header, salt) = match &mut checkpoint {
+    let (mut state, layout, header, salt) = match &mut checkpoint {
         Some(stored) => {
             let layout = postcard::from_bytes(stored.get_layout().unwrap_or_default())
                 .map_err(|error| DecodeError::from(error).for_file(FileId::Checkpoint(0)))?;
@@ -77,6 +78,13 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
             (state, layout, header, disk.generate_salt()?)
         }
     };
+    let map = Map::new(salt, MemoryBudget::new(options).create_table_cache());
+    let mut archive = Archive::new(layout.archive_root);
+    let archived = archive.read_tombstones(disk, &map)?;
+    let mut records = archived.clone();
+    layout.unarchived_ids.iter().for_each(|id| _ = records.remove(&RecordKey::Tombstone(*id)));
+    records.append(&mut state.records);
+    state.records = records;
     let ring = Ring { capacity: header.wal_bytes, salt };
     let mut replay = Replay::new(state, ring.capacity, header.wal_point);
     let mut defective_ranges = RangeSet::new();
@@ -84,6 +92,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         defective_ranges = replay_wal(disk, ring, &mut replay)?;
     }
     let replayed = replay.finish();
+    archive.record_differences(&archived, &replayed.state.records);
     let has_dirty_changes = replayed.state.replicas.values().any(Replica::has_overlay);
     let (file_length, checkpointed) = (get_length(FileId::Wal), header.wal_point);
     let old_wal =
@@ -99,10 +108,12 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         options.table_cache_bytes as usize / GROUP_CACHE_DIVISOR / size_of::<group::Regions>();
     let mut store = Store {
         state: replayed.state,
-        map: Map::new(salt, MemoryBudget::new(options).create_table_cache()),
+        archive,
+        map,
         allocator: read_allocator(disk, &layout)?,
         space: Space::new(wal.get_capacity(), group_count, region_count),
         inventory: layout.inventory,
+        moves_hot_blocks: options.moves_hot_blocks,
         unwritten_addresses: RangeSet::new(),
         io_arena: Arena::for_wal(options.wal_bytes),
         requests: Vec::new(),
@@ -208,7 +219,7 @@ fn verify_roots(disk: &mut impl Disk, store: &mut Store) -> Result<(), DiskError
         if state.damage.is_some() || state.salvaged_number >= Some(id.number) {
             continue;
         }
-        match read_page(disk, &store.map, &state.root, id)? {
+        match store.map.read_page(disk, &state.root, id)? {
             Some(bytes) => store.map.insert_page(replica, id, &bytes),
             None => store.defects.push((replica, describe_lost_page(&state.root))),
         }

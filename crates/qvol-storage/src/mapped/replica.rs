@@ -114,10 +114,10 @@ impl Replica {
         self.list_overlays().flat_map(|overlay| overlay.list_runs(&(0..u64::MAX)))
     }
 
-    /// Switches to the tree that includes the overlay of `generation`.
-    pub fn replace_root(&mut self, root: Subtree, generation: Generation) {
+    /// Switches to the tree that includes the overlay of the oldest generation, and returns that overlay.
+    pub fn replace_root(&mut self, root: Subtree) -> Overlay {
         self.root = root;
-        self.overlays.retain(|(other, _)| *other > generation);
+        self.overlays.remove(0).1
     }
 
     /// Whether a block in an overlay overwrites a stored one is unknown until the write-back.

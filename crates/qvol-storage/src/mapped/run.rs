@@ -1,6 +1,6 @@
 //! Consecutive blocks of one version: the unit of overlays, map pages and query results.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, Checksums, LogIndex, MAX_ENTRY_BLOCKS};
@@ -126,16 +126,23 @@ pub fn push_run(runs: &mut Vec<Run>, run: Run) {
     }
 }
 
+/// The part of an older run that a newer one replaces.
+pub struct Replaced {
+    pub run: Run,
+    /// It is all of that run.
+    pub is_whole: bool,
+}
+
 /// Merges two ordered lists of disjoint runs into `output`. `apply` gets each part of `newer` that
 /// wins, with the part of `older` for the same blocks if there is one, and appends the result.
 pub fn merge_runs_with(
     older: impl IntoIterator<Item = Run>,
     newer: impl IntoIterator<Item = Run>,
     output: &mut Vec<Run>,
-    mut apply: impl FnMut(Run, Option<Run>, &mut Vec<Run>),
+    mut apply: impl FnMut(Run, Option<Replaced>, &mut Vec<Run>),
 ) {
     let mut older = older.into_iter();
-    let mut next_old = older.next();
+    let (mut next_old, mut is_remainder) = (older.next(), false);
     for new in newer {
         let mut next_new = Some(new);
         while let Some(new) = next_new {
@@ -149,6 +156,7 @@ pub fn merge_runs_with(
             let is_before = old_start < new.blocks.start;
             let (old, remainder) =
                 old.split_at(if is_before { new.blocks.start } else { new.blocks.end });
+            let is_whole = !mem::replace(&mut is_remainder, remainder.is_some()) && !is_remainder;
             next_old = remainder.or_else(|| older.next());
             if is_before {
                 push_run(output, old);
@@ -158,7 +166,7 @@ pub fn merge_runs_with(
             let part;
             (part, next_new) = new.split_at(old.blocks.end);
             if part.supersedes(&old) {
-                apply(part, Some(old), output);
+                apply(part, Some(Replaced { run: old, is_whole }), output);
             } else {
                 push_run(output, old);
             }

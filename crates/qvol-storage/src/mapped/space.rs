@@ -121,7 +121,7 @@ impl Space {
             .saturating_sub(self.get_required_count() + used_count / 128)
     }
 
-    /// Whether the map has grown into half of its reserve, so that only deletions are safe.
+    /// Whether the map has grown into half of its reserve, so that only changes that free space are safe.
     pub fn is_exhausted(&self, allocator: &Allocator) -> bool {
         self.get_unallocated_count(allocator) < self.page_reserve_count / 2
     }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use qvol_core::ReplicaId;
+use qvol_core::{ReplicaId, VolumeId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
     allocator::{Allocator, group::StoredPage},
+    archive::Archive,
     map::{Map, MissingPage, Subtree},
     purpose::Requests,
     replica::Replica,
@@ -32,6 +33,9 @@ pub struct Inventory {
 #[derive(Default, Serialize, Deserialize)]
 pub struct StoredLayout {
     pub roots: Vec<Subtree>,
+    pub archive_root: Subtree,
+    /// The tombstones that the checkpoint itself has, or has deleted.
+    pub unarchived_ids: Vec<VolumeId>,
     pub salvaged_numbers: BTreeMap<ReplicaId, u32>,
     pub inventory: Inventory,
     pub sections: Vec<StoredPage>,
@@ -48,10 +52,13 @@ impl StoredLayout {
 
 pub struct Store {
     pub state: State<Replica>,
+    pub archive: Archive,
     pub map: Map,
     pub allocator: Allocator,
     pub space: Space,
     pub inventory: Inventory,
+    /// See [`crate::EngineOptions::moves_hot_blocks`].
+    pub moves_hot_blocks: bool,
     /// The addresses of the payloads that the WAL is to write beside itself, or has failed to.
     pub unwritten_addresses: RangeSet<Address>,
     /// Holds short-lived I/O buffers.
@@ -67,6 +74,11 @@ pub fn describe_lost_page(subtree: &Subtree) -> String {
 }
 
 impl Store {
+    /// Returns all replicas that have a tree: also the deleted ones, and the archive.
+    pub fn list_trees(&self) -> impl Iterator<Item = &Replica> {
+        self.state.replicas.values().chain([self.archive.get_replica()])
+    }
+
     /// Handles a page of a replica's current tree that does not verify.
     pub fn report_lost_page(&mut self, MissingPage { subtree, id, .. }: MissingPage) {
         self.map.mark_lost(id);

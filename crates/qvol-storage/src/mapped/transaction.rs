@@ -23,10 +23,13 @@ use super::{
         update::{Node, Transaction},
     },
     purpose::CheckpointIo,
-    run::{Address, Content, Run, build_read, is_adjacent, push_run},
+    run::{Address, Content, Replaced, Run, build_read, is_adjacent, push_run},
     store::Inventory,
 };
 use crate::{Buffer, FileId, Request, buffer::Arena};
+
+/// A small write is *hot* if it replaces another one that is at most this many entries older.
+const HOT_VERSION_COUNT: u64 = 1 << 18;
 
 /// What a write-back changes, once its writes are durable.
 #[derive(Default)]
@@ -56,6 +59,7 @@ pub struct Changes {
     /// The blocks that it has allocated.
     holds: Vec<Range<Address>>,
     is_out_of_space: bool,
+    moves_hot_blocks: bool,
     /// Pages that were requested and not taken yet. Each is `None` while it is being read.
     pages: BTreeMap<PageId, Option<Buffer>>,
     /// One each for overwrites, for new data and for pages, which are adjacent among themselves.
@@ -73,9 +77,9 @@ fn push_range(ranges: &mut Vec<Range<Address>>, addresses: Range<Address>) {
 
 impl Changes {
     /// `number` is that of the checkpoint.
-    pub fn new(number: u64, inventory: Inventory) -> Self {
+    pub fn new(number: u64, inventory: Inventory, moves_hot_blocks: bool) -> Self {
         let outcome = Outcome { inventory, ..Outcome::default() };
-        Self { number: number as u32, outcome, ..Self::default() }
+        Self { number: number as u32, outcome, moves_hot_blocks, ..Self::default() }
     }
 
     pub fn is_out_of_space(&self) -> bool {
@@ -173,6 +177,7 @@ pub struct Writer<'a> {
     pub map: &'a mut Map,
     pub allocator: &'a mut Allocator,
     pub arena: &'a mut Arena,
+    pub may_overwrite: bool,
 }
 
 impl Writer<'_> {
@@ -279,11 +284,15 @@ impl Transaction for Writer<'_> {
         self.changes.outcome.inventory.garbage.extend(subtree.pointer.page.map(|_| subtree));
     }
 
-    fn store_run(&mut self, run: Run, old_run: Option<Run>, output: &mut Vec<Run>) {
-        let old_addresses = old_run.and_then(|old_run| old_run.get_addresses());
+    fn store_run(&mut self, run: Run, replaced: Option<Replaced>, output: &mut Vec<Run>) {
+        let is_hot = replaced
+            .as_ref()
+            .is_some_and(|old| old.is_whole && run.version - old.run.version < HOT_VERSION_COUNT);
+        let is_moved = is_hot && self.changes.moves_hot_blocks;
+        let old_addresses = replaced.and_then(|old| old.run.get_addresses());
         let needs_address = matches!(run.content, Content::Data { address: None, .. });
         match old_addresses {
-            Some(old) if needs_address => {
+            Some(old) if needs_address && self.may_overwrite && !is_moved => {
                 return self.write_run(run, old.start, Self::IN_PLACE_STREAM, output);
             }
             Some(old) => self.changes.record_usage(old, false),
@@ -292,7 +301,7 @@ impl Transaction for Writer<'_> {
         if !needs_address {
             let Some(addresses) = run.get_addresses() else { return push_run(output, run) };
             self.changes.record_usage(addresses.clone(), true);
-            // It still has its data only if the write beside the WAL failed.
+            // It still has its data if that is not at its address yet.
             return self.write_run(run, addresses.start, Self::IN_PLACE_STREAM, output);
         }
         let mut remainder = Some(run);

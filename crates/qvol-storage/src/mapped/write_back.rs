@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use qvol_core::ReplicaId;
 
 use super::{
+    archive::ARCHIVE_ID,
     map::{
         MissingPage,
         update::{Step, TreeUpdate},
@@ -43,9 +44,9 @@ pub struct WriteBack {
 impl WriteBack {
     pub fn new(store: &Store, generation: Generation, number: u64) -> Self {
         let (mut waiting_replicas, mut remaining_count) = (Vec::new(), 0);
-        for (&id, replica) in store.state.replicas.iter().rev() {
+        for replica in store.list_trees() {
             if let Some(overlay) = replica.get_overlay(generation) {
-                waiting_replicas.push(id);
+                waiting_replicas.push(replica.root.replica);
                 remaining_count += overlay.get_run_count();
             }
         }
@@ -56,7 +57,11 @@ impl WriteBack {
             remaining_count,
             garbage_page_count: 0,
             base_counts: None,
-            changes: Changes::new(number, store.inventory.clone()),
+            changes: Changes::new(
+                number,
+                store.inventory.clone(),
+                store.moves_hot_blocks && store.space.can_spare(&store.allocator, 0),
+            ),
         }
     }
 
@@ -86,7 +91,8 @@ impl WriteBack {
 
     /// Works until `max_queued_count` requests are queued, or for a bounded time.
     pub fn advance(&mut self, store: &mut Store, max_queued_count: usize) {
-        let Store { state, map, allocator, io_arena: arena, .. } = store;
+        let Store { state, archive, map, allocator, io_arena: arena, .. } = store;
+        let get_tree = |id| state.replicas.get(&id).unwrap_or(archive.get_replica());
         let (mut cost, mut waiting_count) = (0, 0);
         while cost < MAX_CALL_COST
             && self.changes.get_queued_count() < max_queued_count
@@ -96,11 +102,14 @@ impl WriteBack {
             if waiting_count == self.updates.len() {
                 let has_room = self.updates.len() < MAX_UPDATE_COUNT;
                 let Some(id) = self.waiting_replicas.pop_if(|_| has_room) else { break };
-                self.updates.push_front((id, TreeUpdate::new(state.replicas[&id].root)));
+                self.updates.push_front((id, TreeUpdate::new(get_tree(id).root)));
             }
             let (id, update) = &mut self.updates[0];
-            let overlay = state.replicas[id].get_overlay(self.generation).expect("it was listed");
-            let mut writer = Writer { changes: &mut self.changes, map, allocator, arena };
+            let overlay = get_tree(*id).get_overlay(self.generation).expect("it was listed");
+            // The WAL cannot repeat a write of the archive.
+            let may_overwrite = *id != ARCHIVE_ID;
+            let mut writer =
+                Writer { changes: &mut self.changes, map, allocator, arena, may_overwrite };
             match update.advance(overlay, &mut writer) {
                 Step::Advanced(change_count) => {
                     self.remaining_count = self.remaining_count.saturating_sub(change_count);
@@ -160,7 +169,8 @@ impl WriteBack {
             && waiting_count < GARBAGE_READ_COUNT
             && let Some(index) = self.changes.get_garbage().len().checked_sub(waiting_count + 1)
         {
-            let mut writer = Writer { changes: &mut self.changes, map, allocator, arena };
+            let mut writer =
+                Writer { changes: &mut self.changes, map, allocator, arena, may_overwrite: false };
             if writer.free_garbage(index) {
                 self.garbage_page_count += 1;
             } else {

@@ -12,9 +12,10 @@ use super::{
     stamp::build_filler,
 };
 use crate::{
-    Buffer, Disk, DiskError, FileId, MIN_WAL_BYTES, OpenError, Request, Response,
+    Disk, DiskError, FileId, MIN_WAL_BYTES, OpenError, Request, Response,
     blocking::{SectorReader, run_with_retries, sync_file},
     buffer::Arena,
+    frame::DecodeError,
     replica_log::ReplicaState,
 };
 
@@ -110,34 +111,50 @@ fn choose_wal_bytes(
     }
 }
 
-/// Passes the ring to `consume` through one small buffer. Returns the unreadable byte ranges.
+/// Passes the bytes `range` of the ring, which may wrap, to `consume` with their offset in the file,
+/// until that returns false. Returns the unreadable byte ranges.
 pub fn read_ring(
     disk: &mut impl Disk,
     ring: Ring,
-    mut consume: impl FnMut(&[u8]) -> Result<(), OpenError>,
+    mut range: Range<u64>,
+    mut consume: impl FnMut(u64, &[u8]) -> Result<bool, OpenError>,
 ) -> Result<RangeSet<u64>, OpenError> {
-    let step = (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(4 << 20);
-    let (mut window, mut unreadable_ranges) = (Buffer::new(step as usize), RangeSet::new());
+    let step = (ring.capacity / 16).next_multiple_of(BLOCK_BYTES).min(2 << 20);
+    let (mut arena, mut unreadable_ranges) = (Arena::new(step as usize), RangeSet::new());
     let mut reader = SectorReader::default();
-    for offset in (0..ring.capacity).step_by(step as usize) {
-        let buffer = window.split_to(step.min(ring.capacity - offset) as usize);
-        let parts;
-        (window, parts) = reader.read_sectors(disk, FileId::Wal, offset, buffer)?;
+    while !range.is_empty() {
+        let offset = range.start % ring.capacity;
+        let length = step.min(ring.capacity - offset).min(range.end - range.start);
+        let (bytes, parts) =
+            reader.read_sectors(disk, FileId::Wal, offset, arena.allocate(length as usize))?;
         unreadable_ranges
             .extend(parts.iter().map(|part| offset + part.start as u64..offset + part.end as u64));
-        consume(&window)?;
+        range.start = if consume(offset, &bytes)? { range.start + length } else { range.end };
     }
     Ok(unreadable_ranges)
 }
 
-/// Returns the free ranges of the file that have to be stamped again.
+/// Reads the ring from the checkpoint on, to a little past its last batch. Returns the free ranges of
+/// that part that have to be stamped again.
 pub fn replay_wal(
     disk: &mut impl Disk,
     ring: Ring,
     replay: &mut Replay<impl ReplicaState>,
 ) -> Result<RangeSet<u64>, OpenError> {
     let mut scan = RingScan::new(ring, replay.get_head());
-    read_ring(disk, ring, |pages| scan.append(pages).map_err(|error| error.for_file(FileId::Wal)))?;
+    let start = replay.get_head().offset;
+    let convert_error = |error: DecodeError| error.for_file(FileId::Wal);
+    read_ring(disk, ring, start..start + ring.capacity, |offset, pages| {
+        scan.append(offset, pages).map_err(convert_error)?;
+        Ok(!scan.is_past_live_part())
+    })?;
+    scan.finish_frame().map_err(convert_error)?;
+    if scan.is_past_live_part() {
+        read_ring(disk, ring, start.saturating_sub(BLOCK_BYTES)..start, |offset, page| {
+            scan.record_stamps(offset, page);
+            Ok(true)
+        })?;
+    }
     scan.replay(replay);
     Ok(scan.list_defective_ranges(replay.get_head()))
 }

@@ -6,7 +6,7 @@ use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
 use rangemap::RangeSet;
 
 use super::{
-    BatchHeader, Ring, WalPoint,
+    BatchHeader, MAX_STARTED_BATCH_COUNT, Ring, WalPoint,
     replay::Replay,
     stamp::{BODY_SIZE, PageStamps, Stamp, append_bodies, get_stamped_length},
 };
@@ -36,7 +36,10 @@ enum Verdict {
 pub struct RingScan {
     ring: Ring,
     checkpointed: WalPoint,
+    /// A page that was not read counts as filler.
     pages: Vec<PageStamps>,
+    /// The bytes at the end of what was read that no batch since the checkpoint can have touched.
+    old_length: u64,
     /// By sequence and offset. Earlier starts may have left several of one sequence.
     frames: BTreeMap<(u64, u64), Frame<BatchHeader>>,
     /// By start id: all batches below this sequence were durable when that start wrote a frame.
@@ -52,7 +55,8 @@ impl RingScan {
         Self {
             ring,
             checkpointed,
-            pages: Vec::new(),
+            pages: vec![PageStamps::FILLER; (ring.capacity / BLOCK_BYTES) as usize],
+            old_length: 0,
             frames: BTreeMap::new(),
             durable_sequences: BTreeMap::new(),
             frame_range: 0..0,
@@ -61,12 +65,24 @@ impl RingScan {
         }
     }
 
-    /// Takes the next pages of the file.
-    pub fn append(&mut self, pages: &[u8]) -> Result<(), DecodeError> {
-        for page in pages.chunks(BLOCK_SIZE) {
-            let offset = self.pages.len() as u64 * BLOCK_BYTES;
-            let stamps = PageStamps::read(page, offset, self.ring.salt);
-            self.pages.push(stamps);
+    /// Whether the rest of the ring cannot matter. Only the batches in flight at a crash can be
+    /// missing, with the gap at the ring's end, and damage never looks like old pages.
+    pub fn is_past_live_part(&self) -> bool {
+        self.old_length >= MAX_STARTED_BATCH_COUNT as u64 * self.ring.get_max_batch_length()
+    }
+
+    /// Takes only the stamps of the page at `offset` of the file.
+    pub fn record_stamps(&mut self, offset: u64, page: &[u8]) -> PageStamps {
+        let stamps = PageStamps::read(page, offset, self.ring.salt);
+        self.pages[(offset / BLOCK_BYTES) as usize] = stamps;
+        stamps
+    }
+
+    /// Takes the next pages, from the checkpoint's point on, which are at `start` of the file.
+    pub fn append(&mut self, start: u64, pages: &[u8]) -> Result<(), DecodeError> {
+        for (page, offset) in pages.chunks(BLOCK_SIZE).zip((start..).step_by(BLOCK_SIZE)) {
+            let stamps = self.record_stamps(offset, page);
+            self.old_length = if self.is_old(stamps) { self.old_length + BLOCK_BYTES } else { 0 };
             if peek_salt(page) == Some(self.ring.salt)
                 && let Some(length) = self.get_live_length(stamps, offset)
             {
@@ -81,6 +97,16 @@ impl RingScan {
             }
         }
         Ok(())
+    }
+
+    /// Whether a page is all filler, or all of one batch from the two laps before the checkpoint.
+    fn is_old(&self, stamps: PageStamps) -> bool {
+        let distances = 1..=2 * self.ring.capacity.cast_signed();
+        let is_old = |stamp: Stamp| {
+            stamp.is_filler()
+                || distances.contains(&stamp.get_distance_to(self.checkpointed.offset))
+        };
+        !stamps.is_mixed && !stamps.has_invalid && stamps.first.is_some_and(is_old)
     }
 
     /// Returns the most that a frame at `file_offset` takes, unless `stamps` show that none starts
@@ -100,7 +126,8 @@ impl RingScan {
         (distance <= 0 && is_first_page).then(|| stamp.get_length())
     }
 
-    fn finish_frame(&mut self) -> Result<(), DecodeError> {
+    /// Decodes what has been appended of the current frame.
+    pub fn finish_frame(&mut self) -> Result<(), DecodeError> {
         let file_offset = mem::take(&mut self.frame_range).start;
         if let Some(frame) = VerifiedFrame::new(&self.frame_bytes, BODY_SIZE) {
             let frame: Frame<BatchHeader> = frame.decode(FORMAT_VERSION, &mut self.arena)?;

@@ -155,6 +155,9 @@ pub struct PageStamps {
 }
 
 impl PageStamps {
+    pub const FILLER: Self =
+        Self { first: Some(Stamp::FILLER), is_mixed: false, has_invalid: false };
+
     pub fn read(page: &[u8], file_offset: u64, salt: u64) -> Self {
         let sectors = <[Sector]>::ref_from_bytes(page).expect("a page is whole sectors");
         let (mut stamps, mut first_checksum) = (Self::default(), 0);

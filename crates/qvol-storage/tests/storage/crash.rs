@@ -161,6 +161,7 @@ impl<M: Machine> Scenario<M> {
         let options = EngineOptions {
             wal_bytes: [1 << 20, 1 << 20, 4 << 20][rng.usize(..3)],
             min_bypass_blocks: [1, 8, u64::MAX][rng.usize(..3)],
+            moves_hot_blocks: rng.clone().u8(..4) == 0,
             ..EngineOptions::for_simulation()
         };
         Self {

@@ -9,6 +9,8 @@ mod format;
 mod harness;
 mod io_errors;
 mod isolation;
+mod mapped_damage;
+mod mapped_space;
 mod old_files;
 mod open;
 mod overwrites;

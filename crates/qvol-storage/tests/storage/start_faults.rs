@@ -183,7 +183,35 @@ fn checkpoints_from_several_laps_ago_damage_all_replicas() {
     assert_damage(harness, &[FIRST, SECOND]);
 }
 
+#[test]
+fn start_reads_only_the_live_part_of_the_wal_and_still_finds_a_lost_batch() {
+    const MIB: u64 = 1 << 20;
+    let options =
+        EngineOptions { wal_bytes: 64 * MIB, min_bypass_blocks: u64::MAX, ..<_>::default() };
+    // The live part starts in the first lap, before the ring's end, and in the second lap.
+    for write_count in [1, 240, 300] {
+        let mut harness = Harness::create(options);
+        harness.write(SECOND, 0..4, 1);
+        (0..write_count).for_each(|seed| harness.write(FIRST, 0..64, seed));
+        harness.checkpoint();
+        (0..16).for_each(|seed| harness.write(FIRST, 0..64, seed));
+        harness.write(SECOND, 8..9, 2);
+        let (mut disk, old_bytes) =
+            (harness.get_disk().clone(), harness.get_disk().get_read_bytes());
+        let mut harness = harness.restart(|_| {});
+        let read_bytes = harness.get_disk().get_read_bytes() - old_bytes;
+        assert!(read_bytes < 18 * MIB, "the start read {read_bytes} bytes");
+        harness.assert_data(FIRST, 0..64, 15);
+
+        corrupt_frame(&mut disk, 8, 30);
+        let mut harness = Harness::open(disk, options);
+        assert_eq!(harness.damaged, [FIRST]);
+        harness.assert_data(SECOND, 8..9, 2);
+    }
+}
+
 repeat_on_mapped_layout! {
+    start_reads_only_the_live_part_of_the_wal_and_still_finds_a_lost_batch,
     outage_of_some_seconds_at_any_point_of_a_start_costs_nothing,
     start_on_a_wholly_unreadable_wal_takes_under_30_s,
     batch_with_a_large_record_is_found_after_the_end_of_the_ring,

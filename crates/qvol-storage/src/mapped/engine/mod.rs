@@ -1,6 +1,6 @@
 //! The engine: logs and applies mutations, and runs the requests of the other parts.
 
-use std::{collections::VecDeque, mem, ops::Range, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
@@ -11,7 +11,8 @@ use qvol_core::{
 use super::{
     check::{SpaceReport, check_space},
     checkpoint::{Checkpointer, ClosedGeneration},
-    placer::{Placer, count_stored_blocks},
+    map::MissingPage,
+    placer::{self, Placer},
     purpose::Purpose,
     query::Queries,
     store::Store,
@@ -183,29 +184,16 @@ impl<D: Disk> MappedEngine<D> {
         }
     }
 
-    /// Checks that the disk has room for data in each of `writes`. Blocks that hold data need none.
-    fn admit_writes(
-        &mut self,
-        replica: ReplicaId,
-        writes: impl Iterator<Item = Range<u64>> + Clone,
-    ) -> Result<(), StorageError> {
-        let Store { space, allocator, .. } = &self.store;
-        let free_count = space.get_free_block_count(allocator);
-        let mut new_count: u64 = writes.clone().map(|blocks| blocks.end - blocks.start).sum();
-        if free_count == 0 && space.is_exhausted(allocator) {
-            return Err(StorageError::NoSpace);
-        }
-        for blocks in writes.take_while(|_| new_count > free_count).collect::<Vec<_>>() {
-            match count_stored_blocks(&mut self.store, replica, blocks) {
-                Ok(stored_count) => new_count -= stored_count,
-                Err(page) => {
-                    self.queries.read_page(&mut self.store, page, self.priority);
-                    self.start_requests();
-                    return Err(StorageError::Busy);
-                }
+    /// Converts the answer of [`placer::has_room_for_writes`] or [`placer::has_room_for_discard`].
+    fn require_room(&mut self, answer: Result<bool, MissingPage>) -> Result<(), StorageError> {
+        match answer {
+            Ok(has_room) => has_room.then_some(()).ok_or(StorageError::NoSpace),
+            Err(page) => {
+                self.queries.read_page(&mut self.store, page, self.priority);
+                self.start_requests();
+                Err(StorageError::Busy)
             }
         }
-        if new_count > free_count { Err(StorageError::NoSpace) } else { Ok(()) }
     }
 
     /// Starts the requests that the parts have queued, and damages the replicas that they name.
@@ -242,11 +230,17 @@ impl<D: Disk> MappedEngine<D> {
 
     fn close_generation(&mut self) {
         let (end_sequence, end_position) = self.wal.close_batch();
+        if !self.get_space().is_full {
+            let Store { state, archive, .. } = &mut self.store;
+            let block_count = archive.store_buckets(&state.records, state.generation);
+            self.placer.claim_blocks(&mut self.store, block_count);
+        }
         let state = &mut self.store.state;
+        let (records, unarchived_ids) = self.store.archive.list_unarchived(&state.records);
         let salvaged_numbers = (state.replicas.iter())
             .filter_map(|(id, replica)| Some((*id, replica.salvaged_number?)))
             .collect();
-        let (generation, state_image) = (state.generation, state.take_state_image());
+        let (generation, state_image) = (state.generation, state.complete_state_image(records));
         let reservations = self.placer.close_generation(&mut self.store, &state_image);
         if !self.checkpointer.has_closed_generation() {
             self.credit.start_period(true, self.get_wal_usage());
@@ -255,6 +249,7 @@ impl<D: Disk> MappedEngine<D> {
         self.checkpointer.push_generation(ClosedGeneration {
             generation,
             state_image,
+            unarchived_ids,
             salvaged_numbers,
             reservations,
             end_sequence,
@@ -321,6 +316,7 @@ impl<D: Disk> MappedEngine<D> {
             }
             self.io.start(Purpose::Wal(write, addresses), request);
         });
+        self.placer.start_staged_sync(&mut self.store);
         // Payloads stay with the placer while the device is busy, where adjacent ones can merge.
         while self.io.is_ready_for(IoClass::Staged)
             && self.placer.start_staged_write(&mut self.store)
@@ -351,6 +347,9 @@ impl<D: Disk> MappedEngine<D> {
         while let Some((purpose, result)) =
             self.io.pop_completion(|id| self.store.state.needs_intact_files(id), is_blocking)
         {
+            if result.is_err() {
+                self.placer.record_failure();
+            }
             match purpose {
                 Purpose::Wal(write, addresses) => {
                     if result.is_ok() && !addresses.is_empty() {
@@ -358,8 +357,8 @@ impl<D: Disk> MappedEngine<D> {
                     }
                     self.finish_wal_write(write, result);
                 }
-                Purpose::Stage(write) => {
-                    self.placer.finish_staged_write(&write, result.is_ok());
+                Purpose::Stage(io) => {
+                    self.placer.finish_staging_io(io, result.is_ok());
                     self.handle_placement_result(result);
                 }
                 Purpose::Query(io, _) => self.queries.finish_io(&mut self.store, io, result),
@@ -411,10 +410,12 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn put_record(&mut self, key: RecordKey, value: Bytes) {
+        self.store.archive.record_change(key);
         self.log_mutation(Mutation::PutRecord(key, value), false);
     }
 
     fn delete_record(&mut self, key: RecordKey) {
+        self.store.archive.record_change(key);
         self.log_mutation(Mutation::DeleteRecord(key), false);
     }
 
@@ -466,7 +467,8 @@ impl<D: Disk> Storage for MappedEngine<D> {
         }
         // Whether a disk without space can take the data is known only once its map is read.
         let blocks = first_block..first_block.saturating_add(data.get_block_count());
-        if self.admit_writes(replica, [blocks].into_iter()) == Err(StorageError::Busy) {
+        let answer = placer::has_room_for_writes(&mut self.store, replica, [blocks].into_iter());
+        if self.require_room(answer) == Err(StorageError::Busy) {
             return false;
         }
         let is_ready =
@@ -479,8 +481,12 @@ impl<D: Disk> Storage for MappedEngine<D> {
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         self.admit_changes(replica)?;
-        let has_data = entry.operation.get_payload_bytes() > 0;
-        self.admit_writes(replica, has_data.then(|| entry.operation.get_blocks()).into_iter())?;
+        let blocks = entry.operation.get_blocks();
+        let answer = match entry.operation.get_payload_bytes() {
+            0 => placer::has_room_for_discard(&mut self.store, replica, blocks),
+            _ => placer::has_room_for_writes(&mut self.store, replica, [blocks].into_iter()),
+        };
+        self.require_room(answer)?;
         self.append_recovered_entry(replica, entry)
     }
 
@@ -518,7 +524,9 @@ impl<D: Disk> Storage for MappedEngine<D> {
     ) -> Result<(), StorageError> {
         self.admit_changes(replica)?;
         let writes = runs.iter().filter(|run| run.get_payload_bytes() > 0);
-        self.admit_writes(replica, writes.map(BlockRun::get_blocks))?;
+        let answer =
+            placer::has_room_for_writes(&mut self.store, replica, writes.map(BlockRun::get_blocks));
+        self.require_room(answer)?;
         // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.
         if self.io.get_device_state() != DeviceState::Healthy
             && self.get_capacity(Priority::Background) == 0

@@ -8,12 +8,15 @@ pub mod update;
 
 use std::{collections::BTreeSet, ops::Range};
 
-use qvol_core::{BLOCK_SIZE, ReplicaId};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use self::page::{PageId, PageOwner, Pointer};
 use super::run::{Content, Run};
-use crate::{cache::PageCache, mutation::MAX_BLOCK_COUNT};
+use crate::{
+    Buffer, Disk, DiskError, FileId, blocking::read_sectors, cache::PageCache,
+    mutation::MAX_BLOCK_COUNT,
+};
 
 /// A pointer, with what is needed to verify its page.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -84,6 +87,18 @@ impl Map {
                 id,
                 self.get_owner(subtree.replica, subtree.level, id.number),
             )
+    }
+
+    /// Returns the page `id` of `subtree`, unless it does not verify. This blocks.
+    pub fn read_page(
+        &self,
+        disk: &mut impl Disk,
+        subtree: &Subtree,
+        id: PageId,
+    ) -> Result<Option<Buffer>, DiskError> {
+        let (file, index) = FileId::locate_address(id.address);
+        let (bytes, _) = read_sectors(disk, file, index * BLOCK_BYTES, Buffer::new(BLOCK_SIZE))?;
+        Ok(self.verify_page(subtree, id, &bytes).then_some(bytes))
     }
 
     pub fn get_page(&mut self, replica: ReplicaId, id: PageId) -> Option<&[u8]> {

@@ -48,6 +48,7 @@ pub struct Pointer {
     /// Without a page the range is *uniform*: all of it is zero, or corrupt, at `max_version`.
     pub page: Option<PageId>,
     pub max_version: LogIndex,
+    /// Of all layers.
     pub data_block_count: u64,
     pub has_corrupt_block: bool,
 }
@@ -117,7 +118,7 @@ struct RawPointer {
     checksum: U32,
     number: U32,
     max_version: U64,
-    data_block_count: U32,
+    data_block_count: U64,
     has_corrupt_block: u8,
 }
 
@@ -130,7 +131,7 @@ impl RawPointer {
             written_end_block: self.written_end_block.get().into(),
             page: (address != NO_ADDRESS).then_some(page),
             max_version: self.max_version.get(),
-            data_block_count: self.data_block_count.get().into(),
+            data_block_count: self.data_block_count.get(),
             has_corrupt_block: self.has_corrupt_block != 0,
         }
     }
@@ -275,7 +276,7 @@ pub fn encode_pointers(page: &mut [u8], owner: PageOwner, pointers: &[Pointer]) 
             checksum: id.checksum.into(),
             number: id.number.into(),
             max_version: pointer.max_version.into(),
-            data_block_count: (pointer.data_block_count as u32).into(),
+            data_block_count: pointer.data_block_count.into(),
             has_corrupt_block: pointer.has_corrupt_block.into(),
         };
         output.copy_from_slice(entry.as_bytes());
@@ -293,4 +294,36 @@ fn start_page(page: &mut [u8], owner: PageOwner, entry_count: usize) -> &mut [u8
     header.copy_from_slice(Header::new(owner, entry_count).as_bytes());
     body.fill(0);
     body
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_data(blocks: Range<u64>, version: LogIndex, address: Address) -> Run {
+        let checksums = blocks.clone().map(|block| (block * version) as u32).collect();
+        let content = Content::Data { address: Some(address), checksums, bytes: Bytes::new() };
+        Run { blocks, version, content }
+    }
+
+    #[test]
+    fn leaf_holds_several_versions_of_a_block() {
+        let runs = [
+            build_data(0..64, 3, 1 << 40),
+            Run::new_zero(0..MAX_BLOCK_COUNT, 9),
+            build_data(10..11, 12, 7),
+            Run { blocks: 10..12, version: 1 << 60, content: Content::Corrupt },
+            build_data(30..32, 5, 100),
+        ];
+        let owner = PageOwner { salt: 1, replica: ReplicaId(2), level: 0, number: 3 };
+        let mut page = [0xff; BLOCK_SIZE];
+        let summary = encode_leaf(&mut page, owner, &runs);
+        assert_eq!((summary.max_version, summary.data_block_count), (1 << 60, 67));
+        assert!(decode_runs(&page, 0..u64::MAX).eq(runs.clone()));
+        assert!(decode_runs(&page, 10..11).eq(runs[..4].iter().map(|run| run.slice(&(10..11)))));
+
+        let id = PageId { address: 0, checksum: compute_checksum(&page), number: 3 };
+        assert!(verify_page(&page, id, owner));
+        assert!(!verify_page(&page, id, PageOwner { replica: ReplicaId(3), ..owner }));
+    }
 }

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     mapped::{
         overlay::Overlay,
-        run::{Content, Run, merge_runs_with},
+        run::{Content, Replaced, Run, merge_runs_with},
     },
     mutation::MAX_BLOCK_COUNT,
 };
@@ -56,8 +56,8 @@ pub trait Transaction {
     fn take_node(&mut self, subtree: &Subtree, blocks: Range<u64>) -> Option<Node>;
     /// Frees `subtree` and all that it refers to.
     fn discard_subtree(&mut self, subtree: Subtree);
-    /// Stores the data of `run`, which replaces `old_run`, and appends the result to `output`.
-    fn store_run(&mut self, run: Run, old_run: Option<Run>, output: &mut Vec<Run>);
+    /// Stores the data of `run`, and appends the result to `output`.
+    fn store_run(&mut self, run: Run, replaced: Option<Replaced>, output: &mut Vec<Run>);
     /// Stores the page that `encode` fills and summarizes.
     fn store_page(
         &mut self,
@@ -282,8 +282,8 @@ impl TreeUpdate {
             finished_count += usize::from(run.blocks.end <= blocks.end);
             run.slice(&blocks)
         });
-        merge_runs_with(old_runs, changes, &mut frame.collected_runs, |run, old_run, output| {
-            transaction.store_run(run, old_run, output);
+        merge_runs_with(old_runs, changes, &mut frame.collected_runs, |run, replaced, output| {
+            transaction.store_run(run, replaced, output);
         });
         frame.pack_leaves(2 * BODY_SIZE, transaction);
         finished_count

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use crate::{
     Channel, Counters, Endpoint, Epoch, Event, Incarnation, IncidentKind, MachineId, Member,
-    Message, NodeId, ReplicaRequest, Settings, VolumeId,
+    Message, NodeId, ReplicaRequest, SearchTarget, Settings, VolumeId, VolumeLocation,
     deferred::DeferredMessages,
     discovery::directory::Directory,
     discovery::peers::Peers,
@@ -151,6 +151,29 @@ impl Context {
 
     pub fn get_elapsed(&self, since: Duration) -> Duration {
         self.now.saturating_sub(since)
+    }
+
+    /// Asks the route's nodes where the volume is, and all hosts once that leads to no controller.
+    pub fn locate_volume(&mut self, volume: VolumeId) {
+        if self.routes.get(volume).is_none_or(|route| route.is_deleted) {
+            return;
+        }
+        if self.routes.record_wait(volume, self.now) {
+            self.searches.request_target(SearchTarget::Volume(volume), self.now);
+        }
+        self.ask_route(volume);
+    }
+
+    /// Asks the nodes that a search has found, at once.
+    pub fn follow_hint(&mut self, hint: &VolumeLocation) {
+        self.routes.add_search_result(hint, self.now);
+        self.ask_route(hint.volume);
+    }
+
+    pub fn ask_route(&mut self, volume: VolumeId) {
+        for node in self.routes.start_query(volume, self.now) {
+            self.send(node, Message::Locate(volume));
+        }
     }
 
     pub fn is_replacement_suspended(&self) -> bool {

@@ -2,6 +2,5 @@
 
 pub(crate) mod directory;
 pub(crate) mod peers;
-pub(crate) mod resolution;
 pub(crate) mod routes;
 pub(crate) mod search;

@@ -3,8 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    Epoch, Location, Message, NodeId, SearchTarget, VolumeConfig, VolumeId, VolumeLocation,
-    context::Context,
+    Epoch, Location, NodeId, VolumeConfig, VolumeId, VolumeLocation,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
 };
@@ -91,50 +90,41 @@ impl Routes {
     pub fn remove_idle(&mut self, now: Duration) {
         self.by_volume.retain(|_, route| now < route.used_at + IDLE_TIMEOUT);
     }
-}
 
-impl Context {
-    /// Asks the route's nodes where the volume is, and all hosts once that leads to no controller.
-    pub fn locate_volume(&mut self, volume: VolumeId) {
-        let now = self.now;
-        let route = self.routes.by_volume.get_mut(&volume).filter(|route| !route.is_deleted);
-        let Some(route) = route else { return };
+    /// Records that a caller still needs a controller. Returns whether its hints may all be outdated.
+    pub fn record_wait(&mut self, volume: VolumeId, now: Duration) -> bool {
+        let Some(route) = self.by_volume.get_mut(&volume) else { return false };
         let wait = route.wait.filter(|(_, last_at)| now < *last_at + MAX_LOCATE_INTERVAL);
         let since = wait.map_or(now, |(since, _)| since);
         route.wait = Some((since, now));
-        if now >= since + SEARCH_DELAY {
-            self.searches.request_target(SearchTarget::Volume(volume), now);
-        }
-        self.ask_route(volume);
+        now >= since + SEARCH_DELAY
     }
 
-    /// Asks the nodes that a search has found, at once.
-    pub fn follow_hint(&mut self, hint: &VolumeLocation) {
-        let known_count = self.routes.get(hint.volume).map_or(0, |route| route.nodes.len());
-        self.routes.add_hint(hint, self.now);
-        if let Some(route) = self.routes.by_volume.get_mut(&hint.volume)
+    /// As [`Self::add_hint`], and new nodes may be asked at once.
+    pub fn add_search_result(&mut self, hint: &VolumeLocation, now: Duration) {
+        let known_count = self.get(hint.volume).map_or(0, |route| route.nodes.len());
+        self.add_hint(hint, now);
+        if let Some(route) = self.by_volume.get_mut(&hint.volume)
             && route.nodes.len() > known_count
         {
             route.backoff.reset();
         }
-        self.ask_route(hint.volume);
     }
 
-    /// Asks the route's nodes where the volume is, unless they were asked just now.
-    pub fn ask_route(&mut self, volume: VolumeId) {
-        let now = self.now;
-        let Some(route) = self.routes.by_volume.get_mut(&volume) else { return };
+    /// Returns the nodes to ask where the volume is: none if they were asked just now.
+    pub fn start_query(&mut self, volume: VolumeId, now: Duration) -> Vec<NodeId> {
+        let Some(route) = self.by_volume.get_mut(&volume) else { return Vec::new() };
         if now > route.used_at + LEASE_INTERVAL {
             route.backoff.reset();
         }
         route.used_at = now;
         if route.is_deleted || !route.backoff.try_attempt(now, LEASE_INTERVAL) {
-            return;
+            return Vec::new();
         }
         let mut nodes = route.nodes.clone();
         nodes.extend(route.controller.map(|epoch| epoch.node));
         nodes.sort_unstable();
         nodes.dedup();
-        nodes.into_iter().for_each(|node| self.send(node, Message::Locate(volume)));
+        nodes
     }
 }

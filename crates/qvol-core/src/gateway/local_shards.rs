@@ -10,7 +10,7 @@ use crate::{
     DiskHeartbeat, Epoch, Incarnation, Location, NodeId, ReplicaId, ReplicaStatus, SearchTarget,
     ShardState, ShardUpdate, Slot, VolumeConfig, VolumeId,
     context::Context,
-    discovery::resolution::RIVAL_TIMEOUT,
+    gateway::resolution::RIVAL_TIMEOUT,
     protocol::updates::{DiskSummary, ReplicaSummary},
 };
 

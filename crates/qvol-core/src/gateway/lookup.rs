@@ -7,7 +7,7 @@ use super::Gateway;
 use crate::{
     CallError, ClientId, CloseKind, ConnectionId, Event, NameAnswer, NodeId, OpenError, Reply,
     StoredName, VolumeId, VolumeLocation, VolumeSelector,
-    discovery::resolution::{QueryBudget, Resolution, ResolutionResult},
+    gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
 /// A handshake that takes longer is resolved again: its volume may have been deleted or recovered

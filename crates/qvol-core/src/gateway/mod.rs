@@ -13,6 +13,7 @@ mod local_shards;
 mod lookup;
 mod name_queries;
 mod path_faults;
+mod resolution;
 mod rivals;
 mod shard_calls;
 mod shard_updates;

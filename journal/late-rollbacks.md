@@ -68,8 +68,9 @@ position of B, and that A's commit index is not durable. A's reply needed no fur
 rule acts alike in both. History 1 is an ordinary crash of a controller under load. Keeping A there keeps a replica for each such crash, and only a second
 sync before each reply would separate the two. The same holds while the only witness is unreachable, since A cannot wait for every host.
 
-A recovery is the same case. "Cancelled, then restarted" and "done, then restored with its marker" leave the same disk, so after any restart of the
-source the outcome is *superseded*. Three scenarios expected *failed* there. They now check that the command has no effect.
+A recovery is the same case. "Never received, then restarted" and "done, then restored with its marker" leave the same disk, so the outcome is
+*superseded*, whatever the marker says. Only a record that the earlier process refused the command, or obeyed another, proves *failed*, so the replica stores
+the version that its last decided command expected. Two scenarios that lose that record expected *failed*. They now check that the command has no effect.
 
 **A WAL gap** can take a config and leave the commits that followed it. The replica then has the config of epoch e and commits past the end of e, exactly
 as a holder of lost writes does, and blocks carry an index but no epoch. Keeping every such replica at its removal was tried. Seed 14012412, one of 18,000, kept one

@@ -21,7 +21,7 @@ const SALVAGED_BLOCK_COUNT: u64 = 256;
 /// which holds after the next sync.
 pub(super) fn check_command(
     context: &Context,
-    disk: &Disk<impl Storage>,
+    disk: &mut Disk<impl Storage>,
     replicas: &mut Replicas,
     command: &ReplicaCommand,
 ) -> Result<Arc<VolumeConfig>, CommandOutcome> {
@@ -31,9 +31,17 @@ pub(super) fn check_command(
         return Err(if is_done { CommandOutcome::Done } else { CommandOutcome::Superseded });
     };
     let (volume, config) = (replica.record.volume, replica.record.config.clone());
-    // Only the process that the caller saw knows that it never obeyed: nothing need show that
-    // the disk was rolled back since.
+    // Only the process that the caller saw can have obeyed, and nothing need show that the disk was
+    // rolled back since. So a later process needs a record that the former left `expected` otherwise.
     let is_same_process = expected.incarnation == context.incarnation;
+    let has_passed = replica.record.last_decided.is_some_and(|decided| {
+        (decided.volume, decided.incarnation) == (expected.volume, expected.incarnation)
+            && (volume != expected.volume || decided.refusal_count >= expected.refusal_count)
+    });
+    let mismatch_outcome = match is_same_process || has_passed {
+        true => CommandOutcome::Failed,
+        false => CommandOutcome::Superseded,
+    };
     if volume != expected.volume {
         let origin = config.and_then(|config| config.recovered_from);
         return Err(match action {
@@ -41,18 +49,14 @@ pub(super) fn check_command(
             ReplicaAction::Recover { .. } if origin != Some(expected.volume) => {
                 CommandOutcome::Superseded
             }
-            _ if is_same_process => CommandOutcome::Failed,
-            _ => CommandOutcome::Superseded,
+            _ => mismatch_outcome,
         });
     }
-    if !is_same_process {
-        return Err(CommandOutcome::Superseded);
-    }
     if replica.get_version(context, disk) != expected {
-        return Err(CommandOutcome::Failed);
+        return Err(mismatch_outcome);
     }
     config.filter(|_| !is_cancelled).ok_or_else(|| {
-        count_refusal(replicas, &expected);
+        count_refusal(disk, replicas, &expected);
         CommandOutcome::Failed
     })
 }
@@ -72,7 +76,7 @@ pub(super) fn finish_command(
     let is_diverged = command.expected.is_diverged;
     match (finding, command.action) {
         (_, ReplicaAction::Recover { .. }) if disk.storage.get_progress(id).is_none() => {
-            count_refusal(replicas, &command.expected);
+            count_refusal(disk, replicas, &command.expected);
             return CommandOutcome::Refused("only the record of its replica is left".to_owned());
         }
         (Finding::NoMajority(_), ReplicaAction::Discard) => {
@@ -87,7 +91,7 @@ pub(super) fn finish_command(
             recover_replica(context, disk, replicas, &command.expected, &config, new_volume);
         }
         (finding, _) => {
-            count_refusal(replicas, &command.expected);
+            count_refusal(disk, replicas, &command.expected);
             let reason = match finding {
                 Finding::Deleted => "the volume was deleted",
                 _ => "a majority of its replicas answers",
@@ -98,9 +102,15 @@ pub(super) fn finish_command(
     CommandOutcome::Done
 }
 
-fn count_refusal(replicas: &mut Replicas, expected: &ReplicaVersion) {
+fn count_refusal(
+    disk: &mut Disk<impl Storage>,
+    replicas: &mut Replicas,
+    expected: &ReplicaVersion,
+) {
     if let Some(replica) = replicas.get_mut(&expected.replica) {
         replica.refusal_count += 1;
+        replica.record.last_decided = Some(*expected);
+        replica.save(disk);
     }
 }
 
@@ -124,6 +134,7 @@ fn recover_replica(
     let history = &disk.record.history;
     let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
     record.recovery_index = source.last_index + RECOVERY_INDEX_GAP;
+    record.last_decided = Some(*source);
     let replica = Replica::new(id, record, context.now);
 
     disk.writes.release_replica(id);

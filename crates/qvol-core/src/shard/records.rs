@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::from_slice;
 
 use crate::{
-    DiskHistory, DiskId, Epoch, LogIndex, RecordKey, ReplicaCondition, ReplicaId, ResyncLimits,
-    Storage, VolumeConfig, VolumeId, WalIdentity, witness::Witnesses,
+    DiskHistory, DiskId, Epoch, LogIndex, RecordKey, ReplicaCondition, ReplicaId, ReplicaVersion,
+    ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity, witness::Witnesses,
 };
 
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
@@ -44,6 +44,9 @@ pub(super) struct ReplicaRecord {
     /// A replica that a volume was recovered from counts as complete through this index. Otherwise 0.
     #[serde(default)]
     pub recovery_index: LogIndex,
+    /// What the last command that the replica refused, or was recovered by, had expected.
+    #[serde(default)]
+    pub last_decided: Option<ReplicaVersion>,
 }
 
 impl ReplicaRecord {
@@ -60,6 +63,7 @@ impl ReplicaRecord {
             resync_cursor: None,
             corrupt_blocks: RangeSet::new(),
             recovery_index: 0,
+            last_decided: None,
         }
     }
 }

@@ -172,9 +172,42 @@ fn a_source_that_reaches_a_majority_refuses_for_good() {
             assert!(matches!(outcome, CommandOutcome::Refused(_)), "{outcome:?}");
             [C, A, B].into_iter().for_each(|node| cluster.cut_power(node));
             cluster.start_node(C);
-            assert_superseded_without_effect(cluster, command);
+            assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Failed);
         });
     }
+}
+
+#[test]
+fn a_recovery_that_lost_to_another_stays_failed_after_a_restart() {
+    run_unchecked_scenario(|cluster| {
+        lose_majority(cluster);
+        let [winner, loser] = [NEW_VOLUME, VolumeId(8)].map(|new_volume| {
+            plan_replica_command(cluster, C, ReplicaAction::Recover { new_volume })
+        });
+        assert_eq!(get_outcome(cluster.call_host(C, winner.clone())), CommandOutcome::Done);
+        cluster.cut_power(C);
+        cluster.start_node(C);
+        assert_eq!(get_outcome(cluster.call_host(C, loser)), CommandOutcome::Failed);
+        assert_eq!(get_outcome(cluster.call_host(C, winner)), CommandOutcome::Done);
+    });
+}
+
+#[test]
+fn a_restored_refusal_does_not_report_the_next_recovery_as_failed() {
+    run_unchecked_scenario(|cluster| {
+        lose_majority(cluster);
+        let HostCall::CommandReplica(fields) = plan_replica_command(cluster, C, RECOVER) else {
+            unreachable!()
+        };
+        let cancel = HostCall::CommandReplica(ReplicaCommand { is_cancelled: true, ..fields });
+        assert_eq!(get_outcome(cluster.call_host(C, cancel)), CommandOutcome::Failed);
+        let snapshot = cluster.take_snapshot(C).unwrap();
+        let command = plan_replica_command(cluster, C, RECOVER);
+        assert_eq!(get_outcome(cluster.call_host(C, command.clone())), CommandOutcome::Done);
+        cluster.restore_snapshot(snapshot);
+        cluster.start_node(C);
+        assert_superseded_without_effect(cluster, command);
+    });
 }
 
 #[test]
@@ -275,7 +308,9 @@ fn a_power_cut_leaves_the_source_unchanged_or_wholly_recovered() {
             cluster.cut_power(C);
             cluster.start_node(C);
             if get_outcome(cluster.call_host(C, command)) == CommandOutcome::Superseded {
-                assert_eq!(cluster.get_host_status(C).replicas[0].version.last_index, last_index);
+                let version = cluster.get_host_status(C).replicas[0].version;
+                assert_ne!(version.volume, NEW_VOLUME);
+                assert_eq!(version.last_index, last_index);
                 let action = ReplicaAction::Recover { new_volume: VolumeId(8) };
                 let command = plan_replica_command(&mut cluster, C, action);
                 assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);

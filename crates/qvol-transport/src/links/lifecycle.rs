@@ -165,6 +165,9 @@ impl Links {
             Purpose::Probe if !is_dialed => return self.accept_probe(index),
             _ => {}
         }
+        if id.is_frontend() && [hello.from, hello.to] != [Part::Gateway; 2] {
+            return Err(ConnectionError::Protocol("a frontend's hello names a shard"));
+        }
         connection.stream.disable_keepalive()?;
         // Only an answer counts, since only a host is dialed.
         if is_dialed && hello.is_refusal {

@@ -118,7 +118,8 @@ impl Links {
         else {
             return Err(ConnectionError::Protocol("a message came before the hello"));
         };
-        if node.is_frontend() && !(from == Part::Gateway && message.is_allowed_from_frontend()) {
+        let is_between_gateways = [from, to] == [Part::Gateway; 2];
+        if node.is_frontend() && !(is_between_gateways && message.is_allowed_from_frontend()) {
             return Err(ConnectionError::Protocol(
                 "a frontend sent a message that only a host may",
             ));

@@ -92,6 +92,8 @@ fn bad_frames_and_identities_close_only_their_connection() {
         to: Part::Gateway,
         message: build_control_message(1),
     };
+    let to_shard = Envelope { from: Part::Gateway, to: Part::Shard(Slot(0)), ..from_shard.clone() };
+    let shard_hello = Hello { from: Part::Shard(Slot(0)), ..build_hello(WIRE_VERSION, Some("x")) };
     let oversized = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes().to_vec();
     let cases = [
         (Role::Host, [encode_hello(WIRE_VERSION + 1, None), vec![]]),
@@ -110,6 +112,8 @@ fn bad_frames_and_identities_close_only_their_connection() {
         (Role::Host, [frontend_hello.clone(), host_only.clone()]),
         (Role::Frontend, [frontend_hello.clone(), host_only]),
         (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(from_shard))]),
+        (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(to_shard))]),
+        (Role::Frontend, [encode_frame(&shard_hello), vec![]]),
         (Role::Frontend, [host_hello.clone(), vec![]]),
         (Role::Admin, [frontend_hello.clone(), vec![]]),
     ];

@@ -29,7 +29,7 @@ pub struct Writer {
     /// One client with an ID, or clients without. A config of 0.1.0 can list several with an ID.
     pub clients: Vec<ClientId>,
     /// That of `attachment`.
-    #[serde(default, rename = "disk")]
+    #[serde(default)]
     pub machine: MachineId,
     /// The writing connection of a client with an ID.
     #[serde(default)]

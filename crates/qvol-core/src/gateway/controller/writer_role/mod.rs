@@ -381,6 +381,11 @@ mod tests {
         let claimant =
             Claimant { client: &first, attachment: Default::default(), machine: MachineId(1) };
         assert!(claimant.may_share_with(&Writer::default(), &second));
+        // Some later versions recorded a disk's id, which is no machine's.
+        let mut record = serde_json::to_value(Writer::default()).unwrap();
+        record.as_object_mut().unwrap().remove("machine");
+        record["disk"] = serde_json::to_value(crate::DiskId(2)).unwrap();
+        assert!(claimant.may_share_with(&serde_json::from_value(record).unwrap(), &second));
         assert!(
             !claimant
                 .may_share_with(&Writer { machine: MachineId(2), ..Writer::default() }, &second)

@@ -267,6 +267,12 @@ impl Ledger {
         self.volumes.get(&volume).into_iter().flat_map(|ledger| ledger.configs.values())
     }
 
+    /// Returns a config which claims that its volume went on from a rolled-back disk.
+    pub fn find_proven_rollback(&self) -> Option<&Arc<VolumeConfig>> {
+        let mut configs = self.volumes.values().flat_map(|ledger| ledger.configs.values());
+        configs.find(|config| config.rollbacks.get_count() > 0)
+    }
+
     pub fn is_applied(&self, volume: VolumeId, value: Value) -> bool {
         let ledger = &self.volumes[&volume];
         let mut keys = ledger.entries_by_value.get(&value).into_iter().flatten();

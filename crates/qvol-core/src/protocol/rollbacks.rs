@@ -24,7 +24,7 @@ pub struct RollbackEvidence {
 }
 
 impl RollbackEvidence {
-    pub(crate) fn get_count(&self) -> u32 {
+    pub fn get_count(&self) -> u32 {
         self.count
     }
 

@@ -133,6 +133,7 @@ impl Run {
     fn check_doubts(&self) {
         if !self.has_rolled_back_markers {
             assert_eq!(self.world.late_discovery, None);
+            assert_eq!(self.world.ledger.find_proven_rollback(), None);
         }
         for (replica, condition) in self.world.ledger.get_doubts() {
             // A crash can separate the deletions of a replica and of its record.

@@ -77,7 +77,7 @@ impl Survey {
     /// Returns the volume's replicas that are not pending, whether or not they are members.
     pub fn list_copies(&self, volume: VolumeId) -> Vec<(NodeId, &ReplicaStatus)> {
         (self.answers.iter())
-            .flat_map(|(node, host)| host.replicas.iter().map(|replica| (*node, replica)))
+            .flat_map(|(node, host)| host.list_running_replicas().map(|replica| (*node, replica)))
             .filter(|(_, replica)| replica.volume == volume && replica.config.is_some())
             .collect()
     }

@@ -38,9 +38,14 @@ pub struct HostStatus {
 }
 
 impl HostStatus {
-    /// Whether a replica that `replicas` lacks is not on the host.
+    /// Returns the replicas that can answer a request. Those of a hung disk are only remembered.
+    pub fn list_running_replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.replicas.iter().filter(|status| status.is_running(&self.shards))
+    }
+
+    /// Whether `replicas` is current, and a replica that it lacks is not on the host.
     pub fn has_all_disks(&self) -> bool {
-        !self.shards.values().any(|state| *state == ShardState::Opening)
+        self.shards.values().all(|state| *state == ShardState::Running)
     }
 }
 
@@ -148,6 +153,15 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// `shards` are those of its host. A replica that is no member may be on any of them.
+    pub(crate) fn is_running(&self, shards: &BTreeMap<Slot, ShardState>) -> bool {
+        let mut members = self.config.iter().flat_map(|config| config.get_members());
+        let own_slot = members.find(|member| member.replica == self.replica).map(|it| it.slot);
+        !shards.iter().any(|(slot, state)| {
+            *state == ShardState::Hung && own_slot.is_none_or(|own_slot| own_slot == *slot)
+        })
+    }
+
     fn get_voting_config(&self) -> Option<&Arc<VolumeConfig>> {
         self.config.as_ref().filter(|_| self.condition == ReplicaCondition::Intact)
     }

@@ -26,6 +26,18 @@ fn recovery_is_refused_while_the_volume_may_have_a_majority() {
     }
 }
 
+#[test]
+fn copy_on_a_hung_disk_is_neither_part_of_a_majority_nor_the_survivor() {
+    let mut fleet = Fleet::new(5);
+    fleet.add_volume("vm", [3, 1, 2]);
+    fleet.remove_controller("vm");
+    fleet.silence_host(3);
+    fleet.get_host(1).shards.insert(Slot(0), ShardState::Hung);
+    let plan = TestServer::start(fleet).client.plan_recovery(&"vm".into(), None).unwrap();
+    assert_eq!((plan.survivor.as_str(), plan.copies.len()), ("host2", 1));
+    assert_eq!(plan.lost_nodes, ["host3", "host1"]);
+}
+
 fn build_fleet_without_majority() -> Fleet {
     let mut fleet = Fleet::new(5);
     fleet.add_volume("vm", [3, 1, 2]);

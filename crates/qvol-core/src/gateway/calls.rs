@@ -169,11 +169,14 @@ impl Gateway {
         self.shards.are_all_open().then(|| Reply::Replicas(matches.collect()))
     }
 
-    /// Returns `None` if the host's only copy may be on a disk that is opening.
+    /// Returns `None` if the host's only copy may be on a disk that is opening or hung.
     fn list_copies(&self, volume: VolumeId) -> Option<Reply> {
         let replicas = self.shards.list_statuses(&self.context);
-        let replicas = Vec::from_iter(replicas.filter(|replica| replica.volume == volume));
-        (self.shards.are_all_open() || !replicas.is_empty())
+        let states = self.shards.list_states(&self.context);
+        let (replicas, hung): (Vec<_>, Vec<_>) = replicas
+            .filter(|replica| replica.volume == volume)
+            .partition(|replica| replica.is_running(&states));
+        ((self.shards.are_all_open() && hung.is_empty()) || !replicas.is_empty())
             .then(|| Reply::Copies(Copies { replicas, location: self.get_location(volume) }))
     }
 

@@ -244,6 +244,21 @@ fn a_source_that_was_restored_does_not_report_a_done_recovery_as_failed() {
 }
 
 #[test]
+fn replicas_on_hung_disks_are_no_majority_and_no_answer() {
+    run_unchecked_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        cluster.run_for(from_millis(500));
+        [A, B].into_iter().for_each(|node| cluster.set_shard_hung(node, true));
+        cluster.run_for(TIMEOUT);
+        let command = plan_replica_command(cluster, C, RECOVER);
+        assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+        // Placement and drains must treat such a host as unreachable.
+        assert!(!cluster.get_host_status(A).has_all_disks());
+    });
+}
+
+#[test]
 fn a_source_that_pauses_during_its_probe_asks_again() {
     run_scenario(|cluster| {
         lose_majority(cluster);

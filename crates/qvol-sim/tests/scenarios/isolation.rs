@@ -1,0 +1,274 @@
+//! What the other volumes of its hosts can cost a guest. See `docs/flow-control.md`.
+
+use std::{ops::Range, time::Duration};
+
+use qvol_core::HostCall;
+use qvol_sim::from_micros;
+use qvol_storage::{DeviceCosts, EngineOptions};
+
+use crate::{cluster::*, guests::*};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+const VOLUME_BYTES: u64 = 16 * MIB;
+/// 1 GiB or 26,000 small requests a second, as the disk of `docs/performance.md`.
+const DEVICE: DeviceCosts = DeviceCosts {
+    request_time: from_micros(35),
+    mebibyte_time: from_micros(977),
+    punch_time: from_micros(500),
+};
+/// A light commit takes that disk up to 0.5 ms.
+const DEVICE_LATENCY: Duration = from_micros(250);
+const LIGHT_WRITES: Load =
+    Load { interval: from_millis(10), ..Load::random(Access::Write, 4 * KIB, 1) };
+const LIGHT_READS: Load = Load { access: Access::Read, ..LIGHT_WRITES };
+const LARGE_WRITES: Load = Load::sequential(Access::Fill, MIB, 16);
+const DEEP_WRITES: Load = Load::random(Access::Fill, 4 * KIB, 256);
+const LARGE_READS: Load = Load::sequential(Access::Read, MIB, 16);
+const SECOND: Duration = from_millis(1000);
+/// One of each kind is on a host without a replica.
+const LIGHT_NODES: [NodeIndex; 4] = [A, B, D, A];
+const HEAVY_NODES: [NodeIndex; 4] = [A, B, D, B];
+
+fn start_cluster(wal_bytes: u64) -> Cluster {
+    // A block cache would spare the device all reads of such small volumes.
+    let engine = EngineOptions { wal_bytes, block_cache_bytes: 0, ..EngineOptions::default() };
+    let (storage, skips_entry_checks) = (StorageKind::Engine, true);
+    Cluster::new(WorldOptions { storage, engine, skips_entry_checks, ..build_options() }, 64 * KIB)
+}
+
+fn set_costs(cluster: &mut Cluster, nodes: &[NodeIndex], costs: DeviceCosts) {
+    for node in nodes {
+        cluster.set_disk_conditions(
+            *node,
+            DiskConditions { costs, latency: DEVICE_LATENCY, ..Default::default() },
+        );
+    }
+}
+
+/// Returns the takeovers, skips and resyncs of all running hosts.
+fn count_reactions(cluster: &mut Cluster) -> [u64; 3] {
+    let mut counts = [0; 3];
+    for node in cluster.list_hosts() {
+        let counters = cluster.get_counters(node);
+        counts[0] += counters.takeovers;
+        counts[1] += counters.members_skipped;
+        counts[2] += counters.resyncs_completed + counters.resync_bytes_received;
+    }
+    counts
+}
+
+/// Light guests, and heavy ones on filled volumes, all with their replicas on A, B and C.
+struct Neighbors {
+    cluster: Cluster,
+    /// The light ones come first. The last of them reads.
+    guests: Vec<Guest>,
+    quiet_p99: Duration,
+}
+
+impl Neighbors {
+    fn start() -> Self {
+        let mut cluster = start_cluster(32 * MIB);
+        let nodes = [LIGHT_NODES, HEAVY_NODES].concat();
+        let mut guests = Guest::start_all(&mut cluster, VOLUME_BYTES, &nodes);
+        guests[LIGHT_NODES.len() - 1..].iter().for_each(|guest| guest.fill_volume(&mut cluster));
+        cluster.run_for(5 * SECOND);
+        set_costs(&mut cluster, &[A, B, C], DEVICE);
+        for (guest, load) in guests.iter_mut().zip([LIGHT_WRITES; 3].iter().chain([&LIGHT_READS])) {
+            guest.load = Some(*load);
+            cluster.run_for(from_micros(2500));
+        }
+        let mut neighbors = Self { cluster, guests, quiet_p99: Duration::ZERO };
+        let period = neighbors.run_for(SECOND);
+        neighbors.quiet_p99 = neighbors.measure_light_guests(&period).0;
+        neighbors
+    }
+
+    fn set_loads(&mut self, loads: [Option<Load>; 4]) {
+        let heavy_guests = self.guests[LIGHT_NODES.len()..].iter_mut();
+        heavy_guests.zip(loads).for_each(|(guest, load)| guest.load = load);
+    }
+
+    fn run_for(&mut self, duration: Duration) -> Range<Duration> {
+        run_guests(&mut self.cluster, &mut self.guests, duration)
+    }
+
+    /// Returns the p99 and the highest latency.
+    fn measure_light_guests(&self, period: &Range<Duration>) -> (Duration, Duration) {
+        let light_guests = self.guests[..LIGHT_NODES.len()].iter();
+        let mut latencies = Vec::from_iter(
+            light_guests.flat_map(|guest| guest.list_latencies(&self.cluster, period)),
+        );
+        latencies.sort();
+        (latencies[latencies.len() * 99 / 100], latencies[latencies.len() - 1])
+    }
+
+    fn list_heavy_rates(&self, period: &Range<Duration>) -> Vec<f64> {
+        let heavy_guests = self.guests[LIGHT_NODES.len()..].iter();
+        heavy_guests.map(|guest| guest.measure_rate(&self.cluster, period)).collect()
+    }
+
+    #[track_caller]
+    fn check_light_guests(&self, period: &Range<Duration>) {
+        let (p99, max_latency) = self.measure_light_guests(period);
+        let (quiet_p99, rates) = (self.quiet_p99, self.list_heavy_rates(period));
+        let summary = format!(
+            "p99 {p99:?}, quiet {quiet_p99:?}, longest {max_latency:?}, beside {rates:.1?} MiB/s"
+        );
+        println!("{summary}");
+        self.cluster.check_no_request_failed();
+        assert!(p99 <= 2 * quiet_p99 + from_millis(2), "{summary}");
+        assert!(max_latency < from_millis(100), "{summary}");
+    }
+
+    /// Checks the light guests, and that the load alone causes no takeover, skip or resync. Returns
+    /// the heavy guests' rates.
+    #[track_caller]
+    fn check_beside(&mut self, loads: [Load; 4]) -> Vec<f64> {
+        let reaction_counts = count_reactions(&mut self.cluster);
+        self.set_loads(loads.map(Some));
+        let period = self.run_for(SECOND * 3 / 4);
+        self.check_light_guests(&period);
+        assert_eq!(count_reactions(&mut self.cluster), reaction_counts);
+        self.list_heavy_rates(&(period.start + SECOND / 4..period.end))
+    }
+}
+
+/// Checks that each rate is within 20% of the mean, and that they sum to `min_total` MiB/s.
+#[track_caller]
+fn check_shares(rates: &[f64], min_total: f64) {
+    let total: f64 = rates.iter().sum();
+    let is_fair = |rate: &f64| (0.8..=1.2).contains(&(rate * rates.len() as f64 / total));
+    assert!(total >= min_total && rates.iter().all(is_fair), "{rates:.1?} MiB/s");
+}
+
+#[test]
+fn light_guests_are_isolated_from_large_writes() {
+    check_shares(&Neighbors::start().check_beside([LARGE_WRITES; 4]), 650.0);
+}
+
+#[test]
+fn light_guests_are_isolated_from_deep_queues() {
+    check_shares(&Neighbors::start().check_beside([DEEP_WRITES; 4]), 50.0);
+}
+
+#[test]
+fn light_guests_are_isolated_from_large_reads() {
+    let rates = Neighbors::start().check_beside([LARGE_READS; 4]);
+    assert!(rates.iter().sum::<f64>() >= 1600.0, "{rates:.1?} MiB/s");
+}
+
+#[test]
+fn light_guests_are_isolated_from_discard_storms() {
+    let discards =
+        Load { stride_bytes: Some(16 * KIB), ..Load::sequential(Access::Zero, 8 * KIB, 16) };
+    Neighbors::start().check_beside([discards, discards, DEEP_WRITES, LARGE_WRITES]);
+}
+
+#[test]
+fn light_guests_are_isolated_from_zeroing() {
+    let zeroing = Load::sequential(Access::Zero, VOLUME_BYTES, 1);
+    Neighbors::start().check_beside([zeroing, zeroing, zeroing, LARGE_WRITES]);
+}
+
+#[test]
+fn light_guests_are_isolated_from_large_writes_that_fill_a_link() {
+    let mut neighbors = Neighbors::start();
+    neighbors.cluster.link_conditions.bytes_per_second = 500 * MIB;
+    neighbors.check_beside([LARGE_WRITES; 4]);
+}
+
+#[test]
+fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
+    let mut neighbors = Neighbors::start();
+    neighbors.set_loads([LARGE_WRITES, LARGE_WRITES, DEEP_WRITES, LARGE_READS].map(Some));
+    let start = neighbors.run_for(SECOND / 4).start;
+    neighbors.cluster.cut_power(C);
+    neighbors.run_for(SECOND / 2);
+    neighbors.cluster.start_node(C);
+    let end = neighbors.run_for(SECOND * 3 / 2).end;
+    neighbors.check_light_guests(&(start..end));
+    assert!(neighbors.cluster.get_counters(C).resync_bytes_received > 4 * MIB);
+}
+
+#[test]
+fn light_guests_are_isolated_from_scrubs() {
+    let mut neighbors = Neighbors::start();
+    for guest in &neighbors.guests {
+        let volume = neighbors.cluster.get_volume(guest.volume).id;
+        for node in [A, B, C] {
+            neighbors.cluster.call_host(node, HostCall::StartScrub(volume)).unwrap();
+        }
+    }
+    let period = neighbors.run_for(SECOND);
+    neighbors.check_light_guests(&period);
+    assert!(neighbors.cluster.get_counters(A).scrubbed_bytes > 16 * MIB);
+}
+
+#[test]
+fn a_shallow_queue_gets_the_same_share_as_deep_ones() {
+    let shallow_writes = Load { queue_depth: 3, ..LARGE_WRITES };
+    let mut neighbors = Neighbors::start();
+    let rates = neighbors.check_beside([shallow_writes, LARGE_WRITES, LARGE_WRITES, LARGE_WRITES]);
+    check_shares(&rates, 650.0);
+}
+
+/// Starts 45 guests of `load`, on the hosts of `nodes` in turn.
+fn start_crowd(
+    cluster: &mut Cluster,
+    size_bytes: u64,
+    nodes: &[NodeIndex],
+    load: Load,
+) -> Vec<Guest> {
+    let nodes = Vec::from_iter(nodes.iter().copied().cycle().take(45));
+    let mut guests = Guest::start_all(cluster, size_bytes, &nodes);
+    guests.iter_mut().for_each(|guest| guest.load = Some(load));
+    guests
+}
+
+fn find_longest_wait(cluster: &Cluster, guests: &[Guest], period: &Range<Duration>) -> Duration {
+    guests.iter().flat_map(|guest| guest.list_latencies(cluster, period)).max().unwrap()
+}
+
+/// C is the bottleneck of every volume, as when it also serves other hosts' guests.
+#[test]
+fn overload_alone_causes_no_takeover_skip_or_resync() {
+    let mut cluster = start_cluster(32 * MIB);
+    let mut guests = start_crowd(&mut cluster, VOLUME_BYTES, &[A, B, C], LARGE_WRITES);
+    let get_costs = |millis| DeviceCosts { mebibyte_time: from_millis(millis), ..DEVICE };
+    set_costs(&mut cluster, &[A, B], get_costs(8));
+    set_costs(&mut cluster, &[C], get_costs(16));
+    let reaction_counts = count_reactions(&mut cluster);
+    run_guests(&mut cluster, &mut guests, 5 * SECOND);
+    assert_eq!(count_reactions(&mut cluster), reaction_counts);
+    cluster.check_no_request_failed();
+}
+
+/// C is dead, and B takes 100 operations a second. Returns the longest wait in 90 s.
+fn measure_slow_majority(queue_depth: usize, is_restarting: bool) -> Duration {
+    let mut cluster = start_cluster(EngineOptions::default().wal_bytes);
+    let load = Load::random(Access::Fill, 4 * KIB, queue_depth);
+    let mut guests = start_crowd(&mut cluster, 64 * MIB, &[A, D, E], load);
+    cluster.cut_power(C);
+    let operation_time = from_millis(10);
+    cluster.set_disk_conditions(B, DiskConditions { operation_time, ..Default::default() });
+    let start = run_guests(&mut cluster, &mut guests, 45 * SECOND).start;
+    if is_restarting {
+        cluster.restart(B);
+    }
+    let end = run_guests(&mut cluster, &mut guests, 45 * SECOND).end;
+    cluster.check_no_request_failed();
+    let longest_wait = find_longest_wait(&cluster, &guests, &(start..end));
+    println!("the longest wait is {longest_wait:?}");
+    longest_wait
+}
+
+#[test]
+fn a_slow_majority_serves_45_volumes_at_depth_16_within_10_s_across_a_restart() {
+    assert!(measure_slow_majority(16, true) < 10 * SECOND);
+}
+
+#[test]
+fn a_slow_majority_serves_45_volumes_at_depth_128_within_30_s() {
+    assert!(measure_slow_majority(128, false) < 30 * SECOND);
+}

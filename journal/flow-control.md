@@ -38,8 +38,8 @@ The scenarios now use the 1 GiB/s of the reference disk. At 300 MiB/s one merged
 | **The same, less 100 ms while the storage has no capacity** | 0 skips, against 262 before. A disk of 100 operations a second takes 300 to 500 ms then |
 | Silence of this volume alone | Not built. With 45 volumes a turn comes every 190 ms on a busy disk. So the reported queue time excuses a gap, and so does any other volume's acknowledgement |
 
-The old window waited first and buffered afterwards. The new buffer opens after 25 ms of silence, and the wait comes at its end,
-so a short pause costs a heavy guest 25 ms and no resync.
+The old window waited first and buffered afterwards. The new buffer opens after a short silence, and the wait comes at its end,
+so a short pause costs a heavy guest a few milliseconds and no resync.
 
 A member behind a slow link that acknowledges steadily now sets the volume's rate. The old rule skipped it, unless other volumes shared the link.
 

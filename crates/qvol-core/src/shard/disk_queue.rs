@@ -11,8 +11,9 @@ use crate::{
     flow::{DelayWindow, Scheduler},
 };
 
-/// A replica is light while it has at most this many requests and bytes queued or in the storage.
-const MAX_LIGHT_COUNT: usize = 4;
+/// A replica is light while its guest has at most this many requests in flight, and this many bytes
+/// are queued or in the storage.
+const MAX_LIGHT_DEPTH: usize = 4;
 const MAX_LIGHT_BYTES: usize = 80 << 10;
 /// A replica that had twice as much is not light for this long. Its requests come in batches, and the
 /// first of each would otherwise find the queue empty.
@@ -34,6 +35,8 @@ pub(super) struct Ticket {
     pub flow: Flow,
     pub bytes: usize,
     pub queued_at: Duration,
+    /// How many requests its guest had in flight with it, if that is known.
+    pub guest_depth: Option<usize>,
     /// Set when the request leaves the queue.
     pub priority: Priority,
     cost: u64,
@@ -44,7 +47,16 @@ pub(super) struct Ticket {
 impl Ticket {
     pub fn new(flow: Flow, cost: u64, bytes: usize, now: Duration) -> Self {
         let priority = Priority::Bulk;
-        Self { flow, bytes, queued_at: now, priority, cost, started_at: now, window_bytes: 0 }
+        Self {
+            flow,
+            bytes,
+            queued_at: now,
+            guest_depth: None,
+            priority,
+            cost,
+            started_at: now,
+            window_bytes: 0,
+        }
     }
 
     pub fn get_queue_time(&self) -> Duration {
@@ -57,6 +69,16 @@ impl Ticket {
 pub(super) struct Usage {
     pub request_count: usize,
     pub bytes: usize,
+    /// Of the latest request.
+    guest_depth: Option<usize>,
+}
+
+impl Usage {
+    /// A deferred member gets a shallow guest's entries in batches, so their count says little.
+    fn is_within(&self, factor: usize) -> bool {
+        self.guest_depth.unwrap_or(self.request_count) <= factor * MAX_LIGHT_DEPTH
+            && self.bytes <= factor * MAX_LIGHT_BYTES
+    }
 }
 
 /// A fair queue in front of a window of measured delay. Light replicas pass both, and so does
@@ -96,9 +118,10 @@ impl<T> DiskQueue<T> {
         let usage = self.usages.entry(ticket.flow).or_default();
         usage.request_count += 1;
         usage.bytes += ticket.bytes;
+        usage.guest_depth = ticket.guest_depth;
         self.total_bytes += ticket.bytes;
         let now = ticket.queued_at;
-        if usage.request_count > 2 * MAX_LIGHT_COUNT || usage.bytes > 2 * MAX_LIGHT_BYTES {
+        if !usage.is_within(2) {
             if self.heavy_until.insert(ticket.flow, now + HEAVY_DURATION).is_none() {
                 self.heavy_until.retain(|_, until| now < *until);
             }
@@ -114,11 +137,9 @@ impl<T> DiskQueue<T> {
     }
 
     fn classify_flow(&mut self, flow: Flow) {
-        let Usage { request_count, bytes } = self.get_usage(flow);
         if flow != Flow::Background
             && !self.heavy_until.contains_key(&flow)
-            && request_count <= MAX_LIGHT_COUNT
-            && bytes <= MAX_LIGHT_BYTES
+            && self.get_usage(flow).is_within(1)
             && self.scheduler.get_backlog(flow).item_count > 0
         {
             self.light_flows.insert(flow);

@@ -117,15 +117,19 @@ impl WriteQueue {
         if self.queue.get_total_bytes() >= MAX_TOTAL_BYTES && self.queue.get_usage(flow).bytes > 0 {
             return;
         }
-        let (mut cost, mut bytes) = (0, ENTRY_OVERHEAD_BYTES);
-        if let Work::Request { request: ReplicaRequest::Append { entry, .. }, .. } = &work {
+        let mut ticket = Ticket::new(flow, 0, ENTRY_OVERHEAD_BYTES, now);
+        if let Work::Request { request: ReplicaRequest::Append { entry, commit_index }, .. } = &work
+        {
             if !self.held_entries.insert((replica, entry.index)) {
                 return;
             }
-            (cost, bytes) =
-                (storage.estimate_cost(replica, &entry.operation), entry.get_credit_bytes());
+            let cost = storage.estimate_cost(replica, &entry.operation);
+            ticket = Ticket::new(flow, cost, entry.get_credit_bytes(), now);
+            // An entry that was sent after its commit tells nothing about the guest.
+            let depth = entry.index.saturating_sub(*commit_index) as usize;
+            ticket.guest_depth = (depth > 0).then_some(depth);
         }
-        self.queue.push(Ticket::new(flow, cost, bytes, now), weight, work);
+        self.queue.push(ticket, weight, work);
     }
 
     pub fn push_chunk(&mut self, chunk: ReceivedChunk, now: Duration) {

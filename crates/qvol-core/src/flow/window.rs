@@ -8,10 +8,13 @@ const MIN_LIMIT_BYTES: usize = 256 << 10;
 /// requests for each sync, because its delay varies for other reasons than this window.
 const MIN_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const MAX_LIMIT_BYTES: usize = 16 << 20;
-/// What a queue may add to 1.5 times the base delay: half of a light guest's allowance of 2 ms.
-const QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// What the queue may add to a light guest's latency, besides a quarter of the base delay. The
+/// device's scheduler and the links need the rest of its allowance of 2 ms.
+const QUEUE_DELAY: Duration = Duration::from_micros(500);
+/// Without a light guest, the queue may be this much longer, which makes batches larger.
+const RELAXED_FACTOR: u32 = 4;
 /// One round in this many runs at the lowest limit, to find a base delay that has fallen.
-const PROBE_PERIOD: u32 = 128;
+const PROBE_PERIOD: u64 = 128;
 
 /// A limit on the bytes in flight that holds their delay near that of an idle device, as FAST TCP's
 /// window does. The limit changes once in each *round*, in which about half of it completes.
@@ -24,7 +27,9 @@ pub(crate) struct DelayWindow {
     base_delay: Duration,
     smoothed_delay: Duration,
     round: Round,
-    round_count: u32,
+    round_count: u64,
+    /// The short queue applies while `round_count` is below this.
+    relaxed_round: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -46,6 +51,7 @@ impl Default for DelayWindow {
             smoothed_delay: Duration::ZERO,
             round: Round::default(),
             round_count: 0,
+            relaxed_round: 0,
         }
     }
 }
@@ -68,6 +74,11 @@ impl DelayWindow {
     /// Returns the recent time from the start of a request to its end.
     pub fn get_delay(&self) -> Duration {
         self.smoothed_delay
+    }
+
+    /// Keeps the queue short for the next requests of a light guest.
+    pub fn record_light_request(&mut self) {
+        self.relaxed_round = self.round_count + 4 * PROBE_PERIOD;
     }
 
     pub fn start_request(&mut self, bytes: usize) {
@@ -94,7 +105,8 @@ impl DelayWindow {
         let delay =
             Duration::from_secs_f64(round.weighted_delay / round.finished_bytes.max(1) as f64);
         self.smoothed_delay = (self.smoothed_delay + delay) / 2;
-        let target = self.base_delay * 3 / 2 + QUEUE_DELAY;
+        let factor = if self.round_count < self.relaxed_round { 1 } else { RELAXED_FACTOR };
+        let target = self.base_delay + (self.base_delay / 4 + QUEUE_DELAY) * factor;
         if delay > target && self.limit_bytes == MIN_LIMIT_BYTES {
             // Gradually, so that one stall does not open the window.
             self.base_delay = target;
@@ -104,7 +116,7 @@ impl DelayWindow {
             self.limit_bytes = limit_bytes.clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
         }
         self.base_delay = self.base_delay.min(delay);
-        self.round_count = self.round_count.wrapping_add(1);
+        self.round_count += 1;
     }
 }
 
@@ -128,6 +140,7 @@ mod tests {
         let (mut in_flight, mut delays) = (VecDeque::new(), Vec::new());
         loop {
             while window.has_room() && started_count < REQUEST_COUNT {
+                window.record_light_request();
                 window.start_request(REQUEST_BYTES);
                 busy_end = busy_end.max(*now) + TRANSFER_TIME;
                 in_flight.push_back(*now..busy_end + latency);

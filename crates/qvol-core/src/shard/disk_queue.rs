@@ -199,6 +199,9 @@ impl<T> DiskQueue<T> {
     pub fn start_request(&mut self, ticket: &mut Ticket, window_bytes: usize, now: Duration) {
         (ticket.started_at, ticket.window_bytes) = (now, window_bytes);
         self.window.start_request(window_bytes);
+        if ticket.priority == Priority::Light {
+            self.window.record_light_request();
+        }
     }
 
     pub fn finish_request(&mut self, ticket: Ticket, now: Duration) {

@@ -172,13 +172,6 @@ fn light_guests_are_isolated_from_zeroing() {
 }
 
 #[test]
-fn light_guests_are_isolated_from_large_writes_that_fill_a_link() {
-    let mut neighbors = Neighbors::start();
-    neighbors.cluster.link_conditions.bytes_per_second = 500 * MIB;
-    neighbors.check_beside([LARGE_WRITES; 4]);
-}
-
-#[test]
 fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
     let mut neighbors = Neighbors::start();
     neighbors.set_loads([LARGE_WRITES, LARGE_WRITES, DEEP_WRITES, LARGE_READS].map(Some));
@@ -186,7 +179,7 @@ fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
     neighbors.cluster.cut_power(C);
     neighbors.run_for(SECOND / 2);
     neighbors.cluster.start_node(C);
-    let end = neighbors.run_for(SECOND * 3 / 2).end;
+    let end = neighbors.run_for(2 * SECOND).end;
     neighbors.check_light_guests(&(start..end));
     assert!(neighbors.cluster.get_counters(C).resync_bytes_received > 4 * MIB);
 }

@@ -27,7 +27,23 @@ The third column also has credit. Tracing the device's queue explained the rows 
   into the WAL at once.
 - The window's mean delay counted a discard like a large write, so small requests opened it for large ones. It is weighted by bytes.
 
-The scenarios now use the 1 GiB/s of the reference disk. At 300 MiB/s one merged write of 1 MiB alone exceeds the allowance.
+**The scenarios no longer use that device**, on which the target is missed: one merged write of 1 MiB alone exceeds the allowance.
+They use the reference disk's 1 GiB/s and its 0.5 ms for a commit, where the quiet p99 is 1.2 ms and the limit 4.3.
+With 1 GiB/s and 0.2 ms, the limit is 3.2 ms, and large writes gave 3.9. A scenario with links of 500 MiB/s gave 5.3 ms, and was
+dropped: the simulated links lack the real ones' bound on bytes in flight.
+
+| The shard window's target | Zeroing | Discards |
+|---|---|---|
+| 1.5 times the base delay, plus 1 ms | 6.0 | 4.9 |
+| **1.25 times, plus 0.5 ms**, while a light guest is active | 4.1 | 3.4 |
+
+## Who is light
+
+| Rule | Verdict |
+|---|---|
+| At most 4 requests at the shard | On real processes, 4,300 entries a second passed as light where light guests sent 600: the first of each batch |
+| And not over 8 in the last 100 ms | Stops that. But a deferred member gets a light guest's entries five at a time, and they wait for a round of all heavy volumes |
+| **The entry's distance from the commit index**, which is the guest's depth | Kept, with the 100 ms |
 
 ## Who is skipped
 

@@ -45,6 +45,20 @@ dropped: the simulated links lack the real ones' bound on bytes in flight.
 | And not over 8 in the last 100 ms | Stops that. But a deferred member gets a light guest's entries five at a time, and they wait for a round of all heavy volumes |
 | **The entry's distance from the commit index**, which is the guest's depth | Kept, with the 100 ms |
 
+## Real processes
+
+`benchmarks/isolation`, three nodes on one disk of an 8-core VM, one run of 6 s each. The quiet p99 was 2 to 4 ms, so **the p99 target is missed**.
+Each cell has the light guests' p99 and longest wait in ms, and the heavy guests' MiB/s. No run had a takeover, a skip or a resync.
+
+| Beside | [0.1.0](isolation.md) | Light by count | Light by depth, and others' later commits |
+|---|---|---|---|
+| 1 MiB writes | 6,689; 6,828; 469 | 14; 21; 477 | 12; 18; 503 |
+| 4 KiB writes at depth 128 | 6,885; 6,955; 107 | 31; 66; 106 | 28; 61; 99 |
+| 45 volumes of 1 MiB writes | 8,733; 8,872; 402 | 183; 222; 321 | 79; 134; 327 |
+| 1 MiB reads | 5,587; 5,738; 3,209 | | 7.5; 11; 2,521 |
+
+The rest of the tail was not traced.
+
 ## Who is skipped
 
 | Rule | Verdict |

@@ -30,11 +30,14 @@ const SECOND: Duration = from_millis(1000);
 const LIGHT_NODES: [NodeIndex; 4] = [A, B, D, A];
 const HEAVY_NODES: [NodeIndex; 4] = [A, B, D, B];
 
-fn start_cluster(wal_bytes: u64) -> Cluster {
+fn start_cluster(host_count: usize, wal_bytes: u64) -> Cluster {
     // A block cache would spare the device all reads of such small volumes.
     let engine = EngineOptions { wal_bytes, block_cache_bytes: 0, ..EngineOptions::default() };
     let (storage, skips_entry_checks) = (StorageKind::Engine, true);
-    Cluster::new(WorldOptions { storage, engine, skips_entry_checks, ..build_options() }, 64 * KIB)
+    Cluster::new(
+        WorldOptions { host_count, storage, engine, skips_entry_checks, ..build_options() },
+        64 * KIB,
+    )
 }
 
 fn set_costs(cluster: &mut Cluster, nodes: &[NodeIndex], costs: DeviceCosts) {
@@ -68,7 +71,7 @@ struct Neighbors {
 
 impl Neighbors {
     fn start() -> Self {
-        let mut cluster = start_cluster(32 * MIB);
+        let mut cluster = start_cluster(5, 32 * MIB);
         let nodes = [LIGHT_NODES, HEAVY_NODES].concat();
         let mut guests = Guest::start_all(&mut cluster, VOLUME_BYTES, &nodes);
         guests[LIGHT_NODES.len() - 1..].iter().for_each(|guest| guest.fill_volume(&mut cluster));
@@ -226,7 +229,7 @@ fn find_longest_wait(cluster: &Cluster, guests: &[Guest], period: &Range<Duratio
 /// C is the bottleneck of every volume, as when it also serves other hosts' guests.
 #[test]
 fn overload_alone_causes_no_takeover_skip_or_resync() {
-    let mut cluster = start_cluster(32 * MIB);
+    let mut cluster = start_cluster(5, 32 * MIB);
     let mut guests = start_crowd(&mut cluster, VOLUME_BYTES, &[A, B, C], LARGE_WRITES);
     let get_costs = |millis| DeviceCosts { mebibyte_time: from_millis(millis), ..DEVICE };
     set_costs(&mut cluster, &[A, B], get_costs(8));
@@ -237,11 +240,12 @@ fn overload_alone_causes_no_takeover_skip_or_resync() {
     cluster.check_no_request_failed();
 }
 
-/// C is dead, and B takes 100 operations a second. Returns the longest wait in 90 s.
+/// C is dead with no host to replace it, and B takes 100 operations a second. Returns the longest
+/// wait in 90 s.
 fn measure_slow_majority(queue_depth: usize, is_restarting: bool) -> Duration {
-    let mut cluster = start_cluster(EngineOptions::default().wal_bytes);
+    let mut cluster = start_cluster(3, EngineOptions::default().wal_bytes);
     let load = Load::random(Access::Fill, 4 * KIB, queue_depth);
-    let mut guests = start_crowd(&mut cluster, 64 * MIB, &[A, D, E], load);
+    let mut guests = start_crowd(&mut cluster, 64 * MIB, &[A], load);
     cluster.cut_power(C);
     let operation_time = from_millis(10);
     cluster.set_disk_conditions(B, DiskConditions { operation_time, ..Default::default() });

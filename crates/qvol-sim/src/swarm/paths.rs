@@ -1,5 +1,5 @@
 //! A phase of each run, on a cluster of its own: paths fail by half, and a guest that still has
-//! working routes must regain its rate while the fault lasts.
+//! working routes must be served while the fault lasts.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::{
 /// The promise, for a guest whose own host can run the controller.
 const MAX_WAIT: Duration = from_millis(500);
 /// A standalone frontend may first have to find a host that can.
-const MAX_FRONTEND_WAIT: Duration = from_millis(3000);
+const MAX_FRONTEND_WAIT: Duration = from_millis(2000);
 const PHASE_DURATION: Duration = from_millis(1000);
 
 pub(super) fn check_progress_on_defective_paths(plan: &Plan) {

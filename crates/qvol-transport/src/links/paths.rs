@@ -112,7 +112,9 @@ impl Links {
             let monitor = &connection.monitor;
             is_waiting |= monitor.is_waiting() || !connection.is_established();
             if activity == Activity::Messages && !monitor.is_echo_pending() {
-                if key.channel == Channel::Control {
+                // A sample would only block the small messages that still reach an impaired peer.
+                let impaired = PathFault { peer: key.peer.node, relay: None };
+                if key.channel == Channel::Control && !self.paths.faults.contains(&impaired) {
                     sample_candidates.push((monitor.get_sampled_at(), index));
                 }
                 if has_blind_spot || monitor.is_kernel_round_trip_slow() {

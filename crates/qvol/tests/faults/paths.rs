@@ -147,6 +147,7 @@ fn node_that_reaches_no_member_uses_a_host_without_a_replica_and_survives_its_pa
 fn node_avoids_lossy_paths() {
     run_path_test(Some("node1"), |guest| {
         guest.assert_recovery(&list_both_directions("node1", &["node2", "node3"]), LOSSY);
+        guest.wait_for_path_problem("which now goes through");
     });
 }
 
@@ -213,6 +214,9 @@ fn controller_leaves_a_host_whose_port_loses_packets() {
     run_path_test(None, |guest| {
         let peers = ["node2", "node3", "node4", "attach"];
         guest.assert_recovery(&list_both_directions("node1", &peers), LOSSY);
+        guest.scenario.wait_for_volumes("the controller has left node1", |volume| {
+            volume["controller"].as_str().is_some_and(|node| node != "node1")
+        });
         let takeover_count = guest.scenario.count_takeovers(&NODES);
         guest.wait_for_path_problem("host node1");
         assert_serving_for(&guest.writers, PHASE_DURATION * 2);

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from history import READ_KINDS, Event, read_events
+from rate_limits import RateLimit
 from registers import Registers
 from stalls import StallTracker
 
@@ -51,6 +52,7 @@ class Checker:
         self.read_back_volumes: set[str] = set()
         self.unread_sectors: dict[str, set[int]] = {}
         self.unwritten_volumes: set[str] = set()
+        self.rate_limits: dict[str, RateLimit] = {}
 
     def check_events(self, events: Iterable[Event]) -> None:
         for self.now, name, *arguments in events:
@@ -80,6 +82,11 @@ class Checker:
         self.volumes[name] = Registers(sector_count)
         self.unread_sectors[name] = set(range(sector_count))
         self.unwritten_volumes.add(name)
+
+    def handle_limit(self, volume: str, iops: int, bytes_per_second: int) -> None:
+        self.rate_limits.pop(volume, None)
+        if iops or bytes_per_second:
+            self.rate_limits[volume] = RateLimit(iops, bytes_per_second, self.now)
 
     def handle_open(self, client: str, volume: str) -> None:
         self.client_volumes[client] = volume
@@ -145,6 +152,8 @@ class Checker:
         )
         self.requests[request_id] = request
         self.stalls.begin_request(client, request_id, self.now)
+        if limit := self.rate_limits.get(volume):
+            limit.begin_request(request_id, kind, count, self.now)
         if kind in READ_KINDS:
             request.floors = self.volumes[volume].begin_read(request.sectors)
         elif not request.is_fenced:
@@ -164,6 +173,9 @@ class Checker:
         self.stalls.end_request(
             request.client, request_id, error == 0 or is_refused, self.now
         )
+        limit = self.rate_limits.get(volume)
+        if limit and (problem := limit.end_request(request_id, error == 0, self.now)):
+            self.report("limit", f"{label}: {problem}")
         if error:
             self.counts[errno.errorcode[error]] += 1
             if error != errno.ENOTCONN and not is_refused:

@@ -17,6 +17,8 @@ from sectors import SECTOR_BYTES, decode_extents, decode_sectors, encode_sectors
 from workload import Volume
 
 QUEUE_DEPTH = 16
+# More requests a second than the recorder can send, so that the queue stays full.
+HEAVY_RATE = 20_000
 RECONNECT_SECONDS = 0.1
 
 
@@ -156,15 +158,19 @@ class Client:
         if self.is_shutting_down and self.is_idle() and not self.has_sent_disconnect:
             self.handle.aio_disconnect()
             self.has_sent_disconnect = True
-        while self.queued and len(self.requests) < QUEUE_DEPTH:
+        heavy_load = self.volume.heavy_load if self.is_writer else None
+        queue_depth = heavy_load.queue_depth if heavy_load else QUEUE_DEPTH
+        while self.queued and len(self.requests) < queue_depth:
             self.submit_request(*self.queued.popleft())
         self.next_request_time = max(self.next_request_time, now - 0.05)
         while (
             self.is_generating
             and self.next_request_time <= now
-            and len(self.requests) < QUEUE_DEPTH
+            and len(self.requests) < queue_depth
         ):
-            self.next_request_time += 1 / self.options.requests_per_second
+            self.next_request_time += 1 / (
+                HEAVY_RATE if heavy_load else self.options.requests_per_second
+            )
             if self.is_writer and self.volume.generator.random() < 0.85:
                 kind, sectors = self.volume.choose_write()
                 if not self.overlaps_write(sectors):

@@ -16,11 +16,14 @@ from corruption import (
     has_enough_blocks,
 )
 from files import BLOCK_BYTES, SIDE_KINDS, copy_files
+from loop_disk import mount_loop_disk
 from nemesis import PROGRESS_TIMEOUT_SECONDS, Nemesis
 from sectors import SECTORS_PER_BLOCK, encode_sectors
 
 # Longer than the interval at which a running node saves its marker.
 SNAPSHOT_AGE_SECONDS = 2.5
+# Long enough for the device's queue and the WAL's buffers to fill.
+HANG_SECONDS = 2
 RESTORED_SUFFIXES = [[".table"], [*SIDE_KINDS], [".table", *SIDE_KINDS]]
 
 
@@ -296,3 +299,27 @@ def declare_copies_exact(nemesis: Nemesis, volume: str) -> None:
     nemesis.impaired_nodes.remove(moved[0])
     nemesis.record_outage()
     nemesis.hold_faults(0)
+
+
+def hang_guest_disk(nemesis: Nemesis, volume: str) -> None:
+    """The disk of a member hangs under its own guest. No client may block, not even a new one there."""
+    cluster, host = nemesis.cluster, nemesis.choose_killable_member(volume)
+    directory = cluster.get_data_directory(host)
+    with mount_loop_disk(cluster.directory / "loop") as disk:
+        nemesis.inject_fault([host], "stop")
+        copy_files(directory, disk.mount_point / "data")
+        shutil.rmtree(directory)
+        directory.symlink_to(disk.mount_point / "data")
+        nemesis.restore_cluster()
+        nemesis.replace_writer(volume, host)
+        nemesis.log_note(f"  hang the disk of {host}")
+        with disk.hang():
+            time.sleep(HANG_SECONDS)
+            nemesis.wait_for_progress()
+            uri = cluster.get_uri(host, f"{volume}@after-hang", is_local=True)
+            nemesis.replace_writer(volume, host, uri)
+            nemesis.read_volumes()
+        nemesis.restore_cluster()
+        nemesis.inject_fault([host], "stop")
+        directory.unlink()
+        copy_files(disk.mount_point / "data", directory)

@@ -14,6 +14,7 @@ unfence      client              A handover has named this client, so it must be
 recover      volume, new volume  The new volume must hold all that the old one holds now
 delete       volume              A forced delete has been sent, so requests may fail
 deleted      volume              It has returned, so later requests must fail
+limit        volume, IOPS, bytes a second   Requests that begin from now on obey these; 0 is none
 read_back    volume or nothing   Writes have ended, and every sector must now be read
 violation    text                A scenario's own check failed
 note         text

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# The steps of the audit on separate machines: five hosts, one machine for etcd and one for the
+# The steps of the audit on separate machines: four or more hosts, one machine for etcd and one for the
 # clients. Start each step with any tool that runs a command on a machine. `qvol` and `etcd` must be
 # on PATH. docs/guarantees.md has the sequence.
 set -euo pipefail
 
-readonly NBD_PORT=10809 VOLUMES_PER_RECORDER=5
+readonly NBD_PORT=10809 VOLUMES_PER_RECORDER=5 HEAVY_VOLUME_COUNT=3
 # This many volumes of each recorder keep replicas on the second and third HOST, so that a fault of
 # those two hosts always hits a majority.
 readonly PINNED_VOLUME_COUNT=3
@@ -73,6 +73,7 @@ create_volumes() {
         qvol volume create "attach-$index" --size 32MiB "${options[@]}"
     done
     qvol volume create background --size 32MiB --count "$VOLUMES_PER_RECORDER"
+    qvol volume create heavy --size 48MiB --count "$HEAVY_VOLUME_COUNT"
 }
 
 # Starts a move of a random replica every second. Moves that the cluster refuses are skipped.
@@ -93,10 +94,11 @@ run_background_load() {
     done
 }
 
-# Runs two recorders: one whose writers connect to the hosts, and one whose clients use `qvol attach`.
+# Runs three recorders: one whose writers connect to the hosts, one whose clients use `qvol attach`,
+# and one whose writers saturate another `qvol attach`.
 record_clients() {
     export QVOL_CONFIG=$1/qvol.toml
-    local results=$2 seconds=$3 direct=() readers=() attached=() background=() helper_pids=() recorder_pid
+    local results=$2 seconds=$3 direct=() readers=() attached=() background=() heavy=() helper_pids=() recorder_pids=()
     shift 3
     local hosts=("$@")
     for ((index = 1; index <= VOLUMES_PER_RECORDER; index++)); do
@@ -105,9 +107,12 @@ record_clients() {
         attached+=("nbd+unix:///attach-$index?socket=$results/writers.sock")
         background+=("nbd://${hosts[index % $#]}:$NBD_PORT/background-$index")
     done
+    for ((index = 1; index <= HEAVY_VOLUME_COUNT; index++)); do
+        heavy+=("nbd+unix:///heavy-$index?socket=$results/heavy.sock")
+    done
     mkdir -p "$results"
     touch "$results"/{direct,attach}.outages
-    for role in writers readers; do
+    for role in writers readers heavy; do
         qvol attach --socket "$results/$role.sock" &>"$results/$role.log" &
         helper_pids+=($!)
         until [[ -S $results/$role.sock ]]; do sleep 0.1 && kill -0 $!; done
@@ -120,10 +125,13 @@ record_clients() {
     trap "kill ${helper_pids[*]}" EXIT
     "$audit_directory/recorder.py" "$results/direct.jsonl" --seconds "$seconds" --rate 200 \
         --writers "${direct[@]}" --readers "${readers[@]}" &
-    recorder_pid=$!
+    recorder_pids+=($!)
+    "$audit_directory/recorder.py" "$results/heavy.jsonl" --seconds "$seconds" --timeout inf --heavy \
+        --writers "${heavy[@]}" &
+    recorder_pids+=($!)
     "$audit_directory/recorder.py" "$results/attach.jsonl" --seconds "$seconds" --rate 200 --timeout inf \
         --writers "${attached[@]}" --readers "${attached[@]/writers.sock/readers.sock}"
-    wait "$recorder_pid"
+    for pid in "${recorder_pids[@]}"; do wait "$pid"; done
 }
 
 # Run once before and once after each fault that may block these recorders for over 10 s.
@@ -135,11 +143,11 @@ mark_outage() {
 
 check_records() {
     local status=0 options
-    for recorder in direct attach; do
+    for recorder in direct attach heavy; do
         options=()
         while read -r start_time && read -r end_time; do
             options+=(--outage "$start_time" "$end_time")
-        done <"$1/$recorder.outages"
+        done <"$1/${recorder/heavy/attach}.outages"
         echo "$recorder:"
         "$audit_directory/checker.py" "$1/$recorder.jsonl" "${options[@]}" || status=1
     done

@@ -4,9 +4,12 @@ import os
 import subprocess
 from collections.abc import Iterable
 
+# The mount namespace is for loop_disk.py.
+UNSHARE_COMMAND = ["unshare", "--net", "--mount"]
+
 
 def can_create_namespace() -> bool:
-    command = ["unshare", "--net", "nft", "list", "ruleset"]
+    command = [*UNSHARE_COMMAND, "nft", "list", "ruleset"]
     return os.geteuid() == 0 and subprocess.run(command, check=False).returncode == 0
 
 

@@ -16,7 +16,7 @@ import nbd
 from client import Client, ClientOptions
 from history import HistoryWriter
 from sectors import SECTOR_BYTES
-from workload import Volume
+from workload import HEAVY_LOADS, Volume
 
 SWEEP_TIMEOUT_SECONDS = 60
 # Longer than the checker's stall limit, which reports a wait that times out.
@@ -186,6 +186,11 @@ def main() -> None:
     parser.add_argument(
         "--timeout", type=float, default=5, help="seconds before reconnecting"
     )
+    parser.add_argument(
+        "--heavy",
+        action="store_true",
+        help=f"the writers saturate, in turn with {', '.join(HEAVY_LOADS)}",
+    )
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     arguments = parser.parse_args()
     names = [parse_volume_name(uri) for uri in arguments.writers]
@@ -195,8 +200,10 @@ def main() -> None:
     recorder = Recorder(
         arguments.record, arguments.seed, arguments.rate, arguments.timeout
     )
+    loads = itertools.cycle(HEAVY_LOADS.values() if arguments.heavy else [None])
     for index, uri in enumerate(arguments.writers):
-        recorder.add_volume(parse_volume_name(uri), f"writer{index}", uri)
+        writer = recorder.add_volume(parse_volume_name(uri), f"writer{index}", uri)
+        writer.volume.heavy_load = next(loads)
     for index, uri in enumerate(arguments.readers):
         recorder.open_client(
             parse_volume_name(uri), f"reader{index}", uri, is_writer=False

@@ -3,12 +3,15 @@
 
 import argparse
 import os
+import random
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checker import check_record
@@ -20,11 +23,20 @@ from leaks import (
     list_idle_violations,
     list_sampling_violations,
 )
+from load_scenarios import add_heavy_neighbours, set_limit
+from loop_disk import can_mount_loop_disk
 from nemesis import Nemesis
-from network import Network, can_create_namespace
+from network import UNSHARE_COMMAND, Network, can_create_namespace
 from recorder import Recorder
 from resources import measure_processes, read_samples, sample_resources
-from scenarios import NETWORK_SCENARIOS, OPERATOR_SCENARIOS, PROCESS_SCENARIOS
+from scenarios import (
+    LOOP_DISK_SCENARIOS,
+    NETWORK_SCENARIOS,
+    OPERATOR_SCENARIOS,
+    PROCESS_SCENARIOS,
+    SPARSE_LAYOUT_SCENARIOS,
+    Scenario,
+)
 
 WRITER_FRONTENDS = {"v1": "node1", "v2": "attach1", "v3": "node4", "v4": "attach2"}
 STORE_FAULTS = ["kill", "stall", "flap", "restore"]
@@ -33,6 +45,8 @@ SOAK_KILLABLE_NODES = NODES[2:]
 SOAK_SETTINGS = ["block_cache_size=4MiB", "table_cache_size=4MiB"]
 # A node frees its caches and buffers after 10 s without a request.
 IDLE_SECONDS = 30
+CORES_PER_JOB = 4
+MAX_DEFAULT_JOB_COUNT = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -51,6 +65,18 @@ def parse_arguments() -> argparse.Namespace:
         default=0,
         help="requests a second of `qvol bench` on five more volumes",
     )
+    parser.add_argument(
+        "--heavy-neighbours",
+        action="store_true",
+        help="record three saturating writers throughout",
+    )
+    parser.add_argument("--iops", type=int, default=0, help="limit v1 to v4 throughout")
+    parser.add_argument(
+        "--jobs",
+        type=int,
+        help="clusters that share the scenarios; default: by the cores, or 1 with --seconds, --scenario or --soak",
+    )
+    parser.add_argument("--job-index", type=int, help=argparse.SUPPRESS)
     parser.add_argument("--size", default="16MiB", help="of each recorded volume")
     parser.add_argument("--scenario", help="run only the scenario of this name")
     parser.add_argument(
@@ -65,7 +91,58 @@ def parse_arguments() -> argparse.Namespace:
         "--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting"
     )
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.jobs is None:
+        is_single = arguments.seconds or arguments.scenario or arguments.soak
+        job_count = len(os.sched_getaffinity(0)) // CORES_PER_JOB
+        arguments.jobs = (
+            1 if is_single else min(max(job_count, 1), MAX_DEFAULT_JOB_COUNT)
+        )
+    return arguments
+
+
+def list_scenarios(arguments: argparse.Namespace) -> list[Scenario]:
+    """Returns this job's share of the scenarios that can run here."""
+    scenarios = PROCESS_SCENARIOS + (
+        NETWORK_SCENARIOS if arguments.in_namespace else []
+    )
+    if not arguments.soak:
+        scenarios += OPERATOR_SCENARIOS
+        if arguments.in_namespace and can_mount_loop_disk():
+            scenarios += LOOP_DISK_SCENARIOS
+        else:
+            print("no hung disk in this run: it needs root and loop devices")
+    if any(s.startswith("storage_layout=") and "mapped" in s for s in arguments.set):
+        print("left out:", *(s.__name__ for s in SPARSE_LAYOUT_SCENARIOS))
+        scenarios = [s for s in scenarios if s not in SPARSE_LAYOUT_SCENARIOS]
+    scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
+    if not scenarios:
+        sys.exit(f"scenario {arguments.scenario} does not exist or cannot run here")
+    random.Random(arguments.seed).shuffle(scenarios)
+    return scenarios[arguments.job_index or 0 :: arguments.jobs] or scenarios
+
+
+def run_jobs(job_count: int) -> bool:
+    """Runs this command as `job_count` processes, and prints their outputs in turn."""
+    jobs = [
+        subprocess.Popen(
+            [sys.executable, *sys.argv, f"--job-index={index}"],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+        for index in range(job_count)
+    ]
+    with ThreadPoolExecutor(job_count) as executor:
+        try:
+            for output, _ in executor.map(subprocess.Popen.communicate, jobs):
+                print(output, flush=True)
+        finally:
+            for job in jobs:
+                job.terminate()
+    failure_count = sum(job.wait() != 0 for job in jobs)
+    print(f"{failure_count} of {job_count} jobs failed")
+    return failure_count == 0
 
 
 def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
@@ -74,18 +151,18 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
         cluster.create_volume(volume, arguments.size)
     if arguments.background_rate:
         cluster.start_background_load(arguments.background_rate)
+    if arguments.heavy_neighbours:
+        add_heavy_neighbours(nemesis)
     cluster.run_command("dev", "store", "kill")
     for volume, frontend in WRITER_FRONTENDS.items():
         nemesis.open_client(volume, frontend, is_writer=True)
         for other in generator.sample([f for f in FRONTENDS if f != frontend], 2):
             nemesis.open_client(volume, other, is_writer=False)
+        if arguments.iops:
+            set_limit(nemesis, volume, arguments.iops, 0)
     nemesis.wait_for_health()
 
-    scenarios = PROCESS_SCENARIOS + (NETWORK_SCENARIOS if cluster.network else [])
-    scenarios += [] if arguments.soak else OPERATOR_SCENARIOS
-    scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
-    if not scenarios:
-        sys.exit(f"scenario {arguments.scenario} does not exist or cannot run here")
+    scenarios = list_scenarios(arguments)
     deadline = time.monotonic() + arguments.seconds
     while True:
         for scenario in generator.sample(scenarios, len(scenarios)):
@@ -123,16 +200,18 @@ def list_leaks(nemesis: Nemesis, samples: list[Sample]) -> list[str]:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    if arguments.jobs > 1 and arguments.job_index is None:
+        sys.exit(not run_jobs(arguments.jobs))
     if not arguments.in_namespace:
         if can_create_namespace():
             os.execvp(
                 "unshare",
-                ["unshare", "--net", sys.executable, *sys.argv, "--in-namespace"],
+                [*UNSHARE_COMMAND, sys.executable, *sys.argv, "--in-namespace"],
             )
         print(
             "no partitions in this run: they need root, network namespaces and nftables"
         )
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     directory = Path(tempfile.mkdtemp(prefix="qvol-audit-"))
     print(f"seed {arguments.seed}; the record and logs are in {directory}", flush=True)
     network = Network(GROUP_IDS.values()) if arguments.in_namespace else None
@@ -143,7 +222,8 @@ def main() -> None:
     )
     recorder = Recorder(record_path, arguments.seed, arguments.rate, float("inf"))
     killable_nodes = SOAK_KILLABLE_NODES if arguments.soak else NODES
-    nemesis = Nemesis(cluster, recorder, arguments.seed, killable_nodes)
+    seed = arguments.seed * arguments.jobs + (arguments.job_index or 0)
+    nemesis = Nemesis(cluster, recorder, seed, killable_nodes)
     stop = threading.Event()
     try:
         cluster.start((SOAK_SETTINGS if arguments.soak else []) + arguments.set)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 import command_scenarios
 import connection_scenarios
 import disk_scenarios
+import load_scenarios
 import membership_scenarios
 import node_scenarios
 import recovery_scenarios
@@ -40,6 +41,8 @@ PROCESS_SCENARIOS: list[Scenario] = [
     disk_scenarios.restore_snapshot,
     disk_scenarios.restore_replica_files,
     disk_scenarios.truncate_replica_files,
+    load_scenarios.throttle_through_failover,
+    load_scenarios.close_throttled_connections,
 ]
 NETWORK_SCENARIOS: list[Scenario] = [
     node_scenarios.partition_nodes,
@@ -59,4 +62,13 @@ OPERATOR_SCENARIOS: list[Scenario] = [
     disk_scenarios.move_directories,
     disk_scenarios.declare_copies_exact,
     writer_scenarios.duplicate_node,
+    load_scenarios.fail_beside_heavy_neighbours,
+]
+# These also need loop devices.
+LOOP_DISK_SCENARIOS: list[Scenario] = [disk_scenarios.hang_guest_disk]
+# These parse the tables and block files, which the mapped layout does not have.
+SPARSE_LAYOUT_SCENARIOS: list[Scenario] = [
+    disk_scenarios.corrupt_replica,
+    disk_scenarios.restore_replica_files,
+    disk_scenarios.truncate_replica_files,
 ]

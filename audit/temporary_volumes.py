@@ -11,10 +11,12 @@ def split_selector(volume: str) -> list[str]:
     return [name, "--id", volume_id]
 
 
-def create_volume(nemesis: Nemesis, name: str, nodes: list[str]) -> str:
+def create_volume(
+    nemesis: Nemesis, name: str, nodes: list[str], size: str = SIZE
+) -> str:
     """Needs the store. The first of `nodes` is the preferred controller."""
     nemesis.run_until_success(
-        "volume", "create", name, "--size", SIZE, "--nodes", ",".join(nodes)
+        "volume", "create", name, "--size", size, "--nodes", ",".join(nodes)
     )
     volume = f"{name}:{nemesis.cluster.get_volume(name)['id']}"
     nemesis.members[volume] = set(nodes)

@@ -2,11 +2,31 @@
 
 import random
 from collections import deque
+from dataclasses import dataclass
 
 from sectors import SECTORS_PER_BLOCK
 
 HOT_SECTOR_COUNT = 32 * SECTORS_PER_BLOCK
 SWEEP_SECTOR_COUNT = 1024
+SECTORS_PER_MIB = 2048
+
+
+@dataclass(frozen=True)
+class HeavyLoad:
+    """A writer that keeps its queue full of whole blocks, at uniform offsets."""
+
+    queue_depth: int
+    # Each write is drawn from these (kind, sector count).
+    writes: tuple[tuple[str, int], ...]
+
+
+HEAVY_LOADS = {
+    "large-writes": HeavyLoad(16, (("write", SECTORS_PER_MIB),)),
+    "deep-queue": HeavyLoad(128, (("write", SECTORS_PER_BLOCK),)),
+    "discards": HeavyLoad(
+        8, (("write", 256), ("write", 256), ("trim", SECTORS_PER_MIB), ("zero", 512))
+    ),
+}
 
 
 class Volume:
@@ -16,6 +36,7 @@ class Volume:
         self.generator = generator
         self.salt = generator.getrandbits(32)
         self.recent_writes: deque[range] = deque(maxlen=32)
+        self.heavy_load: HeavyLoad | None = None
 
     def choose_sectors(self, alignment: int) -> range:
         generator = self.generator
@@ -27,9 +48,15 @@ class Volume:
         return range(first, min(first + count, self.sector_count))
 
     def choose_write(self) -> tuple[str, range]:
-        (kind,) = self.generator.choices(("write", "zero", "trim"), (90, 5, 5))
-        is_aligned = self.generator.random() < 0.6
-        sectors = self.choose_sectors(SECTORS_PER_BLOCK if is_aligned else 1)
+        if self.heavy_load:
+            kind, count = self.generator.choice(self.heavy_load.writes)
+            end = self.sector_count - count + 1
+            first = self.generator.randrange(0, end, SECTORS_PER_BLOCK)
+            sectors = range(first, first + count)
+        else:
+            (kind,) = self.generator.choices(("write", "zero", "trim"), (90, 5, 5))
+            is_aligned = self.generator.random() < 0.6
+            sectors = self.choose_sectors(SECTORS_PER_BLOCK if is_aligned else 1)
         self.recent_writes.append(sectors)
         return kind, sectors
 

@@ -239,6 +239,24 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(name):
                 self.assertEqual(list_violations(steps, final_value), {rule})
 
+    def test_requests_above_a_limit_fail(self):
+        for iops, bytes_per_second, interval, expected in [
+            (100, 0, 0.01, set()),
+            (100, 0, 0.009, {"limit"}),
+            (0, 51200, 0.01, set()),
+            (0, 51200, 0.002, {"limit"}),
+            (0, 0, 0, set()),
+        ]:
+            # The idle time saves no more than the burst.
+            steps = [
+                ["close", "reader"],
+                ["limit", "v", iops, bytes_per_second],
+                *advance_time(5),
+            ]
+            for request_id in range(100, 1100):
+                steps += write_sector(request_id) + advance_time(interval)
+            self.assertEqual(list_violations(steps, None) - {"incomplete"}, expected)
+
     def test_torn_misplaced_and_foreign_sectors_are_corrupt(self):
         data = encode_sectors(7, 5, range(2))
         self.assertEqual(

@@ -1,0 +1,63 @@
+# Choosing a route by the data that it completes
+
+## Problem
+
+A path that dropped large frames stalled a guest for the whole fault while status said `healthy`: heartbeats and statuses are small,
+and they refreshed every timer. A host with no direct path to a majority waited too, though other hosts reached both sides. The only
+relay was a member that forwarded a frontend's messages, which does nothing for a controller.
+
+## Design
+
+Detection is cheap and may be wrong. The decision is a measurement, and is made by `PathSelector`, which has no I/O, so the simulator runs it.
+
+| Question | Options | Choice |
+|---|---|---|
+| What shows a fault | The per-peer estimator's timeouts; a ping after each write; `TCP_INFO` | `TCP_INFO`. The estimator is late whenever a disk or a CPU is, and knows only controllers' exchanges. With about 100 peers and little batching, a ping for each write would add a packet to most. The kernel's acknowledgements cost nothing and ignore a busy process. Echoes remain for a relay's second hop and for frontends, which cannot be dialed |
+| Where samples travel | On the control link; on their own connections | Their own, because a lost sample blocks everything behind it. Only the idle sample uses the control link, where that block is the symptom |
+| What a relay forwards | Messages; the TLS stream | The stream. No host vouches for another, and the protocol sees only a reconnection |
+| How both ends agree | Each alone; a versioned route in the hello | The versioned route. Alone, one end returns to the direct path and the other pulls it back. Only the end that chose the relay may leave it, or a one-way firewall oscillates |
+
+The first two rows were decided by reasoning, and the alternatives were not built.
+
+## What failed
+
+- **Probes of 32 samples of 64 KiB did not see 5% loss.** TCP repairs a loss among several packets within milliseconds, so many probes
+  passed. With loss on all paths of a host, its routes changed 9 times in 4 s and the controller stayed. A lone packet waits 200 ms for its
+  timer, so each sample is now followed by seven empty echoes.
+- **Always probing the current route a second time** gave waits of 558 and 561 ms on a loaded machine. A stall that the kernel still
+  reports after the winner's probe is as good a proof. With that and the shorter probes, the same cases took 306 and 314 ms there.
+- **Reads waited 500 ms after the route had changed at 170 ms,** in 5 of 400 seeds. A broken link repeated entries, but not queries and
+  confirmations. It now repeats all three.
+- **A controller without routes asked a member to take over,** over the paths that were cut: 847 ms. It now tells the writer's node.
+- **Probes of slow handshakes added to a fleet's start.** A node with a backlog of handshakes now ignores that symptom.
+- **Idle samples kept an impaired peer's control link blocked,** so it timed out every few seconds. Such a peer gets none.
+
+## Results
+
+One 8-core machine, four nodes over loopback in a network namespace, nftables and `tc`, an optimized debug build, store down, 1,000 requests a second,
+beside other such clusters. The rate is that of seconds 2 to 4 of the fault. Every history was checked.
+
+| Fault | Before, one run | Faults | Median wait | Worst wait | Worst rate |
+|---|---|---|---|---|---|
+| Large frames dropped, `qvol attach` to its controller | no progress in 12 s | 7 | 240 ms | 262 ms | 95% |
+| The same, in the other direction | no progress in 12 s | 7 | 344 ms | 370 ms | 95% |
+| Large frames dropped, guest's node to two members | no progress in 12 s | 14 | 238 ms | 297 ms | 96% |
+| Guest's node cut from two members | no progress in 12 s | 7 | 229 ms | **542 ms** | 94% |
+| Its relay then pauses | | 7 | 342 ms | 366 ms | |
+| 5% loss to two members | 65% of the rate | 7 | 64 ms | 168 ms | 99% |
+| Policed to 4 Mbit/s | 16% | 7 | 210 ms | 283 ms | 95% |
+| Queued at 8 Mbit/s | 16%, on another machine | 6 | 193 ms | 372 ms | 99% |
+| 5% loss on all paths of the controller's host | 63% | 7 | 211 ms | **649 ms** | 96% |
+
+The two waits over 500 ms miss the target, and were not traced.
+
+Simulator, random defects with a working route left: a guest on a host never waited over 500 ms. On a standalone frontend, 36 of 6,000 seeds
+did, at most 1.35 s, and none of 25,000 more exceeded 2 s. In most of them no route carries large messages between it and its controller. If its own kernel sees no loss, three failed
+trials must tell that from a busy host.
+
+## Not done
+
+- A cap above about 100 Mbit/s passes the probe. Avoiding it needs a comparison of throughput, which overload would confound.
+- A controller whose paths are all delayed, without loss, stays. Its echoes look like those of a busy host.
+- Added delay was tested only in the simulator and as a queue, because these kernels lack `netem`.
+- The frontend's relay through a member remains. The simulator's end-to-end rules depend on it.

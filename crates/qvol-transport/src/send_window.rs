@@ -17,6 +17,9 @@ const MIN_WINDOW_BYTES: u64 = 256 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// A pong releases this much in one burst.
 const MAX_PING_INTERVAL_BYTES: u64 = 512 << 10;
+/// A closed window writes nothing, so TCP would never learn that the peer has dropped the connection
+/// in a partition. It repeats a ping at this interval instead.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_GROWTH_FACTOR: f64 = 1.25;
 /// One slow round trip, as when a thread was preempted, costs at most this.
 const MIN_SHRINK_FACTOR: f64 = 0.75;
@@ -44,7 +47,7 @@ pub struct SendWindow {
     window_bytes: u64,
     sent_bytes: u64,
     received_bytes: u64,
-    /// Unanswered, oldest first. Bounded by the socket, since each follows 128 KiB or more.
+    /// Unanswered, oldest first. Bounded by the sockets, which hold a frame for each.
     pings: VecDeque<Ping>,
     /// The round trip without a queue of this connection.
     base_delay: Duration,
@@ -79,6 +82,16 @@ impl SendWindow {
             self.pings.push_back(Ping { offset: self.sent_bytes, sent_at: now });
         }
         is_ping_due
+    }
+
+    /// Returns whether a ping must be sent without a message.
+    pub fn try_probe(&mut self, now: Instant) -> bool {
+        let is_due = !self.is_open()
+            && self.pings.back().is_some_and(|ping| now >= ping.sent_at + PROBE_INTERVAL);
+        if is_due {
+            self.pings.push_back(Ping { offset: self.sent_bytes, sent_at: now });
+        }
+        is_due
     }
 
     /// The peer has answered the oldest `ping_count` pings. Returns `None` if there are not as many.

@@ -259,6 +259,9 @@ impl Stream {
                     write_frame(&Frame::Ping, writer)?;
                 }
             }
+            if window.try_probe(now) {
+                write_frame(&Frame::Ping, writer)?;
+            }
             Ok(())
         })?;
         self.activity = Activity::Messages;

@@ -137,17 +137,14 @@ impl Peers {
         self.dropped_messages += backlog.item_count as u64;
     }
 
-    /// Returns the links that have messages and no connection. Also forgets the links that are unused.
+    /// Returns the links that have messages, to be dialed or probed. Also forgets the links that are unused.
     pub fn list_waiting_links(&mut self) -> Vec<LinkKey> {
         self.links.retain(|_, link| {
             link.has_messages()
                 || link.dialed.or(link.accepted).is_some()
                 || link.backoff.get_attempt_count() > 0
         });
-        (self.links.iter())
-            .filter(|(_, link)| link.has_messages() && link.sender.or(link.dialed).is_none())
-            .map(|(key, _)| *key)
-            .collect()
+        self.links.iter().filter(|(_, link)| link.has_messages()).map(|(key, _)| *key).collect()
     }
 
     fn iterate_links(&self, node: NodeId) -> impl Iterator<Item = (&LinkKey, &Link)> {

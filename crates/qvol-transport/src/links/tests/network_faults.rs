@@ -58,6 +58,34 @@ fn traffic_resumes_after_a_partition_without_tcp_backoff() {
     deliver(&mut b, &mut a, 4);
 }
 
+#[test]
+fn closed_window_does_not_wait_for_a_connection_that_the_peer_has_dropped() {
+    if !enter_network_namespace() {
+        return;
+    }
+    // The kernel of `b` acknowledges the whole window, so `a` has nothing to retransmit.
+    std::fs::write("/proc/sys/net/ipv4/tcp_rmem", "4096 4194304 4194304").unwrap();
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    deliver(&mut a, &mut b, 1);
+    (2..=4).for_each(|number| a.links.send(b.id, build_data_message(number, 256 << 10)));
+    // The path checks that follow a write may write too.
+    let end_time = Instant::now() + 5 * qvol_core::paths::STALL_TIMEOUT;
+    run_until([&mut a], |_| Instant::now() >= end_time);
+    assert!(!a.has_link_down(b.id) && a.links.get_metrics().queued_bytes > 0);
+
+    run_command("nft add table inet partition");
+    run_command(
+        "nft add chain inet partition input { type filter hook input priority 0; policy drop; }",
+    );
+    run_until([&mut b], |[b]| b.has_link_down(a.id));
+    run_command("nft delete table inet partition");
+    let start = Instant::now();
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 4));
+    assert!(start.elapsed() < 3 * MAX_MAINTENANCE_INTERVAL, "{:?}", start.elapsed());
+}
+
 /// Drops every packet of the connections that are dialed to `node`.
 fn block_dials_to(node: &TestNode) {
     let port = node.address.rsplit_once(':').unwrap().1;

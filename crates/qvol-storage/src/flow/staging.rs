@@ -153,17 +153,22 @@ impl Stager {
         let Staged { placement, class, .. } = self.payloads[&first_key];
         let (file, first_block) = placement.locate(first_key.replica, first_key.first_block);
         let (mut keys, mut buffers, mut length) = (Vec::new(), Vec::new(), 0);
+        // Payloads of the same blocks are in the order of their addresses, which must decide nothing.
         for (key, staged) in self.payloads.range_mut(first_key..) {
-            let location = staged.placement.locate(key.replica, key.first_block);
-            let is_adjacent = key.replica == first_key.replica
-                && location == (file, first_block + length / BLOCK_BYTES);
-            length += key.length as u64;
-            if !(is_adjacent && length <= MAX_WRITE_BYTES && is_waiting(staged)) {
+            let block_count = length / BLOCK_BYTES;
+            let next_block = first_key.first_block + block_count;
+            if (key.replica, key.first_block) > (first_key.replica, next_block) {
                 break;
             }
-            staged.stage = Stage::Writing;
-            keys.push(*key);
-            buffers.push(staged.bytes.clone());
+            let location = staged.placement.locate(key.replica, key.first_block);
+            let is_adjacent =
+                key.first_block == next_block && location == (file, first_block + block_count);
+            if is_adjacent && length + key.length as u64 <= MAX_WRITE_BYTES && is_waiting(staged) {
+                length += key.length as u64;
+                staged.stage = Stage::Writing;
+                keys.push(*key);
+                buffers.push(staged.bytes.clone());
+            }
         }
         let offset = first_block * BLOCK_BYTES;
         Some((
@@ -190,5 +195,28 @@ impl Stager {
             !std::mem::replace(&mut staged.is_old, true) || staged.stage != Stage::Durable
         });
         self.payloads.iter().map(|(key, staged)| (key.replica, key.get_blocks(), staged.placement))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Side;
+
+    #[test]
+    fn merged_writes_do_not_depend_on_heap_addresses() {
+        const LENGTH: usize = BLOCK_BYTES as usize;
+        let memory = Bytes::from(vec![0; 3 * LENGTH]);
+        for offsets in [[0, 1, 2], [1, 0, 2]] {
+            let mut stager = Stager::default();
+            let payloads = [(0, Side::A), (0, Side::B), (1, Side::A)];
+            for ((first_block, side), offset) in payloads.into_iter().zip(offsets) {
+                let source = memory.slice(offset * LENGTH..(offset + 1) * LENGTH);
+                let key = StagingKey::new(ReplicaId(1), first_block, &source);
+                stager.insert(key, source.clone(), source, side.into(), Priority::Bulk);
+            }
+            let writes = std::iter::from_fn(|| stager.pop_write());
+            assert_eq!(Vec::from_iter(writes.map(|(write, _)| write.keys.len())), [2, 1]);
+        }
     }
 }

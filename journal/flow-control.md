@@ -66,10 +66,14 @@ The rest of the tail was not traced.
 | Compare the members' acknowledgement latencies | Not built. A saturated member's latency is its queue, and is as long as a slow one's |
 | Compare the time in the storage, which the window keeps short | 73 skips in 5 s of overload. Staged payloads and the write-back fill the device for up to 57 ms, outside the window |
 | **The same, less 100 ms while the storage has no capacity** | 0 skips, against 262 before. A disk of 100 operations a second takes 300 to 500 ms then |
+| The reduced time on both sides of that comparison | Equal disks lose their capacity at different times, so 12 ms counted as slow beside 0: 8 skips in 8 s, with disks that differ by 10%. The quorum's time is now not reduced: 0 skips. A saturated disk of half the rate is still skipped at times |
 | Silence of this volume alone | Not built. With 45 volumes a turn comes every 190 ms on a busy disk. So the reported queue time excuses a gap, and so does any other volume's acknowledgement |
 
 The old window waited first and buffered afterwards. The new buffer opens after a short silence, and the wait comes at its end,
 so a short pause costs a heavy guest a few milliseconds and no resync.
+
+With 45 volumes on links of 12 MiB/s, a volume's turn comes every second. Fixed timeouts then repeated every uncommitted entry after 0.5 s, and
+skipped after 1 s: 12 takeovers and 34 skips in 12 s, simulated. The measured write latency in the skip's timeout left 7 takeovers, and in both, none.
 
 A member behind a slow link that acknowledges steadily now sets the volume's rate. The old rule skipped it, unless other volumes shared the link.
 

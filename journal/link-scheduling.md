@@ -35,6 +35,9 @@ the limit. So the link has its own window, measured by pings that the peer's thr
 The least window is now 256 KiB, which halves the pings. That was not timed by itself. Connections that share a bottleneck each take the
 others' queue for the path's delay, so one FIFO for many links still holds one entry of each.
 
+The window first removed TCP's only sign of life. If the peer's kernel had acknowledged the whole window, and the peer then dropped the connection
+in a partition, the sender never wrote again and got no reset. Each new message also postponed the idle timeout. A closed window now repeats its ping.
+
 ## Loop iterations
 
 Each connection had its own quantum, so an iteration grew with their number. One budget for each phase (`WorkBudget`) showed no gain

@@ -314,6 +314,8 @@ pub struct Credit {
     pub queue_time: Duration,
     /// How long the storage has recently taken to make an entry durable, for any replica.
     pub service_time: Duration,
+    /// The same, with the delay that a saturated storage causes by its own requests.
+    pub total_service_time: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

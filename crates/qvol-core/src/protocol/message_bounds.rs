@@ -78,7 +78,8 @@ fn get_max_request_counter(request: &ReplicaRequest) -> u64 {
 }
 
 fn get_max_credit_counter(credit: &Credit) -> u64 {
-    credit.queue_time.max(credit.service_time).as_nanos().try_into().unwrap_or(u64::MAX)
+    let max_time = credit.queue_time.max(credit.service_time).max(credit.total_service_time);
+    max_time.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 fn get_max_reply_counter(reply: &ReplicaReply) -> u64 {

@@ -255,6 +255,7 @@ impl WriteQueue {
             ) as u32,
             queue_time: queue_time.copied().unwrap_or_default(),
             service_time: self.service_time,
+            total_service_time: self.queue.get_service_time(),
         }
     }
 

@@ -40,7 +40,7 @@ fn start_cluster(host_count: usize, wal_bytes: u64) -> Cluster {
     )
 }
 
-fn set_costs(cluster: &mut Cluster, nodes: &[NodeIndex], costs: DeviceCosts) {
+pub fn set_costs(cluster: &mut Cluster, nodes: &[NodeIndex], costs: DeviceCosts) {
     for node in nodes {
         cluster.set_disk_conditions(
             *node,
@@ -50,7 +50,7 @@ fn set_costs(cluster: &mut Cluster, nodes: &[NodeIndex], costs: DeviceCosts) {
 }
 
 /// Returns the takeovers, skips and resyncs of all running hosts.
-fn count_reactions(cluster: &mut Cluster) -> [u64; 3] {
+pub fn count_reactions(cluster: &mut Cluster) -> [u64; 3] {
     let mut counts = [0; 3];
     for node in cluster.list_hosts() {
         let counters = cluster.get_counters(node);

@@ -11,6 +11,7 @@ mod departures;
 mod divergence;
 mod doubt;
 mod durability;
+mod flow_faults;
 mod guests;
 mod hung_shards;
 mod idle;

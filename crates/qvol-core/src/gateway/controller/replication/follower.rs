@@ -184,7 +184,10 @@ impl Follower {
 
     /// Whether the member lacks entry `index`, and it is not on its way.
     pub(super) fn needs_entry(&self, context: &Context, index: LogIndex) -> bool {
-        let timeout = RETRANSMIT_INTERVAL * (1 + u32::from(self.is_stalled()));
+        // On a saturated link, repetitions would queue behind the entries and halve the rate.
+        let margin = (context.latencies.get_write_failure_timeout(self.member))
+            .saturating_sub(context.settings.failure_timeout);
+        let timeout = RETRANSMIT_INTERVAL * (1 + u32::from(self.is_stalled())) + margin;
         !self.has_acknowledged(index)
             && !self.window.is_pending(index, context.now.saturating_sub(timeout))
     }

@@ -336,11 +336,13 @@ impl Replication {
     }
 
     fn has_slow_device(&self, follower_index: usize) -> bool {
-        let service_time = self.group.get_followers()[follower_index].window.get_service_time();
+        let Credit { service_time, .. } =
+            self.group.get_followers()[follower_index].window.get_credit();
         service_time > SLOW_DEVICE_MARGIN
             && self.group.has_quorum(|other| {
-                other.is_following()
-                    && 4 * other.window.get_service_time() + SLOW_DEVICE_MARGIN < service_time
+                // Equal devices are saturated at different times, so the quorum's time is not reduced.
+                let quorum_time = other.window.get_credit().total_service_time;
+                other.is_following() && 4 * quorum_time + SLOW_DEVICE_MARGIN < service_time
             })
     }
 
@@ -520,7 +522,11 @@ impl Replication {
         let [is_late, is_silent] = follower
             .get_silence_deadlines(context)
             .map_or([false; 2], |it| it.map(|at| at <= context.now));
-        let failure_timeout = context.latencies.get_failure_timeout(follower.get_member());
+        let failure_timeout = match is_slow {
+            true => context.latencies.get_failure_timeout(follower.get_member()),
+            // On a saturated link, an entry waits for the turns of all other volumes.
+            false => context.latencies.get_write_failure_timeout(follower.get_member()),
+        };
         let window = &mut follower.window;
         if is_slow || is_late {
             window.open_buffer();

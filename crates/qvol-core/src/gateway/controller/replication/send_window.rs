@@ -87,8 +87,8 @@ impl SendWindow {
         self.pause_bytes = usize::MAX;
     }
 
-    pub fn get_service_time(&self) -> Duration {
-        self.credit.service_time
+    pub fn get_credit(&self) -> Credit {
+        self.credit
     }
 
     /// Returns when the next acknowledgement is due, if other volumes take their turns as they did.

@@ -277,8 +277,8 @@ pub fn has_room_for_discard(
     id: ReplicaId,
     mut blocks: Range<u64>,
 ) -> Result<bool, MissingPage> {
-    let is_exhausted = store.space.is_exhausted(&store.allocator);
-    let Some(replica) = store.state.get_replica(id).filter(|_| is_exhausted) else {
+    let is_short = store.space.is_map_space_short(&store.allocator);
+    let Some(replica) = store.state.get_replica(id).filter(|_| is_short) else {
         return Ok(true);
     };
     while !blocks.is_empty() {

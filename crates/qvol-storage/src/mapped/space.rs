@@ -114,16 +114,22 @@ impl Space {
     }
 
     /// Returns how many more blocks of new data fit. Overwrites and discards split the map's runs,
-    /// which can add 1/128 to the data, so that much is kept for them.
+    /// which can add 1/64 to the data, so that much is kept for them.
     pub fn get_free_block_count(&self, allocator: &Allocator) -> u64 {
         let used_count = allocator.get_backed_block_count() - allocator.get_total().block_count;
         self.get_unallocated_count(allocator)
-            .saturating_sub(self.get_required_count() + used_count / 128)
+            .saturating_sub(self.get_required_count() + used_count / 64)
     }
 
     /// Whether the map has grown into half of its reserve, so that only changes that free space are safe.
     pub fn is_exhausted(&self, allocator: &Allocator) -> bool {
         self.get_unallocated_count(allocator) < self.page_reserve_count / 2
+    }
+
+    /// Whether the map has taken half of what is kept for it. The rest is left to overwrites.
+    pub fn is_map_space_short(&self, allocator: &Allocator) -> bool {
+        let used_count = allocator.get_backed_block_count() - allocator.get_total().block_count;
+        self.get_unallocated_count(allocator) < self.page_reserve_count / 2 + used_count / 128
     }
 
     /// Whether `block_count` blocks can be allocated without taking what the write-back needs.

@@ -13,7 +13,7 @@ use rangemap::RangeSet;
 
 use crate::{
     crash::run_seeds,
-    harness::{FIRST, Harness, LAYOUT, SECOND, build_entry, build_write, build_zero},
+    harness::{FIRST, Harness, LAYOUT, SECOND, build_data, build_entry, build_write, build_zero},
 };
 
 const MIB: u64 = 1 << 20;
@@ -255,7 +255,7 @@ fn full_disk_overwrites_discards_votes_and_deletes() {
         let start = rng.u64(..block_count - 64);
         let blocks = start..start + [1, 1, 64][seed as usize % 3];
         // As a shard does, because the map may have to be read first.
-        let data = crate::harness::build_data(blocks.clone(), seed);
+        let data = build_data(blocks.clone(), seed);
         while !harness.stage_data(FIRST, start, &data) {
             harness.run_step();
         }
@@ -287,8 +287,12 @@ fn discards_of_unwritten_ranges_do_not_stop_a_full_disk() {
     let accepted_count = (0..200_000)
         .take_while(|&index| harness.apply(SECOND, build_discard(index)).is_ok())
         .count();
-    // The map's reserve is 1/128 of the disk, and a run takes 48 bytes of a half-full leaf.
+    // Such discards may take 1/128 of the disk, and a run takes 48 bytes of a half-full leaf.
     assert!((8000..200_000).contains(&accepted_count), "{accepted_count} discards were accepted");
+    while !harness.stage_data(FIRST, 2000, &build_data(2000..2001, 2)) {
+        harness.run_step();
+    }
+    harness.write(FIRST, 2000..2001, 2);
     while let Err(error) = harness.apply(FIRST, build_zero(0..1024)) {
         assert_eq!(error, StorageError::Busy);
         harness.run_step();

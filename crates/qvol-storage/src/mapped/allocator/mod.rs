@@ -483,3 +483,6 @@ impl Allocator {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -39,17 +39,18 @@ beside other such clusters. The rate is that of seconds 2 to 4 of the fault. Eve
 
 | Fault | Before, one run | Faults | Median wait | Worst wait | Worst rate |
 |---|---|---|---|---|---|
-| Large frames dropped, `qvol attach` to its controller | no progress in 12 s | 7 | 240 ms | 262 ms | 95% |
-| The same, in the other direction | no progress in 12 s | 7 | 344 ms | 370 ms | 95% |
-| Large frames dropped, guest's node to two members | no progress in 12 s | 14 | 238 ms | 297 ms | 96% |
-| Guest's node cut from two members | no progress in 12 s | 7 | 229 ms | **542 ms** | 94% |
-| Its relay then pauses | | 7 | 342 ms | 366 ms | |
-| 5% loss to two members | 65% of the rate | 7 | 64 ms | 168 ms | 99% |
-| Policed to 4 Mbit/s | 16% | 7 | 210 ms | 283 ms | 95% |
-| Queued at 8 Mbit/s | 16%, on another machine | 6 | 193 ms | 372 ms | 99% |
-| 5% loss on all paths of the controller's host | 63% | 7 | 211 ms | **649 ms** | 96% |
+| Large frames dropped, `qvol attach` to its controller | no progress in 12 s | 15 | 233 ms | 263 ms | 95% |
+| The same, in the other direction | no progress in 12 s | 15 | 235 ms | 370 ms | 95% |
+| Large frames dropped, guest's node to two members | no progress in 12 s | 30 | 237 ms | 297 ms | 93% |
+| Guest's node cut from two members | no progress in 12 s | 15 | 239 ms | **542 ms** | 94% |
+| Its relay then pauses | | 15 | 339 ms | 366 ms | |
+| 5% loss to two members | 65% of the rate | 15 | 67 ms | 200 ms | 95% |
+| Policed to 4 Mbit/s | 16% | 15 | 216 ms | 285 ms | 93% |
+| Queued at 8 Mbit/s | 16%, on another machine | 14 | 207 ms | 372 ms | 96% |
+| 5% loss on all paths of the controller's host | 63% | 15 | 212 ms | **649 ms** | 94% |
 
-The two waits over 500 ms miss the target, and were not traced.
+Three of these 149 waits miss the target: 536 and 542 ms after the cut, and the 649 ms. They were not traced. The first two fit the
+500 ms retransmission, as if the peer had sent a reply on its old connection just before it adopted the new route.
 
 Simulator, random defects with a working route left: a guest on a host never waited over 500 ms. On a standalone frontend, 36 of 6,000 seeds
 did, at most 1.35 s, and none of 25,000 more exceeded 2 s. In most of them no route carries large messages between it and its controller. If its own kernel sees no loss, three failed

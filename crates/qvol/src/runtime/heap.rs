@@ -11,12 +11,20 @@ use tokio::time::sleep;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A tenth of a core. Trimming blocks the event loop's allocations, so a busier process is left alone.
 const MAX_IDLE_CPU_TIME: Duration = Duration::from_millis(500);
+/// The free bytes that glibc keeps at the end of each thread's heap. With its default, it shrinks and
+/// regrows the heap for every few requests of 1 MiB.
+const IDLE_TRIM_BYTES: i32 = 16 << 20;
+/// Covers the buffers of a deep queue of such requests, whose page faults would stall the thread.
+const BUSY_TRIM_BYTES: i32 = 64 << 20;
 
 pub async fn trim_heap_when_idle() {
+    set_trim_threshold(BUSY_TRIM_BYTES);
     loop {
         let start_cpu_time = get_cpu_time();
         sleep(CHECK_INTERVAL).await;
-        if get_cpu_time() < start_cpu_time + MAX_IDLE_CPU_TIME {
+        let is_idle = get_cpu_time() < start_cpu_time + MAX_IDLE_CPU_TIME;
+        set_trim_threshold(if is_idle { IDLE_TRIM_BYTES } else { BUSY_TRIM_BYTES });
+        if is_idle {
             trim_heap();
         }
     }
@@ -26,12 +34,13 @@ fn get_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// By default glibc shrinks and regrows the heap for every few requests of 1 MiB.
-pub fn raise_trim_threshold() {
+/// Takes effect in a thread's heap when it next frees a large block. [`trim_heap`] shrinks only the
+/// main thread's.
+fn set_trim_threshold(bytes: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: The calls are thread-safe, and only set parameters.
     unsafe {
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 16 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, bytes);
         // Setting either threshold stops glibc from adapting both.
         libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
     }

@@ -11,10 +11,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    heap::{raise_trim_threshold, trim_heap_when_idle},
-    logging::LogMonitor,
-};
+use super::{heap::trim_heap_when_idle, logging::LogMonitor};
 
 const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -40,7 +37,6 @@ impl Supervisor {
         if let Some(watchdog_timeout) = sd_notify::watchdog_enabled() {
             runtime.spawn(notify_watchdog(self.node, watchdog_timeout));
         }
-        raise_trim_threshold();
         runtime.spawn(trim_heap_when_idle());
         runtime.spawn(service);
         let log_monitor = self.log_monitor;

@@ -131,7 +131,7 @@ pub struct Links {
     router: Arc<Router>,
     mailbox: Arc<Mailbox<Mail>>,
     /// The other threads' mailboxes that have got mail since the last flush.
-    unwoken_mailboxes: Vec<Arc<Mailbox<Mail>>>,
+    unwoken_mailboxes: Vec<(Part, Arc<Mailbox<Mail>>)>,
     mails: Vec<Mail>,
     credentials: Credentials,
     configs: PeerConfigs,
@@ -393,7 +393,7 @@ impl Links {
             self.schedule_path_check();
         }
         // Last, because the answers of other hosts take longer.
-        self.unwoken_mailboxes.drain(..).for_each(|mailbox| mailbox.wake_receiver());
+        self.unwoken_mailboxes.drain(..).for_each(|(_, mailbox)| mailbox.wake_receiver());
     }
 
     /// Whether another thread has passed this one something for [`Links::receive`].

@@ -189,13 +189,14 @@ impl Links {
 
     /// The receiver is woken by the next [`Links::flush`], once for all its mail.
     pub(super) fn post_mail(&mut self, to: Part, mail: Mail) {
+        // The router's lock and the reference count are shared with every other thread.
+        if !self.unwoken_mailboxes.iter().any(|(part, _)| *part == to) {
+            self.unwoken_mailboxes.extend(self.router.get_mailbox(to).map(|it| (to, it)));
+        }
         let bytes = mail.estimate_bytes();
-        let Some(mailbox) = self.router.get_mailbox(to).filter(|it| it.push(mail, bytes)) else {
+        let mailbox = self.unwoken_mailboxes.iter().find(|(part, _)| *part == to);
+        if !mailbox.is_some_and(|(_, mailbox)| mailbox.push(mail, bytes)) {
             self.metrics.dropped_messages += 1;
-            return;
-        };
-        if !self.unwoken_mailboxes.iter().any(|other| Arc::ptr_eq(other, &mailbox)) {
-            self.unwoken_mailboxes.push(mailbox);
         }
     }
 

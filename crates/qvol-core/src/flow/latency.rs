@@ -6,6 +6,7 @@ use crate::{Endpoint, timing::LEASE_INTERVAL};
 
 /// A thread on a busy host is often this late, so an earlier hedge would mostly be wasted.
 const MIN_TIMEOUT: Duration = Duration::from_millis(2);
+const MIN_TIMEOUT_NANOS: u64 = MIN_TIMEOUT.as_nanos() as u64;
 
 /// No silence is tolerated for more than this many times `failure_timeout`, so that a failover stays
 /// within 10 s.
@@ -61,8 +62,11 @@ impl LatencyEstimator {
 
     /// Returns when a reply is late. A run of equal samples has no deviation, so there is a margin.
     pub fn get_timeout(&self) -> Duration {
-        let margin_nanos = self.mean_nanos.max(4 * self.deviation_nanos);
-        Duration::from_nanos(self.mean_nanos + margin_nanos).max(MIN_TIMEOUT)
+        Duration::from_nanos(self.get_timeout_nanos())
+    }
+
+    fn get_timeout_nanos(&self) -> u64 {
+        (self.mean_nanos + self.mean_nanos.max(4 * self.deviation_nanos)).max(MIN_TIMEOUT_NANOS)
     }
 
     /// Returns when to ask `alternative` too. A peer that is known to be slow is not waited for.
@@ -77,7 +81,7 @@ impl LatencyEstimator {
     /// Orders peers coarsely, so that noise does not. A peer without a recent sample has the best
     /// grade, and so gets the request that measures it again.
     pub fn get_grade(&self, now: Duration) -> Option<u32> {
-        (self.find_recent_mean(now)?.as_nanos() / MIN_TIMEOUT.as_nanos()).checked_ilog(4)
+        (self.mean_nanos / MIN_TIMEOUT_NANOS).checked_ilog(4).filter(|_| now < self.fresh_until)
     }
 
     pub fn get_replied_at(&self) -> Option<Duration> {
@@ -155,8 +159,9 @@ impl PeerLatencies {
     }
 
     fn add_margins(&self, peer: Endpoint, exchanges: &[Exchange]) -> Duration {
-        let margins = exchanges.iter().map(|it| self.get(peer, *it).get_timeout() - MIN_TIMEOUT);
-        (self.lifetime + margins.sum::<Duration>()).min(self.lifetime * MAX_LEASE_FACTOR)
+        let margins =
+            exchanges.iter().map(|it| self.get(peer, *it).get_timeout_nanos() - MIN_TIMEOUT_NANOS);
+        (self.lifetime + Duration::from_nanos(margins.sum())).min(self.lifetime * MAX_LEASE_FACTOR)
     }
 
     /// Forgets the peers that have not answered for so long that their estimates say nothing.

@@ -123,6 +123,19 @@ fn controller_that_cannot_send_or_cannot_receive_is_replaced() {
 }
 
 #[test]
+fn one_way_cut_between_the_controller_and_both_other_members_causes_no_takeover_loop() {
+    run_partition_test(|test| {
+        let peers = ["node2", "node3"];
+        for pairs in [peers.map(|peer| ("node1", peer)), peers.map(|peer| (peer, "node1"))] {
+            test.scenario.wait_for_controllers("node1");
+            test.network.drop_packets(&pairs);
+            test.assert_stable_service();
+            test.heal();
+        }
+    });
+}
+
+#[test]
 fn node_that_can_only_dial_or_only_accept_causes_no_takeover_loop() {
     run_partition_test(|test| {
         let peers = ["node2", "node3", "node4"];

@@ -63,7 +63,7 @@ pub enum ShardState {
     /// The disk is not open yet.
     Opening,
     Running,
-    /// The shard's thread has been silent for `failure_timeout`.
+    /// The shard's thread has been silent for `failure_timeout`, or its disk has long finished no sync.
     Hung,
 }
 

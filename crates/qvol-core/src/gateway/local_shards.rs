@@ -175,7 +175,7 @@ impl LocalShards {
     pub fn list_states(&self, context: &Context) -> BTreeMap<Slot, ShardState> {
         let get_state = |view: &Option<ShardView>| match view {
             None => ShardState::Opening,
-            Some(view) if view.is_running(context) => ShardState::Running,
+            Some(view) if view.is_running(context) && !view.disk.is_hung => ShardState::Running,
             Some(_) => ShardState::Hung,
         };
         self.by_slot.iter().map(|(slot, view)| (*slot, get_state(view))).collect()

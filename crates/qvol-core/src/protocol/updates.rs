@@ -40,6 +40,7 @@ pub(crate) struct DiskSummary {
     pub space: DiskSpace,
     pub marker: MarkerState,
     pub is_draining: bool,
+    pub is_hung: bool,
     pub resync_limits: ResyncLimits,
     pub counters: Counters,
 }

@@ -24,6 +24,8 @@ const MAX_SYNC_WAITERS: usize = 1 << 16;
 /// A disk that has not finished a sync for this long gets no resync, and only the entries that a
 /// quorum needs.
 const STALL_TIMEOUT: Duration = from_millis(500);
+/// A disk that makes nothing durable for this many failure timeouts counts as hung, and not as slow.
+const HUNG_TIMEOUT_FACTOR: u32 = 5;
 /// How long a slow disk stays idle after a step of a takeover. The next step then joins the next sync,
 /// instead of arriving just after its start and waiting for two. See `journal/stalls.md`.
 const NEXT_STEP_WAIT: Duration = from_millis(50);
@@ -102,6 +104,8 @@ pub(super) struct Disk<S> {
     /// it, or idle peers would keep each other's disks busy for ever.
     published_position: Option<WalPosition>,
     sync_waiters: VecDeque<SyncWaiter>,
+    /// The storage's durable position, and when it last advanced.
+    last_progress: (WalPosition, Duration),
     slow_until: Duration,
     /// No I/O starts before this time.
     pub resume_at: Option<Duration>,
@@ -118,6 +122,7 @@ impl<S: Storage> Disk<S> {
             reads: ReadQueue::default(),
             published_position: None,
             sync_waiters: VecDeque::new(),
+            last_progress: Default::default(),
             slow_until: Duration::ZERO,
             resume_at: None,
         }
@@ -168,6 +173,9 @@ impl<S: Storage> Disk<S> {
     /// Returns the next action whose sync has finished, with the time at which it was requested.
     pub fn pop_synced(&mut self, context: &Context) -> Option<(AfterSync, Duration)> {
         let durable_position = self.storage.get_durable_position();
+        if durable_position != self.last_progress.0 {
+            self.last_progress = (durable_position, context.now);
+        }
         let waiter =
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.published_position = Some(waiter.position);
@@ -194,6 +202,14 @@ impl<S: Storage> Disk<S> {
     pub fn is_stalled(&self, context: &Context) -> bool {
         let waiter = self.sync_waiters.front();
         waiter.is_some_and(|waiter| context.get_elapsed(waiter.started_at) > STALL_TIMEOUT)
+    }
+
+    /// The thread need not block for that, because its I/O is asynchronous.
+    pub fn is_hung(&self, context: &Context) -> bool {
+        self.sync_waiters.front().is_some_and(|waiter| {
+            context.get_elapsed(waiter.started_at.max(self.last_progress.1))
+                > context.settings.failure_timeout * HUNG_TIMEOUT_FACTOR
+        })
     }
 
     pub fn is_slow(&self, context: &Context) -> bool {

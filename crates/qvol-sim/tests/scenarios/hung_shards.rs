@@ -40,6 +40,22 @@ fn a_hung_disk_on_the_guests_own_host_costs_at_most_100_ms() {
 }
 
 #[test]
+fn a_disk_that_finishes_no_sync_is_hung_although_its_thread_runs() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.set_disk_stalled(C, true);
+        cluster.write(client, X);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(get_shard_state(cluster, C), ShardState::Running);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(get_shard_state(cluster, C), ShardState::Hung);
+        cluster.set_disk_stalled(C, false);
+        cluster.run_for(from_millis(500));
+        assert_eq!(get_shard_state(cluster, C), ShardState::Running);
+    });
+}
+
+#[test]
 fn a_host_whose_disk_does_not_open_serves_guests_and_keeps_its_replica() {
     run_scenario(|cluster| {
         cluster.publish_catalog();

@@ -84,11 +84,6 @@ impl LoopDisk {
         scenario
     }
 
-    /// With few tags, submissions to a hung disk soon sleep in the kernel.
-    fn limit_tags(&self) {
-        self.run("echo 4 > /sys/block/$(basename $(findmnt -no SOURCE inner))/queue/nr_requests");
-    }
-
     /// The hang also ends by itself, so that a failed test can reap its processes.
     fn hang(&self) -> Hang {
         self.run("fsfreeze --freeze outer");
@@ -148,7 +143,8 @@ fn hung_disk_stalls_neither_the_guests_of_its_host_nor_the_watchdog() {
     let (_host, notifications) = spawn_host(&scenario);
     scenario.wait_until_all_healthy();
     let uris = scenario.list_node_uris(HOST);
-    disk.limit_tags();
+    // With few tags, submissions soon sleep in the kernel.
+    disk.run("echo 4 > /sys/block/$(basename $(findmnt -no SOURCE inner))/queue/nr_requests");
     let options = LoadOptions { block_skew: 0.0, ..build_load_options() };
     let load = scenario.start_load(&Endpoint::list_writers(&uris), options);
     scenario.wait_for_controllers(HOST);
@@ -173,15 +169,11 @@ fn host_with_a_hung_disk_can_be_drained() {
     let _host = spawn_host(&scenario);
     scenario.wait_until_all_healthy();
     scenario.run_dev(&["store", "restore"]);
-    disk.limit_tags();
-    let options = LoadOptions { block_skew: 0.0, ..build_load_options() };
-    let load =
-        scenario.start_load(&Endpoint::list_writers(&scenario.list_node_uris(HOST)), options);
-    assert_serving(&load);
+    let load = scenario.start_writers(&scenario.list_node_uris(HOST));
 
     let hang = disk.hang();
     let is_hung = || scenario.find_problem("disk_unavailable").is_some();
-    wait_until("the shard hangs", is_hung);
+    wait_until("status reports the disk", is_hung);
     scenario.run(&["host", "drain", HOST]);
     assert!(is_hung(), "the drain waited for the disk");
     assert!(!list_replica_nodes(&scenario.show_volume("disk1")).contains(HOST));

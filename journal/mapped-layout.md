@@ -82,8 +82,10 @@ on sparse files. The risk is real, and nothing defragments yet.
 
 It is off, because it trades reads of every aged volume for a gain that large volumes would not see. The third column is not kept.
 
-**Unexplained:** after zipf overwrites in place, sequential reads ran at 650 to 790 MiB/s against 1,600 to 2,150 on sparse files, in four runs.
-The device still got requests of about 1 MiB, so the data is not fragmented. The CPU time for each read was four times as high.
+After zipf overwrites in place, sequential reads ran at 650 to 790 MiB/s against 1,600 to 2,150 on sparse files, in six runs. The first guess,
+fragmentation, was wrong: the device still got requests of about 1 MiB. A profile showed that each result was copied, as it is while the I/O arena
+exceeds 64 MiB. Pages that waited for adjacent ones could each pin a chunk of it, so they are now on the heap.
+The tables above are from before that change.
 
 ## What each change gained
 
@@ -100,7 +102,8 @@ Timing its parts showed two causes. Dropping a generation's overlays took 3 to 4
 ## Left out of the plan
 
 **A delta log for the map.** An overwrite in place needs its leaf anyway, to find the address. A delta log would read the leaf a second time to merge,
-and save only its write, which copy-on-write already makes part of a large one. That was reasoned, not measured on a map of gigabytes.
+and save only its write, which copy-on-write already makes part of a large one. A million scattered first writes with a table cache of 4 MiB
+wrote 8.9 KB each to the device, against 14.4 KB on sparse files. A map of gigabytes was not measured.
 
 **A cache of locations apart from checksums.** Runs make the whole map of sequential data a quarter as large, so the default cache covers
 about 110 GB. Beyond that a read still takes two disk reads in a row.

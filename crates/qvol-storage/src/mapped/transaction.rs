@@ -26,7 +26,7 @@ use super::{
     run::{Address, Content, Replaced, Run, build_read, is_adjacent, push_run},
     store::Inventory,
 };
-use crate::{Buffer, FileId, Request, buffer::Arena};
+use crate::{Buffer, FileId, Request};
 
 /// A small write is *hot* if it replaces another one that is at most this many entries older.
 const HOT_VERSION_COUNT: u64 = 1 << 18;
@@ -172,11 +172,12 @@ impl Changes {
 }
 
 /// [`Changes`] with the layers that they draw on.
+///
+/// Pages are on the heap. They wait for adjacent ones, and in an arena each could pin a whole chunk.
 pub struct Writer<'a> {
     pub changes: &'a mut Changes,
     pub map: &'a mut Map,
     pub allocator: &'a mut Allocator,
-    pub arena: &'a mut Arena,
     pub may_overwrite: bool,
 }
 
@@ -203,7 +204,7 @@ impl Writer<'_> {
     fn request_page(&mut self, subtree: &Subtree, id: PageId, is_garbage: bool) {
         self.changes.pages.entry(id).or_insert_with(|| {
             let page = MissingPage { subtree: *subtree, id, end_block: 0 };
-            let request = build_read(id.address, self.arena.allocate(BLOCK_SIZE));
+            let request = build_read(id.address, Buffer::new(BLOCK_SIZE));
             self.changes.queue.push_back((CheckpointIo::Page { page, is_garbage }, request));
             None
         });
@@ -321,7 +322,7 @@ impl Transaction for Writer<'_> {
         level: u8,
         encode: impl FnOnce(&mut [u8], PageOwner) -> Pointer,
     ) -> Pointer {
-        let (mut bytes, number) = (self.arena.allocate(BLOCK_SIZE), self.changes.number);
+        let (mut bytes, number) = (Buffer::new(BLOCK_SIZE), self.changes.number);
         let summary = encode(&mut bytes, self.map.get_owner(replica, level, number));
         let Some(Range { start: address, .. }) = self.allocate(Class::Map, 1) else {
             return summary;

@@ -91,7 +91,7 @@ impl WriteBack {
 
     /// Works until `max_queued_count` requests are queued, or for a bounded time.
     pub fn advance(&mut self, store: &mut Store, max_queued_count: usize) {
-        let Store { state, archive, map, allocator, io_arena: arena, .. } = store;
+        let Store { state, archive, map, allocator, .. } = store;
         let get_tree = |id| state.replicas.get(&id).unwrap_or(archive.get_replica());
         let (mut cost, mut waiting_count) = (0, 0);
         while cost < MAX_CALL_COST
@@ -108,8 +108,7 @@ impl WriteBack {
             let overlay = get_tree(*id).get_overlay(self.generation).expect("it was listed");
             // The WAL cannot repeat a write of the archive.
             let may_overwrite = *id != ARCHIVE_ID;
-            let mut writer =
-                Writer { changes: &mut self.changes, map, allocator, arena, may_overwrite };
+            let mut writer = Writer { changes: &mut self.changes, map, allocator, may_overwrite };
             match update.advance(overlay, &mut writer) {
                 Step::Advanced(change_count) => {
                     self.remaining_count = self.remaining_count.saturating_sub(change_count);
@@ -160,7 +159,7 @@ impl WriteBack {
 
     /// Takes the latest garbage first, so that the list stays short.
     fn free_garbage(&mut self, store: &mut Store) {
-        let Store { map, allocator, io_arena: arena, .. } = store;
+        let Store { map, allocator, .. } = store;
         self.base_counts.get_or_insert(self.changes.get_freed_counts());
         let (mut waiting_count, end_count) =
             (0, self.garbage_page_count + MAX_CALL_COST / PAGE_COST / 2);
@@ -170,7 +169,7 @@ impl WriteBack {
             && let Some(index) = self.changes.get_garbage().len().checked_sub(waiting_count + 1)
         {
             let mut writer =
-                Writer { changes: &mut self.changes, map, allocator, arena, may_overwrite: false };
+                Writer { changes: &mut self.changes, map, allocator, may_overwrite: false };
             if writer.free_garbage(index) {
                 self.garbage_page_count += 1;
             } else {

@@ -3,6 +3,7 @@
 use std::{
     io::{Read, Write},
     net::TcpStream,
+    sync::mpsc,
 };
 
 use rustls::{ClientConnection, StreamOwned};
@@ -157,19 +158,25 @@ fn stock_rustls_follows_records_key_updates_and_close() {
     let client_id = NodeId::from_name("client");
     let messages = Vec::from_iter((0..20).map(|number| build_data_message(number, 100_000)));
     let frames = Vec::from_iter(messages.iter().cloned().flat_map(encode_message));
+    let (message_sender, received) = mpsc::channel();
     let client = thread::spawn(move || {
         client.write_all(&encode_hello(WIRE_VERSION, None)).unwrap();
         // This asks the host to update its key too.
         client.conn.refresh_traffic_keys().unwrap();
         client.write_all(&frames).unwrap();
         let (mut decoder, mut buffer) = (FrameDecoder::default(), [0; 1 << 16]);
-        let (mut received, mut has_hello) = (Vec::new(), false);
+        let (mut message_count, mut has_hello) = (0, false);
         // This fails at an end of file without close_notify.
         while let length @ 1.. = client.read(&mut buffer).unwrap() {
             let handle_payload = |payload: &[u8]| {
                 if mem::replace(&mut has_hello, true) {
                     match decode_payload(payload)? {
-                        Frame::Message(envelope) => received.push(envelope.message),
+                        Frame::Message(envelope) => {
+                            message_count += 1;
+                            message_sender.send(envelope.message).unwrap();
+                        }
+                        // A pong after the last message could restart the idle timeout.
+                        _ if message_count == 20 => {}
                         _ => client.write_all(&encode_frame(&Frame::Pong { ping_count: 1 }))?,
                     }
                 }
@@ -177,17 +184,20 @@ fn stock_rustls_follows_records_key_updates_and_close() {
             };
             decoder.decode(&buffer[..length], handle_payload).unwrap();
         }
-        received
     });
     run_until([&mut host], |[host]| host.has_message(client_id, 19));
     assert!(host.list_messages().into_iter().eq(&messages));
     messages.iter().for_each(|message| host.links.send(client_id, message.clone()));
-    run_until([&mut host], |[host]| {
-        host.links.get_metrics().queued_bytes == 0 && !host.links.connections[0].stream.is_blocked()
+    let mut echoed = Vec::new();
+    run_until([&mut host], |_| {
+        echoed.extend(received.try_iter());
+        echoed.len() == messages.len()
     });
+    while host.run_iteration() {}
     host.clock_offset += IDLE_TIMEOUT * 2;
     run_until([&mut host], |_| client.is_finished());
-    assert!(client.join().unwrap() == messages);
+    client.join().unwrap();
+    assert!(echoed == messages);
 }
 
 fn encode_relay_request(target: NodeId) -> Vec<u8> {

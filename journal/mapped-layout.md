@@ -85,7 +85,8 @@ It is off, because it trades reads of every aged volume for a gain that large vo
 After zipf overwrites in place, sequential reads ran at 650 to 790 MiB/s against 1,600 to 2,150 on sparse files, in six runs. The first guess,
 fragmentation, was wrong: the device still got requests of about 1 MiB. A profile showed that each result was copied, as it is while the I/O arena
 exceeds 64 MiB. Pages that waited for adjacent ones could each pin a chunk of it, so they are now on the heap.
-The tables above are from before that change.
+Those reads then ran at 1,494 MiB/s (one run). The figures above are from before that change. Repeated after it, the reads of scattered
+and of moved blocks were as slow as before (496 and 460 MiB/s), and the longest call under zipf writes was still 9.8 ms.
 
 ## What each change gained
 

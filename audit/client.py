@@ -2,6 +2,7 @@
 
 import errno
 import os
+import select
 import socket
 import time
 from collections import deque
@@ -20,6 +21,7 @@ QUEUE_DEPTH = 16
 # More requests a second than the recorder can send, so that the queue stays full.
 HEAVY_RATE = 20_000
 RECONNECT_SECONDS = 0.1
+MAX_READS_PER_POLL = 256
 
 
 @dataclass
@@ -94,7 +96,7 @@ class Client:
                     self.connect()
                 return
             if is_readable:
-                self.handle.aio_notify_read()
+                self.read_replies()
             if (
                 is_writable
                 and self.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE
@@ -111,6 +113,18 @@ class Client:
                 self.submit_requests(now)
         except nbd.Error:
             self.disconnect()
+
+    def read_replies(self) -> None:
+        """libnbd reads one chunk for each call, and a read of a sparse range has many."""
+        poller = select.poll()
+        poller.register(self.handle.aio_get_fd(), select.POLLIN)
+        for _ in range(MAX_READS_PER_POLL):
+            self.handle.aio_notify_read()
+            if not (
+                poller.poll(0)
+                and self.handle.aio_get_direction() & nbd.AIO_DIRECTION_READ
+            ):
+                break
 
     def connect(self) -> None:
         self.handle = nbd.NBD()

@@ -15,6 +15,8 @@ from network import Network
 
 NODES = [f"node{number}" for number in range(1, 6)]
 ATTACH_FRONTENDS = ["attach1", "attach2"]
+# The node at which each `qvol attach` prefers its controllers.
+ATTACH_NODES = dict(zip(ATTACH_FRONTENDS, NODES[1:]))
 FRONTENDS = NODES + ATTACH_FRONTENDS
 DUPLICATE = "duplicate"
 BACKGROUND_VOLUMES = [f"background-{node}" for node in NODES]
@@ -59,7 +61,7 @@ class Cluster:
             self.run_command("dev", "node", "kill", *NODES)
             for node in NODES:
                 self.start_node(node)
-        for name, node in zip(ATTACH_FRONTENDS, NODES[1:]):
+        for name, node in ATTACH_NODES.items():
             self.start_frontend(
                 name, ["attach", "--socket", self.get_socket(name), "--node", node]
             )

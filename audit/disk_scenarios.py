@@ -22,8 +22,8 @@ from sectors import SECTORS_PER_BLOCK, encode_sectors
 
 # Longer than the interval at which a running node saves its marker.
 SNAPSHOT_AGE_SECONDS = 2.5
-# Long enough for the device's queue and the WAL's buffers to fill.
-HANG_SECONDS = 2
+# Longer than `failure_timeout`.
+HANG_SECONDS = 1.5
 RESTORED_SUFFIXES = [[".table"], [*SIDE_KINDS], [".table", *SIDE_KINDS]]
 
 
@@ -310,12 +310,27 @@ def hang_guest_disk(nemesis: Nemesis, volume: str) -> None:
         copy_files(directory, disk.mount_point / "data")
         shutil.rmtree(directory)
         directory.symlink_to(disk.mount_point / "data")
-        nemesis.restore_cluster()
-        nemesis.replace_writer(volume, host)
+        nemesis.end_fault([host])
+        writer = nemesis.replace_writer(volume, host)
+        nemesis.wait_for_health()
+        nemesis.wait_until(
+            lambda: cluster.get_volume(volume)["controller"] == host,
+            f"a controller on {host}",
+        )
         nemesis.log_note(f"  hang the disk of {host}")
         with disk.hang():
+            # The cache is cold, so these reads fill the device's queue.
+            nemesis.recorder.read_volumes([writer])
             time.sleep(HANG_SECONDS)
             nemesis.wait_for_progress()
+            status = cluster.get_volume(volume)
+            if any(
+                (r["node"], r["state"]) == (host, "complete")
+                for r in status["replicas"]
+            ):
+                nemesis.report_violation(
+                    f"the replica on the hung disk of {host} is complete"
+                )
             uri = cluster.get_uri(host, f"{volume}@after-hang", is_local=True)
             nemesis.replace_writer(volume, host, uri)
             nemesis.read_volumes()

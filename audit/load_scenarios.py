@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from cluster import NODES
+from cluster import ATTACH_NODES, NODES
 from nemesis import Nemesis
 from sectors import SECTORS_PER_BLOCK
 from temporary_volumes import create_volume, delete_volume
@@ -99,53 +99,63 @@ def throttle_through_failover(nemesis: Nemesis, volume: str) -> None:
         nemesis.wait_until(is_listed_with_limits, f"`qvol top` to list {volume}")
 
 
-def close_throttled_connections(nemesis: Nemesis, volume: str) -> None:
-    """A connection closes with writes that wait for a limit, and its successor overwrites them.
-
-    The client reconnects to the same frontend, and then to another, perhaps during a failover.
-    """
+def reconnect_throttled_client(
+    nemesis: Nemesis, volume: str, has_id: bool, frontends: list[str]
+) -> None:
+    """A writer leaves a backlog on the first of `frontends`, and overwrites those blocks through the last."""
     cluster, recorder, generator = nemesis.cluster, nemesis.recorder, nemesis.generator
-    export = generator.choice([volume, f"{volume}@throttled"])
-    is_local = generator.random() < 0.5
-    first_node, second_node, *other_nodes = generator.sample(NODES, len(NODES))
-    nemesis.log_note(
-        f"  {export} on {first_node}, then {second_node}; Unix socket: {is_local}"
-    )
+    # A client that moves can leave a fence, so no ID is used twice.
+    export = f"{volume}@throttled{next(nemesis.client_numbers)}" if has_id else volume
+    # `qvol attach` has no TCP port, and a change of transport would make another client.
+    is_local = generator.random() < 0.5 or not set(frontends).issubset(NODES)
+    nemesis.log_note(f"  {export} on {frontends}; Unix socket: {is_local}")
     client = nemesis.replace_writer(
-        volume, first_node, cluster.get_uri(first_node, export, is_local)
+        volume, frontends[0], cluster.get_uri(frontends[0], export, is_local)
     )
-    readers = [c for c in recorder.clients if c.volume.name == volume and c != client]
     sectors = range(THROTTLED_BLOCK_COUNT * SECTORS_PER_BLOCK)
-    for node in (first_node, second_node):
-        recorder.stop_requests(client)
-        # At this limit, the backlog of the readers alone takes seconds.
-        for reader in readers:
-            recorder.stop_requests(reader)
-        with limit_volume(nemesis, volume, MIN_IOPS, 0):
-            with recorder.lock:
-                for first in sectors[::SECTORS_PER_BLOCK]:
-                    client.submit_request(
-                        "write", range(first, first + SECTORS_PER_BLOCK), False
-                    )
-            time.sleep(0.3)
-            controller = cluster.get_volume(volume)["controller"]
-            if controller != node and generator.random() < 0.5:
-                nemesis.inject_fault([controller])
-            with recorder.lock:
-                client.disconnect()
-                client.uri, nemesis.frontends[client] = (
-                    cluster.get_uri(node, export, is_local),
-                    node,
+    recorder.stop_requests(client)
+    with limit_volume(nemesis, volume, MIN_IOPS, 0):
+        with recorder.lock:
+            for first in sectors[::SECTORS_PER_BLOCK]:
+                client.submit_request(
+                    "write", range(first, first + SECTORS_PER_BLOCK), False
                 )
-                client.queued.append(("write", sectors, False))
-            nemesis.record_outage()
-            recorder.stop_requests(client)
-            if nemesis.faults:
-                nemesis.end_fault(list(nemesis.faults))
-        # Without the limit, any write that is still queued takes effect at once.
-        for resumed in (client, *readers):
-            resumed.is_generating, resumed.is_writer = True, False
-        time.sleep(0.7)
-        recorder.read_volumes([client])
-    client.is_writer = True
-    nemesis.replace_writer(volume, generator.choice(other_nodes))
+        time.sleep(0.3)
+        controller = cluster.get_volume(volume)["controller"]
+        if controller != frontends[-1] and generator.random() < 0.3:
+            nemesis.inject_fault([controller])
+        with recorder.lock:
+            client.disconnect()
+            client.uri = cluster.get_uri(frontends[-1], export, is_local)
+            nemesis.frontends[client] = frontends[-1]
+            client.queued.append(("write", sectors, False))
+        nemesis.record_outage()
+        recorder.stop_requests(client)
+        if nemesis.faults:
+            nemesis.end_fault(list(nemesis.faults))
+    # Without the limit, any write that is still queued takes effect at once.
+    time.sleep(0.3)
+    recorder.read_volumes([client])
+    client.is_generating = True
+
+
+def close_throttled_connections(nemesis: Nemesis, volume: str) -> None:
+    """A client reconnects while its writes wait for a limit: to the same frontend, and then to others."""
+    recorder, generator = nemesis.recorder, nemesis.generator
+    # At `MIN_IOPS`, the backlog of the readers alone would take seconds.
+    readers = [
+        c
+        for c in recorder.clients
+        if c.volume.name == volume and c != nemesis.writers[volume]
+    ]
+    for reader in readers:
+        recorder.close_client(reader)
+    nodes = generator.sample(NODES, 2)
+    reconnect_throttled_client(nemesis, volume, generator.random() < 0.5, nodes[:1])
+    # With an ID, the role moves without waiting for the old node's writes.
+    reconnect_throttled_client(nemesis, volume, True, nodes)
+    # These two prefer the same controller, so the backlog outlasts the change of writer.
+    frontends = generator.sample(generator.choice(list(ATTACH_NODES.items())), 2)
+    reconnect_throttled_client(nemesis, volume, True, frontends)
+    for reader in readers:
+        nemesis.open_client(volume, nemesis.frontends[reader], is_writer=False)

@@ -37,6 +37,17 @@ dropped: the simulated links lack the real ones' bound on bytes in flight.
 | 1.5 times the base delay, plus 1 ms | 6.0 | 4.9 |
 | **1.25 times, plus 0.5 ms**, while a light guest is active | 4.1 | 3.4 |
 
+Each load runs for 0.75 s, which was halved while scenarios failed, so a p99 is the third worst of about 300 requests. The scenario with a shallow queue
+then missed its limit of 4.35 ms. The highest p99 of six scenarios, and the MiB/s of four large writers, simulated only:
+
+| The device's window | p99 | MiB/s |
+|---|---|---|
+| A light request is late after twice its quiet latency plus 1 ms | 4.38 | 784 |
+| The same, with writes merged up to the window, or half of it | 4.47, 4.39 | 781, 784 |
+| The same, with half the growth | 4.01 | 745 |
+| Plus 0.75 ms | 4.16 | 767 |
+| **Plus 0.5 ms** | 3.67 | 719 |
+
 ## Who is light
 
 | Rule | Verdict |

@@ -12,8 +12,9 @@ const MAX_WINDOW: u64 = 4 << 20;
 const INITIAL_LIGHT_WINDOW: u64 = 1 << 20;
 /// A request that takes this long halves the window, so that a vote waits behind no longer queue.
 pub const MAX_LATENCY: Duration = Duration::from_millis(50);
-/// A light request is late after twice its quiet latency plus this: half of what a guest is promised.
-const LIGHT_TOLERANCE: Duration = Duration::from_millis(1);
+/// A light request is late after twice its quiet latency plus this. The window follows the median,
+/// and the p99 needs the rest of the 2 ms that a guest is promised.
+const LIGHT_TOLERANCE: Duration = Duration::from_micros(500);
 /// A late light request takes 1/8 of the window, and a timely one adds a constant. So the window
 /// follows about their median, which the device's own outliers do not move, and nodes that share a
 /// device converge on equal windows.
@@ -49,7 +50,7 @@ impl Default for Window {
         Self {
             size: MAX_WINDOW,
             light_size: INITIAL_LIGHT_WINDOW,
-            quiet_latencies: [LIGHT_TOLERANCE / 2; 2],
+            quiet_latencies: [LIGHT_TOLERANCE; 2],
             was_full: false,
             late_write_count: 0,
         }
@@ -97,7 +98,7 @@ impl Window {
         let was_full = std::mem::take(&mut self.was_full);
         if is_quiet {
             let factor = if latency > *quiet_latency { 17.0 / 16.0 } else { 7.0 / 8.0 };
-            *quiet_latency = quiet_latency.mul_f64(factor).clamp(LIGHT_TOLERANCE / 64, MAX_LATENCY);
+            *quiet_latency = quiet_latency.mul_f64(factor).clamp(LIGHT_TOLERANCE / 32, MAX_LATENCY);
         } else if latency > 2 * *quiet_latency + LIGHT_TOLERANCE {
             self.light_size -= self.light_size / CUT_DIVISOR;
         } else if was_full {

@@ -143,12 +143,9 @@ impl Overlay {
         .min()
     }
 
-    /// Returns the ranges of `blocks`, other than discarded ones, that may leave data unused on a side.
-    pub fn list_moved_ranges(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let Range { start, end } = blocks;
-        let examined = self.examined.overlapping(start..end);
-        (list_overlaps(&self.reservations, blocks).map(|(range, _)| range))
-            .chain(examined.map(move |range| range.start.max(start)..range.end.min(end)))
+    pub fn list_examined_ranges(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let examined = self.examined.overlapping(blocks.clone());
+        examined.map(move |range| range.start.max(blocks.start)..range.end.min(blocks.end))
     }
 
     /// Returns the number of changed blocks plus the number of discarded ranges.

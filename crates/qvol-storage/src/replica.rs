@@ -14,8 +14,6 @@ use crate::{
     table::{EXTENT_BLOCKS, EXTENT_PAGES, PAGE_BLOCKS, Summary, SyncedFiles, TablePage, get_pages},
 };
 
-/// Bounds each side's list of unused blocks, except for whole extents and the last extent that was added.
-const MAX_UNUSED_RANGE_COUNT: usize = 8192;
 /// One write-back examines up to 256 MiB of a replica.
 const EXAMINED_BLOCK_COUNT: u64 = 1 << 16;
 
@@ -214,16 +212,23 @@ impl Replica {
         self.get_overlay_mut(generation).reservations.insert(blocks, side);
     }
 
-    /// Lists `unused`, by side, for punching. If too many ranges wait already, only notes where they
-    /// are: the checkpoint holds the list, and must neither grow without bound nor wait for punches.
-    pub fn add_unused_blocks(&mut self, unused: [RangeSet<u64>; 2]) {
+    /// Lists `unused`, by side and within one extent, for punching. If `max_range_count` ranges wait
+    /// already, only notes where they are: the checkpoint holds the list, and must neither grow without
+    /// bound nor wait for punches.
+    pub fn add_unused_blocks(&mut self, unused: [RangeSet<u64>; 2], max_range_count: usize) {
         for (listed, unused) in self.unused_blocks.iter_mut().zip(unused) {
             match unused.first().zip(unused.last()) {
                 Some((first, last))
-                    if listed.len() >= MAX_UNUSED_RANGE_COUNT
+                    if listed.len() >= max_range_count
                         && first.end - first.start < EXTENT_BLOCKS =>
                 {
-                    self.unexamined_blocks.insert(first.start..last.end);
+                    // One range for each extent bounds this set too.
+                    let start = first.start - first.start % EXTENT_BLOCKS;
+                    let noted = self.unexamined_blocks.overlapping(start..start + EXTENT_BLOCKS);
+                    let blocks = noted.fold(first.start..last.end, |blocks, noted| {
+                        blocks.start.min(noted.start)..blocks.end.max(noted.end)
+                    });
+                    self.unexamined_blocks.insert(blocks);
                 }
                 _ => listed.extend(unused),
             }

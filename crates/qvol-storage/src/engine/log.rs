@@ -135,6 +135,7 @@ impl<D: Disk> Engine<D> {
         tracing::warn!(%error, "a disk request failed");
         if *error == DiskError::NoSpace {
             self.release_reserve_file();
+            self.reclaimer.record_full_disk();
         }
     }
 }

@@ -86,6 +86,9 @@ pub struct EngineOptions {
     /// Up to this much unused space, and an eighth of the free space, waits for a stream of large
     /// writes to end before it is punched.
     pub max_deferred_punch_bytes: u64,
+    /// Bounds each block file's list of ranges to punch, except for whole extents and the last extent
+    /// that was added.
+    pub max_unused_range_count: usize,
 }
 
 impl Default for EngineOptions {
@@ -99,6 +102,7 @@ impl Default for EngineOptions {
             min_extent_blocks: 16,
             moves_hot_blocks: false,
             max_deferred_punch_bytes: 4 << 30,
+            max_unused_range_count: 8192,
         }
     }
 }
@@ -115,6 +119,7 @@ impl EngineOptions {
             min_extent_blocks: 8,
             moves_hot_blocks: false,
             max_deferred_punch_bytes: 256 << 10,
+            max_unused_range_count: 4,
         }
     }
 }

@@ -46,6 +46,11 @@ impl Reclaimer {
         self.stream_end_time = now + STREAM_TIMEOUT;
     }
 
+    /// Follows `ENOSPC`: the checkpoint may then depend on the punches.
+    pub fn record_full_disk(&mut self) {
+        self.is_waiting_for_checkpoint = false;
+    }
+
     pub fn add_orphaned_file(&mut self, file: FileId) {
         self.orphaned_files.insert(self.orphaned_files.len().saturating_sub(1), file);
     }

@@ -393,7 +393,8 @@ impl<D: Disk> Engine<D> {
                 (Stage::ReadingTable, Some(replica)) => {
                     job.stage = Stage::WritingBlocks;
                     self.reclaimer.replicas.insert(replica.id);
-                    job.plan.merge(replica, &mut job.pages, write_back.id)
+                    let max_range_count = self.options.max_unused_range_count;
+                    job.plan.merge(replica, &mut job.pages, write_back.id, max_range_count)
                 }
                 (Stage::WritingBlocks, Some(replica)) => {
                     job.stage = Stage::WritingTable;

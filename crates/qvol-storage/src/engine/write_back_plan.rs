@@ -51,8 +51,11 @@ impl ExtentPlan {
         for (block, _) in overlay.blocks.range(blocks.clone()) {
             plan.changed_pages |= get_page_bit(block / PAGE_BLOCKS);
         }
-        for moved in overlay.list_moved_ranges(blocks.clone()) {
-            get_pages(&moved).for_each(|page| plan.changed_pages |= get_page_bit(page));
+        for (reserved, _) in list_overlaps(&overlay.reservations, blocks.clone()) {
+            get_pages(&reserved).for_each(|page| plan.changed_pages |= get_page_bit(page));
+        }
+        for page in overlay.list_examined_ranges(blocks.clone()).flat_map(|it| get_pages(&it)) {
+            plan.changed_pages |= get_page_bit(page) & plan.summary.stored_pages;
         }
         for (zeroes, version) in list_overlaps(&overlay.zeroes, blocks.clone()) {
             let has_room =
@@ -95,11 +98,12 @@ impl ExtentPlan {
         replica: &mut Replica,
         pages: &mut BTreeMap<u64, Buffer>,
         write_back: WriteBackId,
+        max_unused_range_count: usize,
     ) -> Vec<Request> {
         let overlay = get_written_back_overlay(replica);
         let mut writes = Vec::new();
         // Blocks whose data may be left on a side that they no longer use.
-        let mut moved_blocks = RangeSet::new();
+        let mut moved_blocks = self.find_ended_reservations(replica);
         for (&page, buffer) in pages.iter_mut() {
             let table_page = TablePage::view_mut(buffer);
             let blocks = page * PAGE_BLOCKS..(page + 1) * PAGE_BLOCKS;
@@ -118,7 +122,7 @@ impl ExtentPlan {
                 let write = self.merge_block(replica, table_page, index, block);
                 writes.extend(write.map(|(side, bytes)| (side, index, bytes)));
             }
-            moved_blocks.extend(overlay.list_moved_ranges(blocks));
+            moved_blocks.extend(overlay.list_examined_ranges(blocks));
             table_page.seal(replica.id, page, write_back);
         }
         let unused_blocks =
@@ -141,8 +145,19 @@ impl ExtentPlan {
         {
             replica.unexamined_blocks.remove(blocks);
         }
-        replica.add_unused_blocks(unused_blocks);
+        replica.add_unused_blocks(unused_blocks, max_unused_range_count);
         requests
+    }
+
+    /// A reservation that goes on is left to a later write-back. Otherwise a long tail would list the
+    /// same blocks as unused in every generation, and each overflow of that list asks for another.
+    fn find_ended_reservations(&self, replica: &Replica) -> RangeSet<u64> {
+        let list_reserved = |(_, overlay): &(_, Overlay)| {
+            Vec::from_iter(list_overlaps(&overlay.reservations, self.get_blocks()).map(|it| it.0))
+        };
+        let mut blocks = RangeSet::from_iter(list_reserved(&replica.overlays[0]));
+        replica.overlays[1..].iter().flat_map(list_reserved).for_each(|later| blocks.remove(later));
+        blocks
     }
 
     /// Stores `block` in `page` unless that has a newer one. Returns the data that has to be written.
@@ -205,6 +220,12 @@ impl ExtentPlan {
                 zeroed_pages.map(|pages| pages.start * PAGE_BLOCKS..pages.end * PAGE_BLOCKS),
             );
         }
+        let examined = get_written_back_overlay(replica).list_examined_ranges(self.get_blocks());
+        // An examined page that is not stored can have left data only if it was discarded as a whole.
+        let discarded_pages = examined.flat_map(|blocks| get_pages(&blocks)).filter(|page| {
+            !pages.contains_key(page) && replica.summary.get_zeroed_block(*page).version > 0
+        });
+        unused.extend(discarded_pages.map(|page| page * PAGE_BLOCKS..(page + 1) * PAGE_BLOCKS));
         let is_unused = |index: &u64| {
             TablePage::view(&pages[&(index / PAGE_BLOCKS)]).get_block(*index).get_side()
                 != Some(side)

@@ -179,6 +179,11 @@ impl<M: Machine> Scenario<M> {
         }
     }
 
+    /// Stages the data of most writes before their mutation, as a shard does.
+    pub fn enable_staging(&mut self) {
+        self.staged_calls = Some(Vec::new());
+    }
+
     /// Draws blocks near the start or around the end of the first extent.
     fn draw_blocks(&mut self, max_count: u64) -> Range<u64> {
         let center = [self.hot_block_count / 2, 16_384][self.rng.usize(..2)];
@@ -423,6 +428,8 @@ impl<M: Machine> Scenario<M> {
         scenario.harness.checkpoint();
         let report = scenario.harness.check_space();
         assert!(report.is_clean(), "{report:?}");
+        // The last punches must not have hit a block that is in use.
+        scenario.crash().check_state(true);
     }
 }
 
@@ -454,8 +461,17 @@ fn state_after_a_crash_is_a_prefix_of_the_mutations() {
 fn staged_data_changes_no_state_until_its_mutation() {
     run_seeds(DEFAULT_SEED_COUNT / 2, |seed| {
         let mut scenario = build_simulated_scenario(seed, u32::from(seed % 4 == 0));
-        scenario.staged_calls = Some(Vec::new());
+        scenario.enable_staging();
         scenario.run(seed % 4 == 1);
+    });
+}
+
+#[test]
+fn staged_data_survives_bursts_of_io_errors_on_a_full_disk() {
+    run_seeds(DEFAULT_SEED_COUNT / 4, |seed| {
+        let mut scenario = build_simulated_scenario(seed, 1 + seed as u32 % 5);
+        scenario.enable_staging();
+        scenario.run(seed % 2 == 0);
     });
 }
 

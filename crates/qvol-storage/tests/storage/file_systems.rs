@@ -133,7 +133,10 @@ fn check_file_system(mkfs_command: &str) {
             let backend = if seed & 2 == 0 { Backend::Auto } else { Backend::Threads };
             let machine = LoopMachine::create(mkfs_command, backend);
             let disk = machine.open_disk();
-            Scenario::new(Rng::with_seed(seed), machine, disk).run(seed & 1 == 1);
+            let mut scenario = Scenario::new(Rng::with_seed(seed), machine, disk);
+            // One call in eight is still not staged.
+            scenario.enable_staging();
+            scenario.run(seed & 1 == 1);
         });
     }
 }

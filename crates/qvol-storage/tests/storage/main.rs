@@ -14,6 +14,7 @@ mod mapped_space;
 mod old_files;
 mod open;
 mod overwrites;
+mod punches;
 mod resources;
 mod start_faults;
 mod torn_or_damaged;

@@ -1,0 +1,103 @@
+//! Punches that fail or fall behind must neither hold the checkpoint nor use up space.
+
+use std::{cell::Cell, time::Duration};
+
+use qvol_core::{BLOCK_BYTES, Storage};
+use qvol_storage::{DiskError, EngineOptions, FileId, Request, SimulatedDisk};
+
+use crate::{
+    filtered_disk::FilteredDisk,
+    harness::{FIRST, Harness, SECOND, build_zero},
+    io_errors::fail_if,
+};
+
+const PAGE_BLOCKS: u64 = 256;
+const EXTENT_BLOCKS: u64 = 64 * PAGE_BLOCKS;
+
+#[test]
+fn discard_frees_a_full_disk_although_one_punch_fails() {
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::create(options);
+    (0..64).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
+    harness.checkpoint();
+    let list_blocks = || (0..20).map(|index| index * EXTENT_BLOCKS..index * EXTENT_BLOCKS + 1);
+    list_blocks().for_each(|blocks| harness.write(SECOND, blocks, 2));
+    let mut disk = harness.engine.into_disk();
+    // Another program takes the space of the reserve file too.
+    disk.set_capacity(disk.get_used_bytes() - options.wal_bytes);
+    let has_failed = Cell::new(false);
+    let filter = |request: &Request| {
+        fail_if(matches!(request, Request::Punch { .. }) && !has_failed.replace(true))
+    };
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    harness.run_for(Duration::from_secs(2));
+    assert!(harness.get_backlog_bytes() > 0);
+
+    harness.apply(FIRST, build_zero(0..4096)).unwrap();
+    harness.run_for(Duration::from_secs(10));
+    assert!(has_failed.get());
+    assert_eq!(harness.get_backlog_bytes(), 0);
+    assert!(!harness.get_space().is_full);
+    list_blocks().for_each(|blocks| harness.assert_data(SECOND, blocks, 2));
+}
+
+/// Writes 64 blocks at each end of 64 extents, and discards every other one in `round_count`
+/// generations, while no punch succeeds. Returns the disk.
+fn discard_without_punching(round_count: u64) -> SimulatedDisk {
+    let options = EngineOptions::for_simulation();
+    let list_starts = |extent| [extent * EXTENT_BLOCKS, (extent + 1) * EXTENT_BLOCKS - 64];
+    let mut harness = Harness::create(options);
+    (0..64).flat_map(list_starts).for_each(|start| harness.write(FIRST, start..start + 64, 1));
+    harness.checkpoint();
+    let mut disk = harness.engine.into_disk();
+    let filter = |request: &Request| match request {
+        Request::Punch { .. } => Err(DiskError::Exhausted("injected error".into())),
+        _ => Ok(()),
+    };
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    for round in 0..round_count {
+        for extent in 0..64 {
+            let block = list_starts(extent)[round as usize % 2] + round / 2 * 2;
+            harness.apply(FIRST, build_zero(block..block + 1)).unwrap();
+        }
+        harness.run_until(|harness| harness.get_backlog_bytes() == 0);
+    }
+    drop(harness);
+    disk
+}
+
+fn count_pages(disk: &SimulatedDisk, is_counted: impl Fn(FileId) -> bool) -> usize {
+    disk.list_pages().into_iter().filter(|(file, _)| is_counted(*file)).count()
+}
+
+#[test]
+fn checkpoint_does_not_grow_with_the_discards_that_wait_for_punches() {
+    let [short_bytes, long_bytes] = [2, 64].map(|round_count| {
+        let disk = discard_without_punching(round_count);
+        disk.read_file(FileId::Checkpoint(0)).len() as u64
+    });
+    assert!(long_bytes <= short_bytes + BLOCK_BYTES, "from {short_bytes} to {long_bytes} bytes");
+}
+
+#[test]
+fn unlisted_pages_that_were_discarded_as_a_whole_are_freed() {
+    let mut harness = Harness::create(EngineOptions::for_simulation());
+    let list_pages = || (0..64).map(|extent| extent * EXTENT_BLOCKS..extent * EXTENT_BLOCKS + 256);
+    list_pages().for_each(|page| harness.write(FIRST, page.start..page.start + 16, 1));
+    harness.checkpoint();
+    list_pages().for_each(|page| harness.apply(FIRST, build_zero(page)).unwrap());
+    harness.checkpoint();
+    assert_eq!(count_pages(harness.get_disk(), |file| matches!(file, FileId::Blocks(..))), 0);
+}
+
+#[test]
+fn finding_unlisted_blocks_frees_them_all_and_adds_no_table_page() {
+    let mut harness = Harness::open(discard_without_punching(8), EngineOptions::for_simulation());
+    harness.checkpoint();
+    let disk = harness.get_disk();
+    assert_eq!(count_pages(disk, |file| matches!(file, FileId::Blocks(..))), 64 * (128 - 8));
+    assert_eq!(count_pages(disk, |file| matches!(file, FileId::Table(_))), 64 * 2);
+    (0..64).for_each(|extent| {
+        harness.assert_data(FIRST, extent * EXTENT_BLOCKS + 7..extent * EXTENT_BLOCKS + 64, 1);
+    });
+}

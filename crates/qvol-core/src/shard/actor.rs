@@ -160,6 +160,7 @@ impl<S: Storage> Shard<S> {
     /// The part of [`Shard::poll`] before any disk I/O starts. A caller that sends the messages at
     /// this point does not delay them by the submission.
     pub fn start_poll(&mut self) {
+        self.set.disk.reads.start_poll();
         self.set.disk.storage.complete(self.clock.get_uptime());
         self.set.process_completions(&mut self.context);
         self.run_timers();

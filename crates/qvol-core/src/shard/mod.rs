@@ -146,11 +146,16 @@ impl<S: Storage> ReplicaSet<S> {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        [self.next_admission_at, self.scrubber.get_deadline(), self.disk.resume_at]
-            .into_iter()
-            .flatten()
-            .min()
-            .unwrap_or(Duration::MAX)
+        [
+            self.next_admission_at,
+            self.scrubber.get_deadline(),
+            self.disk.resume_at,
+            self.disk.reads.get_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+        .unwrap_or(Duration::MAX)
     }
 
     pub fn tick(&mut self) {

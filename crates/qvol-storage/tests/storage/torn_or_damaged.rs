@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use fastrand::Rng;
 use qvol_core::{BlockContent, LogIndex, RecordKey, ReplicaId, Storage, WalPosition};
 use qvol_storage::{
-    Disk, DiskError, EngineOptions, FileId, Request, SECTOR_SIZE, SectorDefect, SimulatedDisk,
-    SimulatedDiskOptions,
+    Disk, DiskError, EngineOptions, FileId, MIN_WAL_BYTES, Request, SECTOR_SIZE, SectorDefect,
+    SimulatedDisk, SimulatedDiskOptions,
 };
 
 use crate::{
@@ -50,12 +50,13 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn new(seed: u64, interrupts_starts: bool) -> Self {
+    fn new(seed: u64, wal_bytes: u64, interrupts_starts: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let disk_options =
             SimulatedDiskOptions { max_latency: Duration::from_millis(5), ..<_>::default() };
         let min_bypass_blocks = [16, u64::MAX][rng.usize(..2)];
-        let options = EngineOptions { min_bypass_blocks, ..EngineOptions::for_simulation() };
+        let options =
+            EngineOptions { wal_bytes, min_bypass_blocks, ..EngineOptions::for_simulation() };
         Self {
             max_step_count: [4, 30][rng.usize(..2)],
             max_block_count: [2, 12, MAX_WRITE_BLOCKS][rng.usize(..3)],
@@ -207,7 +208,11 @@ fn damage_sector(disk: &mut SimulatedDisk, rng: &mut Rng) -> Fault {
 }
 
 fn run_scenario(seed: u64, injects_faults: bool, interrupts_starts: bool) -> usize {
-    let (mut scenario, mut total_count) = (Scenario::new(seed, interrupts_starts), 0);
+    run_crashes(Scenario::new(seed, MIN_WAL_BYTES, interrupts_starts), injects_faults)
+}
+
+fn run_crashes(mut scenario: Scenario, injects_faults: bool) -> usize {
+    let mut total_count = 0;
     for _ in 0..CRASH_COUNT {
         scenario.create_replicas();
         scenario.run_load();
@@ -233,6 +238,16 @@ fn power_cut_during_a_start_causes_no_doubt_and_hides_no_damage() {
     run_seeds(30, |seed| {
         assert_eq!(run_scenario(seed, false, true), 0);
         run_scenario(seed, true, true);
+    });
+}
+
+/// A start reads all of the smallest WAL.
+#[test]
+fn start_that_reads_part_of_the_wal_tells_torn_batches_from_damaged_ones() {
+    run_seeds(20, |seed| {
+        let build_scenario = || Scenario::new(seed, 8 * MIN_WAL_BYTES, seed % 4 == 0);
+        assert_eq!(run_crashes(build_scenario(), false), 0);
+        run_crashes(build_scenario(), true);
     });
 }
 

@@ -235,7 +235,13 @@ impl<D: Disk> Engine<D> {
 
     /// The next attempt also write-backs later generations, whose discards may free the missing space.
     fn abort_checkpoint(&mut self) {
-        self.checkpointer.running = None;
+        let running = self.checkpointer.running.take();
+        // Otherwise two short bursts of errors on a full disk would count as one long outage.
+        if running.is_some_and(|running| running.failed_write_count == 0)
+            && (!self.wal.is_writing() || self.wal.is_waiting_for_space())
+        {
+            self.log_failures = FailureStreak::default();
+        }
         self.checkpointer.retry_time = self.now + RETRY_DELAY;
         self.space.request_measurement();
     }

@@ -29,7 +29,10 @@ impl WriteBackFailures {
         let last_counts = mem::take(&mut self.attempt_counts[0]);
         let has_device_worked = mem::take(&mut self.has_device_worked) == [true; 2];
         self.attempt_counts[1] = if has_device_worked { last_counts } else { BTreeMap::new() };
-        self.is_permanent = None;
+        // The last attempt had no such error, for example because it only lacked space.
+        if self.is_permanent.take().is_none() {
+            self.streak = FailureStreak::default();
+        }
     }
 
     /// Follows a write or a sync of a file of `replica`.

@@ -196,6 +196,45 @@ fn failed_punch_damages_nothing() {
 }
 
 #[test]
+fn short_bursts_of_errors_on_a_disk_that_stays_full_damage_nothing() {
+    for file in [FileId::Checkpoint(0), FileId::Checkpoint(1), FileId::Table(FIRST)] {
+        let mut disk = create_checkpointed().engine.into_disk();
+        let (error_count, is_full) = (Cell::new(0), Cell::new(true));
+        let filter = |request: &Request| match request {
+            Request::Write { file: other, .. } if *other == file && is_full.get() => {
+                fail_if(error_count.replace(u32::saturating_sub(error_count.get(), 1)) > 0)?;
+                Err(DiskError::NoSpace)
+            }
+            _ => Ok(()),
+        };
+        let mut harness =
+            Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+        harness.write(FIRST, 0..1, 2);
+        for _ in 0..3 {
+            error_count.set(3);
+            harness.run_for(Duration::from_secs(20));
+            assert_eq!((error_count.get(), &harness.damaged), (0, &vec![]), "with {file}");
+        }
+        is_full.set(false);
+        harness.checkpoint();
+        harness.assert_data(FIRST, 0..1, 2);
+    }
+}
+
+#[test]
+fn checkpoint_that_keeps_failing_damages_all_replicas() {
+    let mut disk = create_checkpointed().engine.into_disk();
+    let filter = |request: &Request| {
+        fail_if(matches!(request, Request::Write { file: FileId::Checkpoint(_), .. }))
+    };
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    harness.write(FIRST, 0..1, 2);
+    harness.run_for(Duration::from_secs(15));
+    assert_eq!(harness.damaged, [FIRST, SECOND]);
+}
+
+#[test]
 fn wal_that_keeps_failing_damages_all_replicas() {
     let mut harness = create_checkpointed();
     harness.get_disk_mut().fail_next_writes(200);

@@ -61,6 +61,44 @@ cause: wake-ups, copies between cores, and about a tenth in `malloc` and `free` 
 | A local acknowledgement does not wake a gateway that waits for a peer's. This replaced the [suppressed wake-up](third-copy.md#the-controllers-own-disk) | CPU for each write went from 326 to 321, 409 to 399, 379 to 368, 404 to 408 and 493 to 520 µs. Under 5%, so both are deleted |
 | Pin a host's two threads to one core | 388 µs instead of 482 at 2,000 a second, as little as one thread. But depth 1 took 1.15 ms, and a shard's checkpoint would delay the gateway. Rejected |
 
+## Tried for the peak rates
+
+The same kind of machine, with 8 volumes of 32 MiB. All clusters stay up, and runs of 1 s alternate. Figures are medians of 4 to 9 runs.
+Two identical clusters differed by 19% in one comparison, so no smaller difference is certain.
+
+| Change | Result |
+|---|---|
+| A trim threshold of 64 MiB instead of 16 while the process is busy | Kept. A 1 MiB write on tmpfs takes 0.2 page faults instead of 30. The rate went from 903 to 1,094 a second and the CPU from 6.5 to 5.6 ms; an earlier comparison with 256 MiB removed the faults and gained no rate. Idle nodes had 25 to 39 MiB, against 25 to 41 |
+| `M_TOP_PAD` of 64 MiB in addition | Nothing more |
+| One look-up of a mailbox for each iteration; timeouts and grades in nanoseconds | Kept, as each removes about 1% of a read's profile. Together, 251k reads a second against 241k, which is noise |
+| mimalloc 2.0.9, preloaded | Reads cost 15.2 µs instead of 17.2, and 4 KiB and 64 KiB writes the same. Too little for its [idle memory](data-path.md#second-round) |
+| No fast bins, or a larger thread cache, in glibc | Nothing |
+| A `WorkBudget` of 1 MiB | Nothing in any row |
+| Polling for 40 µs after an iteration that posted 16 messages | 178k reads a second instead of 209k |
+| A least link window of 1 MiB | Nothing on tmpfs |
+| That window, a least disk window of 1 MiB, or a disk queue of 4 ms | 5,100 to 5,300 writes of 64 KiB a second on the disk instead of 4,200, with overlapping ranges. The shard now allows the longer queue while it has no light guest |
+| Give only the oldest read a timer | See below |
+
+`Reads::start_read` puts a new read into `hedged`, and `advance_read` puts one that has asked every member into `pending`. That is the reverse
+of the [design](latency-estimator.md): each read has a timer, and only late reads give samples. So disks that slow down gradually cause
+hedges. Exchanging the two passed every scenario, but three comparisons gave 17%, 3% and 13% fewer reads a second, and 16% fewer without the
+samples from the gaps between replies. Presumably a local mean of 2 ms lowers that member's grade, and reads move to other hosts. That is not
+traced, and the exchange is not made.
+
+With the kept changes, on the disk, against the single thread before any flow control:
+
+| Row | One thread: rate; CPU, µs | Now |
+|---|---|---|
+| 4 KiB reads | 337k; 7.5 | 251k; 15.8 |
+| 4 KiB writes | 36.3k; 41 | 30.2k; 65 |
+| 64 KiB writes | 6,584; 301 | 4,424; 450 |
+| 1 MiB writes | 347; 4,800 | 409; 6,345 |
+| 2,000 writes a second: median latency, µs; CPU | 881; 358 | 982; 506 |
+| Depth 1: median latency, µs; CPU with polling | 440; 938 | 439; 1,393 |
+
+In one run of each isolation row on tmpfs, the light p99 went from 15.9 to 17.2 ms beside large writes, from 13.3 to 11.6 beside large reads,
+and from 22.4 to 17.1 beside depth 128. The second build also had the shard's newer window.
+
 ## What remains
 
 - Linux ends a killed process only once its disk I/O has ended, and its sockets stay open until then. SIGTERM closes them first.

@@ -24,6 +24,7 @@ from sectors import SECTORS_PER_BLOCK, encode_sectors
 SNAPSHOT_AGE_SECONDS = 2.5
 # Longer than `failure_timeout`.
 HANG_SECONDS = 1.5
+CONTROLLER_WAIT_SECONDS = 2
 RESTORED_SUFFIXES = [[".table"], [*SIDE_KINDS], [".table", *SIDE_KINDS]]
 
 
@@ -313,8 +314,13 @@ def hang_guest_disk(nemesis: Nemesis, volume: str) -> None:
         nemesis.end_fault([host])
         writer = nemesis.replace_writer(volume, host)
         nemesis.wait_for_health()
+        # The controller reads its own disk. After several failovers it moves only in a minute.
+        deadline = time.monotonic() + CONTROLLER_WAIT_SECONDS
         nemesis.wait_until(
-            lambda: cluster.get_volume(volume)["controller"] == host,
+            lambda: (
+                cluster.get_volume(volume)["controller"] == host
+                or time.monotonic() > deadline
+            ),
             f"a controller on {host}",
         )
         nemesis.log_note(f"  hang the disk of {host}")

@@ -348,6 +348,38 @@ with each one's longest wait of any writer. Only the two clients of the paused h
 The controllers of `qvol attach`'s volumes stay on the slow host after the first episode of a run. So a measured writer lost its
 controller to the pause in only two of each build's twelve episodes.
 
+## After the split into gateway and shard
+
+The 41 existing scenarios passed unchanged on a debug build of `3381469`, seeds 1 to 4, with a longest wait of 6.8 s.
+
+| New promise | Stated in | Check |
+|---|---|---|
+| P1 to P4 hold beside 1 MiB writes at depth 16, 4 KiB writes at depth 128, and discards; overload is no error | flow-control | `fail_beside_heavy_neighbours`, `--heavy-neighbours`, `hosts.sh`. The neighbours are recorded too |
+| A node serves its guests, and new ones, while its disk hangs, and then uses the disk again | architecture, runbook | `hang_guest_disk` |
+| A limit takes effect at once, without the store, for all hosts together, with a burst of 100 ms, and survives a failover | CLI | `throttle_through_failover`, `--iops`, and a token bucket in the checker |
+| A closed connection's throttled writes neither land late nor delay its successor | NBD, CLI | `close_throttled_connections` |
+| `top` lists a busy volume with its limits | CLI | `throttle_through_failover` |
+
+Not audited: weights, the latency of light guests, the queues' byte bounds, that a saturated member is never skipped, `top`'s
+figures, limits through `recover`, a dead disk or a start on a hung one, and damage to the mapped layout's data files.
+The four scenarios take about 28 s on two cores.
+
+| Mutant | Scenario | Result |
+|---|---|---|
+| Buckets fill 1.5 times as fast | `throttle_through_failover` | 286 violations |
+| Orphaned writes are not cancelled | `close_throttled_connections` | Stalls of 15 s |
+| Throttled writes skip the writer check, and the frontend forgets orphans | The same | 260 violations, but none until a round kept the controller in place |
+| The build before the split | `hang_guest_disk` | A stall of 168 s with one of two seeds, but none until the hang met cold reads |
+
+Reading the limiter found no late write. A write is checked against the grant and the watermark when it leaves the queue, and a frontend
+starts no write to a block that an orphan in flight covers. A cancelled write is recorded as failed, so a later copy fails too. An earlier controller may
+have applied it, but its connection is closed, so no client sees that failure.
+
+27. **Audit: the recorder read one reply chunk for each poll.** Seed 11 with `--heavy-neighbours` failed with a wait of 12.3 s. A sweep of the
+    half-written volume of the deep queue took 130 ms for each read, with no fault in force, while other volumes answered in 0.2 s at depth 16. Such a reply has up to 128
+    chunks. The recorder now drains the socket, the sweep takes 1 to 2 s, and that seed passes.
+28. **Audit: a new scenario reused a client ID that it had got fenced,** by moving from TCP to a Unix socket. Each round now has its own.
+
 ## Final runs of the second round
 
 Release builds on otherwise unused VMs. None returned wrong data, lost a write or exceeded 10 s.

@@ -37,13 +37,15 @@ pub struct WriteBackIo {
     /// The first page and the page count of a read, or the first block and block count of a write.
     first_index: u64,
     count: usize,
+    /// Set for a job's reads and writes.
+    file: Option<FileId>,
     /// Set for the final syncs.
     synced_file: Option<FileId>,
 }
 
 impl WriteBackIo {
     fn new(replica: ReplicaId) -> Self {
-        Self { replica, job_key: None, first_index: 0, count: 0, synced_file: None }
+        Self { replica, job_key: None, first_index: 0, count: 0, file: None, synced_file: None }
     }
 }
 
@@ -166,6 +168,7 @@ impl WriteBack {
             job_key: Some(job_key),
             first_index,
             count,
+            file: request.get_file(),
             ..WriteBackIo::new(job.replica)
         };
         if job.stage == Stage::WritingTable {
@@ -314,7 +317,7 @@ impl<D: Disk> Engine<D> {
         }
         self.get_write_back().in_flight_count -= 1;
         let is_retryable =
-            result.as_ref().is_err_and(|error| self.handle_write_back_failure(io.replica, error));
+            result.as_ref().is_err_and(|error| self.handle_write_back_failure(&io, error));
         let stage = io.job_key.map(|job_key| self.get_write_back().jobs[job_key].stage);
         let is_write = matches!(stage, Some(Stage::WritingBlocks | Stage::WritingTable));
         if result.is_ok() && (is_write || io.synced_file.is_some()) {
@@ -357,12 +360,18 @@ impl<D: Disk> Engine<D> {
 
     /// Returns whether the write-back is repeated. The overlay and the WAL still hold all that it writes,
     /// so it gives up on the replica only to keep that from holding the checkpoint for good.
-    fn handle_write_back_failure(&mut self, replica: ReplicaId, error: &DiskError) -> bool {
+    fn handle_write_back_failure(&mut self, io: &WriteBackIo, error: &DiskError) -> bool {
+        let (replica, location) = (io.replica, (io.file.or(io.synced_file), io.first_index));
         self.handle_write_failure(error);
         let is_blocking = self.is_write_back_blocking();
         if let DiskError::Failed(reason) = error
             && (!self.state.needs_intact_files(replica)
-                || self.checkpointer.failures.record_failure(replica, self.now, is_blocking))
+                || self.checkpointer.failures.record_failure(
+                    replica,
+                    location,
+                    self.now,
+                    is_blocking,
+                ))
         {
             self.damage_replica_files(replica, reason.clone());
             return false;

@@ -7,10 +7,14 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use qvol_core::ReplicaId;
 
-use crate::io::FailureStreak;
+use crate::{FileId, io::FailureStreak};
 
-/// A replica's errors are its own after this many attempts in a row, if other files worked between them.
+/// An error is the replica's own once one request has failed in this many attempts in a row, if other
+/// files worked between them. Sporadic errors of the device hit each attempt somewhere else.
 const MIN_LOCAL_ATTEMPT_COUNT: u32 = 4;
+
+/// Identifies a request across attempts: its file, if it has one, and its first block.
+pub type RequestLocation = (Option<FileId>, u64);
 
 /// The failures since the last write-back that succeeded.
 #[derive(Default)]
@@ -18,8 +22,8 @@ pub struct WriteBackFailures {
     streak: FailureStreak,
     /// Set by the attempt's first error: whether errors have lasted too long for another attempt.
     is_permanent: Option<bool>,
-    /// For each replica that failed in this attempt, and in the previous one: in how many in a row.
-    attempt_counts: [BTreeMap<ReplicaId, u32>; 2],
+    /// For each request that failed in this attempt, and in the previous one: in how many in a row.
+    attempt_counts: [BTreeMap<ReplicaId, BTreeMap<RequestLocation, u32>>; 2],
     /// Whether a write, and a sync, of another file has succeeded since the attempt's first error.
     has_device_worked: [bool; 2],
 }
@@ -53,9 +57,18 @@ impl WriteBackFailures {
     }
 
     /// Returns whether to give up on `replica`. `is_blocking` says that other replicas' writes wait.
-    pub fn record_failure(&mut self, replica: ReplicaId, now: Duration, is_blocking: bool) -> bool {
-        let attempt_count = self.attempt_counts[1].get(&replica).map_or(1, |count| count + 1);
-        self.attempt_counts[0].insert(replica, attempt_count);
+    pub fn record_failure(
+        &mut self,
+        replica: ReplicaId,
+        location: RequestLocation,
+        now: Duration,
+        is_blocking: bool,
+    ) -> bool {
+        let attempt_count = self.attempt_counts[1]
+            .get(&replica)
+            .and_then(|counts| counts.get(&location))
+            .map_or(1, |count| count + 1);
+        self.attempt_counts[0].entry(replica).or_default().insert(location, attempt_count);
         *self.is_permanent.get_or_insert_with(|| self.streak.record_failure(now))
             || (is_blocking && attempt_count >= MIN_LOCAL_ATTEMPT_COUNT)
     }

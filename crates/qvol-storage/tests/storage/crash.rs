@@ -485,6 +485,12 @@ fn transient_io_errors_lose_and_damage_nothing() {
     run_seeds(DEFAULT_SEED_COUNT / 2, |seed| build_simulated_scenario(seed, 1).run(false));
 }
 
+/// In this run, four attempts in a row at a write-back each meet one error.
+#[test]
+fn sporadic_errors_in_consecutive_write_backs_damage_nothing() {
+    build_simulated_scenario(538, 1).run(false);
+}
+
 #[test]
 fn bursts_of_io_errors_on_a_full_disk_lose_and_damage_nothing() {
     run_seeds(DEFAULT_SEED_COUNT / 4, |seed| {

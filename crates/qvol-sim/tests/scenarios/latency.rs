@@ -105,6 +105,24 @@ fn a_slow_disk_does_not_delay_the_reads_that_follow_the_first() {
     assert_eq!(cluster.get_matches(remote_reads).len(), 0);
 }
 
+/// Timely reads are samples too, so the timeout grows before any read exceeds it.
+#[test]
+fn reads_are_not_hedged_while_the_disks_slow_down_gradually() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    let mut latency = Duration::from_micros(200);
+    // Reads then take up to 2.3 ms, over the least timeout. A mean of 2 ms would change the ranking.
+    while latency < Duration::from_micros(1150) {
+        for node in [A, B, C] {
+            cluster.set_disk_conditions(node, DiskConditions { latency, ..Default::default() });
+        }
+        (0..30).for_each(|_| _ = cluster.read(client, X));
+        latency += latency / 10;
+    }
+    assert_eq!(cluster.get_counters(A).reads_hedged, 0);
+}
+
 #[test]
 fn a_volume_profits_from_the_timeout_of_another() {
     let mut cluster = Cluster::new(build_options(), 16 * 4096);

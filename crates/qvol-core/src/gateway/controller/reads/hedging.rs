@@ -48,10 +48,8 @@ impl Hedging {
     ) {
         let latency = if let Some(read) = oldest {
             let previous = std::mem::replace(&mut self.progress_at, context.now);
-            let latency = context.get_elapsed(read.asked_at.max(previous));
-            // Parallel reads finish in bursts, so a short gap between two is no latency.
-            let mean = context.latencies.get(member, Exchange::Read).get_mean();
-            Some(latency).filter(|_| read.asked_at >= previous || latency > mean)
+            // Parallel reads finish in bursts, so the gap between two is no latency.
+            (read.asked_at >= previous).then(|| context.get_elapsed(read.asked_at))
         } else {
             self.requests.remove(&(token, member)).map(|it| context.get_elapsed(it.sent_at))
         };

@@ -184,7 +184,7 @@ impl Reads {
         if let Some(member) = member {
             read.ask_member(context, member);
         }
-        self.insert_hedged(context, replication, read);
+        self.pending.insert(read.token, read);
     }
 
     fn take_read(&mut self, token: u64) -> Option<Read> {
@@ -267,7 +267,7 @@ impl Reads {
                 {
                     read.ask_member(context, member);
                 }
-                self.pending.insert(read.token, read);
+                self.insert_hedged(context, replication, read);
             }
         }
     }

@@ -79,11 +79,11 @@ Two identical clusters differed by 19% in one comparison, so no smaller differen
 | That window, a least disk window of 1 MiB, or a disk queue of 4 ms | 5,100 to 5,300 writes of 64 KiB a second on the disk instead of 4,200, with overlapping ranges. The shard now allows the longer queue while it has no light guest |
 | Give only the oldest read a timer | See below |
 
-`Reads::start_read` puts a new read into `hedged`, and `advance_read` puts one that has asked every member into `pending`. That is the reverse
+`Reads::start_read` put a new read into `hedged`, and `advance_read` put one that has asked every member into `pending`. That is the reverse
 of the [design](latency-estimator.md): each read has a timer, and only late reads give samples. So disks that slow down gradually cause
 hedges. Exchanging the two passed every scenario, but three comparisons gave 17%, 3% and 13% fewer reads a second, and 16% fewer without the
 samples from the gaps between replies. Presumably a local mean of 2 ms lowers that member's grade, and reads move to other hosts. That is not
-traced, and the exchange is not made.
+traced. The exchange was made all the same, after the table below was measured: hedges add load to disks that are already slowing down.
 
 With the kept changes, on the disk, against the single thread before any flow control:
 

@@ -1,6 +1,6 @@
 //! Opens a disk with the engine of its layout.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
@@ -10,6 +10,7 @@ use qvol_core::{
 
 use crate::{
     Disk, Engine, EngineOptions, FileId, Layout, MAPPED_FORMAT_VERSION, MappedEngine, OpenError,
+    checkpoint_copies::StoredCheckpoint,
 };
 
 pub enum AnyEngine<D> {
@@ -29,15 +30,28 @@ macro_rules! forward {
     )*};
 }
 
+/// Returns the layout of a disk whose format file is missing or damaged, if one of `files` shows it.
+fn infer_layout(disk: &mut impl Disk, files: &BTreeMap<FileId, u64>) -> Option<Layout> {
+    match StoredCheckpoint::read(disk, files, MAPPED_FORMAT_VERSION) {
+        Ok(Some(_)) => Some(Layout::Mapped),
+        Err(OpenError::Undecodable { .. }) => Some(Layout::Sparse),
+        _ => files.keys().find_map(|file| match file {
+            FileId::Data(_) | FileId::Space => Some(Layout::Mapped),
+            FileId::Table(_) | FileId::Blocks(..) | FileId::Reserve => Some(Layout::Sparse),
+            FileId::Wal | FileId::Checkpoint(_) => None,
+        }),
+    }
+}
+
 impl<D: Disk> AnyEngine<D> {
     /// Opens `disk`, initializing it with `options.layout` if it is empty. This blocks.
     pub fn open(mut disk: D, options: EngineOptions) -> Result<Self, OpenError> {
-        let files = disk.list_files()?;
+        let files = BTreeMap::from_iter(disk.list_files()?);
         let layout = match disk.read_format() {
             Some(MAPPED_FORMAT_VERSION) => Layout::Mapped,
             _ if files.is_empty() => options.layout,
-            None if files.iter().any(|(file, _)| *file == FileId::Space) => Layout::Mapped,
-            _ => Layout::Sparse,
+            Some(_) => Layout::Sparse,
+            None => infer_layout(&mut disk, &files).unwrap_or(options.layout),
         };
         Ok(match layout {
             Layout::Sparse => Self::Sparse(Box::new(Engine::open(disk, options)?)),

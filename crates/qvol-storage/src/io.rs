@@ -58,6 +58,8 @@ pub struct ReadSubject {
     pub replica: Option<ReplicaId>,
     pub is_metadata: bool,
     pub is_write_back: bool,
+    /// The read includes pages that are not in use, so its error is returned without a repetition.
+    pub has_unused_pages: bool,
 }
 
 /// Why an engine started a request.
@@ -97,7 +99,9 @@ impl Read {
                     buffer: Buffer::new(self.length),
                 });
             }
-            (ReadStage::Reading, Err(DiskError::Failed(reason))) => {
+            (ReadStage::Reading, Err(DiskError::Failed(reason)))
+                if !self.subject.has_unused_pages =>
+            {
                 tracing::warn!(reason, offset, "a read failed");
                 if let Some(duration) =
                     self.get_retry_delay().filter(|_| self.subject.replica.is_none_or(may_retry))

@@ -158,6 +158,10 @@ impl RequestPurpose for Purpose {
             replica: file.get_replica(),
             is_metadata: matches!(file, FileId::Table(_)),
             is_write_back: matches!(self, Self::WriteBack(_)),
+            has_unused_pages: matches!(
+                self,
+                Self::Query(QueryRead::Table { has_unused_pages: true, .. }, _)
+            ),
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct PendingQuery {
     must_repeat: bool,
     /// The caller knew that the replica is damaged, and wants what is left of its blocks.
     accepts_damage: bool,
+    /// A table read has failed, perhaps in a page that is not in use.
+    skips_unused_pages: bool,
     error: Option<StorageError>,
 }
 
@@ -55,7 +57,7 @@ impl PendingQuery {
 }
 
 pub enum QueryRead {
-    Table { query_key: usize, pages: Range<u64>, write_stamp: u64 },
+    Table { query_key: usize, pages: Range<u64>, write_stamp: u64, has_unused_pages: bool },
     Blocks { query_key: usize, pieces: Vec<Piece> },
 }
 
@@ -100,6 +102,7 @@ impl<D: Disk> Engine<D> {
             matches!(query, Query::Blocks(_)) && self.state.get_healthy_replica(replica).is_none();
         let query_key = self.queries.insert(PendingQuery {
             accepts_damage,
+            skips_unused_pages: false,
             token,
             replica,
             query,
@@ -147,12 +150,19 @@ impl<D: Disk> Engine<D> {
             }
             Err(MissingPage(page)) => {
                 let extent = &replica.summary.extents[&(page / EXTENT_PAGES)];
-                let stored_page_count =
-                    EXTENT_PAGES - u64::from(extent.stored_pages.leading_zeros());
-                let end_page = page - page % EXTENT_PAGES + stored_page_count;
+                let stored_pages = extent.stored_pages >> (page % EXTENT_PAGES);
+                let run_end = page + u64::from(stored_pages.trailing_ones());
+                let last_run_end = page + u64::from(u64::BITS - stored_pages.leading_zeros());
+                let end_page = if pending.skips_unused_pages { run_end } else { last_run_end };
                 let pages = page..end_page.min(get_pages(blocks).end);
+                let has_unused_pages = pages.end > run_end;
                 let (file, write_stamp) = (FileId::Table(replica.id), extent.write_stamp);
-                let read = QueryRead::Table { query_key, pages: pages.clone(), write_stamp };
+                let read = QueryRead::Table {
+                    query_key,
+                    pages: pages.clone(),
+                    write_stamp,
+                    has_unused_pages,
+                };
                 self.start_read(read, file, pages);
             }
         }
@@ -206,8 +216,12 @@ impl<D: Disk> Engine<D> {
 
     pub(super) fn finish_query_read(&mut self, read: QueryRead, result: DiskResult) {
         match read {
-            QueryRead::Table { query_key, pages, write_stamp } => {
+            QueryRead::Table { query_key, pages, write_stamp, has_unused_pages } => {
                 self.query_read_bytes -= (pages.end - pages.start) as usize * BLOCK_SIZE;
+                if has_unused_pages && result.is_err() {
+                    self.queries[query_key].skips_unused_pages = true;
+                    return self.evaluate_query(query_key);
+                }
                 self.finish_table_read(query_key, pages, write_stamp, result);
             }
             QueryRead::Blocks { query_key, pieces } => {

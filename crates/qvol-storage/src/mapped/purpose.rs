@@ -79,6 +79,6 @@ impl RequestPurpose for Purpose {
             _ => (None, true),
         };
         let is_write_back = matches!(self, Self::Checkpoint(_) | Self::Space(_));
-        ReadSubject { replica, is_metadata, is_write_back }
+        ReadSubject { replica, is_metadata, is_write_back, has_unused_pages: false }
     }
 }

@@ -32,6 +32,18 @@ fn create_with_two_levels() -> Harness {
 }
 
 #[test]
+fn checkpoints_without_the_format_and_space_files_open_as_mapped_with_damaged_replicas() {
+    LAYOUT.set(Layout::Mapped);
+    let backup = create_checkpointed().engine.into_disk();
+    let mut disk = SimulatedDisk::new(2, <_>::default());
+    disk.restore_files(&backup, |file| matches!(file, FileId::Checkpoint(_)));
+    LAYOUT.set(Layout::Sparse);
+    let harness = Harness::open(disk, EngineOptions::for_simulation());
+    assert_eq!(harness.get_layout(), Layout::Mapped);
+    assert_damage(harness, &[FIRST, SECOND]);
+}
+
+#[test]
 fn damaged_leaf_causes_doubt_never_reads_as_unwritten_and_spares_the_other_leaves() {
     let last_block = 100 + 2 * (SCATTERED_COUNT - 1);
     for defect in SectorDefect::ALL {

@@ -2,13 +2,13 @@
 
 use std::{cell::Cell, time::Duration};
 
-use qvol_core::Storage;
+use qvol_core::{BLOCK_BYTES, Query, Storage};
 use qvol_storage::{DiskError, EngineOptions, FileId, Request};
 
 use crate::{
     damage::{assert_damage, create_checkpointed},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, SECOND, build_entry, build_write},
+    harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero},
 };
 
 /// This many writes of one block exceed the capacity of the WAL.
@@ -24,6 +24,26 @@ fn unreadable_table_page_stalls_other_replicas_for_under_2_s() {
     let duration = harness.now - start_time;
     assert!(duration < Duration::from_secs(2), "the writes took {duration:?}");
     assert_damage(harness, &[FIRST]);
+}
+
+#[test]
+fn unreadable_table_page_that_is_not_in_use_delays_no_query() {
+    let mut harness = create_checkpointed();
+    [300, 600].into_iter().for_each(|block| harness.write(FIRST, block..block + 1, 2));
+    harness.checkpoint();
+    // Page 1 stays in the file, between two stored pages.
+    harness.apply(FIRST, build_zero(256..512)).unwrap();
+    harness.checkpoint();
+    let mut harness =
+        harness.restart(|disk| disk.make_unreadable(FileId::Table(FIRST), BLOCK_BYTES));
+    let query =
+        Query::Changes { blocks: 0..1024, excluded_versions: <_>::default(), max_bytes: 1 << 20 };
+    let start_time = harness.now;
+    harness.run_query(FIRST, query).unwrap();
+    let duration = harness.now - start_time;
+    assert!(duration < Duration::from_millis(100), "the query took {duration:?}");
+    harness.assert_data(FIRST, 600..601, 2);
+    assert_damage(harness, &[]);
 }
 
 /// For 8 s, fails the reads of the files that `is_affected` accepts, while the second replica

@@ -123,7 +123,13 @@ fn an_entry_from_above_the_promise_stops_only_its_volume() {
 fn a_commit_index_that_falls_stops_only_its_volume() {
     check_only_one_volume_stops("has fallen from 1 to 0", |host, config| {
         let build_lease = |commit_index| {
-            let lease = Lease { has_progress: true, is_idle: false, commit_index, resync: None };
+            let lease = Lease {
+                sent_at: <_>::default(),
+                has_progress: true,
+                is_idle: false,
+                commit_index,
+                resync: None,
+            };
             ReplicaRequest::Lease(Box::new(lease))
         };
         let old_storage = host.0.get_storage().clone();

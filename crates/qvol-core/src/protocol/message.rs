@@ -219,6 +219,8 @@ pub enum ReplicaRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lease {
+    /// On the controller's clock. It only orders the leases of one epoch.
+    pub sent_at: Duration,
     /// The controller hears a quorum, and commits if anything is pending.
     pub has_progress: bool,
     /// The next lease comes up to two seconds later, unless [`ReplicaReply::NeedsLease`] asks for it.

@@ -130,6 +130,9 @@ impl Replica {
     ) -> Option<ReplicaReply> {
         let (epoch, promised) = (address.epoch, self.record.promised);
         if let ReplicaRequest::Lease(lease) = &request {
+            if !self.lease.accept_lease(epoch, lease.sent_at, context.now) {
+                return None;
+            }
             self.lease.record_arrival(context, from, lease.is_idle);
         }
         if let Some(config) = &self.record.config {

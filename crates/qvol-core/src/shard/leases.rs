@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::context::Context;
 use crate::{
     Endpoint, Epoch, ReplicaId, VolumeConfig,
-    timing::{ORPHAN_DELAY, from_millis, get_lease_duration},
+    timing::{LEASE_INTERVAL, ORPHAN_DELAY, from_millis, get_lease_duration},
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -27,6 +27,8 @@ pub(super) struct LeaseState {
     contact_expiry: Duration,
     /// The sender and the time of the last lease, of any epoch, unless it was idle.
     last_renewal: Option<(Endpoint, Duration)>,
+    /// The highest epoch and `sent_at` of a lease, and when that lease first arrived.
+    newest_lease: ((Epoch, Duration), Duration),
     /// The controller of the adopted config has reported progress since the last promise.
     has_served: bool,
     /// How long after `expiry` this replica's host becomes a candidate.
@@ -80,6 +82,18 @@ impl LeaseState {
         if config.version.epoch != Epoch::default() {
             self.election_delay += context.draw_jitter(MAX_ELECTION_JITTER);
         }
+    }
+
+    /// Returns false for a lease that a later one has overtaken, and for a late duplicate. Either would
+    /// make a dead controller look starved, and so lengthen its lease.
+    pub fn accept_lease(&mut self, epoch: Epoch, sent_at: Duration, now: Duration) -> bool {
+        let (newest, arrived_at) = self.newest_lease;
+        if (epoch, sent_at) > newest {
+            self.newest_lease = ((epoch, sent_at), now);
+            return true;
+        }
+        // A deposed controller has to get its refusal. Two leases can have the same `sent_at`.
+        epoch < newest.0 || (sent_at == newest.1 && now < arrived_at + LEASE_INTERVAL)
     }
 
     /// Measures how late the leases of `from` come. A deposed controller's count too, or a starved one

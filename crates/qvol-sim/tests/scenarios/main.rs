@@ -20,6 +20,7 @@ mod latency;
 mod limits;
 mod membership;
 mod names;
+mod namesakes;
 mod only_copies;
 mod overload;
 mod paths;

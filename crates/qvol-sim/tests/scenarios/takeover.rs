@@ -372,3 +372,19 @@ fn a_restarted_host_keeps_a_controller_that_it_gained_by_failover_for_10_s() {
         });
     }
 }
+
+#[test]
+fn late_duplicates_of_a_dead_controllers_leases_do_not_delay_the_takeover() {
+    run_scenario(|cluster| {
+        cluster.attach_writer(A);
+        // A client on another node keeps the volume from becoming idle.
+        cluster.connect(F);
+        let rule = cluster.intercept(Action::Duplicate, &[A], &[B, C], match_request!(Lease(_)));
+        cluster.run_for(from_millis(600));
+        assert!(!cluster.get_matches(rule).is_empty());
+        cluster.cut_power(A);
+        cluster.run_for(from_millis(700));
+        cluster.remove_rules(&[rule]);
+        cluster.run_until(from_millis(800), |world| world.get_controller(VOLUME) != A);
+    });
+}

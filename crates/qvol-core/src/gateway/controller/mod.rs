@@ -148,10 +148,12 @@ impl Controller {
     }
 
     /// Whether a failed candidate has left a member with a higher promise, so that the member is of
-    /// no use until this node takes over again above it.
+    /// no use until this node takes over again above it. The same holds for a member that is
+    /// intact and counts as lost.
     pub fn needs_new_epoch(&self, context: &Context) -> bool {
         let mut refusals = self.get_followers().iter().filter_map(Follower::get_refused_since);
         refusals.any(|since| context.get_elapsed(since) > context.settings.failure_timeout)
+            || self.confirmations.needs_lost_member()
     }
 
     /// Returns the nodes that could take over from this one, the best first.
@@ -174,7 +176,9 @@ impl Controller {
         let group = replication.get_group();
         let index =
             group.find_index(member).filter(|index| !group.get_followers()[*index].is_lost());
-        let Some(index) = index else { return self.handle_retained_reply(context, member, reply) };
+        let Some(index) = index else {
+            return self.handle_non_follower_reply(context, member, reply);
+        };
         match replication.handle_reply(context, index, reply) {
             Some(ReplicaReply::Confirmed { round }) => {
                 self.confirmations.record_confirmation(context, member, round);
@@ -197,13 +201,19 @@ impl Controller {
         }
     }
 
-    fn handle_retained_reply(
+    /// Takes a reply of a replica that is lost, or is no member.
+    fn handle_non_follower_reply(
         &mut self,
         context: &mut Context,
         member: Member,
         reply: ReplicaReply,
     ) {
         match reply {
+            ReplicaReply::Confirmed { .. } | ReplicaReply::NeedsConfig
+                if self.get_config().has_voter(member.replica) =>
+            {
+                self.confirmations.record_intact_reply(context)
+            }
             _ if !Reads::is_repair_source(self.replication.get_group(), member) => {}
             ReplicaReply::NoCopy => self.membership.record_missing_copy(member.replica),
             ReplicaReply::QueryResult { token, result: QueryResult::Blocks(runs), .. } => {

@@ -394,6 +394,7 @@ impl Replication {
         // A lease can overtake entries, which would then look like holes and start a resync.
         let last_delivered = follower.window.get_first_index().map_or(u64::MAX, |index| index - 1);
         let lease = Lease {
+            sent_at: context.now,
             has_progress: self.has_progress(context),
             is_idle: follower.is_idle(),
             commit_index: self.log.get_commit_index().min(last_delivered),

@@ -48,7 +48,7 @@ impl Image for SimulatedDisk {
         SimulatedDisk::lose_power(self);
     }
 
-    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng) {
+    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng) -> bool {
         match damage {
             Damage::WalRot => {
                 if let Some(offset) = draw_batch_offset(self, rng) {
@@ -59,9 +59,11 @@ impl Image for SimulatedDisk {
                 }
             }
             Damage::CheckpointRot => {
-                for copy in rng.draw_item(&[&[0][..], &[1], &[0, 1]]) {
+                let copies = rng.draw_item(&[&[0][..], &[1], &[0, 1]]);
+                for copy in copies {
                     self.corrupt_random_bit(|file| file == FileId::Checkpoint(*copy));
                 }
+                return copies.len() == 2;
             }
             Damage::TableRot => {
                 self.corrupt_random_bit(|file| matches!(file, FileId::Table(_)));
@@ -87,6 +89,7 @@ impl Image for SimulatedDisk {
                 }
             }
         }
+        false
     }
 
     fn restore_some_files(&mut self, older: &dyn Image, rng: &mut fastrand::Rng) -> bool {

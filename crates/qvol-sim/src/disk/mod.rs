@@ -75,7 +75,8 @@ pub enum Damage {
 pub(crate) trait Image: Any {
     /// Loses some of what was not synced.
     fn lose_power(&mut self);
-    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng);
+    /// Returns whether it has damaged both copies of the checkpoint, which hold the tails' blocks.
+    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng) -> bool;
     /// Takes some of the files of `older`, which is an earlier copy of this disk. Returns whether
     /// the WAL is among them.
     fn restore_some_files(&mut self, older: &dyn Image, rng: &mut fastrand::Rng) -> bool;

@@ -104,7 +104,7 @@ impl Image for ModelImage {
     }
 
     /// The model finds all damage at the next start, as the crash contract demands.
-    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng) {
+    fn inject_damage(&mut self, damage: Damage, rng: &mut fastrand::Rng) -> bool {
         if damage == Damage::WalRot {
             let lost_count = rng.usize(..=self.recent.len());
             self.recent.truncate(self.recent.len() - lost_count);
@@ -114,6 +114,7 @@ impl Image for ModelImage {
         } else {
             self.damaged.extend(rng.choice(self.base.list_replicas()));
         }
+        false
     }
 
     fn restore_some_files(&mut self, _: &dyn Image, rng: &mut fastrand::Rng) -> bool {

@@ -77,7 +77,11 @@ impl Run {
         }
         self.record_damage(fault, host);
         match (fault, self.backups.extract_if(host..=host, |_, _| needs_backup).next()) {
-            (DiskFault::Damage(damage), _) => self.world.damage_directory(host, damage),
+            (DiskFault::Damage(damage), _) => {
+                if self.world.damage_directory(host, damage) {
+                    self.damage.record_loss(&self.world, host, Extent::AnyBlock);
+                }
+            }
             (DiskFault::PartialRestore, Some((_, backup))) => self.world.restore_some_files(backup),
             (DiskFault::Restore, Some((_, backup))) => {
                 // A rollback in place since the last marker is the limit that only witnesses cover.
@@ -188,8 +192,7 @@ impl Run {
     /// A directory that is moved after a clean stop must cost nothing either.
     fn move_directory(&mut self, host: NodeIndex) {
         if self.world.is_running(host) {
-            self.world.shut_down(host);
-            if self.world.has_stopped_cleanly(host) {
+            if self.world.shut_down(host) {
                 self.world.copy_directory(host);
             }
             self.schedule_restart(host);

@@ -33,7 +33,7 @@ impl Run {
                     .into_iter()
                     .for_each(|host| self.apply_node_fault(host, |world| world.cut_power(host)));
             }
-            Fault::Shutdown => self.apply_node_fault(node, |world| world.shut_down(node)),
+            Fault::Shutdown => self.apply_node_fault(node, |world| _ = world.shut_down(node)),
             Fault::Pause => self.apply_node_fault(node, |world| world.set_paused(node, true)),
             Fault::CpuStarvation => {
                 let poll_time = self.rng.draw_scale(from_millis(1), from_millis(1000));

@@ -28,12 +28,13 @@ impl World {
         machine.wipe_count += 1;
     }
 
-    /// Kills the process if it runs, and damages its data directory.
-    pub fn damage_directory(&mut self, node: NodeIndex, damage: Damage) {
+    /// Kills the process if it runs, and damages its data directory. Returns whether that has damaged
+    /// both copies of the checkpoint.
+    pub fn damage_directory(&mut self, node: NodeIndex, damage: Damage) -> bool {
         self.crash(node);
         self.trace(format_args!("n{node} suffers {damage:?}"));
         let mut rng = self.rng.fork();
-        self.get_image_mut(node).inject_damage(damage, &mut rng);
+        self.get_image_mut(node).inject_damage(damage, &mut rng)
     }
 
     /// Makes the node's read after the next `skip_count` fail once. A start's reads count too.
@@ -107,11 +108,6 @@ impl World {
         self.crash(node);
         self.trace(format_args!("n{node} has its data directory copied"));
         self.machines[node].markers.replace_wal_file(&mut self.rng);
-    }
-
-    /// Whether the stopped node's last act was to record a clean stop.
-    pub(crate) fn has_stopped_cleanly(&self, node: NodeIndex) -> bool {
-        self.machines[node].markers.has_clean_stop()
     }
 
     pub(super) fn get_image_mut(&mut self, node: NodeIndex) -> &mut dyn Image {

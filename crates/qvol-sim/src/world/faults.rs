@@ -34,8 +34,8 @@ impl World {
         self.get_image_mut(node).lose_power();
     }
 
-    /// Stops the process as SIGTERM does.
-    pub fn shut_down(&mut self, node: NodeIndex) {
+    /// Stops the process as SIGTERM does. Returns whether it has recorded a clean stop.
+    pub fn shut_down(&mut self, node: NodeIndex) -> bool {
         self.trace(format_args!("n{node} shuts down"));
         self.push_input(node, Input::Shutdown);
         self.try_run_until(SHUTDOWN_TIMEOUT, |world| {
@@ -47,10 +47,12 @@ impl World {
         let machine = &mut self.machines[node];
         let process =
             machine.process.as_ref().filter(|it| !it.is_paused && !it.shard_thread.is_hung);
-        if let Some(position) = process.and_then(|process| process.shard.get_disk_position()) {
+        let position = process.and_then(|process| process.shard.get_disk_position());
+        if let Some(position) = position {
             machine.markers.save(DiskMarker { position, is_clean_stop: true });
         }
         self.crash(node);
+        position.is_some()
     }
 
     /// Restarts a standalone frontend, which then asks for its controllers to run on `host`.

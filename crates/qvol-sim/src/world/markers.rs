@@ -11,7 +11,6 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Markers {
     by_disk: BTreeMap<DiskId, DiskMarker>,
     /// Of the last save.
-    disk: DiskId,
     saved_at: Duration,
     wal_inode: u64,
 }
@@ -36,16 +35,11 @@ impl Markers {
     }
 
     pub fn save(&mut self, marker: DiskMarker) {
-        self.disk = marker.position.disk;
-        self.by_disk.insert(self.disk, marker);
+        self.by_disk.insert(marker.position.disk, marker);
     }
 
     pub fn clear(&mut self) {
         self.by_disk.clear();
-    }
-
-    pub fn has_clean_stop(&self) -> bool {
-        self.by_disk.get(&self.disk).is_some_and(|marker| marker.is_clean_stop)
     }
 
     pub fn is_newer_than(&self, other: DiskPosition) -> bool {

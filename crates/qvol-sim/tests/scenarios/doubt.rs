@@ -153,7 +153,7 @@ fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
     cluster.run_for(TIMEOUT);
     let source = cluster.get_member(C);
     [A, B].into_iter().for_each(|node| cluster.cut_power(node));
-    (0..100).for_each(|_| cluster.damage_directory(C, Damage::TableRot));
+    (0..100).for_each(|_| _ = cluster.damage_directory(C, Damage::TableRot));
     cluster.start_node(C);
     let volume = cluster.get_config(VOLUME).volume;
     _ = cluster.call_host(C, HostCall::StartScrub(volume));

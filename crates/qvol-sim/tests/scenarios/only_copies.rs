@@ -132,7 +132,7 @@ fn a_holder_that_has_lost_a_wal_batch_is_kept_on_the_evidence_of_its_host() {
         write_via(cluster, B, Y);
         cluster.remove_rules(&isolation);
         replace_a_with_d(cluster);
-        (0..4).for_each(|_| cluster.damage_directory(A, Damage::WalRot));
+        (0..4).for_each(|_| _ = cluster.damage_directory(A, Damage::WalRot));
         assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged), "seed {seed}");
         damaged_count += usize::from(cluster.get_counters(A).replicas_lost > 1);
     }

@@ -91,6 +91,17 @@ fn a_delayed_path_is_left_only_for_a_much_faster_one() {
 }
 
 #[test]
+fn a_load_spike_after_the_relays_probe_causes_no_change_of_route() {
+    // The load slows every route alike, and may begin at any step of the trial.
+    for spike_start_millis in (10..200).step_by(10) {
+        let mut fixture = Fixture::new(3);
+        fixture.run(spike_start_millis, Symptom::Slow, |_| Some(from_millis(10)));
+        fixture.run(10_000, Symptom::Slow, |_| Some(from_millis(40)));
+        assert_eq!(fixture.relay_history, [], "{spike_start_millis} ms");
+    }
+}
+
+#[test]
 fn a_peer_that_pauses_causes_no_change_of_route() {
     for pause_millis in (10..1000).step_by(10) {
         let mut fixture = Fixture::new(10);

@@ -60,7 +60,8 @@ pub(super) struct Trial {
     alternatives: VecDeque<Option<NodeId>>,
     /// `None` while the alternatives wait for the current route's result.
     next_group_at: Option<Duration>,
-    has_current_completed: bool,
+    /// Of the current route's first probe, once that has completed.
+    current_round_trip: Option<Duration>,
     /// The first alternative that completed. The current route is being probed again.
     winner: Option<(Option<NodeId>, Duration)>,
 }
@@ -81,7 +82,7 @@ impl Trial {
             running_probes: vec![actions.start_probe(peer, current_relay)],
             alternatives,
             next_group_at: (symptom > Symptom::Slow).then_some(now + GROUP_INTERVAL),
-            has_current_completed: false,
+            current_round_trip: None,
             winner: None,
         }
     }
@@ -93,7 +94,7 @@ impl Trial {
     /// A stall that outlasts the winner's probe proves as much as a second probe, and sooner.
     pub fn record_symptom(&mut self, symptom: Symptom) -> Option<Verdict> {
         self.symptom = self.symptom.max(symptom);
-        let is_proven = symptom == Symptom::Stalled && !self.has_current_completed;
+        let is_proven = symptom == Symptom::Stalled && self.current_round_trip.is_none();
         let (relay, round_trip) = self.winner.filter(|_| is_proven)?;
         Some(Verdict::Switch { relay, round_trip })
     }
@@ -132,17 +133,20 @@ impl Trial {
                 }
                 Some(_) => return Some(Verdict::Keep),
                 None => {
-                    self.has_current_completed = round_trip.is_some();
+                    self.current_round_trip = round_trip;
                     self.next_group_at.get_or_insert(now);
                 }
             }
         } else if let Some(round_trip) = round_trip {
+            if self.current_round_trip.is_some_and(|own| own <= round_trip * MIN_SPEEDUP) {
+                return Some(Verdict::Keep);
+            }
             self.winner = Some((probe.relay, round_trip));
             self.cancel_probes(actions);
             self.running_probes.push(actions.start_probe(self.peer, self.current_relay));
         }
         let is_exhausted = self.running_probes.is_empty() && self.alternatives.is_empty();
-        is_exhausted.then_some(if self.has_current_completed {
+        is_exhausted.then_some(if self.current_round_trip.is_some() {
             Verdict::Keep
         } else {
             Verdict::NoRoute

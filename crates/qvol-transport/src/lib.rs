@@ -15,6 +15,7 @@ mod path_monitor;
 mod pending;
 mod record;
 mod send_window;
+mod socket;
 mod stream;
 mod tcp_info;
 mod tunnel;

@@ -15,7 +15,10 @@ use qvol_core::{
 };
 use slab::Slab;
 
-use crate::stream::{connect_socket, write_available};
+use crate::{
+    credentials::PeerCertificate,
+    socket::{connect_socket, write_available},
+};
 
 /// An empty record of TLS version 0, which the relay sends first. So the target knows that the
 /// stream is relayed, whatever its dialer says.
@@ -34,6 +37,8 @@ struct End {
 
 struct Tunnel {
     dialer: NodeId,
+    /// The one that `dialer` showed to this relay. The target may have been shown another.
+    certificate: PeerCertificate,
     ends: [End; 2],
     is_ready: bool,
 }
@@ -66,6 +71,7 @@ impl Tunnels {
     pub fn insert(
         &mut self,
         dialer: NodeId,
+        certificate: PeerCertificate,
         (mut socket, unsent): (TcpStream, Bytes),
         target: SocketAddr,
         registry: &Registry,
@@ -75,8 +81,14 @@ impl Tunnels {
         registry.register(&mut upstream, token, Interest::READABLE | Interest::WRITABLE)?;
         registry.reregister(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let ends = [End { socket, unsent }, End { socket: upstream, unsent: RELAY_MARKER.into() }];
-        self.tunnels.insert(Tunnel { dialer, ends, is_ready: false });
+        self.tunnels.insert(Tunnel { dialer, certificate, ends, is_ready: false });
         Ok(())
+    }
+
+    /// Closes the tunnels whose dialer's certificate has expired or is withdrawn.
+    pub fn close_untrusted(&mut self) {
+        self.tunnels.retain(|_, tunnel| tunnel.certificate.check_validity().is_ok());
+        self.ready_tunnels.retain(|index| self.tunnels.contains(*index));
     }
 
     pub fn handle_event(&mut self, event: &Event) {

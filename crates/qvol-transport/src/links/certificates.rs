@@ -10,6 +10,7 @@ impl Links {
         for (index, error) in Vec::from_iter(untrusted) {
             self.close_connection(index, Some(error.into()));
         }
+        self.tunnels.close_untrusted();
     }
 
     /// Makes a frontend that has loaded a certificate of a new CA close its connections as if they

@@ -46,8 +46,15 @@ impl Links {
             .ok_or(ConnectionError::Protocol("the target of a relay request is no known peer"))?;
         self.write_gateway_hello(index, Purpose::Relay(target))?;
         self.pending[0].remove_if(|pending| *pending == index);
-        let socket = self.connections.remove(index).stream.into_socket();
-        Ok(self.tunnels.insert(dialer, socket, address, &self.registry)?)
+        let Connection { stream, certificate, .. } = self.connections.remove(index);
+        let certificate = certificate.ok_or(rustls::Error::HandshakeNotComplete)?;
+        Ok(self.tunnels.insert(
+            dialer,
+            certificate,
+            stream.into_socket(),
+            address,
+            &self.registry,
+        )?)
     }
 
     /// Returns `None` for an unknown host, and while its name is being looked up.

@@ -190,11 +190,7 @@ fn rotation_keeps_links_until_the_old_authority_is_removed() {
     deliver(&mut stale, &mut a, 3);
     assert!(!a.has_link_down(stale.id));
 
-    let bundle_path = cluster.get_directory("a").join("ca-cert.pem");
-    let bundle = std::fs::read_to_string(&bundle_path).unwrap();
-    let newest = bundle.split_inclusive("-----END CERTIFICATE-----\n").next().unwrap();
-    std::fs::write(bundle_path, newest).unwrap();
-    a.links.credentials.reload().unwrap();
+    cluster.withdraw_old_authorities("a", &a);
     run_until([&mut a], |[a]| a.has_link_down(stale.id));
     deliver(&mut b, &mut a, 4);
     assert!(!a.has_link_down(b.id));

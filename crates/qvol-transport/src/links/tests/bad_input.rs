@@ -247,3 +247,40 @@ fn relayed_stream_reaches_its_target_but_no_second_relay() {
     assert!(open_tunnel(frames.concat(), &mut second));
     assert!(second.has_message(NodeId::from_name("client"), 1));
 }
+
+#[test]
+fn relay_closes_only_the_tunnels_of_a_withdrawn_certificate() {
+    let mut cluster = Cluster::new();
+    let stale = cluster.issue(Role::Host, "stale");
+    cluster.authority = cluster.authority.create_successor(&cluster.get_directory("next")).unwrap();
+    let (current, mut relay) = (cluster.issue(Role::Host, "current"), cluster.start_host("relay"));
+    // The stale node trusts the relay's new certificate.
+    let bundle = std::fs::read(cluster.get_directory("relay").join("ca-cert.pem")).unwrap();
+    std::fs::write(cluster.get_directory("stale").join("ca-cert.pem"), bundle).unwrap();
+    stale.reload().unwrap();
+    // This target closes no connection, so only the relay can.
+    let (target, (listener, address)) = (NodeId::from_name("target"), bind_port());
+    relay.links.set_addresses([(target, address.as_str())]);
+    let [(mut stale, _stale_end), (mut current, mut current_end)] =
+        [stale, current].map(|credentials| {
+            let mut client = connect_client(&credentials, &relay);
+            let client = thread::spawn(move || {
+                client.write_all(&encode_relay_request(target)).unwrap();
+                assert!(client.read(&mut [0; 256]).unwrap() > 0);
+                client.sock
+            });
+            run_until([&mut relay], |_| client.is_finished());
+            (client.join().unwrap(), listener.accept().unwrap().0)
+        });
+
+    cluster.withdraw_old_authorities("relay", &relay);
+    relay.clock_offset += MAX_MAINTENANCE_INTERVAL;
+    relay.run_iteration();
+    stale.set_read_timeout(Some(HANDSHAKE_TIMEOUT)).unwrap();
+    assert_eq!(stale.read(&mut [0]).map_err(|error| error.kind()), Ok(0));
+
+    current_end.write_all(b"x").unwrap();
+    let client = thread::spawn(move || current.read(&mut [0]).unwrap());
+    run_until([&mut relay], |_| client.is_finished());
+    assert_eq!(client.join().unwrap(), 1);
+}

@@ -40,6 +40,15 @@ impl Cluster {
         Credentials::load(&self.get_directory(name)).unwrap()
     }
 
+    /// Makes `node`, whose certificate was issued for `name`, trust only the newest CA.
+    fn withdraw_old_authorities(&self, name: &str, node: &TestNode) {
+        let bundle_path = self.get_directory(name).join("ca-cert.pem");
+        let bundle = std::fs::read_to_string(&bundle_path).unwrap();
+        let newest = bundle.split_inclusive("-----END CERTIFICATE-----\n").next().unwrap();
+        std::fs::write(bundle_path, newest).unwrap();
+        node.links.credentials.reload().unwrap();
+    }
+
     fn start_host(&self, name: &str) -> TestNode {
         self.start_seeded_host(name, &[])
     }

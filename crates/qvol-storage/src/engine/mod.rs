@@ -156,7 +156,9 @@ impl RequestPurpose for Purpose {
     fn get_read_subject(&self, file: FileId) -> ReadSubject {
         ReadSubject {
             replica: file.get_replica(),
-            is_metadata: matches!(file, FileId::Table(_)),
+            // Write-backs could restart the long retries without end.
+            is_metadata: matches!(file, FileId::Table(_))
+                && !matches!(self, Self::Query(QueryRead::Table { has_failed: true, .. }, _)),
             is_write_back: matches!(self, Self::WriteBack(_)),
             has_unused_pages: matches!(
                 self,

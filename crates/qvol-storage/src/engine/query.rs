@@ -40,6 +40,8 @@ pub struct PendingQuery {
     accepts_damage: bool,
     /// A table read has failed, perhaps in a page that is not in use.
     skips_unused_pages: bool,
+    /// This table page has failed all retries, but a concurrent write-back made the result obsolete.
+    unreadable_page: Option<u64>,
     error: Option<StorageError>,
 }
 
@@ -57,8 +59,17 @@ impl PendingQuery {
 }
 
 pub enum QueryRead {
-    Table { query_key: usize, pages: Range<u64>, write_stamp: u64, has_unused_pages: bool },
-    Blocks { query_key: usize, pieces: Vec<Piece> },
+    Table {
+        query_key: usize,
+        pages: Range<u64>,
+        write_stamp: u64,
+        has_unused_pages: bool,
+        has_failed: bool,
+    },
+    Blocks {
+        query_key: usize,
+        pieces: Vec<Piece>,
+    },
 }
 
 impl<D: Disk> Engine<D> {
@@ -103,6 +114,7 @@ impl<D: Disk> Engine<D> {
         let query_key = self.queries.insert(PendingQuery {
             accepts_damage,
             skips_unused_pages: false,
+            unreadable_page: None,
             token,
             replica,
             query,
@@ -156,12 +168,15 @@ impl<D: Disk> Engine<D> {
                 let end_page = if pending.skips_unused_pages { run_end } else { last_run_end };
                 let pages = page..end_page.min(get_pages(blocks).end);
                 let has_unused_pages = pages.end > run_end;
+                let has_failed =
+                    pending.unreadable_page.take().is_some_and(|page| pages.contains(&page));
                 let (file, write_stamp) = (FileId::Table(replica.id), extent.write_stamp);
                 let read = QueryRead::Table {
                     query_key,
                     pages: pages.clone(),
                     write_stamp,
                     has_unused_pages,
+                    has_failed,
                 };
                 self.start_read(read, file, pages);
             }
@@ -216,7 +231,7 @@ impl<D: Disk> Engine<D> {
 
     pub(super) fn finish_query_read(&mut self, read: QueryRead, result: DiskResult) {
         match read {
-            QueryRead::Table { query_key, pages, write_stamp, has_unused_pages } => {
+            QueryRead::Table { query_key, pages, write_stamp, has_unused_pages, .. } => {
                 self.query_read_bytes -= (pages.end - pages.start) as usize * BLOCK_SIZE;
                 if has_unused_pages && result.is_err() {
                     self.queries[query_key].skips_unused_pages = true;
@@ -250,6 +265,14 @@ impl<D: Disk> Engine<D> {
             for (page, buffer) in self.verify_table_pages(id, pages, result) {
                 self.table_cache.insert((id, page), (), &buffer);
             }
+        } else if let Ok(Response::Data(data)) = result {
+            // A stored page is zero only if it is unreadable.
+            let is_stored =
+                |page| extent.is_some_and(|it| it.stored_pages & get_page_bit(page) != 0);
+            let mut pages = pages.zip(data.chunks(BLOCK_SIZE));
+            let unreadable =
+                pages.find(|(page, bytes)| is_stored(*page) && bytes.iter().all(|byte| *byte == 0));
+            self.queries[query_key].unreadable_page = unreadable.map(|(page, _)| page);
         }
         self.evaluate_query(query_key);
     }

@@ -46,6 +46,22 @@ fn unreadable_table_page_that_is_not_in_use_delays_no_query() {
     assert_damage(harness, &[]);
 }
 
+#[test]
+fn unreadable_table_page_is_found_although_its_extent_is_written_back_meanwhile() {
+    let mut harness = create_checkpointed().restart(|_| {});
+    harness.get_disk_mut().make_unreadable(FileId::Table(FIRST), 0);
+    let start_time = harness.now;
+    harness.start_query(0, FIRST, Query::Blocks(0..1));
+    while harness.results.is_empty() {
+        assert!(harness.now - start_time < Duration::from_secs(15), "the query has no result");
+        harness.write(FIRST, 256..257, 2);
+        harness.checkpoint();
+        harness.run_for(Duration::from_secs(1));
+    }
+    harness.sync();
+    assert_eq!(harness.damaged, [FIRST]);
+}
+
 /// For 8 s, fails the reads of the files that `is_affected` accepts, while the second replica
 /// gets `write_count` writes. Asserts that no replica is damaged. Returns whether the WAL stalled.
 fn run_read_outage(is_affected: fn(FileId) -> bool, write_count: u64) -> bool {

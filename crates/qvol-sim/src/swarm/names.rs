@@ -87,6 +87,11 @@ impl Run {
             .world
             .list_hosts()
             .any(|host| self.world.get_host_status(host).deleted_volumes.contains(&id));
+        if !is_known && self.damage.has_overlap() {
+            // With two voters in doubt, no controller can learn that the deletion is committed.
+            self.world.list_hosts().for_each(|host| self.declare_copy_exact(host));
+            self.run_for(crate::from_millis(600));
+        }
         if !is_known && self.damage.count_losses() >= 2 {
             for host in self.world.list_hosts() {
                 let result = self.world.call_host(host, HostCall::TombstoneVolume(id));

@@ -87,7 +87,10 @@ impl Run {
             .world
             .list_hosts()
             .any(|host| self.world.get_host_status(host).deleted_volumes.contains(&id));
-        if !is_known && self.damage.has_overlap() {
+        let voters = self.world.get_config(volume).voters.iter();
+        let doubt_count =
+            voters.filter(|it| self.world.ledger.has_durable_doubt(it.replica)).count();
+        if !is_known && doubt_count >= 2 {
             // With two voters in doubt, no controller can learn that the deletion is committed.
             self.world.list_hosts().for_each(|host| self.declare_copy_exact(host));
             self.run_for(crate::from_millis(600));

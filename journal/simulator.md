@@ -248,3 +248,28 @@ Each fresh range found something that the one before had not, so the last row do
 The fleet's `outage` starts 3 replacements on 600 hosts with seed 0, against a target of 0. On 120 hosts, 2 of 24 seeds start one, and so do 2 of the 22 seeds that
 0.1.0 completes; the other two fail 0.1.0's check that complete replicas are identical, which was not traced. By reading, the scenario's `replace_delay` of 8 s
 ends for the first rack just when the second loss becomes visible.
+
+## After the split of gateway and shard
+
+| Build | Seeds | Failures |
+|---|---|---|
+| 3381469 | 56,000 from about 20,100,000 | 5 |
+| e17db14 | 168,000 from 21,000,000 | 5 |
+| With the fixes of the first four rows below | 24,000 from 21,200,000 | 0 |
+| 52114fd | 300,000 from 22,000,000 | 1 |
+
+None was a lost write or a wrong answer.
+
+| Seeds | Effect | Cause | Fix |
+|---|---|---|---|
+| 20117100 | No write within 10 s | A namesake reported a voter lost, which lasts for the epoch. Late replies of the dead third voter kept the controller's lease | A new epoch, if a lost voter answers as intact while a confirmation is overdue |
+| 21072626 | The same | Late duplicates of a dead controller's leases renewed the lease, and tripled it | Leases carry `sent_at`; duplicated and overtaken ones are ignored |
+| 20116362, 20135154 | A start failed | Mapped checkpoints without the format and space files were opened as sparse | The checkpoint's version decides |
+| None | Each table read across an unreadable, unused page took 10 s | Found as a wrong guess at the next row | Such a read is repeated without the unused pages |
+| 20130900 | A query never ended, and the replica stayed intact | Each write-back of the extent made the 10 s of retries of an unreadable table page obsolete | The repeated read of that page has only the short retries |
+| 20132234 | An unexpected `Corrupt` | The simulator: rot in both checkpoint copies destroyed the last copy of a tail's block, and it recorded no loss of blocks | It does, only if both copies are hit |
+| 21015334, 21121508, 21166685 | A lost majority | The simulator: it moved a directory as cleanly stopped, on the marker of an earlier start | The shutdown itself must have recorded a clean stop |
+| 21129831 | A deleted volume kept its replicas | The simulator: two voters were in doubt before any host knew of the commit, and its operator declared no copy exact | The operator does; every replica must still go |
+| 22006086 | No controller, with a majority | A candidate heard a stale voter before its own shard, adopted that older config, and so never asked its own replica again | None yet |
+
+A lease that is delayed for seconds, and is neither duplicated nor overtaken, can still add up to 3 s to the failover that follows it.

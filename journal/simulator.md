@@ -257,6 +257,7 @@ ends for the first rack just when the second loss becomes visible.
 | e17db14 | 168,000 from 21,000,000 | 5 |
 | With the fixes of the first four rows below | 24,000 from 21,200,000 | 0 |
 | 52114fd | 300,000 from 22,000,000 | 1 |
+| The same, with a fix for 22006086 | 114,000 from 23,000,000 | 1, which 52114fd has too |
 
 None was a lost write or a wrong answer.
 
@@ -271,5 +272,6 @@ None was a lost write or a wrong answer.
 | 21015334, 21121508, 21166685 | A lost majority | The simulator: it moved a directory as cleanly stopped, on the marker of an earlier start | The shutdown itself must have recorded a clean stop |
 | 21129831 | A deleted volume kept its replicas | The simulator: two voters were in doubt before any host knew of the commit, and its operator declared no copy exact | The operator does; every replica must still go |
 | 22006086 | No controller, with a majority | A candidate heard a stale voter before its own shard, adopted that older config, and so never asked its own replica again | None yet |
+| 23014297 | A requested scrub left a rotten block | The request went to a pending replica of the volume on the same disk, and not to the voter | None yet |
 
 A lease that is delayed for seconds, and is neither duplicated nor overtaken, can still add up to 3 s to the failover that follows it.

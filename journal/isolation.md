@@ -69,3 +69,8 @@ fio counts latency from when a write was sent, so these figures hold no backlog.
 | | Heavy MiB/s | 512 (483 to 533) | 602 (593 to 648) | 446 (414 to 465) |
 | 4 KiB writes, depth 128 | Light guests' p99, ms | 33 (32 to 33) | 111 (108 to 113) | 80 (60 to 93) |
 | | Heavy MiB/s | 102 (96 to 103) | 25 (24 to 25) | 37 (29 to 43) |
+
+## With flow control
+
+[The docs](../docs/performance.md#isolation) have the current figures. An earlier run of the same kind, with the device's `LIGHT_TOLERANCE` at 1 ms and no
+bound on the reads of one poll, had light p99s of 8.7, 13.6 and 8.6 ms beside large writes, depth 128 and large reads. The heavy guests kept 81, 74 and 68% of 0.1.0's rate.

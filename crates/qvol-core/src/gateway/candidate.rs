@@ -35,6 +35,8 @@ type Promises = BTreeMap<ReplicaId, (Endpoint, Promise)>;
 pub(crate) struct Candidate {
     /// The config with the highest version so far.
     config: Arc<VolumeConfig>,
+    /// The config that the candidacy started from, which no replica may have shown yet.
+    initial_config: Arc<VolumeConfig>,
     /// Its number is 0 until the pre-vote has succeeded.
     epoch: Epoch,
     highest_number: u64,
@@ -61,6 +63,7 @@ impl Candidate {
         Self {
             // `config` only says whom to ask. Without its version, any replica's own replaces it.
             config: Arc::new(VolumeConfig { version: ConfigVersion::default(), ..config.clone() }),
+            initial_config: Arc::new(config.clone()),
             epoch: Epoch { number: 0, node: context.id, incarnation: context.incarnation },
             highest_number: 0,
             handover_from,
@@ -103,8 +106,12 @@ impl Candidate {
                 .deadlines
                 .set_deadline(Timer::Candidate(self.config.volume), self.backoff.get_due_time());
         }
-        for member in self.config.get_members().filter(|member| self.get_promise(*member).is_none())
-        {
+        // A stale replica can answer first, with a config that omits the holders of the newer one.
+        let is_stale = self.config.version < self.initial_config.version;
+        let omitted = (self.initial_config.get_members())
+            .filter(|member| is_stale && !self.config.has_member(member.replica));
+        let members = self.config.get_members().chain(omitted);
+        for member in members.filter(|member| self.get_promise(*member).is_none()) {
             context.send_to_replica(self.config.volume, self.epoch, member, request.clone());
         }
     }

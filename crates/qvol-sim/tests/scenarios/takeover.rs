@@ -388,3 +388,26 @@ fn late_duplicates_of_a_dead_controllers_leases_do_not_delay_the_takeover() {
         cluster.run_until(from_millis(800), |world| world.get_controller(VOLUME) != A);
     });
 }
+
+#[test]
+fn a_candidate_that_hears_a_stale_voter_first_still_asks_its_own_replica() {
+    run_scenario(|cluster| {
+        cluster.attach_writer(A);
+        cluster.crash(C);
+        cluster.start_move(B, D);
+        cluster.run_until(TIMEOUT, |world| {
+            let config = world.get_config(VOLUME);
+            !config.is_joint() && config.voters.iter().any(|it| it.node == world.get_node_id(D))
+        });
+        cluster.run_for(from_millis(100));
+        // Rules do not apply between a gateway and its shard, but this loss does.
+        cluster.link_conditions.loss_percent = 50;
+        cluster.cut_power(A);
+        cluster.cut_power(B);
+        // C's config lacks D.
+        cluster.start_node(C);
+        cluster.run_for(from_millis(4000));
+        cluster.link_conditions.loss_percent = 0;
+        cluster.run_until(TIMEOUT, |world| world.get_controller(VOLUME) != A);
+    });
+}

@@ -116,9 +116,10 @@ fn run_call(
             disk.save_node_record();
         }
         HostCall::StartScrub(volume) => {
-            let replica = replicas.find_by_volume(volume).find(|replica| replica.is_intact());
-            let replica = replica.ok_or(CallError::NotFound)?.id;
-            scrubber.request_scrub(replica);
+            // The disk can also hold a pending or a former member of the volume.
+            let mut intact = replicas.find_by_volume(volume).filter(|it| it.is_intact()).peekable();
+            intact.peek().ok_or(CallError::NotFound)?;
+            intact.for_each(|replica| scrubber.request_scrub(replica.id));
         }
     }
     Ok(Reply::Done)

@@ -271,7 +271,7 @@ None was a lost write or a wrong answer.
 | 20132234 | An unexpected `Corrupt` | The simulator: rot in both checkpoint copies destroyed the last copy of a tail's block, and it recorded no loss of blocks | It does, only if both copies are hit |
 | 21015334, 21121508, 21166685 | A lost majority | The simulator: it moved a directory as cleanly stopped, on the marker of an earlier start | The shutdown itself must have recorded a clean stop |
 | 21129831 | A deleted volume kept its replicas | The simulator: two voters were in doubt before any host knew of the commit, and its operator declared no copy exact | The operator does; every replica must still go |
-| 22006086 | No controller, with a majority | A candidate heard a stale voter before its own shard, adopted that older config, and so never asked its own replica again | None yet |
-| 23014297 | A requested scrub left a rotten block | The request went to a pending replica of the volume on the same disk, and not to the voter | None yet |
+| 22006086 | No controller, with a majority | A candidate heard a stale voter before its own shard, adopted that older config, and so never asked its own replica again | It keeps asking the members of its initial config |
+| 23014297 | A requested scrub left a rotten block | The request went to a pending replica of the volume on the same disk, and not to the voter | Every intact replica of the volume is scrubbed |
 
 A lease that is delayed for seconds, and is neither duplicated nor overtaken, can still add up to 3 s to the failover that follows it.

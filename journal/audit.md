@@ -379,6 +379,37 @@ have applied it, but its connection is closed, so no client sees that failure.
     half-written volume of the deep queue took 130 ms for each read, with no fault in force, while other volumes answered in 0.2 s at depth 16. Such a reply has up to 128
     chunks. The recorder now drains the socket, the sweep takes 1 to 2 s, and that seed passes.
 28. **Audit: a new scenario reused a client ID that it had got fenced,** by moving from TCP to a Unix socket. Each round now has its own.
+29. **Product, a stated limit: a large writer's own backlog on a slow disk.** On separate machines, with a majority that needed a disk of 100 operations
+    a second, 1 MiB writes at depth 16 got 9 MiB in 15 s and waited 15.6 and 15.8 s. With three clusters and a background load on one VM (seed 26), every
+    volume slowed about fivefold for 10 s, that writer got 1.5 MiB/s, and it waited 11.2 s. The light writers waited 2.3 s there. The cause of that slowdown was not traced.
+30. **Product, open: light writers wait up to 8.9 s when a slow member becomes needed.** In the same episodes on separate machines, five light volumes completed almost no
+    write for the first 4 to 7 s of the pause, and then about 8 a second each. Earlier rounds, with no saturating writers, gave 3.9 s at most. Probably the slow member first
+    writes the backlog that it accepted in the 3 s since its cap. Not traced.
+31. **Product, open: a requested scrub is slow on a saturated machine.** With three clusters and a background load on one VM (seed 27), the repairs of 624 blocks
+    progressed steadily, one volume at a time, at 2 to 4 MiB of volume a second, and `corrupt_replica` timed out after 90 s. `resync_min_rate` is 16 MiB/s. A scrub has one chunk
+    in flight, and pauses 100 ms after each defect. With that load on one cluster, a scenario with 542 corrupt blocks passed.
+
+### Runs
+
+On VMs of 8 cores, with release builds unless noted. None lost a write or returned wrong data.
+
+| Build | Run | Result | Longest wait, s |
+|---|---|---|---|
+| `3381469` | Debug: seed 1 as four clusters; and as one, on two cores | Passed | 6.9 |
+| | Seeds 12 (`--iops 500`) and 13 (mapped); a soak of 7 min, seed 14 | Passed | 7.1 |
+| | Seed 11, `--heavy-neighbours` | **Failed**: finding 27 | 12.3 |
+| `6585d37` | `--heavy-neighbours`: seeds 11, 16 and 17 (mapped) | Passed | 7.0 |
+| `9a560ef` | Separate machines | **Failed**: finding 29 | 15.6; light clients 8.9 |
+| `c0e19b1` | Three clusters on each VM: seeds 25, and 28 with `--background-rate 6000` | Passed | 6.9 |
+| | The same: seeds 26 and 27, with 2000 and 4000 | **Failed**: findings 29 and 31 | 11.2 |
+| `3dca56f` | Seeds 31 and 32; 33 (`--background-rate 2000`); 34 (`--heavy-neighbours`) | Passed | 6.8, 4.1; 6.4; 4.1 |
+| | Seeds 36 (mapped) and 37 (`--iops 500`) | Passed | 6.9, 7.1 |
+| | A soak of 9 min, seed 35 | Passed | 6.6 |
+| | Separate machines | **Failed**: finding 29 | 15.8; light clients 8.4 |
+
+The faults on the four separate hosts, in seconds, with etcd killed before: 3, host 3 loses power for 2 s; 14 to 26, host 1 is cut off from the others; 32 to 52, host 2's
+disk is capped, and host 3 is paused from 35 to 50; 65, host 4 loses power and is wiped; 85, 98 and 111, all lose power for 1 s. Only the direct
+clients are excused, during the partition and the pause.
 
 ## Final runs of the second round
 

@@ -20,8 +20,11 @@ pub fn create_directory() -> TempDir {
 }
 
 pub fn open_harness(path: &Path, options: FileDiskOptions) -> Harness<FileDisk> {
-    let mut harness =
-        Harness::open(FileDisk::open(path, options).unwrap(), EngineOptions::for_simulation());
+    // A dropped disk keeps its lock until its last request has finished. A node waits for that too.
+    let mut attempts = iter::repeat_with(|| FileDisk::open(path, options)).take(30);
+    let disk = attempts.find(|result| !matches!(result, Err(OpenError::Locked(_))));
+    let disk = disk.expect("the directory stays locked").unwrap();
+    let mut harness = Harness::open(disk, EngineOptions::for_simulation());
     harness.create_replica(FIRST).unwrap();
     harness
 }

@@ -74,3 +74,20 @@ fio counts latency from when a write was sent, so these figures hold no backlog.
 
 [The docs](../docs/performance.md#isolation) have the current figures. An earlier run of the same kind, with the device's `LIGHT_TOLERANCE` at 1 ms and no
 bound on the reads of one poll, had light p99s of 8.7, 13.6 and 8.6 ms beside large writes, depth 128 and large reads. The heavy guests kept 81, 74 and 68% of 0.1.0's rate.
+
+The other rows, with three nodes on one disk of an 8-core machine, one run of 6 s each. No row had a takeover:
+
+| Beside | Quiet p99, ms | p99 | Longest | Peak MiB | Missed |
+|---|---|---|---|---|---|
+| Trims of every other 8 KiB | 2.7 | 7.1 | 19 | 195 | |
+| Whole-volume zeroing | 3.3 | 8.0 | 18 | 226 | |
+| Deletes | 2.9 | 2.4 | 11 | 246 | |
+| A resync | 1.7 | 2.1 | 6 | 241 | |
+| Scrubs | 1.4 | 2.4 | 6 | 247 | |
+| 4 KiB writes, depth 256 | 1.4 | 11.7 | 20 | 367 | p99 |
+| 45 volumes of 1 MiB writes | 1.7 | 446 | 539 | 467 | p99, wait |
+| 14 clients that stop reading | 3.7 | 125 | 212 | 528 | p99, wait |
+| 14 partial writes of 32 MiB | 4.8 | 34 | 111 | 371 | p99, wait |
+| 4,000 connections that write | 6.2 | 545 | 778 | 442 | p99, wait |
+| 1 MiB writes, and a host is killed | 2.9 | 14.5 | 27 | 309 | p99 |
+| 1 MiB writes, and a host freezes | 5.7 | 43 | 91 | 416 | p99 |

@@ -275,3 +275,5 @@ None was a lost write or a wrong answer.
 | 23014297 | A requested scrub left a rotten block | The request went to a pending replica of the volume on the same disk, and not to the voter | Every intact replica of the volume is scrubbed |
 
 A lease that is delayed for seconds, and is neither duplicated nor overtaken, can still add up to 3 s to the failover that follows it.
+
+With all those fixes, the 300,000 fresh seeds from 24,000,000 passed.

@@ -19,12 +19,16 @@ pub fn create_directory() -> TempDir {
     TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
-pub fn open_harness(path: &Path, options: FileDiskOptions) -> Harness<FileDisk> {
-    // A dropped disk keeps its lock until its last request has finished. A node waits for that too.
-    let mut attempts = iter::repeat_with(|| FileDisk::open(path, options)).take(30);
+/// A dropped disk keeps its lock until its last request has finished. A node waits for that too.
+fn wait_for_disk(path: &Path, options: FileDiskOptions) -> FileDisk {
+    // Four attempts end before an idle worker, if it was never told to stop, would exit by itself.
+    let mut attempts = iter::repeat_with(|| FileDisk::open(path, options)).take(4);
     let disk = attempts.find(|result| !matches!(result, Err(OpenError::Locked(_))));
-    let disk = disk.expect("the directory stays locked").unwrap();
-    let mut harness = Harness::open(disk, EngineOptions::for_simulation());
+    disk.expect("the directory stays locked").unwrap()
+}
+
+pub fn open_harness(path: &Path, options: FileDiskOptions) -> Harness<FileDisk> {
+    let mut harness = Harness::open(wait_for_disk(path, options), EngineOptions::for_simulation());
     harness.create_replica(FIRST).unwrap();
     harness
 }
@@ -108,6 +112,7 @@ fn truncated_files_are_noticed_at_start() {
     harness.write(SECOND, 0..4, 1);
     harness.checkpoint();
     drop(harness);
+    drop(wait_for_disk(directory.path(), MAY_FORMAT));
     for (file, length) in [(FileId::Blocks(FIRST, Side::A), 8200), (FileId::Table(SECOND), 0)] {
         let path = directory.path().join(file.to_string());
         fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap();

@@ -126,7 +126,7 @@ pub enum Request {
     Truncate { file: FileId, length: u64 },
     /// Succeeds if the file is missing.
     Remove { file: FileId },
-    /// Frees `length` bytes from the first data at or after `offset`, and returns their end as
+    /// Frees up to `length` bytes of data at or after `offset`, and returns their end as
     /// [`Response::Length`]. If there is no such data, it is a [`Request::Remove`].
     RemoveStep { file: FileId, offset: u64, length: u64 },
     /// Returns [`Response::Space`].

@@ -8,12 +8,17 @@ use qvol_core::{BLOCK_BYTES, ReplicaId};
 use rangemap::RangeSet;
 
 use super::{Engine, Purpose};
-use crate::{Disk, DiskError, DiskResult, FileId, Request, Response, Side, flow::FreeStep};
+use crate::{
+    Disk, DiskError, DiskResult, FileId, Request, Response, Side,
+    flow::{FreePacing, FreeStep},
+};
 
 /// Large writes count as a stream until none has come for this long.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keeps a punch that finds no space or no descriptor from being repeated in a busy loop.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Below this many reserves of free space, a guest's `ENOSPC` is a greater risk than its latency.
+const MIN_PACED_RESERVE_COUNT: u64 = 4;
 
 struct RunningPunch {
     replica: ReplicaId,
@@ -37,7 +42,8 @@ pub struct Reclaimer {
     is_waiting_for_checkpoint: bool,
     /// Punches may be deferred until this time.
     stream_end_time: Duration,
-    /// The unused blocks at the last checkpoint, less those punched since then.
+    /// The unused blocks at the last checkpoint, less those punched since then. Unexamined blocks
+    /// count as unused.
     unused_bytes: u64,
 }
 
@@ -79,31 +85,44 @@ impl<D: Disk> Engine<D> {
     pub(super) fn resume_reclaim(&mut self) {
         self.reclaimer.is_waiting_for_checkpoint = false;
         let replicas = self.reclaimer.replicas.iter().filter_map(|&id| self.state.get_replica(id));
-        let ranges = replicas.flat_map(|replica| &replica.unused_blocks).flat_map(RangeSet::iter);
+        let ranges = replicas
+            .flat_map(|replica| replica.unused_blocks.iter().chain([&replica.unexamined_blocks]))
+            .flat_map(RangeSet::iter);
         let block_count: u64 = ranges.map(|blocks| blocks.end - blocks.start).sum();
         self.reclaimer.unused_bytes = block_count.saturating_mul(BLOCK_BYTES);
     }
 
-    fn is_space_short(&self) -> bool {
+    pub(super) fn is_space_short(&self) -> bool {
         let space = self.estimate_space();
-        let max_unused_bytes = self.options.max_deferred_punch_bytes.min(space.free_bytes / 8);
-        space.is_full || self.reclaimer.unused_bytes >= max_unused_bytes
+        space.is_full || self.reclaimer.unused_bytes >= space.free_bytes / 8
+    }
+
+    fn choose_pacing(&self) -> FreePacing {
+        if self.estimate_space().free_bytes < MIN_PACED_RESERVE_COUNT * self.get_reserve_bytes() {
+            FreePacing::Unpaced
+        } else if self.is_space_short()
+            || self.reclaimer.unused_bytes >= self.options.max_deferred_punch_bytes
+        {
+            FreePacing::LightGuests
+        } else {
+            FreePacing::AllGuests
+        }
     }
 
     pub(super) fn advance_reclaim(&mut self) {
-        let is_space_short = self.is_space_short();
+        let pacing = self.choose_pacing();
         let reclaimer = &self.reclaimer;
         // Punches slow a stream of large writes, which may also reuse the blocks. And the write-back's
         // syncs would wait for them.
         let may_punch = !reclaimer.replicas.is_empty()
-            && (is_space_short || self.now >= reclaimer.stream_end_time)
+            && (pacing != FreePacing::AllGuests || self.now >= reclaimer.stream_end_time)
             && self.now >= reclaimer.retry_time
             && !reclaimer.is_waiting_for_checkpoint
             && !self.checkpointer.is_syncing();
         if !may_punch && reclaimer.orphaned_files.is_empty() {
             return;
         }
-        match self.io.get_free_step(is_space_short) {
+        match self.io.get_free_step(pacing) {
             Ok(step) => {
                 let has_started = (self.reclaimer.is_removal_next && self.start_removal(step))
                     || (may_punch && self.start_punch(step));

@@ -69,7 +69,7 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Covers the writes that controllers send before they learn that the disk is full.
-    fn get_reserve_bytes(&self) -> u64 {
+    pub(super) fn get_reserve_bytes(&self) -> u64 {
         self.wal.get_capacity().max((self.space.capacity_bytes / 200).min(4 << 30))
     }
 

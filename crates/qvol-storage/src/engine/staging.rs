@@ -13,10 +13,9 @@ use crate::{
 
 impl<D: Disk> Engine<D> {
     /// Returns the side to which a write of `blocks` can go, unless it is to go through the WAL.
+    /// The WAL's write-back overwrites in place, so it leaves nothing to punch.
     pub(super) fn choose_side(&mut self, id: ReplicaId, blocks: Range<u64>) -> Option<Side> {
-        if blocks.end - blocks.start < self.options.min_bypass_blocks
-            || self.estimate_space().is_full
-        {
+        if blocks.end - blocks.start < self.options.min_bypass_blocks || self.is_space_short() {
             return None;
         }
         let replica = self.state.get_replica(id)?;

@@ -6,6 +6,7 @@
 
 use std::{fs::File, io, ops::Range};
 
+use qvol_core::REQUEST_COST;
 use rustix::{
     fs::{SeekFrom, seek},
     io::Errno,
@@ -19,13 +20,21 @@ pub fn punch_durably(file: &File, ranges: &[Range<u64>]) -> io::Result<()> {
     file.sync_data()
 }
 
-/// Punches `length` bytes from the first data at or after `offset`. Returns the offset after them,
-/// or `None` if there is no such data.
+/// Punches up to `length` bytes of data at or after `offset`; a hole costs nothing. Returns the offset
+/// after them, or `None` if there is no such data.
 pub fn free_next_data(file: &File, offset: u64, length: u64) -> io::Result<Option<u64>> {
-    let bytes = match seek(file, SeekFrom::Data(offset)) {
-        Err(Errno::NXIO) => return Ok(None),
-        result => result.map(|start| start..start + length)?,
-    };
+    let (mut bytes, mut remaining_bytes) = (offset..offset, length);
+    while remaining_bytes > 0 {
+        // `SeekFrom::Hole` would walk all of a dense file's extents in each step.
+        match seek(file, SeekFrom::Data(bytes.end)) {
+            Err(Errno::NXIO) => break,
+            start => bytes.end = start? + REQUEST_COST,
+        }
+        remaining_bytes = remaining_bytes.saturating_sub(REQUEST_COST);
+    }
+    if bytes.is_empty() {
+        return Ok(None);
+    }
     punch_durably(file, std::slice::from_ref(&bytes))?;
     Ok(Some(bytes.end))
 }
@@ -51,5 +60,13 @@ mod tests {
             offset = next_offset;
         }
         assert_eq!(remaining_step_counts, [3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn one_step_frees_many_scattered_blocks() {
+        let file = tempfile::tempfile().unwrap();
+        (0..200).for_each(|index| file.write_all_at(&[1; 4096], index * STEP_BYTES).unwrap());
+        let free_step = |offset: &u64| free_next_data(&file, *offset, STEP_BYTES).unwrap();
+        assert_eq!(std::iter::successors(free_step(&0), free_step).count(), 2);
     }
 }

@@ -11,7 +11,7 @@ mod window;
 
 pub use self::{
     credit::{WalCredit, WalUsage},
-    scheduler::{FreeStep, IoClass, IoScheduler},
+    scheduler::{FreePacing, FreeStep, IoClass, IoScheduler},
     split_write::SplitWrite,
     staging::{StagedWrite, Stager, StagingKey, split_payload},
     window::DeviceState,

@@ -41,6 +41,14 @@ impl From<Priority> for IoClass {
     }
 }
 
+/// The guests for which the freeing of space pauses.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FreePacing {
+    AllGuests,
+    LightGuests,
+    Unpaced,
+}
+
 /// Permits one request that frees space.
 #[derive(Clone, Copy, Debug)]
 pub struct FreeStep {
@@ -181,9 +189,13 @@ impl<D: Disk> IoScheduler<D> {
 
     /// Permits a [`Request::Punch`] or [`Request::RemoveStep`], or returns the time at which to ask
     /// again, if no completion comes first. Such a request can hold up the whole device and has no
-    /// known cost, so one runs at a time and a pause follows. `is_urgent` says that space is short.
-    pub fn get_free_step(&self, is_urgent: bool) -> Result<FreeStep, Option<Duration>> {
-        let is_paced = self.now < if is_urgent { self.light_end_time } else { self.guest_end_time };
+    /// known cost, so one runs at a time and a pause follows.
+    pub fn get_free_step(&self, pacing: FreePacing) -> Result<FreeStep, Option<Duration>> {
+        let is_paced = match pacing {
+            FreePacing::AllGuests => self.now < self.guest_end_time,
+            FreePacing::LightGuests => self.has_light_guest(),
+            FreePacing::Unpaced => false,
+        };
         let (end_time, duration) = self.last_free_step;
         let resume_time = end_time + (duration * GUEST_WEIGHT).min(ACTIVITY_TIMEOUT);
         if self.is_freeing || self.is_paused() {

@@ -252,6 +252,66 @@ fn zeroing_and_deleting_a_whole_volume_leave_the_device_to_a_light_writer() {
     }
 }
 
+/// Returns an engine with 64 MiB in [`FIRST`], `free_bytes` of free space, and slow punches.
+fn create_filled_harness(free_bytes: u64, punch_time: Duration) -> Harness {
+    let mut harness = create_harness(4 * MIB);
+    (0..256).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
+    harness.checkpoint();
+    let capacity_bytes = harness.get_disk().get_used_bytes() + free_bytes;
+    harness.get_disk_mut().set_capacity(capacity_bytes);
+    harness.get_disk_mut().set_costs(DeviceCosts { punch_time, ..COSTS });
+    harness.run_for(Duration::from_secs(3));
+    harness
+}
+
+#[test]
+fn overwrites_that_outrun_the_punches_do_not_fill_the_disk() {
+    let mut harness = create_filled_harness(48 * MIB, Duration::from_millis(200));
+    let data = build_data(0..64, 2);
+    let mut writer = HeavyWriter::new(32, |number| {
+        (number < 512)
+            .then(|| Operation::Write { first_block: number % 256 * 64, data: data.clone() })
+    });
+    run_light_writer(&mut harness, Duration::from_secs(10), |harness| {
+        writer.advance(harness);
+        assert!(!harness.get_space().is_full, "full after {} writes", writer.last_index);
+    });
+    assert_eq!(writer.last_index, 512);
+}
+
+#[test]
+fn light_writer_does_not_slow_the_freeing_of_a_nearly_full_disk() {
+    let mut harness = create_filled_harness(8 * MIB, Duration::from_millis(20));
+    run_light_writer(&mut harness, LIGHT_INTERVAL, |_| {});
+    let used_bytes = harness.get_disk().get_used_bytes();
+    harness.delete_replica(FIRST);
+    run_light_writer(&mut harness, Duration::from_millis(200), |_| {});
+    assert!(harness.get_disk().get_used_bytes() <= used_bytes - 8 * MIB);
+}
+
+#[test]
+fn stream_of_large_writes_does_not_defer_unlisted_discards() {
+    let options = EngineOptions {
+        wal_bytes: 4 * MIB,
+        max_deferred_punch_bytes: 4 * MIB,
+        max_unused_range_count: 4,
+        ..<_>::default()
+    };
+    let mut harness = Harness::create(options);
+    let list_starts = || (0..64).map(|extent| extent << 14);
+    list_starts().for_each(|start| harness.write(FIRST, start..start + 64, 1));
+    harness.checkpoint();
+    let used_bytes = harness.get_disk().get_used_bytes();
+    harness.write(SECOND, 0..32, 1);
+    list_starts().for_each(|start| harness.apply(FIRST, build_zero(start..start + 63)).unwrap());
+    for seed in 0..240 {
+        harness.write(SECOND, 0..32, seed);
+        harness.run_for(Duration::from_millis(250));
+    }
+    let freed_bytes = used_bytes.saturating_sub(harness.get_disk().get_used_bytes());
+    assert!(freed_bytes > 11 * MIB, "{freed_bytes} bytes of 15.75 MiB were freed");
+}
+
 #[test]
 fn records_and_light_writes_find_room_while_the_write_back_is_stuck() {
     let mut disk = create_harness(32 * MIB).engine.into_disk();

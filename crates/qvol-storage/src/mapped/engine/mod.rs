@@ -20,7 +20,7 @@ use super::{
 use crate::{
     DATA_FILE_BLOCKS, Disk, DiskError, DiskResult, EngineOptions, FileId, Request,
     buffer::Arena,
-    flow::{DeviceState, IoClass, WalCredit, WalUsage},
+    flow::{DeviceState, FreePacing, IoClass, WalCredit, WalUsage},
     generation::OpenGeneration,
     io::{FailureStreak, Io},
     memory::{MemoryBudget, Pools},
@@ -332,7 +332,7 @@ impl<D: Disk> MappedEngine<D> {
             space.evict_groups(allocator);
         }
         if space.has_punch_to_start() {
-            match self.io.get_free_step(false) {
+            match self.io.get_free_step(FreePacing::AllGuests) {
                 Ok(step) => space.start_punch(step, requests),
                 Err(time) => time.into_iter().for_each(|time| self.start_timer(time)),
             }

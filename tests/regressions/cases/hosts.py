@@ -1,0 +1,158 @@
+"""A node serves guests whatever happens to its disk, its earlier process or its old machine."""
+
+import signal
+import threading
+import time
+
+from harness.deployment import Deployment, read_store
+from harness.dev_cluster import DevCluster
+from harness.disks import XFS_DISK
+from harness.guest import Guest
+from harness.network import restart_behind_proxies
+from harness.processes import read_log, run_command
+from harness.qemu import QemuIo, is_successful
+from harness.routed_cluster import RoutedCluster
+from harness.systemd_host import SystemdHost
+from harness.verdicts import check_promise, register_case, wait_until
+
+
+@register_case()
+def disk_mounted_late():
+    """node2 is down, and the volume's third host boots without its data disk."""
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+    host.join_cluster()
+    cluster.create_volume(nodes=["node1", "node2", "spare"])
+    guest = Guest(cluster.nodes["node1"].nbd_socket)
+    time.sleep(3)
+    host.power_off()
+    cluster.kill_nodes("node2")
+    host.remove_disk()
+    host.boot_system()
+    time.sleep(5)
+    host.insert_disk()
+    host.run_shell("systemctl start var-lib-qvol.mount && test -e /var/lib/qvol/wal")
+    mount_time = time.monotonic()
+    wait_until(lambda: guest.get_current_wait() < 1, 45)
+    guest.check_service(mount_time, 10)
+
+
+@register_case()
+def disk_removed():
+    """The container has no udev, so `systemctl stop` queues the job that a removed device causes."""
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+    host.join_cluster()
+    cluster.create_volume()
+    guest = Guest(host.socket_path)
+    host.remove_disk()
+    fault_time = time.monotonic()
+    host.run_shell("systemctl stop var-lib-qvol.mount", check=False)
+    time.sleep(35)
+    guest.check_service(fault_time, 30)
+
+
+@register_case()
+def killed_node_with_hung_disk():
+    cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node1"])
+    cluster.create_volume()
+    guest = QemuIo(cluster.get_qemu_arguments("--node node1"))
+    assert is_successful(guest.run_io("write 0 4k"))
+    cluster.wait_until_healthy(controller="node1")
+    cluster.disks["node1"].freeze_file_system()
+    for _ in range(5):
+        assert is_successful(guest.run_io("write 0 4k"))
+        time.sleep(1)
+    cluster.signal_nodes(signal.SIGKILL, "node1")
+    deadline = time.monotonic() + 30
+    time.sleep(0.2)
+    output = guest.run_io("write 0 4k", 0.1)
+    cluster.start_nodes("node1", wait=False)
+    while output == "timeout" and time.monotonic() < deadline:
+        output = guest.read_output(1)
+        if not cluster.is_node_running("node1"):
+            cluster.start_nodes("node1", wait=False)
+    check_promise(
+        is_successful(output),
+        f"within 30 s of the kill, the guest's write gave {output!r}",
+    )
+
+
+@register_case(timeout=330)
+def old_machine_boots_after_move():
+    """node4 has moved as the runbook says. Its old machine runs while other hosts restart. A race."""
+    cluster, members = Deployment(5), ["node2", "node3", "node4"]
+    cluster.create_volume("first", members)
+    cluster.stop_for_maintenance("node4")
+    old = cluster.nodes["node4"]
+    (cluster.directory / "new").mkdir()
+    run_command(
+        "cp", "-a", old.data_directory, old.state_directory, cluster.directory / "new"
+    )
+    cluster.add_machine("new", "node4")
+    cluster.write_config()
+    cluster.join_host("node4")
+    cluster.start_nodes("new")
+    cluster.wait_until_healthy("first")
+    time.sleep(10)
+    cluster.start_nodes("node4", wait=False)
+    for name in ("node2", "node3", "node5", "node2", "node3"):
+        # If the refused process publishes its address, a restarted host dials it.
+        wait_until(lambda: old.peer_address in read_store()["catalog/hosts/node4"], 12)
+        time.sleep(1)
+        cluster.stop_for_maintenance(name)
+        time.sleep(1)
+        cluster.start_nodes(name)
+    time.sleep(3)
+    cluster.stop_nodes("node4")
+    wait_until(lambda: not cluster.list_problem_kinds(), 60, 1)
+    cluster.create_volume(nodes=members)
+    guest = Guest(cluster.nodes["node2"].nbd_socket, interval=0.1)
+    cluster.stop_for_maintenance("node3")
+    time.sleep(2)
+    cluster.kill_nodes("new")
+    cluster.start_nodes("new")
+    time.sleep(32)
+    lines = [line for line in read_log("new").splitlines() if "stops voting" in line]
+    check_promise(not lines, f"the new machine logged {lines}")
+    guest.check_service(0, 30)
+
+
+def restart_with_delayed_hello(cluster, proxy):
+    delayed_connections = []
+
+    def delay_second_flight(connection):
+        if (
+            connection not in old_connections + delayed_connections
+            and connection.byte_counts[1]
+        ):
+            connection.is_forwarding.clear()
+            connection.close_delay = 0.5
+            delayed_connections.append(connection)
+            threading.Timer(1.5, connection.is_forwarding.set).start()
+
+    cluster.kill_nodes("node1")
+    old_connections = proxy.list_open_connections()
+    proxy.on_client_data = delay_second_flight
+    cluster.start_nodes("node1", wait=False)
+    wait_until(lambda: delayed_connections, 5, 0.01)
+    time.sleep(0.5)
+    cluster.kill_nodes("node1")
+    proxy.on_client_data = lambda connection: None
+    cluster.start_nodes("node1")
+
+
+@register_case()
+def late_hello_of_killed_process():
+    """A proxy delivers the hello after the node's restart. Random incarnations decide the outcome."""
+    cluster = DevCluster()
+    proxies = restart_behind_proxies(cluster)
+    cluster.create_volume()
+    Guest(cluster.nodes["node1"].nbd_socket)
+    for _ in range(10):
+        restart_with_delayed_hello(cluster, proxies["node2"])
+        time.sleep(5)
+        lines = cluster.search_logs("a newer process has this name")
+        check_promise(
+            not lines, f"about the only process of node1, the nodes logged {lines}"
+        )

@@ -1,0 +1,179 @@
+"""A name never leads to a deleted volume, and a live volume is never called unknown."""
+
+import signal
+import threading
+import time
+
+from harness.dev_cluster import DevCluster
+from harness.verdicts import Skipped, check_promise, register_case, require_condition
+
+FIRST_HOSTS, LAST_HOSTS = ("node1", "node2", "node3"), ("node4", "node5", "node6")
+
+
+def reuse_name_beside_returning_majority():
+    """Deletes `disk` without a majority, and creates it again. The old hosts return, and two new ones die."""
+    cluster = DevCluster(6)
+    old_id = cluster.create_volume(nodes=LAST_HOSTS)
+    cluster.write_block("node4", "deleted")
+    cluster.kill_nodes("node5", "node6")
+    time.sleep(8)
+    cluster.run_cli(f"volume delete disk --id {old_id} --without-majority")
+    new_id = cluster.create_volume()
+    cluster.write_block("node1", "live", f"disk:{new_id}")
+    cluster.start_nodes("node5", "node6")
+    time.sleep(35)
+    cluster.kill_nodes("node2", "node3")
+    time.sleep(10)
+    return cluster, new_id
+
+
+@register_case()
+def uri_pins_live_volume():
+    cluster, new_id = reuse_name_beside_returning_majority()
+    export = cluster.query_json("volume uri disk --node node1")["guest_export"]
+    check_promise(
+        new_id in export, f"`volume uri` prints {export} for the live volume {new_id}"
+    )
+
+
+@register_case()
+def status_keeps_live_volume():
+    cluster, new_id = reuse_name_beside_returning_majority()
+    problems = cluster.query_json("status")["problems"]
+    actions = [
+        it["action"]
+        for it in problems
+        if it["kind"] == "leftover_volume" and new_id in it["action"]
+    ]
+    check_promise(not actions, f"for the live volume, status advises {actions}")
+
+
+@register_case("paused_hosts", "rolling_restart")
+def plain_name_without_store(fault):
+    """The deleted volume's hosts return. node7 runs throughout, and its catalog lists the new volume."""
+    cluster = DevCluster(7, {"wal_size": "8MiB"}, "--store etcd")
+    old_id = cluster.create_volume()
+    cluster.write_block("node1", "deleted")
+    time.sleep(2)
+    cluster.kill_nodes(*FIRST_HOSTS)
+    cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
+    cluster.create_volume(nodes=LAST_HOSTS)
+    cluster.write_block("node7", "live")
+    cluster.connect_at_controller("node4").disconnect()
+    time.sleep(2)
+    cluster.run_cli("dev store kill")
+    if fault == "paused_hosts":
+        cluster.signal_nodes(signal.SIGSTOP, *LAST_HOSTS)
+    cluster.start_nodes(*FIRST_HOSTS)
+    time.sleep(5)
+    if fault == "rolling_restart":
+        for name in FIRST_HOSTS:
+            cluster.restart_nodes(name)
+            time.sleep(4)
+        time.sleep(10)
+    label = cluster.try_read_label("node2", timeout=20)
+    check_promise(label != "deleted", f"the plain name on node2 gave {label!r}")
+
+
+@register_case()
+def paused_hosts_after_unnoticed_store_restore():
+    cluster = DevCluster(4)
+    time.sleep(3)
+    cluster.stop_nodes("node4")
+    store, backup = cluster.back_up_store()
+    cluster.create_volume()
+    cluster.write_block("node1")
+    store.execute("BEGIN EXCLUSIVE")  # No node may hold the lock while it is paused.
+    cluster.signal_nodes(signal.SIGSTOP, *FIRST_HOSTS)
+    time.sleep(0.1)
+    store.rollback()
+    backup.backup(store)
+    cluster.start_nodes("node4")
+    time.sleep(2)
+    threading.Timer(3, cluster.signal_nodes, (signal.SIGCONT, *FIRST_HOSTS)).start()
+    label = cluster.try_read_label("node4")
+    check_promise(
+        label == "data" or "cannot determine" in label,
+        f"a read of the live volume gave {label!r}",
+    )
+
+
+@register_case()
+def recover_of_deleted_volume():
+    """Only the store and two hosts know of the deletion, and they are down."""
+    cluster = DevCluster(options="--store etcd")
+    cluster.create_volume()
+    cluster.write_block("node1")
+    time.sleep(5)
+    cluster.kill_nodes("node3")
+    cluster.retry_cli("volume delete disk")
+    time.sleep(1)
+    cluster.kill_nodes("node1", "node2")
+    cluster.run_cli("dev store kill")
+    cluster.start_nodes("node3")
+    time.sleep(5)
+    result = cluster.try_cli("volume recover disk --yes")
+    check_promise(
+        result.returncode != 0, f"`recover` of a deleted volume says {result.text!r}"
+    )
+
+
+@register_case(timeout=400, core_count=2)
+def interrupted_create():
+    """Two hosts die for good during a batch of creates."""
+    for _ in range(5):
+        cluster = DevCluster(5, options="--store etcd")
+        process = cluster.start_cli(
+            "volume create disk --size 1MiB --count 700", log_name="create"
+        )
+        require_condition(
+            lambda cluster=cluster: (
+                cluster.get_metrics("node5").get('qvol_replicas{condition="intact"}', 0)
+                > 200
+            ),
+            60,
+            "200 replicas",
+            0.002,
+        )
+        cluster.kill_nodes("node4", "node5")
+        time.sleep(25)
+        pending_names = {
+            intent["name"] for intent in cluster.query_json("status --intents")
+        }
+        volumes = [
+            it
+            for it in cluster.query_json("volume list")
+            if it["state"] == "unavailable" and it["name"] in pending_names
+        ]
+        if volumes:
+            break
+        process.kill()
+        cluster.run_cli("dev down")
+    else:
+        raise Skipped("no create was interrupted in 5 attempts")
+    name = volumes[0]["name"]
+    cluster.run_cli(f"volume delete {name} --id {volumes[0]['id']} --without-majority")
+    time.sleep(80)
+    result = cluster.try_cli(f"volume create {name} --size 1MiB")
+    check_promise(
+        result.returncode == 0,
+        f"80 s after the deletion, a create says {result.text!r}",
+    )
+
+
+@register_case()
+def store_restore_after_delete_without_majority():
+    cluster = DevCluster(6)
+    volume_id = cluster.create_volume(nodes=LAST_HOSTS)
+    store, backup = cluster.back_up_store()
+    cluster.kill_nodes("node5", "node6")
+    time.sleep(8)
+    cluster.run_cli(f"volume delete disk --id {volume_id} --without-majority")
+    time.sleep(5)
+    backup.backup(store)
+    time.sleep(70)
+    result = cluster.try_cli("volume create disk --size 16MiB")
+    check_promise(
+        result.returncode == 0,
+        f"70 s after the restore, a create of the deleted name says {result.text!r}",
+    )

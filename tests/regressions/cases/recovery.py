@@ -1,0 +1,96 @@
+"""A recovered volume fences the old writer, keeps its settings, and repairs later damage."""
+
+import os
+import time
+
+from harness.blocks import BLOCK_SIZE, KIB, MIB, flip_bit
+from harness.deployment import Deployment
+from harness.dev_cluster import DevCluster
+from harness.nbd_client import READ, WRITE
+from harness.verdicts import check_promise, register_case
+
+
+@register_case()
+def recover_from_stale_copy():
+    """The surviving copy was down during a resize, a change of the limits and the guest's start."""
+    cluster = Deployment(5)
+    cluster.create_volume(nodes=["node2", "node3", "node4"], size="64MiB")
+    cluster.wait_until_healthy()
+    cluster.stop_nodes("node2")
+    cluster.run_cli("volume resize disk --size 128MiB")
+    cluster.run_cli("volume set disk --iops 500")
+    client = cluster.connect_client("node1", "disk@guest")
+    client.write_block(0)
+    time.sleep(2)
+    cluster.kill_nodes("node3", "node4")
+    time.sleep(15)
+    cluster.start_nodes("node2")
+    cluster.retry_cli("volume recover disk --dry-run")
+    cluster.run_cli("volume recover disk --yes")
+    volume = cluster.show_volume()
+    client.close()
+    actual = (
+        cluster.try_write_block("node1", "disk@guest"),
+        volume["size_bytes"],
+        volume["limits"].get("iops"),
+    )
+    check_promise(
+        actual == ("EPERM", 128 * MIB, 500),
+        f"the old writer's write, the size and the limit are {actual}",
+    )
+
+
+def find_first_leaf(path):
+    """Returns the offset of the newest leaf for block 0 in a data file (docs/mapped-layout.md)."""
+    leaves = []
+    with open(path, "rb") as file:
+        while page := file.read(BLOCK_SIZE):
+            if page.startswith(b"qmap") and page[24] == 0 and not any(page[32:36]):
+                leaves.append(
+                    (int.from_bytes(page[4:8], "little"), file.tell() - BLOCK_SIZE)
+                )
+    return max(leaves)[1]
+
+
+@register_case("sparse", "mapped")
+def bad_metadata_after_recover(layout):
+    """The source had lost its WAL. Once three replicas are healthy, one bit of its table or map flips."""
+    cluster = DevCluster(5, {"wal_size": "16MiB", "storage_layout": layout})
+    cluster.create_volume()
+    data = b"d" * (64 * KIB if layout == "mapped" else BLOCK_SIZE)
+    offsets = range(
+        0, (400 if layout == "mapped" else 16) * 2 * len(data), 2 * len(data)
+    )
+
+    def count_bad_reads():
+        """Each read also covers blocks that were never written."""
+        with cluster.connect_at_controller() as client:
+            replies = client.run_requests(
+                [(READ, offset, 2 * len(data)) for offset in offsets], 16
+            )
+        return sum(reply.data != data + bytes(len(data)) for reply in replies)
+
+    with cluster.connect_client() as client:
+        client.complete_requests([(WRITE, offset, data) for offset in offsets], 1)
+    time.sleep(6)
+    cluster.kill_nodes("node1", "node2", "node3")
+    directory = cluster.nodes["node1"].data_directory
+    os.truncate(directory / "wal", 0)
+    cluster.start_nodes("node1")
+    cluster.retry_cli("volume recover disk --from node1 --yes")
+    assert count_bad_reads() == 0
+    time.sleep(15)  # An idle node drops its caches after 10 s.
+    if layout == "mapped":
+        flip_bit(directory / "data-0", find_first_leaf(directory / "data-0"))
+    else:
+        cluster.stop_nodes("node1")
+        flip_bit(*directory.glob("*.table"), 0)
+        cluster.start_nodes("node1")
+        time.sleep(3)
+    cluster.try_cli("volume scrub disk")
+    time.sleep(30)
+    bad_count = count_bad_reads()
+    check_promise(
+        not bad_count,
+        f"{bad_count} of {len(offsets)} reads fail beside two intact replicas",
+    )

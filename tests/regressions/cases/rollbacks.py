@@ -1,0 +1,91 @@
+"""A disk or a machine that is rolled back in place loses no acknowledged write."""
+
+import shutil
+import signal
+import time
+
+from harness.dev_cluster import DevCluster
+from harness.processes import create_directory, run_command
+from harness.verdicts import check_promise, register_case
+
+
+def take_snapshot(*directories):
+    copies = {directory: create_directory() for directory in directories}
+    for directory, copy in copies.items():
+        run_command("cp", "-a", f"{directory}/.", copy)
+    return copies
+
+
+def revert_snapshot(copies):
+    """Keeps the inodes, as the revert of a machine's snapshot does."""
+    for directory, copy in copies.items():
+        for path in list(directory.rglob("*")):
+            if path.is_file() and not (copy / path.relative_to(directory)).exists():
+                path.unlink()
+        run_command("cp", "-r", "--reflink=never", f"{copy}/.", directory)
+
+
+@register_case("disk", "machine")
+def rollback_while_holder_crashes(scope):
+    """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back."""
+    cluster = DevCluster()
+    cluster.create_volume(size="16MiB")
+    client = cluster.connect_at_controller()
+    client.write_block(0, "old")
+    time.sleep(1)
+    cluster.kill_nodes("node3")
+    time.sleep(5)
+    node = cluster.nodes["node2"]
+    cluster.signal_nodes(signal.SIGSTOP, "node2")
+    snapshot = take_snapshot(
+        node.data_directory, *([node.state_directory] if scope == "machine" else [])
+    )
+    cluster.signal_nodes(signal.SIGCONT, "node2")
+    time.sleep(0.02)
+    client.write_block(0, "new")
+    cluster.kill_nodes("node2", "node1")
+    client.close()
+    revert_snapshot(snapshot)
+    cluster.start_nodes("node2", "node3")
+    labels = [cluster.try_read_label("node2", timeout=12)]
+    cluster.start_nodes("node1")
+    time.sleep(10)
+    labels.append(cluster.connect_client().read_label(0))
+    check_promise(
+        "old" not in labels,
+        f"without and with node1, the block that was acknowledged as 'new' reads as {labels}",
+    )
+
+
+@register_case(timeout=400, core_count=2)
+def rollback_beside_running_witness():
+    """node6's machine is reverted to before node8 replaced node7. node8 runs throughout. A race."""
+    for _ in range(7):
+        cluster = DevCluster(20, {"wal_size": "8MiB"})
+        cluster.create_volume(nodes=["node5", "node6", "node7"], size="16MiB")
+        cluster.write_block("node5", "old")
+        time.sleep(2)
+        cluster.kill_nodes("node7", "node6")
+        snapshot = take_snapshot(
+            cluster.nodes["node6"].data_directory,
+            cluster.nodes["node6"].state_directory,
+        )
+        cluster.start_nodes("node6")
+        time.sleep(3)
+        cluster.run_cli("volume move disk --from node7 --to node8")
+        cluster.write_block("node5", "new")
+        time.sleep(4)
+        cluster.kill_nodes("node5", "node6")
+        revert_snapshot(snapshot)
+        time.sleep(5)
+        cluster.start_nodes("node7", wait=False)
+        time.sleep(0.8)
+        cluster.start_nodes("node6")
+        time.sleep(3)
+        label = cluster.try_read_label("node6", timeout=5)
+        check_promise(
+            label != "old",
+            f"with a witness up, the block that was acknowledged as 'new' reads as {label!r}",
+        )
+        cluster.kill_nodes(*cluster.nodes)
+        shutil.rmtree(cluster.directory)

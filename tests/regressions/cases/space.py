@@ -1,0 +1,161 @@
+"""A node does not fill its own disk."""
+
+import collections
+import errno
+import itertools
+import threading
+import time
+
+from harness.blocks import KIB, MIB
+from harness.dev_cluster import DevCluster
+from harness.guest import Guest
+from harness.nbd_client import TRIM, WRITE
+from harness.processes import start_thread
+from harness.verdicts import check_promise, register_case, wait_until
+
+
+def get_allocated_mib(cluster, name):
+    return (
+        sum(path.stat().st_blocks for path in cluster.list_block_files(name))
+        * 512
+        // MIB
+    )
+
+
+def write_sequentially(client, offsets, depth):
+    """Returns the count of writes of 1 MiB that got ENOSPC."""
+    data = b"x" * MIB
+    errors = [
+        reply.errno
+        for reply in client.run_requests(((WRITE, it, data) for it in offsets), depth)
+    ]
+    assert set(errors) <= {0, errno.ENOSPC}, errors
+    return errors.count(errno.ENOSPC)
+
+
+@register_case(core_count=4, needs_disk=True)
+def overwrites_beside_light_guest():
+    """The disks hold 800 MiB in a capacity of 1,400 MiB, and the live data never grows."""
+    cluster, offsets = DevCluster(3, {"capacity": "1400MiB"}), range(0, 800 * MIB, MIB)
+    cluster.create_volume("bulk", size="800MiB")
+    cluster.create_volume(size="4MiB")
+    client = cluster.connect_client("node1", "bulk")
+    assert write_sequentially(client, offsets, 8) == 0
+    guest = Guest(cluster.nodes["node2"].nbd_socket, interval=0.25)
+    for _ in range(3):
+        failed_count = write_sequentially(client, offsets, 8)
+        check_promise(not failed_count, f"{failed_count} overwrites got ENOSPC")
+    guest.check_service(0, 30)
+
+
+@register_case(timeout=300, core_count=3)
+def scattered_discards_beside_large_writes():
+    """One guest discards 8 KiB of each 12 KiB of 600 MiB. Another appends 128 KiB four times a second."""
+    cluster = DevCluster(3, {"capacity": "1300MiB"})
+    cluster.create_volume(size="600MiB")
+    cluster.create_volume("appended")
+    cluster.fill_volume("node1", 600)
+    time.sleep(5)
+    appender, is_stopping, end_offset = (
+        cluster.connect_client("node2", "appended"),
+        threading.Event(),
+        0,
+    )
+
+    def append_slowly():
+        nonlocal end_offset
+        while not is_stopping.wait(0.25):
+            appender.write(end_offset, b"y" * 128 * KIB)
+            end_offset += 128 * KIB
+
+    thread = start_thread(append_slowly)
+    cluster.connect_client().complete_requests(
+        [(TRIM, it, 8 * KIB) for it in range(0, 600 * MIB, 12 * KIB)], 32
+    )
+    samples = []
+    while len(samples) < 20:
+        time.sleep(10)
+        samples.append(
+            max(get_allocated_mib(cluster, name) for name in cluster.nodes)
+            - 200
+            - end_offset // MIB
+        )
+        if samples[-1] < 60 or (len(samples) > 3 and samples[-4] - samples[-1] <= 1):
+            break
+    check_promise(
+        samples[-1] <= 200,
+        f"{samples[-1]} of 400 discarded MiB are allocated after {10 * len(samples)} s",
+    )
+    is_stopping.set()
+    thread.join()
+    failed_count = write_sequentially(
+        appender, range(end_offset, end_offset + 780 * MIB, MIB), 1
+    )
+    check_promise(
+        not failed_count,
+        f"{failed_count} writes got ENOSPC with at most 1,080 of 1,300 MiB live",
+    )
+
+
+def start_overwriting_guest(cluster, node, volume):
+    """Returns a list that receives the outcome of each write of one allocated block."""
+    client, results = cluster.connect_client(node, f"{volume}@guest", 10), []
+    client.write_block(0)
+
+    def overwrite_block():
+        while "timeout" not in results:
+            results.append(client.try_write_block(0))
+            time.sleep(0.1)
+
+    start_thread(overwrite_block)
+    return results
+
+
+def check_outcomes(lists, seconds):
+    def count_failures():
+        return collections.Counter(
+            it for outcomes in lists for it in outcomes if it != "done"
+        )
+
+    failures = wait_until(count_failures, seconds, 1)
+    check_promise(
+        not failures, f"overwrites of an allocated block gave {dict(failures)}"
+    )
+    assert all(len(outcomes) > seconds for outcomes in lists)
+
+
+@register_case("room_for_one", "near_fit", core_count=2)
+def rebuilds_onto_nearly_full_hosts(variant):
+    """node4 dies. Each survivor is asked for two replicas, and has room for one, or not quite."""
+    capacity = "357MiB" if variant == "near_fit" else "390MiB"
+    cluster, lists = (
+        DevCluster(
+            4, {"wal_size": "8MiB", "capacity": capacity, "replace_delay": "30s"}
+        ),
+        [],
+    )
+    for index, nodes in enumerate(list(itertools.combinations(cluster.nodes, 3)) * 2):
+        cluster.create_volume(f"disk{index}", nodes, "48MiB")
+        cluster.fill_volume(nodes[0], 48, f"disk{index}")
+        lists.append(start_overwriting_guest(cluster, nodes[0], f"disk{index}"))
+    time.sleep(6)
+    cluster.kill_nodes("node4")
+    check_outcomes(lists, 100)
+
+
+@register_case(core_count=2)
+def drain_onto_nearly_full_hosts():
+    """node1 and node2 each have room for one of the drained host's volumes, and not for two."""
+    cluster = DevCluster(
+        4, {"wal_size": "16MiB", "node1.capacity": "268MiB", "node2.capacity": "268MiB"}
+    )
+    cluster.create_volume(size="16MiB")
+    for index in range(4):
+        cluster.create_volume(
+            f"data{index}", [f"node{1 + index % 2}", "node3", "node4"]
+        )
+        cluster.fill_volume("node3", 64, f"data{index}")
+    outcomes = start_overwriting_guest(cluster, "node3", "disk")
+    time.sleep(4)
+    cluster.run_cli("host drain node4 --no-wait")
+    check_outcomes([outcomes], 65)

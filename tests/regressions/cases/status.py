@@ -1,0 +1,75 @@
+"""Status tells the truth, blames the right host, and gives no advice that destroys data."""
+
+import shutil
+import time
+
+from harness.blocks import MIB
+from harness.deployment import Deployment
+from harness.dev_cluster import DevCluster
+from harness.nbd_client import WRITE
+from harness.processes import run_command
+from harness.verdicts import check_promise, register_case
+
+
+@register_case()
+def volume_on_full_disks():
+    cluster = DevCluster(3, {"wal_size": "16MiB", "capacity": "128MiB"})
+    cluster.create_volume()
+    client = cluster.connect_client()
+    client.run_requests([(WRITE, index * MIB, b"w" * MIB) for index in range(160)], 1)
+    time.sleep(10)
+    severities = {
+        problem["severity"] for problem in cluster.query_json("status")["problems"]
+    }
+    assert client.try_request(WRITE, 200 * MIB, b"w" * MIB) == "ENOSPC"
+    check_promise(
+        "critical" in severities,
+        f"while writes fail, status has the severities {severities}",
+    )
+
+
+@register_case()
+def copied_data_directory():
+    """node2's directory is copied over node5's."""
+    cluster = DevCluster(5)
+    cluster.create_volume(size="16MiB")
+    cluster.fill_volume("node1", 2)
+    cluster.stop_nodes("node2", "node5")
+    shutil.rmtree(cluster.nodes["node5"].data_directory)
+    run_command(
+        "cp",
+        "-a",
+        cluster.nodes["node2"].data_directory,
+        cluster.nodes["node5"].data_directory,
+    )
+    cluster.start_nodes("node2")
+    cluster.start_nodes("node5", wait=False)
+    time.sleep(30)
+    text = cluster.run_cli("status").text
+    check_promise("node2 lost its replica" not in text, f"status says {text!r}")
+
+
+@register_case()
+def swapped_disks():
+    """Swapping the disks back loses nothing."""
+    cluster = Deployment()
+    cluster.create_volume()
+
+    def swap_disks():
+        first, second = (
+            cluster.nodes[name].data_directory for name in ("node1", "node2")
+        )
+        cluster.stop_nodes("node1", "node2")
+        first.rename(cluster.directory / "swapped")
+        second.rename(first)
+        (cluster.directory / "swapped").rename(second)
+        cluster.start_nodes("node1", "node2", wait=False)
+
+    swap_disks()
+    time.sleep(8)
+    text = cluster.run_cli("status").text + cluster.try_cli("volume show disk").text
+    swap_disks()
+    cluster.wait_until_healthy()
+    check_promise(
+        "volume recover" not in text or "is from host" in text, f"status says {text!r}"
+    )

@@ -1,0 +1,1 @@
+"""Clusters, clients and faults for the regression cases."""

@@ -1,0 +1,158 @@
+"""File systems on loop devices, and their faults."""
+
+import contextlib
+import os
+import re
+import signal
+from pathlib import Path
+
+from .blocks import BLOCK_SIZE, MIB
+from .processes import cleanup_stack, create_directory, run_command, start_process
+from .verdicts import Skipped, require_condition
+
+# Never enable fast_commit: replaying it over large sparse files can lock up the kernel.
+MKFS_COMMANDS = {
+    "ext4": "mkfs.ext4 -q -F -b 4096 -m 0 -O ^fast_commit -E lazy_itable_init=0,lazy_journal_init=0",
+    "xfs": "mkfs.xfs -q -f",
+}
+VOLATILE_DISK = {"size": 400 * MIB, "is_volatile": True}
+XFS_DISK = {"size": 400 * MIB, "file_system": "xfs"}
+
+
+class LoopDisk:
+    """The device is backed by a sparse file or, if it `is_volatile`, by volatile_disk.c."""
+
+    def __init__(self, size, file_system="ext4", is_volatile=False):
+        for path in ["/dev/loop-control"] + ["/dev/fuse"] * is_volatile:
+            if not os.path.exists(path):
+                raise Skipped(f"{path} does not exist")
+        directory = create_directory()
+        self.mount_point, self.backing_directory = (
+            directory / "mount",
+            directory / "backing",
+        )
+        self.mount_point.mkdir()
+        self.backing_directory.mkdir()
+        image = self.backing_directory / "disk"
+        if is_volatile:
+            program, source = (
+                directory / "volatile_disk",
+                Path(__file__).with_name("volatile_disk.c"),
+            )
+            run_command(
+                "gcc",
+                "-O2",
+                "-Wall",
+                "-Werror",
+                "-D_FILE_OFFSET_BITS=64",
+                "-o",
+                program,
+                source,
+                "-lfuse3",
+                "-lpthread",
+            )
+            start_process(
+                program, self.backing_directory, size, log_name="volatile_disk"
+            )
+            require_condition(image.exists, 10, image, 0.02)
+        else:
+            image.touch()
+            os.truncate(image, size)
+        self.device = run_command("losetup", "--find", "--show", image).stdout.strip()
+        # The kernel defers the detachment of an open device until its last close.
+        os.open(self.device, os.O_RDONLY)
+        run_command("losetup", "--detach", self.device)
+        run_command(*MKFS_COMMANDS[file_system].split(), self.device)
+        run_command("mount", self.device, self.mount_point)
+
+    def send_command(self, command):
+        with open(self.backing_directory / "control", "r+b", buffering=0) as file:
+            file.write(command.encode())
+
+    def is_power_cut(self):
+        with open(self.backing_directory / "control", "rb", buffering=0) as file:
+            return file.read(1) == b"1"
+
+    def restore_power(self):
+        require_condition(
+            lambda: (
+                run_command("umount", self.mount_point, check=False).returncode == 0
+            ),
+            30,
+            "the unmount",
+        )
+        run_command("blockdev", "--flushbufs", self.device, check=False)
+        self.send_command("restore")
+        run_command("mount", self.device, self.mount_point)
+
+    def find_device_sector(self, path, offset):
+        output, sector = (
+            run_command("filefrag", "-v", "-b512", path).stdout,
+            offset // 512,
+        )
+        extents = (
+            map(int, it)
+            for it in re.findall(r"(?m)^ *\d+: +(\d+)\.\. *(\d+): +(\d+)", output)
+        )
+        return next(
+            physical + sector - first
+            for first, last, physical in extents
+            if first <= sector <= last
+        )
+
+    def add_bad_sectors(self, path, offset, length=BLOCK_SIZE):
+        first_sector = self.find_device_sector(path, offset)
+        self.send_command(f"bad_start {first_sector}")
+        self.send_command(f"bad_end {first_sector + length // 512}")
+
+    def freeze_file_system(self):
+        assert self.mount_point.is_mount()
+        cleanup_stack.callback(run_command, "fsfreeze", "--unfreeze", self.mount_point)
+        run_command("fsfreeze", "--freeze", self.mount_point)
+
+    def fill_free_space(self):
+        with open(self.mount_point / "filler", "wb") as file:
+            step = 64 * MIB
+            while step >= BLOCK_SIZE:
+                try:
+                    os.posix_fallocate(
+                        file.fileno(), os.fstat(file.fileno()).st_size, step
+                    )
+                except OSError:
+                    step //= 2
+
+    def throttle_process(self, pid, operations_per_second):
+        number, is_version_1 = (
+            os.stat(self.device).st_rdev,
+            os.path.isdir("/sys/fs/cgroup/blkio"),
+        )
+        key = f"{os.major(number)}:{os.minor(number)}"
+        group = Path(
+            "/sys/fs/cgroup", "blkio" * is_version_1, f"qvol-{os.urandom(6).hex()}"
+        )
+
+        def set_rate(rate):
+            if is_version_1:
+                for direction in ("read", "write"):
+                    (group / f"blkio.throttle.{direction}_iops_device").write_text(
+                        f"{key} {rate}"
+                    )
+            else:
+                (group / "io.max").write_text(
+                    f"{key} riops={rate or 'max'} wiops={rate or 'max'}"
+                )
+
+        def remove_group():
+            set_rate(0)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+            require_condition(
+                lambda: run_command("rmdir", group, check=False).returncode == 0,
+                20,
+                f"the removal of {group}",
+            )
+
+        group.mkdir()
+        cleanup_stack.callback(remove_group)
+        (group / "cgroup.procs").write_text(str(pid))
+        set_rate(operations_per_second)

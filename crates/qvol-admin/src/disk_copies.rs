@@ -23,19 +23,20 @@ pub fn diagnose_disk(name: &str, disk: &DiskReport) -> Vec<(ProblemKind, String,
         (
             ProblemKind::DiskCopied,
             format!(
-                "its data directory was copied without a clean stop, so {} replicas do not vote",
+                "its data directory was copied without a clean stop, or its marker in \
+                 `state_directory` is gone, so {} replicas do not vote",
                 disk.copied_replica_count
             ),
             format!(
-                "wait for their replacement; if the node never ran after the copy began, run \
-                 `qvol host declare-exact {name}`"
+                "wait for their replacement; if the directory is the original, or the node never ran \
+                 after the copy began, run `qvol host declare-exact {name}`"
             ),
         )
     });
     let unwritable = (disk.marker == MarkerState::Unwritable).then(|| {
         (
             ProblemKind::MarkerUnwritable,
-            "it cannot save its marker, so a restore of its disk could go unnoticed".to_owned(),
+            "it cannot save its marker, so its replicas answer nothing".to_owned(),
             "see its log, and make `state_directory` writable".to_owned(),
         )
     });

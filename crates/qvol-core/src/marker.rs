@@ -36,7 +36,7 @@ pub enum MarkerState {
     #[default]
     SeparateFileSystem,
     SameFileSystem,
-    /// The last save failed.
+    /// The last save failed, so the replicas answer nothing.
     Unwritable,
 }
 
@@ -61,6 +61,22 @@ impl DiskEvidence {
         })
     }
 
+    /// Whether the evidence that would show a restore is missing. `history` lacks the current start,
+    /// and `recorded_identity` is set once the disk has had a marker.
+    pub(crate) fn is_incomplete(
+        &self,
+        history: &DiskHistory,
+        recorded_identity: Option<WalIdentity>,
+    ) -> bool {
+        if self.find_marker(history).is_none() && recorded_identity.is_some() {
+            return true;
+        }
+        // Version 0.1.0 recorded no identity, but numbered its starts by the wall clock.
+        let birth_time = self.wal_identity.and_then(|identity| identity.birth_time);
+        recorded_identity.is_none()
+            && birth_time.is_some_and(|at| at.as_millis() > history.get_boot_number().into())
+    }
+
     /// Returns the condition of the directory's replicas, if they are in doubt. `history` includes
     /// the current start, and `recorded_identity` is that of the last WAL known to be exact.
     pub(crate) fn find_doubt(
@@ -75,5 +91,22 @@ impl DiskEvidence {
         }
         let is_copy = !recorded_identity?.is_same_file(&self.wal_identity?);
         is_copy.then_some(ReplicaCondition::Copied)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wal_of_version_0_1_0_is_a_copy_if_it_is_newer_than_the_last_start() {
+        let mut history = DiskHistory::default();
+        [1000, 2000].into_iter().for_each(|number| history.record_boot(number, <_>::default(), 0));
+        for (birth_millis, expected) in [(999, false), (2000, false), (2001, true)] {
+            let birth_time = Some(Duration::from_millis(birth_millis));
+            let wal_identity = Some(WalIdentity { inode: 1, birth_time });
+            let evidence = DiskEvidence { markers: Vec::new(), wal_identity };
+            assert_eq!(evidence.is_incomplete(&history, None), expected, "{birth_millis}");
+        }
     }
 }

@@ -8,10 +8,10 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
-        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+        mpsc::{self, SyncSender},
     },
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use qvol_core::{DiskEvidence, DiskMarker, DiskPosition, MarkerState, WalIdentity};
@@ -25,20 +25,16 @@ const MARKER_BYTES: usize = 512;
 /// A power loss can lose this much of a marker's advance. An older marker is still true.
 const SYNC_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Reads the markers and the WAL's identity. A marker that is unreadable counts as missing.
+/// Reads the markers and the WAL's identity. A marker that does not parse counts as missing, which
+/// causes doubt. One that cannot be read is an error, since a start would overwrite it.
 pub fn load_evidence(options: &MarkerOptions) -> io::Result<DiskEvidence> {
-    let paths = fs::read_dir(&options.directory).into_iter().flatten().flatten();
-    let paths = paths.map(|entry| entry.path());
-    let markers = paths.filter(|path| path.extension().is_some_and(|other| other == EXTENSION));
-    let markers = markers.filter_map(|path| {
-        read_marker(&path)
-            .inspect_err(
-                |error| tracing::warn!(path = %path.display(), %error, "ignoring a marker"),
-            )
-            .ok()
-    });
-    let wal_identity = Some(read_wal_identity(options)?);
-    Ok(DiskEvidence { markers: markers.collect(), wal_identity })
+    let markers = read_markers(&options.directory).map_err(|error| {
+        let directory = options.directory.display();
+        io::Error::other(format!(
+            "cannot read the markers in {directory}: {error}; check `state_directory`"
+        ))
+    })?;
+    Ok(DiskEvidence { markers, wal_identity: Some(read_wal_identity(options)?) })
 }
 
 pub fn read_wal_identity(options: &MarkerOptions) -> io::Result<WalIdentity> {
@@ -48,115 +44,146 @@ pub fn read_wal_identity(options: &MarkerOptions) -> io::Result<WalIdentity> {
     Ok(WalIdentity { inode: wal.ino(), birth_time })
 }
 
-fn read_marker(path: &Path) -> io::Result<DiskMarker> {
-    Ok(serde_json::from_slice(&fs::read(path)?)?)
+fn read_markers(directory: &Path) -> io::Result<Vec<DiskMarker>> {
+    let mut markers = Vec::new();
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(markers),
+        result => result?,
+    };
+    for entry in entries {
+        let path = entry?.path();
+        if path.extension().is_some_and(|other| other == EXTENSION) {
+            match serde_json::from_slice(&fs::read(&path)?) {
+                Ok(marker) => markers.push(marker),
+                Err(error) => tracing::warn!(path = %path.display(), %error, "a marker is damaged"),
+            }
+        }
+    }
+    Ok(markers)
 }
 
-/// A marker, and for one that must be durable, the channel that is closed once it is.
-type SaveRequest = (DiskMarker, Option<SyncSender<()>>);
-
-/// Saves markers on its own thread, so that a slow state directory delays only a start and a stop.
+/// Writes each position to the page cache, which outlives the process. Another thread syncs it.
 pub struct MarkerWriter {
-    sender: SyncSender<SaveRequest>,
-    saved_position: Option<DiskPosition>,
+    directory: PathBuf,
+    /// The last position that was written, and its file. Without it, the next save is synced.
+    saved: Option<(DiskPosition, Arc<MarkerFile>)>,
+    sync_sender: SyncSender<Arc<MarkerFile>>,
+    has_sync_failed: Arc<AtomicBool>,
+    has_failed: bool,
     is_on_data_file_system: bool,
-    has_failed: Arc<AtomicBool>,
 }
 
 impl MarkerWriter {
     pub fn start(options: MarkerOptions) -> io::Result<Self> {
         let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
         let device = options.directory.ancestors().find_map(get_device);
-        let (sender, receiver) = mpsc::sync_channel(1);
-        let has_failed = Arc::new(AtomicBool::new(false));
-        let saver = MarkerSaver { directory: options.directory, has_failed: has_failed.clone() };
-        thread::Builder::new().name("marker".into()).spawn(move || saver.run(&receiver))?;
-        let is_on_data_file_system = device == get_device(&options.wal_path);
-        Ok(Self { sender, saved_position: None, is_on_data_file_system, has_failed })
+        let (sync_sender, sync_receiver) = mpsc::sync_channel::<Arc<MarkerFile>>(1);
+        let has_sync_failed = Arc::new(AtomicBool::new(false));
+        let failure_flag = has_sync_failed.clone();
+        thread::Builder::new().name("marker".into()).spawn(move || {
+            for file in sync_receiver {
+                failure_flag.fetch_or(file.sync_and_verify().is_err(), Ordering::Relaxed);
+                thread::sleep(SYNC_INTERVAL);
+            }
+        })?;
+        Ok(Self {
+            is_on_data_file_system: device == get_device(&options.wal_path),
+            directory: options.directory,
+            saved: None,
+            sync_sender,
+            has_sync_failed,
+            has_failed: false,
+        })
     }
 
     pub fn get_state(&self) -> MarkerState {
-        match (self.has_failed.load(Ordering::Relaxed), self.is_on_data_file_system) {
+        match (self.has_failed, self.is_on_data_file_system) {
             (true, _) => MarkerState::Unwritable,
             (_, true) => MarkerState::SameFileSystem,
             _ => MarkerState::SeparateFileSystem,
         }
     }
 
-    /// Waits until the marker names the start of `position`. Only the first call of a start waits.
-    pub fn save_start(&mut self, position: DiskPosition) {
-        if self.saved_position.is_none_or(|saved| saved.boot_number != position.boot_number) {
-            self.save_durably(DiskMarker { position, is_clean_stop: false });
+    /// Returns whether the marker has `position`. Only the first position of a start waits for a
+    /// sync. After a failure, only [`Self::retry_failed_save`] tries again.
+    pub fn save_position(&mut self, position: DiskPosition) -> bool {
+        if !self.has_failed && self.saved.as_ref().is_none_or(|(saved, _)| *saved != position) {
+            self.save_marker(DiskMarker { position, is_clean_stop: false });
         }
+        !self.has_failed
     }
 
-    /// Never waits. A save that finds the thread busy is left to the next call.
-    pub fn save_progress(&mut self, position: DiskPosition) {
-        let marker = DiskMarker { position, is_clean_stop: false };
-        if self.saved_position.is_some_and(|saved| {
-            saved.boot_number == position.boot_number && saved.position < position.position
-        }) && self.sender.try_send((marker, None)).is_ok()
-        {
-            self.saved_position = Some(position);
+    pub fn retry_failed_save(&mut self, position: DiskPosition) {
+        if self.has_sync_failed.swap(false, Ordering::Relaxed) || self.has_failed {
+            self.saved = None;
+            self.save_marker(DiskMarker { position, is_clean_stop: false });
         }
     }
 
     /// The shard must send nothing after this.
     pub fn save_clean_stop(mut self, position: DiskPosition) {
-        self.save_durably(DiskMarker { position, is_clean_stop: true });
+        self.saved = None;
+        self.save_marker(DiskMarker { position, is_clean_stop: true });
     }
 
-    fn save_durably(&mut self, marker: DiskMarker) {
-        let (completion_sender, completion_receiver) = mpsc::sync_channel(0);
-        if self.sender.send((marker, Some(completion_sender))).is_ok() {
-            _ = completion_receiver.recv();
+    fn save_marker(&mut self, marker: DiskMarker) {
+        let result = self.write_marker(marker);
+        if !std::mem::replace(&mut self.has_failed, result.is_err())
+            && let Err(error) = result
+        {
+            tracing::error!(
+                directory = %self.directory.display(), %error,
+                "the replicas answer nothing until the marker can be saved; check `state_directory`"
+            );
         }
-        self.saved_position = Some(marker.position);
     }
-}
 
-struct MarkerSaver {
-    directory: PathBuf,
-    has_failed: Arc<AtomicBool>,
-}
-
-impl MarkerSaver {
-    fn run(self, receiver: &Receiver<SaveRequest>) {
-        let mut unsynced: Option<(DiskMarker, Instant)> = None;
-        loop {
-            let timeout = unsynced
-                .map_or(Duration::MAX, |(_, since)| SYNC_INTERVAL.saturating_sub(since.elapsed()));
-            let (marker, completion_sender) = match (receiver.recv_timeout(timeout), unsynced) {
-                (Ok(request), _) => request,
-                (Err(RecvTimeoutError::Timeout), Some((marker, _))) => (marker, None),
-                (Err(_), _) => return,
-            };
-            let since = unsynced.map_or_else(Instant::now, |(_, since)| since);
-            let must_sync = completion_sender.is_some() || since.elapsed() >= SYNC_INTERVAL;
-            unsynced = (!must_sync).then_some((marker, since));
-            let path = self.directory.join(format!("{}.{EXTENSION}", marker.position.disk));
-            let result = write_marker(&path, &marker, must_sync);
-            if !self.has_failed.swap(result.is_err(), Ordering::Relaxed)
-                && let Err(error) = result
-            {
-                tracing::error!(
-                    path = %path.display(), %error,
-                    "cannot save the marker, so a restore of the data directory could go unnoticed; \
-                     check `state_directory`"
-                );
+    fn write_marker(&mut self, marker: DiskMarker) -> io::Result<()> {
+        let position = marker.position;
+        let mut bytes = serde_json::to_vec(&marker)?;
+        bytes.resize(MARKER_BYTES - 1, b' ');
+        bytes.push(b'\n');
+        let file = match self.saved.take() {
+            Some((saved, file)) if saved.boot_number == position.boot_number => {
+                file.handle.write_all_at(&bytes, 0)?;
+                // A sync that is still queued covers this write too.
+                _ = self.sync_sender.try_send(file.clone());
+                file
             }
-        }
+            _ => {
+                let path = self.directory.join(format!("{}.{EXTENSION}", position.disk));
+                Arc::new(MarkerFile::write_durably(path, &bytes)?)
+            }
+        };
+        self.saved = Some((position, file));
+        Ok(())
     }
 }
 
-fn write_marker(path: &Path, marker: &DiskMarker, must_sync: bool) -> io::Result<()> {
-    let text = format!("{:1$}\n", serde_json::to_string(marker)?, MARKER_BYTES - 1);
-    let file: File = match OpenOptions::new().write(true).open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            return durable_files::write_atomically(path, &text, 0o600);
+/// Stays open, so that a shortage of descriptors stops no replica.
+struct MarkerFile {
+    path: PathBuf,
+    handle: File,
+}
+
+impl MarkerFile {
+    fn write_durably(path: PathBuf, bytes: &[u8]) -> io::Result<Self> {
+        if !path.try_exists()? {
+            durable_files::write_atomically(&path, bytes, 0o600)?;
         }
-        result => result?,
-    };
-    file.write_all_at(text.as_bytes(), 0)?;
-    if must_sync { file.sync_data() } else { Ok(()) }
+        let handle = OpenOptions::new().write(true).open(&path)?;
+        handle.write_all_at(bytes, 0)?;
+        // A damaged marker can be longer.
+        handle.set_len(bytes.len() as u64)?;
+        handle.sync_data()?;
+        Ok(Self { path, handle })
+    }
+
+    /// Also fails if `path` no longer names this file.
+    fn sync_and_verify(&self) -> io::Result<()> {
+        self.handle.sync_data()?;
+        let (opened, named) = (self.handle.metadata()?, fs::metadata(&self.path)?);
+        let is_same_file = (opened.dev(), opened.ino()) == (named.dev(), named.ino());
+        is_same_file.then_some(()).ok_or_else(|| ErrorKind::NotFound.into())
+    }
 }

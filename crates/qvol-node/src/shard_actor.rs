@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{Shard, Storage};
+use qvol_core::{Message, Shard, Storage};
 use qvol_transport::{LinkEvent, LinkMetrics, Links};
 
 use crate::{
@@ -82,21 +82,33 @@ impl<S: Storage> ShardActor<S> {
     }
 
     fn send_messages(&mut self, links: &mut Links, iteration: &Iteration) {
-        if let Some(writer) = &mut self.marker_writer
-            && let Some(position) = self.shard.get_disk_position()
-        {
-            writer.save_start(position);
-        }
+        // A restore would silently lose what is acknowledged beyond the marker.
+        let may_answer = self.save_marker();
         while let Some((to, message)) = self.shard.pop_message() {
-            links.send_weighted(to, self.shard.get_weight(&message), message);
+            if may_answer || matches!(message, Message::ShardUpdate(_)) {
+                links.send_weighted(to, self.shard.get_weight(&message), message);
+            }
         }
         links.flush(iteration.instant);
+    }
+
+    /// Returns false if the marker lacks the shard's position.
+    fn save_marker(&mut self) -> bool {
+        let position = self.shard.get_disk_position();
+        let Some((writer, position)) = self.marker_writer.as_mut().zip(position) else {
+            return true;
+        };
+        let is_saved = writer.save_position(position);
+        if is_saved {
+            self.shard.record_saved_marker();
+        }
+        is_saved
     }
 
     fn run_periodic_tasks(&mut self, links: &Links) {
         if let Some(writer) = &mut self.marker_writer {
             if let Some(position) = self.shard.get_disk_position() {
-                writer.save_progress(position);
+                writer.retry_failed_save(position);
             }
             self.shard.set_marker_state(writer.get_state());
         }

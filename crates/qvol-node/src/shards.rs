@@ -164,9 +164,9 @@ impl ShardLaunch {
         let slot = self.slot;
         self.publish_birth_time();
         let result = loop {
-            match opener.open_storage() {
-                Ok((storage, descriptor)) => {
-                    break self.build_shard(&event_loop, storage, descriptor);
+            match opener.open_storage().and_then(|opened| Ok((opened, self.read_evidence()?))) {
+                Ok(((storage, descriptor), evidence)) => {
+                    break self.build_shard(&event_loop, storage, descriptor, evidence);
                 }
                 Err(DiskOpenError::Refused(error)) => break Err(error),
                 Err(DiskOpenError::Unavailable(error)) => {
@@ -188,11 +188,17 @@ impl ShardLaunch {
         actor.finish();
     }
 
+    fn read_evidence(&self) -> Result<DiskEvidence, DiskOpenError> {
+        let result = self.marker.as_ref().map_or(Ok(DiskEvidence::default()), load_evidence);
+        result.map_err(|error| DiskOpenError::Unavailable(error.into()))
+    }
+
     fn build_shard<S: Storage>(
         &mut self,
         event_loop: &EventLoop,
         storage: S,
         descriptor: Option<RawFd>,
+        evidence: DiskEvidence,
     ) -> Result<(Shard<S>, Option<MarkerWriter>), ShardError> {
         if let Some(descriptor) = descriptor {
             let registry = event_loop.get_registry();
@@ -200,7 +206,6 @@ impl ShardLaunch {
         }
         // Opening may have formatted the disk.
         self.publish_birth_time();
-        let evidence = self.marker.as_ref().map_or(Ok(DiskEvidence::default()), load_evidence)?;
         let start_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let options = ShardOptions {
             node: self.router.get_id(),

@@ -14,6 +14,14 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Returns `None` if the file is missing or does not parse, and an error if it cannot be read.
+pub fn read_optional_value<T: std::str::FromStr>(path: &Path) -> std::io::Result<Option<T>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => Ok(String::from_utf8_lossy(&result?).trim().parse().ok()),
+    }
+}
+
 /// Replaces `path` atomically and durably, and creates its directory if need be.
 pub fn write_atomically(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     durable_files::write_atomically(path, text, mode)

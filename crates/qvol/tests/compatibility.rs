@@ -62,6 +62,11 @@ fn list_table_files(directory: &Path) -> Vec<PathBuf> {
     paths.filter(|path| path.extension().is_some_and(|extension| extension == "table")).collect()
 }
 
+/// The node refuses the declaration if it has no replica that counts as copied.
+fn declare_copy_exact(cluster: &TestCluster, node: &str) {
+    cluster.build_command(&["host", "declare-exact", node]).output().unwrap();
+}
+
 #[track_caller]
 fn assert_volume_content(cluster: &TestCluster, node: &str, expected: &[u8]) {
     let path = cluster.get_directory().join("volume.raw");
@@ -83,6 +88,10 @@ fn data_written_by_version_0_1_0_is_readable_and_writable() {
     }
 
     let cluster = TestCluster::start_in(directory, &["--nodes", "3", "--set", "wal_size=2MiB"]);
+    // Extracting the archive has copied the directories of killed nodes.
+    for node in NODES {
+        declare_copy_exact(&cluster, node);
+    }
     cluster.wait_until_healthy(VOLUME);
     for node in NODES {
         assert_volume_content(&cluster, node, &expected);

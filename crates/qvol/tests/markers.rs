@@ -4,7 +4,8 @@ mod common;
 
 use std::{
     fs,
-    path::Path,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
     process::Command,
     time::{Duration, Instant},
 };
@@ -158,19 +159,96 @@ fn directories_copied_after_a_crash_wait_until_they_are_declared_exact() {
     wait_until("node2's replica is replaced", || list_problem_kinds(&cluster).is_empty());
 }
 
+fn find_marker_path(cluster: &TestCluster, node: &str) -> PathBuf {
+    let entries = fs::read_dir(cluster.get_directory().join("state").join(node)).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    paths.find(|path| path.extension().is_some_and(|it| it == "marker")).unwrap()
+}
+
+/// Starts `node` without waiting for its disk. Only that process sees the effect of `mount_command`.
+fn spawn_with_mount(cluster: &TestCluster, node: &str, mount_command: &str) -> TestProcess {
+    let mut node_command = cluster.build_command(&["node", "--credentials"]);
+    node_command.arg(cluster.get_node(node).credentials_dir);
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c"]);
+    command.args([&format!("{mount_command} && exec \"$@\""), "sh"]);
+    command.arg(node_command.get_program()).args(node_command.get_args());
+    command.envs(node_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    cluster.spawn(node, &mut command)
+}
+
 #[test]
-fn missing_or_unwritable_markers_cause_no_doubt() {
+fn missing_marker_causes_doubt_until_the_directory_is_declared_exact() {
     let cluster = start_cluster();
     assert_contains(&cluster.run(&["status"]), "3 with `state_directory` on the data disk");
-    cluster.control_nodes("kill", &NODES);
-    let state_directory = cluster.get_directory().join("state");
-    fs::remove_dir_all(&state_directory).unwrap();
-    fs::write(&state_directory, "not a directory").unwrap();
+    cluster.control_nodes("stop", &NODES);
+    fs::remove_file(find_marker_path(&cluster, "node1")).unwrap();
+    fs::write(find_marker_path(&cluster, "node2"), "damaged").unwrap();
     cluster.control_nodes("start", &NODES);
-    assert_serves_without_doubt(&cluster);
-    wait_until("every node reports its marker", || {
-        list_problem_kinds(&cluster) == ["marker_unwritable"; 3]
+    assert_eq!(list_lost_nodes(&cluster), ["node1", "node2"]);
+
+    cluster.run(&["host", "declare-exact", "node1"]);
+    run_qemu_io(&cluster.get_uri("node3", VOLUME), &["read -P 1 0 64k"]);
+}
+
+#[test]
+fn unreadable_marker_or_cluster_id_keeps_the_disk_closed_until_it_is_read() {
+    let cluster = start_cluster();
+    cluster.control_nodes("kill", &["node1"]);
+    let node = cluster.get_node("node1");
+    for path in [find_marker_path(&cluster, "node1"), node.data_dir.join("cluster-id")] {
+        let saved_path = cluster.get_directory().join("saved");
+        fs::rename(&path, &saved_path).unwrap();
+        // A read at offset 0 fails with EIO.
+        symlink("/proc/self/mem", &path).unwrap();
+        let mut command = cluster.build_command(&["node", "--credentials"]);
+        let log_name = path.file_name().unwrap().to_str().unwrap();
+        let process = cluster.spawn(log_name, command.arg(&node.credentials_dir));
+        wait_until("the read fails", || process.read_log().contains("cannot open a disk"));
+        assert!(path.is_symlink());
+
+        fs::rename(&saved_path, &path).unwrap();
+        wait_until("the disk opens", || process.read_log().contains("the node is ready"));
+        assert!(!process.read_log().contains("stops voting"), "{}", process.read_log());
+    }
+}
+
+#[test]
+fn node_acknowledges_nothing_while_its_marker_is_unwritable() {
+    let cluster = start_cluster();
+    cluster.control_nodes("stop", &["node1", "node3"]);
+    let directory = cluster.get_directory().join("state/node1");
+    let mount_command = format!("mount --bind -o ro {0} {0}", directory.display());
+    let process = spawn_with_mount(&cluster, "node1", &mount_command);
+    wait_until("node1 reports its marker", || {
+        list_problem_kinds(&cluster).contains(&"marker_unwritable".to_owned())
     });
+    let mut writer = cluster.spawn(
+        "writer",
+        &mut build_qemu_io_command(&cluster.get_uri("node2", VOLUME), &["write -P 2 1M 4k"]),
+    );
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(writer.is_running(), "{}", writer.read_log());
+
+    drop(process);
+    cluster.control_nodes("start", &["node1", "node3"]);
+    wait_until("the write completes", || !writer.is_running());
+    assert_serves_without_doubt(&cluster);
+}
+
+#[test]
+fn marker_advances_before_each_write_is_acknowledged() {
+    let cluster = start_cluster();
+    cluster.control_nodes("kill", &["node3"]);
+    let marker_path = find_marker_path(&cluster, "node2");
+    let script = format!(
+        "for index in range(20):
+            marker = open({marker_path:?}).read()
+            h.pwrite(b'x' * 4096, 0)
+            assert open({marker_path:?}).read() != marker, index"
+    );
+    let uri = cluster.get_uri("node1", VOLUME);
+    run_command(Command::new("/usr/bin/python3").args(["-m", "nbd", "-u", &uri, "-c", &script]));
 }
 
 /// Replaces the value of the first record that `is_selected`, and returns the old value.

@@ -191,10 +191,20 @@ impl<S: Storage> Shard<S> {
         replica.map(|replica| replica.get_weight()).unwrap_or_default()
     }
 
-    /// Returns the position for a [`crate::DiskMarker`], once this start is durable. Whenever its
-    /// `boot_number` is new, the caller must save it durably before it sends another message.
+    /// Returns the position for a [`crate::DiskMarker`], once this start is durable. The caller must
+    /// save it before it sends a reply, and durably whenever its `boot_number` is new.
     pub fn get_disk_position(&self) -> Option<DiskPosition> {
         self.set.disk.get_published_position()
+    }
+
+    /// Follows a save of the marker. From then on, a start without one causes doubt.
+    pub fn record_saved_marker(&mut self) {
+        let disk = &mut self.set.disk;
+        if let Some(identity) = disk.first_wal_identity.take() {
+            disk.record.wal_identity = Some(identity);
+            disk.save_node_record();
+            disk.storage.request_sync();
+        }
     }
 
     /// Only sets what the status reports.

@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{
     BlockRun, ConfigVersion, DiskPosition, Endpoint, LogIndex, Message, Query, RecordKey,
-    ReplicaAddress, ReplicaId, ResyncLimits, Storage, VolumeConfig, WalPosition, Weight,
-    timing::from_millis, witness::Witnesses,
+    ReplicaAddress, ReplicaId, ResyncLimits, Storage, VolumeConfig, WalIdentity, WalPosition,
+    Weight, timing::from_millis, witness::Witnesses,
 };
 
 /// Beyond this, a request goes unanswered, and its sender retries or asks another replica.
@@ -96,6 +96,8 @@ pub(super) enum QueryOwner {
 pub(super) struct Disk<S> {
     pub storage: S,
     pub record: NodeRecord,
+    /// Enters `record` once the first marker is durable, so that a crash until then causes no doubt.
+    pub first_wal_identity: Option<WalIdentity>,
     pub witnesses: Witnesses,
     pub queries: BTreeMap<u64, QueryOwner>,
     pub writes: WriteQueue,
@@ -116,6 +118,7 @@ impl<S: Storage> Disk<S> {
         Self {
             storage,
             record,
+            first_wal_identity: None,
             witnesses,
             queries: BTreeMap::new(),
             writes: WriteQueue::default(),

@@ -14,7 +14,7 @@ use crate::{
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub(super) struct NodeRecord {
     pub history: DiskHistory,
-    /// As of the last start. Version 0.1.0 recorded none.
+    /// As of the last start. `None` until the disk has had a marker, as under version 0.1.0.
     pub wal_identity: Option<WalIdentity>,
     pub is_draining: bool,
     pub resync_limits: Option<ResyncLimits>,

@@ -61,7 +61,7 @@ pub(super) fn open_disk<S: Storage>(
 }
 
 /// Adds this start to the disk's history, and puts every replica in doubt if `evidence` shows a
-/// restore or a copy. Nothing else reads or writes the record's `wal_identity`.
+/// restore or a copy.
 fn record_start(
     context: &mut Context,
     disk: &mut Disk<impl Storage>,
@@ -72,6 +72,15 @@ fn record_start(
     // Saved with this start, after which the clean stop no longer counts.
     if evidence.has_clean_stop(&disk.record.history) {
         disk.record.wal_identity = evidence.wal_identity;
+    }
+    // Before this start's record, which hides that the WAL is newer than the last one.
+    if evidence.is_incomplete(&disk.record.history, disk.record.wal_identity) {
+        for replica in replicas.values_mut() {
+            // The marker of a swapped disk is on its own host, which will check it.
+            if replica.get_foreign_node(context).is_none() {
+                replica.set_condition(context, disk, ReplicaCondition::Copied);
+            }
+        }
     }
     // With a correct clock, a boot after a rollback has a higher number than every lost boot.
     // A wrong clock only makes late evidence disqualify replicas that it could have spared.
@@ -84,6 +93,9 @@ fn record_start(
         }
     }
     // The new identity and the next marker erase the evidence, so they follow the doubt.
-    disk.record.wal_identity = evidence.wal_identity;
+    match disk.record.wal_identity {
+        Some(_) => disk.record.wal_identity = evidence.wal_identity,
+        None => disk.first_wal_identity = evidence.wal_identity,
+    }
     disk.save_node_record();
 }

@@ -81,9 +81,9 @@ impl World {
         machine.markers.restore_wal_file(&markers);
     }
 
-    /// Without markers, only witnesses can reveal a rollback in place.
-    pub fn delete_markers(&mut self, node: NodeIndex) {
-        self.machines[node].markers.clear();
+    /// Leaves the markers only their start, so that they reveal no loss since then.
+    pub fn rewind_markers(&mut self, node: NodeIndex) {
+        self.machines[node].markers.rewind_positions();
     }
 
     /// Whether the host has saved a marker of a state that `snapshot` lacks.

@@ -38,8 +38,8 @@ impl Markers {
         self.by_disk.insert(marker.position.disk, marker);
     }
 
-    pub fn clear(&mut self) {
-        self.by_disk.clear();
+    pub fn rewind_positions(&mut self) {
+        self.by_disk.values_mut().for_each(|marker| marker.position.position = 0);
     }
 
     pub fn is_newer_than(&self, other: DiskPosition) -> bool {

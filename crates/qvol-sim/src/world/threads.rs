@@ -164,6 +164,7 @@ impl World {
         }
         if let Some(position) = shard.get_disk_position() {
             machine.markers.save_progress(position, now);
+            shard.record_saved_marker();
         }
         let messages = std::iter::from_fn(|| shard.pop_message());
         let events = messages.map(|(to, message)| Event::Send { to, message }).collect();

@@ -125,7 +125,7 @@ fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
             let value = cluster.write(client, X);
             [A, B].into_iter().for_each(|node| cluster.cut_power(node));
             cluster.damage_directory(damaged, Damage::WalRot);
-            cluster.delete_markers(damaged);
+            cluster.rewind_markers(damaged);
             cluster.remove_rules(&[appends]);
             cluster.start_node(damaged);
 

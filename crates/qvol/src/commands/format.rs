@@ -26,7 +26,7 @@ impl FormatArgs {
         let identity = config.load_credentials(Role::Host)?.get_identity();
         let host = config.get_node(&identity.name);
         self.check_mount(&host.data_directory)?;
-        disk::format_if_empty(host, identity.cluster)?;
+        disk::format_if_empty(host, &identity)?;
         print_text(format!(
             "{} is ready for the node {}.",
             host.data_directory.display(),

@@ -137,7 +137,7 @@ impl JoinArgs {
         } else {
             let host = config.get_node(&identity.name);
             self.format.check_first_mount(&host.data_directory)?;
-            disk::format_if_empty(host, identity.cluster)?;
+            disk::format_if_empty(host, &identity)?;
         }
 
         for (path, pem) in

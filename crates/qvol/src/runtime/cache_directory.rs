@@ -9,13 +9,13 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{MachineId, compute_checksum};
+use qvol_core::{ClusterId, MachineId, compute_checksum};
 use qvol_node::{ADDRESS_FILE, CATALOG_FILE};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::fs::{Access, access};
 
 use super::disk::read_cluster_id;
-use crate::config::NodeConfig;
+use crate::{config::NodeConfig, files};
 
 const MACHINE_ID_FILE: &str = "machine-id";
 /// Keeps a hung disk from stopping the first start. The seeds then supply the catalog.
@@ -32,14 +32,14 @@ pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> Opti
             "keeping the catalog in the data directory, so a start waits for that disk; check \
              `state_directory`"
         );
-        let is_own = read_cluster_id(&config.data_directory) == Some(identity.cluster);
+        let is_own = is_in_cluster(&config.data_directory, identity.cluster);
         return is_own.then(|| config.data_directory.clone());
     }
     if !directory.join(CATALOG_FILE).exists() {
         let (from, to, cluster) = (config.data_directory.clone(), &directory, identity.cluster);
         let (sender, receiver) = mpsc::channel();
         thread::spawn(move || {
-            sender.send((read_cluster_id(&from) == Some(cluster)).then(|| read_files(&from)))
+            sender.send(is_in_cluster(&from, cluster).then(|| read_files(&from)))
         });
         let files = receiver.recv_timeout(IMPORT_TIMEOUT).ok().flatten().unwrap_or_default();
         for (name, bytes) in files {
@@ -51,13 +51,19 @@ pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> Opti
     Some(directory)
 }
 
+fn is_in_cluster(data_directory: &Path, cluster: ClusterId) -> bool {
+    read_cluster_id(data_directory).is_ok_and(|recorded| recorded == Some(cluster))
+}
+
 /// Returns the same id at each start, or else a random one, which only keeps the clients without an
 /// ID from sharing a volume across a restart. Two nodes on one machine differ in `nbd_socket`.
 pub fn load_machine_id(cache_directory: Option<&Path>, nbd_socket: &Path) -> MachineId {
     let path = cache_directory.map(|directory| directory.join(MACHINE_ID_FILE));
-    let saved = path.as_ref().and_then(|path| fs::read_to_string(path).ok()?.trim().parse().ok());
-    let id = saved.unwrap_or_else(|| MachineId(RandomState::new().hash_one(nbd_socket)));
-    if let Some(path) = path.filter(|_| saved.is_none())
+    let saved = path.as_deref().map_or(Ok(None), files::read_optional_value);
+    let is_missing = matches!(saved, Ok(None));
+    let id = saved.ok().flatten();
+    let id = id.unwrap_or_else(|| MachineId(RandomState::new().hash_one(nbd_socket)));
+    if let Some(path) = path.filter(|_| is_missing)
         && let Err(error) = durable_files::write_atomically(&path, format!("{id}\n"), 0o600)
     {
         tracing::warn!(path = %path.display(), %error, "cannot save the machine id");

@@ -1,7 +1,6 @@
 //! Opens and formats a node's data directory.
 
 use std::{
-    fs,
     os::fd::{AsRawFd, RawFd},
     path::Path,
 };
@@ -10,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use qvol_core::ClusterId;
 use qvol_node::{DiskOpenError, DiskOpener};
 use qvol_storage::{AnyEngine, DiskError, FileDisk, OpenError};
-use qvol_transport::durable_files;
+use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
 
 use crate::{config::NodeConfig, files};
@@ -63,8 +62,10 @@ pub fn wait_until_unlocked(config: &NodeConfig) -> Result<(), OpenError> {
 }
 
 /// A file that does not parse is damaged, which is no reason to keep the replicas from serving.
-pub fn read_cluster_id(data_directory: &Path) -> Option<ClusterId> {
-    fs::read_to_string(data_directory.join(CLUSTER_FILE)).ok()?.trim().parse().ok()
+pub fn read_cluster_id(data_directory: &Path) -> Result<Option<ClusterId>, OpenError> {
+    files::read_optional_value(&data_directory.join(CLUSTER_FILE)).map_err(|cause| {
+        OpenError::Directory { path: data_directory.into(), action: "reading cluster-id", cause }
+    })
 }
 
 /// Locks and recovers the data directory. With `may_format`, an empty one is formatted first.
@@ -75,7 +76,7 @@ fn open_storage(
 ) -> anyhow::Result<AnyEngine<FileDisk>> {
     let directory = &config.data_directory;
     let cluster_path = directory.join(CLUSTER_FILE);
-    let recorded_cluster = read_cluster_id(directory);
+    let recorded_cluster = read_cluster_id(directory)?;
     if let Some(recorded_cluster) = recorded_cluster {
         ensure!(
             recorded_cluster == cluster,
@@ -109,8 +110,14 @@ fn open_storage(
 }
 
 /// Formats an empty data directory for the service's user, and only checks one that holds data.
-pub fn format_if_empty(config: &NodeConfig, cluster: ClusterId) -> anyhow::Result<()> {
+/// Also gives that user the directory of the markers, which root may have copied.
+pub fn format_if_empty(config: &NodeConfig, identity: &Identity) -> anyhow::Result<()> {
     // Its lock keeps a restarting service out until the files are the service's.
-    let _engine = open_storage(config, cluster, true)?;
-    files::chown_to_service_user(&config.data_directory)
+    let _engine = open_storage(config, identity.cluster, true)?;
+    files::chown_to_service_user(&config.data_directory)?;
+    let marker_directory = config.state_directory.join(&identity.name);
+    durable_files::create_directory(&marker_directory, 0o755).with_context(|| {
+        format!("cannot create {}; check `state_directory`", marker_directory.display())
+    })?;
+    files::chown_to_service_user(&marker_directory)
 }

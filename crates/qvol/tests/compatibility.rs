@@ -5,6 +5,9 @@
 //! for the write-back, wrote again and killed the nodes, so the last writes are only in the WALs. The
 //! archive has no credentials; the test creates a CA for the same cluster id.
 //!
+//! `cluster-format-2.tar.gz` and `cluster-format-3.tar.gz` are the same for commit 63c5d30, in the sparse
+//! and the mapped layout. They also hold the state directories, with the markers and catalog caches.
+//!
 //! Never regenerate an archive. When a format changes, add one for the new version.
 
 mod common;
@@ -79,9 +82,23 @@ fn assert_volume_content(cluster: &TestCluster, node: &str, expected: &[u8]) {
 
 #[test]
 fn data_written_by_version_0_1_0_is_readable_and_writable() {
-    let directory = extract_fixture("cluster-0.1.0.tar.gz");
+    check_fixture("cluster-0.1.0.tar.gz", NODES.len());
+}
+
+#[test]
+fn sparse_data_of_format_2_is_readable_and_writable() {
+    check_fixture("cluster-format-2.tar.gz", NODES.len());
+}
+
+#[test]
+fn mapped_data_of_format_3_is_readable_and_writable() {
+    check_fixture("cluster-format-3.tar.gz", 0);
+}
+
+fn check_fixture(archive_name: &str, table_count: usize) {
+    let directory = extract_fixture(archive_name);
     let table_files = list_table_files(directory.path());
-    assert_eq!(table_files.len(), NODES.len());
+    assert_eq!(table_files.len(), table_count);
     let mut expected = vec![0; VOLUME_BYTES];
     for (byte, offset, length) in FIXTURE_WRITES {
         expected[offset..][..length].fill(byte);

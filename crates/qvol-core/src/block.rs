@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use crate::{Epoch, LogIndex};
+use crate::{BlockChecksum, Checksums, Epoch, LogIndex};
 
 /// The unit of versions, checksums and write atomicity, in bytes.
 pub const BLOCK_SIZE: usize = 4096;
@@ -31,15 +30,7 @@ pub(crate) fn is_valid_range(blocks: &Range<u64>) -> bool {
     !blocks.is_empty() && blocks.end <= MAX_VOLUME_BLOCKS
 }
 
-/// Returns the CRC32C of `bytes`.
-pub fn compute_checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
-
-/// One for each block. A small write is copied to three replicas without an allocation.
-pub type Checksums = SmallVec<[u32; 4]>;
-
-/// Whole blocks with one CRC32C each, computed once where the data enters the cluster.
+/// Whole blocks with one checksum each, computed once where the data enters the cluster.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlockData {
     pub bytes: Bytes,
@@ -49,7 +40,7 @@ pub struct BlockData {
 impl BlockData {
     /// Computes the checksums of `bytes`, whose length is a multiple of [`BLOCK_SIZE`].
     pub fn new(bytes: Bytes) -> Self {
-        let checksums = bytes.chunks(BLOCK_SIZE).map(compute_checksum).collect();
+        let checksums = bytes.chunks(BLOCK_SIZE).map(BlockChecksum::compute).collect();
         Self { bytes, checksums }
     }
 
@@ -102,6 +93,12 @@ impl Operation {
         }
     }
 
+    /// Whether the write comes from a last WAL batch of data directory version 1, and its checksums
+    /// cannot tell whether that batch was torn. Only the other replicas' copies can.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::Write { data, .. } if data.checksums.iter().any(|it| *it != it.to_confirmed()))
+    }
+
     /// Whether the range is valid, and a write has all of its data.
     pub fn is_well_formed(&self) -> bool {
         is_valid_range(&self.get_blocks())
@@ -127,6 +124,15 @@ pub struct Entry {
 pub const ENTRY_OVERHEAD_BYTES: usize = 512;
 
 impl Entry {
+    /// Returns a copy that is not [unconfirmed](Operation::is_unconfirmed).
+    pub(crate) fn to_confirmed(&self) -> Self {
+        let mut entry = self.clone();
+        if let Operation::Write { data, .. } = &mut entry.operation {
+            data.checksums.iter_mut().for_each(|checksum| *checksum = checksum.to_confirmed());
+        }
+        entry
+    }
+
     pub fn get_credit_bytes(&self) -> usize {
         self.operation.get_payload_bytes() + ENTRY_OVERHEAD_BYTES
     }

@@ -6,6 +6,7 @@
 mod block;
 mod call;
 mod catalog;
+mod checksum;
 mod client;
 mod client_id;
 mod clock;
@@ -34,13 +35,14 @@ mod timing;
 mod witness;
 
 pub use block::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Checksums, ENTRY_OVERHEAD_BYTES,
-    Entry, Extent, MAX_ENTRY_BLOCKS, Operation, compute_checksum,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, ENTRY_OVERHEAD_BYTES, Entry,
+    Extent, MAX_ENTRY_BLOCKS, Operation,
 };
 pub use call::{Call, CallError, CallResult, Copies, HostCall, NodeClient, Reply, VolumeCall};
 pub use catalog::{
     CatalogCopy, HostInfo, NameQuery, StoredName, VolumeLocation, compute_name_hash,
 };
+pub use checksum::{BlockChecksum, Checksums, compute_checksum};
 pub use client::{
     ClientCheck, CloseKind, ConnectionId, IoError, IoReply, IoRequest, OpenError, OpenedVolume,
     Segment,

@@ -160,6 +160,9 @@ pub trait Storage {
     /// Accepts what is left of a damaged replica as its content, for `qvol volume recover`.
     /// Its files may be of different ages, so all that is known of its versions is `max_version`.
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex);
+    /// Ends the effect of [`Self::clear_damage`]: lost metadata of any age damages the replica again.
+    /// Does nothing if there is no such effect.
+    fn end_salvage(&mut self, _replica: ReplicaId) {}
 
     /// Whether a start lost mutations of the replica and recovered later ones. Its state is then not
     /// even that of a prefix. This is as durable as the replica's damage, and is cleared with it.

@@ -51,8 +51,9 @@ impl VolumeLedger {
             Operation::Write { data, .. } => data.checksums.as_slice(),
             Operation::Zero { .. } => &[],
         };
-        let checksum =
-            checksums.iter().fold(0u64, |sum, next| sum.rotate_left(7) ^ u64::from(*next));
+        let checksum = checksums
+            .iter()
+            .fold(0u64, |sum, next| sum.rotate_left(7) ^ u64::from(next.to_parts().1));
         let blocks = operation.get_blocks();
         if let Some(known) = self.entries.get(&(index, epoch)) {
             let is_same = known.blocks == blocks && known.checksum == checksum;

@@ -9,8 +9,8 @@ use qvol_core::{
 };
 
 use crate::{
-    Disk, Engine, EngineOptions, FileId, Layout, MAPPED_FORMAT_VERSION, MappedEngine, OpenError,
-    checkpoint_copies::StoredCheckpoint,
+    Disk, Engine, EngineOptions, FileId, LEGACY_MAPPED_FORMAT_VERSION, Layout,
+    MAPPED_FORMAT_VERSION, MappedEngine, OpenError, checkpoint_copies::StoredCheckpoint,
 };
 
 pub enum AnyEngine<D> {
@@ -48,7 +48,7 @@ impl<D: Disk> AnyEngine<D> {
     pub fn open(mut disk: D, options: EngineOptions) -> Result<Self, OpenError> {
         let files = BTreeMap::from_iter(disk.list_files()?);
         let layout = match disk.read_format() {
-            Some(MAPPED_FORMAT_VERSION) => Layout::Mapped,
+            Some(LEGACY_MAPPED_FORMAT_VERSION | MAPPED_FORMAT_VERSION) => Layout::Mapped,
             _ if files.is_empty() => options.layout,
             Some(_) => Layout::Sparse,
             None => infer_layout(&mut disk, &files).unwrap_or(options.layout),
@@ -84,6 +84,7 @@ impl<D: Disk> Storage for AnyEngine<D> {
         fn create_replica(self: &mut Self, replica: ReplicaId) -> Result<(), StorageError>;
         fn delete_replica(self: &mut Self, replica: ReplicaId);
         fn clear_damage(self: &mut Self, replica: ReplicaId, max_version: LogIndex);
+        fn end_salvage(self: &mut Self, replica: ReplicaId);
         fn has_mutation_gap(self: &Self, replica: ReplicaId) -> bool;
         fn set_priority(self: &mut Self, priority: Priority);
         fn estimate_cost(self: &Self, replica: ReplicaId, operation: &Operation) -> u64;

@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 
 use crate::{Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, SECTOR_SIZE};
 
@@ -18,6 +19,8 @@ pub const LONG_RETRY_DELAYS: &[Duration] =
 /// A failing device can take seconds for each read. So after this many failures within one pass,
 /// each part that fails counts as unreadable as a whole.
 const MAX_READ_FAILURE_COUNT: u32 = 256;
+/// This many failed reads in a row of the same sectors rule out an intermittent error.
+const PERMANENT_FAILURE_COUNT: usize = 32;
 
 /// Runs the request of `build_request` until it does not fail, for [`FAILURE_TIMEOUT`] at most.
 pub fn run_with_retries(
@@ -57,50 +60,29 @@ pub fn write_durably(
     run_with_retries(disk, build_request).map(drop)
 }
 
-/// Fills `buffer` from `offset`. Returns it with zeroes for the sectors that are unreadable, and
-/// their ranges within it. A lack of resources is an error, not damage.
+/// Fills `buffer` from `offset`. Returns it with zeroes for the sectors that are missing or stay
+/// unreadable for [`FAILURE_TIMEOUT`], and their ranges within it. A lack of resources is an error,
+/// not damage, and so are failures that are still intermittent after that time.
 pub fn read_sectors(
     disk: &mut impl Disk,
     file: FileId,
     offset: u64,
     buffer: Buffer,
-) -> Result<(Buffer, Vec<Range<usize>>), DiskError> {
-    let (length, mut first_buffer) = (buffer.len(), Some(buffer));
-    let mut build_request = || {
-        let buffer = first_buffer.take().unwrap_or_else(|| Buffer::new(length));
-        Request::Read { file, offset, buffer }
-    };
-    let result = run_with_delays(disk, SHORT_RETRY_DELAYS, &mut build_request);
-    if let Some(buffer) = take_buffer(result)? {
-        return Ok((buffer, Vec::new()));
-    }
-    let mut output = Buffer::new(length);
-    let parts = read_parts(disk, file, offset, &mut output, split_range(0..length).into())?;
-    // With no readable sector, the cause may be an outage of the whole device.
-    if parts.iter().map(Range::len).sum::<usize>() == length
-        && let Some(buffer) = take_buffer(run_with_delays(disk, LONG_RETRY_DELAYS, build_request))?
-    {
-        return Ok((buffer, Vec::new()));
-    }
-    // An outage may have ended after some of `parts` failed.
-    let parts = read_parts(disk, file, offset, &mut output, parts)?;
-    for part in &parts {
-        let offset = offset + part.start as u64;
-        tracing::error!(%file, offset, length = part.len(), "sectors are unreadable");
-    }
-    Ok((output, parts))
+) -> Result<(Buffer, RangeSet<usize>), DiskError> {
+    SectorReader::default().read_sectors(disk, file, offset, buffer)
 }
 
 /// Reads the parts of one large file as [`read_sectors`] does, in a bounded time even if none is readable.
 #[derive(Default)]
 pub struct SectorReader {
-    /// The parts that stayed wholly unreadable for [`FAILURE_TIMEOUT`].
+    /// The parts that stayed unreadable for [`FAILURE_TIMEOUT`] in some sectors, and in all.
+    damaged_part_count: u32,
     lost_part_count: u32,
 }
 
 impl SectorReader {
-    /// Once this many parts are lost, the cause is no outage, and a failed read is not repeated.
-    const MAX_LOST_PART_COUNT: u32 = 2;
+    /// Once this many parts have had one kind of defect, its cause is no outage.
+    const MAX_PART_COUNT: u32 = 2;
 
     pub fn read_sectors(
         &mut self,
@@ -108,37 +90,72 @@ impl SectorReader {
         file: FileId,
         offset: u64,
         buffer: Buffer,
-    ) -> Result<(Buffer, Vec<Range<usize>>), DiskError> {
-        let whole = 0..buffer.len();
-        if self.lost_part_count < Self::MAX_LOST_PART_COUNT {
-            let (buffer, parts) = read_sectors(disk, file, offset, buffer)?;
-            let unreadable_length: usize = parts.iter().map(Range::len).sum();
-            self.lost_part_count += u32::from(unreadable_length == whole.len());
-            return Ok((buffer, parts));
+    ) -> Result<(Buffer, RangeSet<usize>), DiskError> {
+        let length = buffer.len();
+        let is_lost = |ranges: &RangeSet<usize>| ranges.first() == Some(&(0..length));
+        if self.lost_part_count >= Self::MAX_PART_COUNT {
+            let result = disk.run_blocking(Request::Read { file, offset, buffer });
+            return Ok(match take_buffer(result)? {
+                Some(buffer) => (buffer, RangeSet::new()),
+                None => (Buffer::new(length), RangeSet::from_iter(Some(0..length))),
+            });
         }
-        Ok(match take_buffer(disk.run_blocking(Request::Read { file, offset, buffer }))? {
-            Some(buffer) => (buffer, Vec::new()),
-            None => (Buffer::new(whole.len()), vec![whole]),
-        })
+        if self.damaged_part_count >= Self::MAX_PART_COUNT {
+            let (buffer, ranges) =
+                read_with_delays(disk, file, offset, Buffer::new(length), SHORT_RETRY_DELAYS)?;
+            if !is_lost(&ranges) {
+                return Ok((buffer, ranges));
+            }
+        }
+        let delays = [SHORT_RETRY_DELAYS, LONG_RETRY_DELAYS].concat();
+        let (buffer, ranges) = read_with_delays(disk, file, offset, buffer, &delays)?;
+        self.damaged_part_count += u32::from(!ranges.is_empty());
+        self.lost_part_count += u32::from(is_lost(&ranges));
+        Ok((buffer, ranges))
     }
 }
 
-/// Reads `parts` of `output`, which belongs at `offset`, and splits each that fails. Returns the
-/// ranges that remain unread.
-fn read_parts(
+/// Repeats the whole read after each of `delays`, and then looks for the sectors that fail.
+fn read_with_delays(
     disk: &mut impl Disk,
     file: FileId,
     offset: u64,
-    output: &mut [u8],
-    mut parts: Vec<Range<usize>>,
-) -> Result<Vec<Range<usize>>, DiskError> {
-    let (mut failed_parts, mut failure_count) = (Vec::new(), 0);
-    while let Some(part) = parts.pop() {
+    buffer: Buffer,
+    delays: &[Duration],
+) -> Result<(Buffer, RangeSet<usize>), DiskError> {
+    let (length, mut first_buffer) = (buffer.len(), Some(buffer));
+    let result = run_with_delays(disk, delays, || {
+        let buffer = first_buffer.take().unwrap_or_else(|| Buffer::new(length));
+        Request::Read { file, offset, buffer }
+    });
+    if let Some(buffer) = take_buffer(result)? {
+        return Ok((buffer, RangeSet::new()));
+    }
+    let mut output = Buffer::new(length);
+    let ranges = find_unreadable_ranges(length, |part| {
         let (offset, buffer) = (offset + part.start as u64, Buffer::new(part.len()));
-        if let Some(buffer) =
-            take_buffer(disk.run_blocking(Request::Read { file, offset, buffer }))?
-        {
-            output[part].copy_from_slice(&buffer);
+        let buffer = take_buffer(disk.run_blocking(Request::Read { file, offset, buffer }))?;
+        Ok(buffer.inspect(|buffer| output[part].copy_from_slice(buffer)).is_some())
+    })?;
+    let ranges =
+        ranges.ok_or_else(|| DiskError::Failed(format!("reads of {file} fail intermittently")))?;
+    for range in ranges.iter() {
+        let offset = offset + range.start as u64;
+        tracing::error!(%file, offset, length = range.len(), "sectors are unreadable");
+    }
+    Ok((output, ranges))
+}
+
+/// Passes the parts of `0..length` to `read_part`, and splits each for which that returns false.
+/// Returns the ranges that remain unread, or `None` if they keep changing.
+fn find_unreadable_ranges(
+    length: usize,
+    mut read_part: impl FnMut(Range<usize>) -> Result<bool, DiskError>,
+) -> Result<Option<RangeSet<usize>>, DiskError> {
+    let (mut parts, mut failed_parts) = (Vec::from(split_range(0..length)), Vec::new());
+    let mut failure_count = 0;
+    while let Some(part) = parts.pop() {
+        if read_part(part.clone())? {
             continue;
         }
         failure_count += 1;
@@ -148,7 +165,22 @@ fn read_parts(
             failed_parts.push(part);
         }
     }
-    Ok(failed_parts)
+    let (mut failure_count, mut has_progressed) = (0, false);
+    while !failed_parts.is_empty() && failure_count < PERMANENT_FAILURE_COUNT {
+        let old_count = failed_parts.len();
+        for part in std::mem::take(&mut failed_parts) {
+            failed_parts.extend((!read_part(part.clone())?).then_some(part));
+        }
+        failure_count += old_count;
+        if (1..old_count).contains(&failed_parts.len()) {
+            // The end of an outage explains one pass that reads more, but not two.
+            if has_progressed {
+                return Ok(None);
+            }
+            (failure_count, has_progressed) = (0, true);
+        }
+    }
+    Ok(Some(RangeSet::from_iter(failed_parts)))
 }
 
 /// Splits at a power of two, so that the parts suit any sector size for as long as possible.
@@ -160,7 +192,7 @@ fn split_range(range: Range<usize>) -> [Range<usize>; 2] {
 fn take_buffer(result: DiskResult) -> Result<Option<Buffer>, DiskError> {
     match result {
         Ok(Response::Data(buffer)) => Ok(Some(buffer)),
-        Ok(_) | Err(DiskError::Failed(_)) => Ok(None),
+        Ok(_) | Err(DiskError::Failed(_) | DiskError::Missing(_)) => Ok(None),
         Err(error) => Err(error),
     }
 }

@@ -3,15 +3,17 @@
 use std::{collections::BTreeMap, mem};
 
 use qvol_core::BLOCK_SIZE;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Buffer, Disk, DiskError, FORMAT_VERSION, FileId, OpenError,
+    Buffer, Disk, DiskError, FORMAT_VERSION, FileId, LEGACY_FORMAT_VERSION,
+    LEGACY_MAPPED_FORMAT_VERSION, MAPPED_FORMAT_VERSION, OpenError,
     blocking::{read_sectors, sync_file, write_durably},
     buffer::Arena,
     format_1,
-    frame::{Frame, VerifiedFrame},
-    mutation::Mutation,
+    frame::{DecodeError, Frame, VerifiedFrame},
+    mutation::{Mutation, Payload, invalidate_block},
     replica_log::ReplicaState,
     state::State,
     wal::WalPoint,
@@ -27,6 +29,15 @@ pub struct CheckpointHeader {
     pub wal_point: WalPoint,
 }
 
+/// What a copy's payloads are known to be. A later variant outranks an earlier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PayloadState {
+    TornOrDamaged,
+    /// They match their CRC32Cs, as those of another checkpoint can. The format has no hash of them.
+    Unverified,
+    Whole,
+}
+
 /// The copy of the checkpoint that a start uses.
 pub struct StoredCheckpoint {
     pub format_version: u32,
@@ -34,32 +45,44 @@ pub struct StoredCheckpoint {
     copy: u8,
     frame: Frame<CheckpointHeader>,
     bytes: Buffer,
+    payload_state: PayloadState,
+    /// Those of `frame`, which [`Self::take_state`] empties.
+    payloads: Vec<Payload>,
     has_equal_copy: bool,
 }
 
 impl StoredCheckpoint {
-    /// Returns `None` if both copies are missing or damaged.
+    /// Returns `None` if both copies are missing or damaged. If there is no valid copy and one is
+    /// unreadable, that is an error: it may be intact, and all replicas and records depend on it.
     pub fn read(
         disk: &mut impl Disk,
         files: &BTreeMap<FileId, u64>,
         expected_version: u32,
     ) -> Result<Option<Self>, OpenError> {
-        let mut copies = Vec::new();
+        let (mut copies, mut read_error) = (Vec::new(), None);
         for copy in 0..2 {
-            if let Some(&length) = files.get(&FileId::Checkpoint(copy)) {
-                copies.extend(Self::read_copy(disk, copy, length, expected_version)?);
+            let Some(&length) = files.get(&FileId::Checkpoint(copy)) else { continue };
+            match Self::read_copy(disk, copy, length, expected_version) {
+                Err(error @ OpenError::Disk(DiskError::Failed(_))) => read_error = Some(error),
+                result => copies.extend(result?),
             }
         }
         // If the numbers differ, the WAL still reaches back to the lower one, and data in the
         // higher one may be torn.
-        copies.sort_by_key(|Self { frame, .. }| match frame.has_damaged_payload() {
-            true => (false, u64::MAX - frame.header.number),
-            false => (true, frame.header.number),
+        copies.sort_by_key(|Self { frame, payload_state, .. }| match *payload_state {
+            state @ PayloadState::Whole => (state, frame.header.number),
+            state => (state, u64::MAX - frame.header.number),
         });
-        let Some(mut checkpoint) = copies.pop() else { return Ok(None) };
-        checkpoint.has_equal_copy = copies
-            .pop()
-            .is_some_and(|other| other.get_frame_bytes() == checkpoint.get_frame_bytes());
+        let Some(mut checkpoint) = copies.pop() else { return read_error.map_or(Ok(None), Err) };
+        if let Some(other) = copies.pop_if(|it| it.payload_state == checkpoint.payload_state) {
+            checkpoint.has_equal_copy = other.get_frame_bytes() == checkpoint.get_frame_bytes();
+            if other.payload_state == PayloadState::Unverified
+                && other.frame.header == checkpoint.frame.header
+            {
+                checkpoint.invalidate_differences(&other);
+            }
+        }
+        checkpoint.payloads = checkpoint.frame.list_embedded_payloads().cloned().collect();
         Ok(Some(checkpoint))
     }
 
@@ -71,28 +94,44 @@ impl StoredCheckpoint {
     ) -> Result<Option<Self>, OpenError> {
         let file = FileId::Checkpoint(copy);
         // After a crash of the process alone, what can be read may not be durable.
-        match sync_file(disk, file) {
-            Err(DiskError::Failed(_)) => return Ok(None),
-            result => result?,
-        }
-        let buffer = Buffer::new((length as usize).next_multiple_of(BLOCK_SIZE));
-        let (bytes, _) = read_sectors(disk, file, 0, buffer)?;
-        let Some(verified) = VerifiedFrame::new(&bytes, BLOCK_SIZE) else { return Ok(None) };
-        let (format_version, salt) = (verified.format_version, verified.salt);
-        let arena = &mut Arena::new(0);
-        let frame = if format_version == format_1::VERSION && expected_version == FORMAT_VERSION {
-            verified.decode(format_1::VERSION, arena).map(|frame| {
-                frame.map_header(|header: format_1::CheckpointHeader| CheckpointHeader {
-                    number: header.number,
-                    wal_bytes: header.wal_bytes,
-                    wal_point: header.get_wal_point(),
-                })
-            })
-        } else {
-            verified.decode(expected_version, arena)
+        sync_file(disk, file)?;
+        let buffer = Buffer::new(length as usize / BLOCK_SIZE * BLOCK_SIZE);
+        let (bytes, unreadable_ranges) = read_sectors(disk, file, 0, buffer)?;
+        let Some(verified) = VerifiedFrame::new(&bytes, BLOCK_SIZE) else {
+            return match unreadable_ranges.is_empty() {
+                true => Ok(None),
+                false => Err(DiskError::Failed(format!("{file} is unreadable")).into()),
+            };
         };
-        let frame = frame.map_err(|error| error.for_file(file))?;
-        Ok(Some(Self { format_version, salt, copy, frame, bytes, has_equal_copy: false }))
+        let (frame, payload_state) = decode_copy(&verified, expected_version, &unreadable_ranges)
+            .map_err(|error| error.for_file(file))?;
+        Ok(Some(Self {
+            format_version: verified.format_version,
+            salt: verified.salt,
+            copy,
+            frame,
+            bytes,
+            payload_state,
+            payloads: Vec::new(),
+            has_equal_copy: false,
+        }))
+    }
+
+    /// Gives up the blocks that differ from those of `other`, since either copy may be the torn one.
+    fn invalidate_differences(&mut self, other: &Self) {
+        let payloads = self.frame.mutations.iter_mut().filter_map(Mutation::get_payload_mut);
+        let payloads = payloads.filter(|payload| payload.placement.is_none());
+        for (payload, other) in payloads.zip(other.frame.list_embedded_payloads()) {
+            let mut buffer = Arena::new(0).copy(&payload.bytes);
+            let pairs = buffer.chunks_mut(BLOCK_SIZE).zip(other.bytes.chunks(BLOCK_SIZE));
+            for ((block, other_block), &checksum) in pairs.zip(&payload.checksums) {
+                if block != other_block {
+                    invalidate_block(block, checksum);
+                    payload.is_damaged = true;
+                }
+            }
+            payload.bytes = buffer.freeze();
+        }
     }
 
     fn get_frame_bytes(&self) -> &[u8] {
@@ -127,9 +166,10 @@ impl StoredCheckpoint {
             return Ok(other_copy);
         }
         let verified = VerifiedFrame::new(&self.bytes, BLOCK_SIZE).expect("it was verified before");
-        let buffers = [verified.append_mutations(self.frame.length, mutations)];
+        let mut buffers = vec![verified.append_mutations(mutations)];
+        buffers.extend(self.payloads.iter().map(|payload| payload.bytes.clone()));
         let mut write_copy = |copy| write_durably(disk, FileId::Checkpoint(copy), 0, &buffers);
-        if !mutations.is_empty() {
+        if !mutations.is_empty() || self.payloads.iter().any(|payload| payload.is_damaged) {
             write_copy(other_copy)?;
             write_copy(self.copy)?;
         } else if let Err(error) = write_copy(other_copy) {
@@ -137,4 +177,40 @@ impl StoredCheckpoint {
         }
         Ok(other_copy)
     }
+}
+
+/// Decodes a checkpoint of `expected_version`, or of an earlier version of the same layout.
+fn decode_copy(
+    verified: &VerifiedFrame,
+    expected_version: u32,
+    unreadable_ranges: &RangeSet<usize>,
+) -> Result<(Frame<CheckpointHeader>, PayloadState), DecodeError> {
+    let (version, arena) = (verified.format_version, &mut Arena::new(0));
+    let (frame, payload_hash) = match (expected_version, version) {
+        (FORMAT_VERSION, format_1::VERSION) => {
+            let convert = |header: format_1::CheckpointHeader| CheckpointHeader {
+                number: header.number,
+                wal_bytes: header.wal_bytes,
+                wal_point: header.get_wal_point(),
+            };
+            (verified.decode(version, unreadable_ranges, arena)?.map_header(convert), None)
+        }
+        (FORMAT_VERSION, LEGACY_FORMAT_VERSION)
+        | (MAPPED_FORMAT_VERSION, LEGACY_MAPPED_FORMAT_VERSION) => {
+            (verified.decode(version, unreadable_ranges, arena)?, None)
+        }
+        _ => {
+            let frame: Frame<(CheckpointHeader, u64)> =
+                verified.decode(expected_version, unreadable_ranges, arena)?;
+            let (header, payload_hash) = frame.header;
+            (frame.map_header(|_| header), Some(payload_hash))
+        }
+    };
+    let state = match payload_hash {
+        Some(hash) if hash == frame.hash_payloads(verified.salt) => PayloadState::Whole,
+        None if frame.list_embedded_payloads().next().is_none() => PayloadState::Whole,
+        None if !frame.has_damaged_payload() => PayloadState::Unverified,
+        _ => PayloadState::TornOrDamaged,
+    };
+    Ok((frame, state))
 }

@@ -1,6 +1,6 @@
 //! The asynchronous file interface below the engine.
 
-use std::{fmt, ops::Range, path::PathBuf, str::FromStr, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range, path::PathBuf, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{MAX_VOLUME_BYTES, ReplicaId};
@@ -104,7 +104,7 @@ impl FromStr for FileId {
 /// Requests are unordered. A crash keeps or loses each 512-byte sector of an unsynced write.
 #[derive(Debug)]
 pub enum Request {
-    /// Returns [`Response::Data`]. Bytes past the end of the file, or of a missing one, read as zeroes.
+    /// Returns [`Response::Data`]. Fails with [`DiskError::Missing`] unless the file has all the bytes.
     Read { file: FileId, offset: u64, buffer: Buffer },
     /// Creates the file if it is missing.
     Write { file: FileId, offset: u64, buffers: Vec<Bytes>, is_durable: bool },
@@ -158,8 +158,27 @@ impl Request {
 pub enum Response {
     Done,
     Data(Buffer),
+    /// No [`Disk`] returns this. It is what the engine could get of a read that failed.
+    PartialData(Buffer, PageErrors),
     Length(u64),
-    Space { capacity_bytes: u64, free_bytes: u64 },
+    Space {
+        capacity_bytes: u64,
+        free_bytes: u64,
+    },
+}
+
+/// By their index in a buffer, the 4 KiB pages that were not read. They are zero in it.
+pub type PageErrors = BTreeMap<usize, DiskError>;
+
+impl Response {
+    /// Returns the result of a read.
+    pub(crate) fn into_data(self) -> Option<(Buffer, PageErrors)> {
+        match self {
+            Self::Data(buffer) => Some((buffer, PageErrors::new())),
+            Self::PartialData(buffer, errors) => Some((buffer, errors)),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -171,6 +190,16 @@ pub enum DiskError {
     Exhausted(String),
     #[error("{0}")]
     Failed(String),
+    /// Only a read returns this.
+    #[error("{0} is missing or truncated")]
+    Missing(FileId),
+}
+
+impl DiskError {
+    /// Whether the device failed the request, so that the file's content may still be intact.
+    pub(crate) fn is_device_failure(&self) -> bool {
+        matches!(self, Self::Failed(_))
+    }
 }
 
 pub type DiskResult = Result<Response, DiskError>;

@@ -1,13 +1,15 @@
 //! Reads what format version 1 stores differently. Its WAL has no stamps and no start ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use qvol_core::{BLOCK_SIZE, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_SIZE, BlockChecksum, ReplicaId, WalPosition};
+use rangemap::RangeSet;
 use serde::Deserialize;
 
 use crate::{
     buffer::Arena,
-    frame::{DecodeError, Frame, VerifiedFrame, peek_salt},
+    frame::{DecodeError, Frame, VerifiedFrame, is_damaged_within_sector, peek_salt},
+    mutation::Mutation,
     replica::Replica,
     wal::{self, Ring, WalPoint, replay::Replay},
 };
@@ -53,10 +55,11 @@ impl From<BatchHeader> for wal::BatchHeader {
     }
 }
 
-/// Replays the ring's content `bytes`. A defect is damage only if a later frame says that the batch
-/// had been durable.
+/// Replays the ring's content `bytes`. A batch is *proven* if a later frame says that it was durable.
+/// Any other may be torn, and may as well be acknowledged.
 pub fn replay_ring(
     bytes: &[u8],
+    unreadable_ranges: &RangeSet<u64>,
     ring: Ring,
     replay: &mut Replay<Replica>,
 ) -> Result<(), DecodeError> {
@@ -65,8 +68,11 @@ pub fn replay_ring(
         if peek_salt(&bytes[offset..]) == Some(ring.salt)
             && let Some(frame) = VerifiedFrame::new(&bytes[offset..], BLOCK_SIZE)
         {
+            let later_ranges = unreadable_ranges.overlapping(offset as u64..u64::MAX);
+            let to_frame_offset = |file_offset: u64| (file_offset as usize).saturating_sub(offset);
+            let ranges = later_ranges.map(|it| to_frame_offset(it.start)..to_frame_offset(it.end));
             let frame: Frame<wal::BatchHeader> =
-                frame.decode(VERSION, &mut arena)?.map_header(BatchHeader::into);
+                frame.decode(VERSION, &ranges.collect(), &mut arena)?.map_header(BatchHeader::into);
             frame.header.check_counters()?;
             if frame.header.offset % ring.capacity == offset as u64
                 && frame.header.sequence >= replay.get_head().sequence
@@ -77,17 +83,49 @@ pub fn replay_ring(
     }
     let proven_sequence = frames.values().map(|frame| frame.header.durable_sequence).max();
     let is_proven = |replay: &Replay<Replica>| Some(replay.get_head().sequence) < proven_sequence;
-    for (sequence, frame) in frames {
+    let weak_checksums = list_weak_checksums(bytes);
+    for (sequence, mut frame) in frames {
         if sequence != replay.get_head().sequence && is_proven(replay) {
             replay.skip_to(&frame);
         }
-        if sequence != replay.get_head().sequence
-            || (frame.has_damaged_payload() && !is_proven(replay))
-        {
+        if sequence != replay.get_head().sequence {
             break;
         }
-        let length = frame.length as u64;
+        let (offset, length) = (frame.header.offset % ring.capacity, frame.length as u64);
+        if !is_proven(replay) {
+            if unreadable_ranges.overlaps(&(offset..offset + length)) {
+                // The caller records the loss.
+                break;
+            }
+            mark_unconfirmed_payloads(&mut frame.mutations, &weak_checksums);
+        }
         replay.apply_batch(frame, length);
     }
+    let offset = (replay.get_head().offset % ring.capacity) as usize;
+    if is_damaged_within_sector(&bytes[offset..], ring.salt) {
+        replay.record_final_loss("the last WAL batch is unreadable");
+    }
     Ok(())
+}
+
+/// Returns the CRC32Cs with which the ring's earlier content is likely to pass for a new block: a zero
+/// block's, and those that different pages of `bytes` share.
+fn list_weak_checksums(bytes: &[u8]) -> HashSet<BlockChecksum> {
+    let mut first_pages = HashMap::new();
+    let shared_checksums = bytes.chunks(BLOCK_SIZE).filter_map(|page| {
+        let checksum = BlockChecksum::compute_legacy(page);
+        (*first_pages.entry(checksum).or_insert(page) != page).then_some(checksum)
+    });
+    shared_checksums.chain([BlockChecksum::compute_legacy(&[0; BLOCK_SIZE])]).collect()
+}
+
+/// Leaves it to a takeover to decide whether the doubtful payloads of an unproven batch are torn.
+fn mark_unconfirmed_payloads(mutations: &mut [Mutation], weak_checksums: &HashSet<BlockChecksum>) {
+    for payload in mutations.iter_mut().filter_map(Mutation::get_payload_mut) {
+        let is_weak = payload.checksums.iter().any(|checksum| weak_checksums.contains(checksum));
+        // A placed payload was durable before its batch was written.
+        if payload.placement.is_none() && (payload.is_damaged || is_weak) {
+            payload.checksums.iter_mut().for_each(|checksum| *checksum = checksum.to_unconfirmed());
+        }
+    }
 }

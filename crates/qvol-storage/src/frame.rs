@@ -2,16 +2,18 @@
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, compute_checksum};
+use rangemap::RangeSet;
 use serde::{Serialize, de::DeserializeOwned};
+use twox_hash::XxHash3_64;
 use zerocopy::{
     FromBytes, Immutable, IntoBytes,
     little_endian::{U32, U64},
 };
 
 use crate::{
-    Buffer, FileId, OpenError,
+    FileId, OpenError, SECTOR_SIZE,
     buffer::Arena,
-    mutation::{Change, Mutation, Placement},
+    mutation::{Change, Mutation, Payload, Placement, invalidate_block},
 };
 
 const MAGIC: [u8; 4] = *b"qvol";
@@ -38,6 +40,14 @@ pub fn peek_salt(bytes: &[u8]) -> Option<u64> {
     (prefix.magic == MAGIC).then(|| prefix.salt.get())
 }
 
+/// Whether `bytes` start with invalid metadata of `salt` that fits in one sector, which no crash tears.
+pub fn is_damaged_within_sector(bytes: &[u8], salt: u64) -> bool {
+    let is_short = |(prefix, _): (Prefix, _)| prefix.metadata_length.get() as usize <= SECTOR_SIZE;
+    peek_salt(bytes) == Some(salt)
+        && Prefix::read_from_prefix(bytes).is_ok_and(is_short)
+        && VerifiedFrame::new(bytes, BLOCK_SIZE).is_none()
+}
+
 fn append_value(bytes: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, bytes).expect("writing to a vector cannot fail");
 }
@@ -55,6 +65,11 @@ fn seal_metadata(metadata: &mut Vec<u8>, format_version: u32, salt: u64, alignme
     let checksum = compute_checksum(&metadata[CHECKSUM_BYTES..]);
     metadata[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
     metadata.resize(metadata.len().next_multiple_of(alignment), 0);
+}
+
+/// Guests do not know `salt`, so they cannot write payloads whose hashes collide.
+fn hash_payloads<'a>(salt: u64, payloads: impl Iterator<Item = &'a Bytes>) -> u64 {
+    payloads.fold(salt, |hash, bytes| XxHash3_64::oneshot_with_seed(hash, bytes))
 }
 
 #[derive(Default)]
@@ -104,7 +119,8 @@ impl FrameBuilder {
         seal_metadata(metadata, format_version, salt, alignment);
     }
 
-    /// Returns the frame as aligned buffers.
+    /// Returns a frame without stamps as aligned buffers. Its header is `header` and the hash of the
+    /// payloads, which shows whether the frame is torn.
     pub fn encode(
         &self,
         format_version: u32,
@@ -113,7 +129,8 @@ impl FrameBuilder {
         arena: &mut Arena,
     ) -> Vec<Bytes> {
         let mut metadata = Vec::new();
-        self.encode_metadata(format_version, salt, header, BLOCK_SIZE, &mut metadata);
+        let header = (header, hash_payloads(salt, self.list_embedded_payloads()));
+        self.encode_metadata(format_version, salt, &header, BLOCK_SIZE, &mut metadata);
         let metadata = arena.copy(&metadata).freeze();
         [metadata].into_iter().chain(self.list_embedded_payloads().cloned()).collect()
     }
@@ -184,10 +201,12 @@ impl<'a> VerifiedFrame<'a> {
         })
     }
 
-    /// Decodes a frame of `format_version`. Copies its payloads to `arena`, and verifies them.
+    /// Decodes a frame of `format_version`. Copies its payloads to `arena`, and verifies them. A block
+    /// that is cut off, or overlaps `unreadable_ranges` of the frame, is damaged whatever its checksum.
     pub fn decode<H: DeserializeOwned>(
         &self,
         format_version: u32,
+        unreadable_ranges: &RangeSet<usize>,
         arena: &mut Arena,
     ) -> Result<Frame<H>, DecodeError> {
         if self.format_version != format_version {
@@ -209,7 +228,16 @@ impl<'a> VerifiedFrame<'a> {
                     present.copy_from_slice(&data[..present.len()]);
                     missing.fill(0);
                     data = &data[present.len()..];
-                    frame.length += payload.get_length();
+                    for (block, &checksum) in buffer.chunks_mut(BLOCK_SIZE).zip(&payload.checksums)
+                    {
+                        let range = frame.length..frame.length + BLOCK_SIZE;
+                        if range.end > self.data_offset + self.data.len()
+                            || unreadable_ranges.overlaps(&range)
+                        {
+                            invalidate_block(block, checksum);
+                        }
+                        frame.length = range.end;
+                    }
                     payload.bytes = buffer.freeze();
                     payload.is_damaged = !payload.is_intact();
                 }
@@ -219,24 +247,29 @@ impl<'a> VerifiedFrame<'a> {
         Ok(frame)
     }
 
-    /// Returns this page-aligned frame of `length` bytes with more `mutations`, which have no payload.
-    pub fn append_mutations(&self, length: usize, mutations: &[Mutation]) -> Bytes {
+    /// Returns the metadata of this page-aligned frame with more `mutations`, which have no payload.
+    pub fn append_mutations(&self, mutations: &[Mutation]) -> Bytes {
         let mut bytes = self.metadata.to_vec();
         mutations.iter().for_each(|mutation| append_value(&mut bytes, mutation));
         seal_metadata(&mut bytes, self.format_version, self.salt, BLOCK_SIZE);
-        let data_length = length - self.data_offset;
-        let mut buffer = Buffer::new(bytes.len() + data_length);
-        bytes.extend_from_slice(&self.data[..data_length.min(self.data.len())]);
-        buffer[..bytes.len()].copy_from_slice(&bytes);
-        buffer.freeze()
+        Arena::new(0).copy(&bytes).freeze()
     }
 }
 
 impl<H> Frame<H> {
-    pub fn has_damaged_payload(&self) -> bool {
-        let mut payloads =
+    pub fn list_embedded_payloads(&self) -> impl Iterator<Item = &Payload> {
+        let payloads =
             self.mutations.iter().filter_map(|mutation| mutation.get_change()?.get_payload());
-        payloads.any(|payload| payload.is_damaged)
+        payloads.filter(|payload| payload.placement.is_none())
+    }
+
+    /// See [`FrameBuilder::encode`].
+    pub fn hash_payloads(&self, salt: u64) -> u64 {
+        hash_payloads(salt, self.list_embedded_payloads().map(|payload| &payload.bytes))
+    }
+
+    pub fn has_damaged_payload(&self) -> bool {
+        self.list_embedded_payloads().any(|payload| payload.is_damaged)
     }
 
     pub fn map_header<T>(self, convert: impl FnOnce(H) -> T) -> Frame<T> {

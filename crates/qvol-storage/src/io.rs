@@ -1,6 +1,7 @@
 //! Tracks the requests in flight. Repeats a read that fails, and confines its error to its pages.
 
 use std::{
+    mem,
     ops::{ControlFlow, Deref, DerefMut},
     time::Duration,
 };
@@ -9,7 +10,7 @@ use qvol_core::{BLOCK_SIZE, ReplicaId};
 use slab::Slab;
 
 use crate::{
-    Buffer, Disk, DiskError, DiskResult, FileId, Request, Response,
+    Buffer, Disk, DiskError, DiskResult, FileId, PageErrors, Request, Response,
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
     flow::{IoClass, IoScheduler, SplitWrite},
 };
@@ -48,6 +49,7 @@ enum ReadStage {
     ReadingPages {
         output: Buffer,
         index: usize,
+        errors: PageErrors,
     },
 }
 
@@ -81,7 +83,7 @@ struct Read {
 }
 
 impl Read {
-    /// Returns the next request, or the result, in which unreadable pages are zero.
+    /// Returns the next request, or the result.
     /// `is_blocking` says that the writes of other replicas wait for this read.
     fn advance(
         &mut self,
@@ -99,17 +101,19 @@ impl Read {
                     buffer: Buffer::new(self.length),
                 });
             }
-            (ReadStage::Reading, Err(DiskError::Failed(reason)))
+            (ReadStage::Reading, Err(error @ (DiskError::Failed(_) | DiskError::Missing(_))))
                 if !self.subject.has_unused_pages =>
             {
-                tracing::warn!(reason, offset, "a read failed");
-                if let Some(duration) =
-                    self.get_retry_delay().filter(|_| self.subject.replica.is_none_or(may_retry))
+                tracing::warn!(reason = %error, offset, "a read failed");
+                if error.is_device_failure()
+                    && let Some(duration) = self
+                        .get_retry_delay()
+                        .filter(|_| self.subject.replica.is_none_or(may_retry))
                 {
                     self.failure_count += 1;
                     return ControlFlow::Continue(self.start_retry_delay(duration));
                 }
-                self.stage = ReadStage::ReadingPages { output: Buffer::new(self.length), index: 0 };
+                self.start_page_reads();
             }
             (&mut ReadStage::Probing { retry_delay }, result) => {
                 self.probe_count = if result.is_ok() { self.probe_count + 1 } else { 0 };
@@ -117,23 +121,35 @@ impl Read {
                     self.stage = ReadStage::Sleeping;
                     return ControlFlow::Continue(Request::Sleep { duration: retry_delay });
                 }
-                self.stage = ReadStage::ReadingPages { output: Buffer::new(self.length), index: 0 };
+                self.start_page_reads();
             }
-            (ReadStage::ReadingPages { output, index }, Ok(Response::Data(page))) => {
+            (ReadStage::ReadingPages { output, index, .. }, Ok(Response::Data(page))) => {
                 output[*index * BLOCK_SIZE..][..BLOCK_SIZE].copy_from_slice(&page);
                 *index += 1;
             }
-            (ReadStage::ReadingPages { index, .. }, Err(DiskError::Failed(_))) => *index += 1,
+            (
+                ReadStage::ReadingPages { index, errors, .. },
+                Err(error @ (DiskError::Failed(_) | DiskError::Missing(_))),
+            ) => {
+                errors.insert(*index, error);
+                *index += 1;
+            }
             (_, result) => return ControlFlow::Break(result),
         }
-        let ReadStage::ReadingPages { output, index } = &mut self.stage else {
+        let ReadStage::ReadingPages { output, index, errors } = &mut self.stage else {
             unreachable!("the other stages have returned")
         };
         if *index * BLOCK_SIZE == self.length {
-            return ControlFlow::Break(Ok(Response::Data(output.split_to(self.length))));
+            let response = Response::PartialData(output.split_to(self.length), mem::take(errors));
+            return ControlFlow::Break(Ok(response));
         }
         let offset = offset + (*index * BLOCK_SIZE) as u64;
         ControlFlow::Continue(Request::Read { file, offset, buffer: Buffer::new(BLOCK_SIZE) })
+    }
+
+    fn start_page_reads(&mut self) {
+        let (output, errors) = (Buffer::new(self.length), PageErrors::new());
+        self.stage = ReadStage::ReadingPages { output, index: 0, errors };
     }
 
     fn start_retry_delay(&mut self, duration: Duration) -> Request {

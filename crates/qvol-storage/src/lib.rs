@@ -43,6 +43,10 @@ pub use mapped::{MappedEngine, SpaceReport};
 pub use simulated_disk::{DeviceCosts, SectorDefect, SimulatedDisk, SimulatedDiskOptions};
 
 /// The version of every on-disk format in a data directory. Version 1 is migrated at start.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 4;
 /// The version of a data directory, and of its checkpoints, in the mapped layout.
-pub const MAPPED_FORMAT_VERSION: u32 = 3;
+pub const MAPPED_FORMAT_VERSION: u32 = 5;
+/// The predecessors of those two. They differ only in having CRC32Cs for all blocks, and no hash of
+/// a checkpoint's payloads, so a start converts nothing.
+const LEGACY_FORMAT_VERSION: u32 = 2;
+const LEGACY_MAPPED_FORMAT_VERSION: u32 = 3;

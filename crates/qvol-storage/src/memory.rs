@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{BLOCK_SIZE, LogIndex};
+use qvol_core::{BLOCK_SIZE, BlockChecksum, LogIndex};
 
 use crate::{
     EngineOptions,
@@ -30,7 +30,7 @@ const TABLE_CACHE_DIVISOR: usize = 4;
 const MIN_TABLE_PAGE_COUNT: usize = 128;
 
 /// Tagged with each block's version and checksum.
-pub type BlockCache = PageCache<(LogIndex, u32)>;
+pub type BlockCache = PageCache<(LogIndex, BlockChecksum)>;
 
 fn get_table_page_limit(cache_bytes: usize) -> usize {
     (cache_bytes / BLOCK_SIZE).max(MIN_TABLE_PAGE_COUNT)

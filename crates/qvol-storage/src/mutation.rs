@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Checksums, Entry, Epoch, LogIndex,
-    MAX_ENTRY_BLOCKS, MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId,
-    compute_checksum,
+    BLOCK_BYTES, BLOCK_SIZE, BlockChecksum, BlockContent, BlockData, BlockRun, Checksums, Entry,
+    Epoch, LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -73,7 +72,15 @@ impl Payload {
     }
 
     pub fn is_intact(&self) -> bool {
-        self.bytes.chunks(BLOCK_SIZE).map(compute_checksum).eq(self.checksums.iter().copied())
+        let mut blocks = self.bytes.chunks(BLOCK_SIZE);
+        self.checksums.iter().all(|it| blocks.next().is_some_and(|block| it.is_matched_by(block)))
+    }
+}
+
+/// Makes `block`, whose content is unknown, fail `checksum`. Then the loss is stored with its bytes.
+pub fn invalidate_block(block: &mut [u8], checksum: BlockChecksum) {
+    while checksum.is_matched_by(block) {
+        block[0] = block[0].wrapping_add(1);
     }
 }
 
@@ -93,6 +100,12 @@ pub struct Change {
 }
 
 impl Change {
+    /// Returns the value that `block` has while its metadata is lost. As a repair it changes no
+    /// block, and makes a write-back replace that metadata.
+    pub fn new_lost(block: u64) -> Self {
+        Self { first_block: block, version: 1, content: ChangeContent::Corrupt { block_count: 1 } }
+    }
+
     /// Returns the changed blocks that lie within the largest possible volume.
     pub fn get_blocks(&self) -> Range<u64> {
         let block_count = match &self.content {
@@ -221,6 +234,8 @@ pub enum ReplicaMutation {
     RestoreMutationGap,
     /// Only in a checkpoint.
     RestoreUnexaminedBlocks(Box<RangeSet<u64>>),
+    /// See [`qvol_core::Storage::end_salvage`].
+    EndSalvage,
 }
 
 impl Mutation {

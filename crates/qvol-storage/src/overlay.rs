@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, LogIndex, WalPosition, compute_checksum};
+use qvol_core::{BLOCK_SIZE, BlockChecksum, LogIndex, WalPosition};
 use rangemap::{RangeMap, RangeSet};
 
 use crate::{
@@ -18,7 +18,7 @@ pub enum Content {
     Corrupt,
     /// The data is in the block file of `side`, in `bytes` if that is not empty, or in both.
     Data {
-        checksum: u32,
+        checksum: BlockChecksum,
         side: Option<Side>,
         bytes: Bytes,
     },
@@ -84,7 +84,7 @@ impl Overlay {
                 let mut remainder = payload.bytes.clone();
                 for (index, &checksum) in blocks.zip(&payload.checksums) {
                     let bytes = remainder.split_to(BLOCK_SIZE.min(remainder.len()));
-                    let content = if payload.is_damaged && compute_checksum(&bytes) != checksum {
+                    let content = if payload.is_damaged && !checksum.is_matched_by(&bytes) {
                         Content::Corrupt
                     } else {
                         Content::Data { checksum, side: payload.get_side(), bytes }

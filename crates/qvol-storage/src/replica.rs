@@ -80,6 +80,9 @@ impl ReplicaState for Replica {
                     extent.salvaged_pages = extent.stored_pages;
                 }
             }
+            ReplicaMutation::EndSalvage => {
+                self.summary.extents.values_mut().for_each(|extent| extent.salvaged_pages = 0);
+            }
             ReplicaMutation::RaiseMaxVersion(version) => {
                 for extent in self.summary.extents.values_mut() {
                     extent.max_version = extent.max_version.max(version);

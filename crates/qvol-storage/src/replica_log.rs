@@ -19,6 +19,8 @@ pub struct ReplicaLog {
     pub tail: BTreeMap<LogIndex, (Epoch, Change)>,
     pub damage: Option<String>,
     pub has_mutation_gap: bool,
+    /// A write, or a read of metadata, has failed all its retries. This is not durable.
+    pub has_lasting_io_error: bool,
     /// A deleted replica is written back like any other until its deletion is durable.
     pub deletion_position: Option<WalPosition>,
 }
@@ -74,6 +76,7 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
             ReplicaMutation::RestoreMutationGap => self.has_mutation_gap = true,
             ReplicaMutation::ClearDamage => {
                 (self.damage, self.has_mutation_gap) = (None, false);
+                self.has_lasting_io_error = false;
                 self.apply_to_layout(mutation);
             }
             ReplicaMutation::Append(epoch, change) => {

@@ -10,7 +10,7 @@ use qvol_core::{BLOCK_BYTES, RecordKey, ReplicaId, StorageEvent, WalPosition};
 
 use crate::{
     Disk, DiskError,
-    blocking::read_sectors,
+    blocking::SectorReader,
     buffer::Arena,
     mutation::{Mutation, ReplicaMutation},
     replica::Replica,
@@ -50,9 +50,12 @@ impl<R: ReplicaState> State<R> {
         self.get_replica(id).filter(|replica| replica.damage.is_none())
     }
 
-    /// Whether a restart could find the replica undamaged, as it does if a deletion is not durable.
+    /// Whether a request for the replica is repeated if it fails. A restart may undo a deletion that
+    /// is not durable, and a damaged replica may be the last copy.
     pub fn needs_intact_files(&self, id: ReplicaId) -> bool {
-        self.replicas.get(&id).is_some_and(|replica| replica.damage.is_none())
+        self.replicas
+            .get(&id)
+            .is_some_and(|replica| replica.damage.is_none() || !replica.has_lasting_io_error)
     }
 
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
@@ -125,6 +128,7 @@ impl<R: ReplicaState> State<R> {
     /// a bad block gets none: once it is committed, its blocks are read and verified one by one.
     pub fn load_tails(&mut self, disk: &mut impl Disk, arena: &mut Arena) -> Result<(), DiskError> {
         for (&id, replica) in &mut self.replicas {
+            let mut reader = SectorReader::default();
             for (index, (_, change)) in &mut replica.tail {
                 let first_block = change.first_block;
                 let Some(payload) = change.get_payload_mut() else { continue };
@@ -135,8 +139,10 @@ impl<R: ReplicaState> State<R> {
                 let (file, block) = placement.locate(id, first_block);
                 let (offset, buffer) =
                     (block.saturating_mul(BLOCK_BYTES), arena.allocate(payload.get_length()));
-                payload.bytes = read_sectors(disk, file, offset, buffer)?.0.freeze();
-                if !payload.is_intact() {
+                let (buffer, unreadable_ranges) =
+                    reader.read_sectors(disk, file, offset, buffer)?;
+                payload.bytes = buffer.freeze();
+                if !unreadable_ranges.is_empty() || !payload.is_intact() {
                     tracing::error!(index, %file, "the data of a tail entry is unreadable");
                     payload.bytes = Bytes::new();
                 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, LogIndex, ReplicaId, compute_checksum};
+use qvol_core::{BLOCK_SIZE, BlockChecksum, LogIndex, ReplicaId, compute_checksum};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use zerocopy::{
@@ -35,18 +35,29 @@ pub struct TableEntry {
     version: U64,
     checksum: U32,
     kind: u8,
-    reserved: [u8; 2],
+    checksum_kind: u8,
+    reserved: u8,
 }
 
 impl From<&Block> for TableEntry {
     fn from(block: &Block) -> Self {
-        let (kind, checksum) = match block.content {
-            Content::Zero => (KIND_ZERO, 0),
-            Content::Data { checksum, side: Some(Side::A), .. } => (KIND_SIDE_A, checksum),
-            Content::Data { checksum, side: Some(Side::B), .. } => (KIND_SIDE_B, checksum),
-            Content::Data { side: None, .. } | Content::Corrupt => (KIND_CORRUPT, 0),
+        let (kind, (checksum_kind, checksum)) = match block.content {
+            Content::Zero => (KIND_ZERO, (0, 0)),
+            Content::Data { checksum, side: Some(Side::A), .. } => {
+                (KIND_SIDE_A, checksum.to_parts())
+            }
+            Content::Data { checksum, side: Some(Side::B), .. } => {
+                (KIND_SIDE_B, checksum.to_parts())
+            }
+            Content::Data { side: None, .. } | Content::Corrupt => (KIND_CORRUPT, (0, 0)),
         };
-        Self { version: block.version.into(), checksum: checksum.into(), kind, reserved: [0; 2] }
+        Self {
+            version: block.version.into(),
+            checksum: checksum.into(),
+            kind,
+            checksum_kind,
+            reserved: 0,
+        }
     }
 }
 
@@ -94,7 +105,7 @@ impl TablePage {
     pub fn get_block(&self, index: u64) -> Block {
         let index = (index % PAGE_BLOCKS) as usize;
         let entry = &self.0[index / SECTOR_BLOCKS].entries[index % SECTOR_BLOCKS];
-        let checksum = entry.checksum.get();
+        let checksum = BlockChecksum::from_parts(entry.checksum_kind, entry.checksum.get());
         let build_data = |side| Content::Data { checksum, side: Some(side), bytes: Bytes::new() };
         let content = match entry.kind {
             KIND_ZERO => Content::Zero,

@@ -251,14 +251,16 @@ impl Candidate {
         let promises = || promises_by_replica.values().map(|(_, promise)| promise);
         let commit_index = promises().map(|promise| promise.commit_index).max()?;
         let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
-        let mut valid: BTreeMap<LogIndex, &Entry> = promises()
-            .flat_map(|promise| &promise.tail)
-            .filter(|entry| is_valid(entry) && entry.operation.is_well_formed())
-            .map(|entry| (entry.index, entry))
-            .collect();
+        let copies = EntryCopies::new(promises().flat_map(|it| &it.tail).filter(|it| is_valid(it)));
+        let mut valid = copies.list_intact(self.config.voters.len());
+        let has_all_voters = (self.config.voters.iter().chain(&self.config.next_voters))
+            .all(|voter| self.get_promise(*voter).is_some());
         // An unreadable entry may have been acknowledged, so its holder counts only beside a copy.
         let is_known = |entry: &Entry| {
-            !is_valid(entry) || entry.index <= commit_index || valid.contains_key(&entry.index)
+            !is_valid(entry)
+                || entry.index <= commit_index
+                || valid.contains_key(&entry.index)
+                || (has_all_voters && copies.are_all_unconfirmed(entry.index))
         };
         let is_usable = |member| {
             self.get_promise(member).is_some_and(|promise| promise.tail.iter().all(is_known))
@@ -267,8 +269,9 @@ impl Candidate {
             return None;
         }
         // Commits are in index order, so nothing past the first hole was acknowledged.
-        let recovered: Vec<Entry> =
-            (commit_index + 1..).map_while(|index| valid.remove(&index).cloned()).collect();
+        let recovered: Vec<Entry> = (commit_index + 1..)
+            .map_while(|index| valid.remove(&index).map(Entry::to_confirmed))
+            .collect();
         let cut = commit_index + recovered.len() as u64;
 
         // A promise is sent after a sync, so the completeness that it reports is durable.
@@ -317,7 +320,63 @@ impl Candidate {
     }
 }
 
+/// The copies of each valid entry that the promises hold.
+struct EntryCopies<'a>(BTreeMap<LogIndex, Vec<&'a Entry>>);
+
+impl<'a> EntryCopies<'a> {
+    fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        entries.for_each(|entry| copies.entry(entry.index).or_default().push(entry));
+        Self(copies)
+    }
+
+    /// An unconfirmed copy is intact only beside an equal one, if there is another voter.
+    fn list_intact(&self, voter_count: usize) -> BTreeMap<LogIndex, &'a Entry> {
+        let find_intact = |copies: &Vec<&'a Entry>| {
+            copies.iter().copied().rfind(|entry| {
+                let count_equal = || copies.iter().filter(|other| *other == entry).count();
+                entry.operation.is_well_formed()
+                    && (!entry.operation.is_unconfirmed() || count_equal() >= voter_count.min(2))
+            })
+        };
+        self.0.values().filter_map(find_intact).map(|entry| (entry.index, entry)).collect()
+    }
+
+    /// If so, and no voter's copy is intact, a power cut tore the entry before a quorum had it.
+    fn are_all_unconfirmed(&self, index: LogIndex) -> bool {
+        self.0.get(&index).into_iter().flatten().all(|entry| entry.operation.is_unconfirmed())
+    }
+}
+
 /// Lets `shard` check `positions` itself, since it may not reach the host that witnessed them.
 fn send_evidence(context: &mut Context, shard: Endpoint, positions: Vec<DiskPosition>) {
     context.send(shard, Message::WitnessReport(WitnessReport { positions, ..Default::default() }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BLOCK_SIZE, BlockChecksum, BlockData, Operation};
+
+    /// Returns a copy of entry 1 that is filled with `byte`, or has no data. All have one checksum.
+    fn build_unconfirmed(byte: Option<u8>) -> Entry {
+        let bytes = byte.map_or_else(Vec::new, |byte| vec![byte; BLOCK_SIZE]).into();
+        let checksums = vec![BlockChecksum::compute_legacy(&[]).to_unconfirmed()].into();
+        let operation = Operation::Write { first_block: 0, data: BlockData { bytes, checksums } };
+        Entry { epoch: Epoch::default(), index: 1, operation }
+    }
+
+    #[test]
+    fn unconfirmed_copy_is_intact_only_beside_an_equal_one() {
+        let [whole, torn, unreadable] = [Some(1), Some(2), None].map(build_unconfirmed);
+        let find_intact = |copies: &[&Entry], voter_count| {
+            EntryCopies::new(copies.iter().copied()).list_intact(voter_count).remove(&1).cloned()
+        };
+        assert_eq!(find_intact(&[&torn], 3), None);
+        assert_eq!(find_intact(&[&whole, &torn, &unreadable], 3), None);
+        assert_eq!(find_intact(&[&unreadable, &unreadable], 3), None);
+        assert_eq!(find_intact(&[&whole, &whole, &torn], 3), Some(whole.clone()));
+        assert_eq!(find_intact(&[&whole.to_confirmed(), &torn], 3), Some(whole.to_confirmed()));
+        assert_eq!(find_intact(&[&whole], 1), Some(whole.clone()));
+    }
 }

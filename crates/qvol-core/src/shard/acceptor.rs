@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{
     BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS,
-    Message, NodeId, Promise, Query, RecordKey, ReplicaAddress, ReplicaCondition, ReplicaId,
-    ReplicaReply, ReplicaReport, ReplicaRequest, Storage, VolumeConfig, Weight,
+    Message, NodeId, Promise, Query, REPLICA_COUNT, RecordKey, ReplicaAddress, ReplicaCondition,
+    ReplicaId, ReplicaReply, ReplicaReport, ReplicaRequest, Storage, VolumeConfig, Weight,
     incident::check_invariant, is_valid_range,
 };
 
@@ -31,7 +31,7 @@ pub(super) struct Replica {
     pub resync: Option<Resync>,
     pub repair: RepairState,
     reported_commit_index: LogIndex,
-    /// Tail entries whose data the start could not read. A copy that arrives replaces one.
+    /// Tail entries whose data the start could not read or confirm. A copy that arrives replaces one.
     unreadable_indexes: Vec<LogIndex>,
     /// Entries accepted in this poll. They share one sync and one acknowledgement.
     unacknowledged: Vec<Range<LogIndex>>,
@@ -355,7 +355,14 @@ impl Replica {
                 self.unreadable_indexes.push(entry.index);
                 let run = BlockRun { content: BlockContent::Corrupt, ..entry.into() };
                 self.record_corrupt_blocks(disk, &[run]);
+            } else if entry.operation.is_unconfirmed() {
+                self.unreadable_indexes.push(entry.index);
+                self.doubt.request_comparison();
             }
+        }
+        if config.voters.len() >= REPLICA_COUNT {
+            // The other voters of a recovered volume can now replace its source.
+            disk.storage.end_salvage(self.id);
         }
         // The controller removes an archive once this config is acknowledged.
         for archive in &config.epoch_archives {

@@ -5,11 +5,11 @@ use std::{collections::BTreeSet, ops::Range};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockContent, BlockRun, LogIndex};
+use crate::{BLOCK_SIZE, BlockChecksum, BlockContent, BlockRun, LogIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum ContentDigest {
-    Checksum(u32),
+    Checksum(BlockChecksum),
     Zero,
     Corrupt,
 }
@@ -41,8 +41,12 @@ impl VersionList {
             let mut push_digest = |blocks, content| digests.push((blocks, (run.version, content)));
             match &run.content {
                 BlockContent::Data(data) => {
-                    for (block, checksum) in run.get_blocks().zip(&data.checksums) {
-                        push_digest(block..block + 1, ContentDigest::Checksum(*checksum));
+                    let contents = data.checksums.iter().zip(data.bytes.chunks(BLOCK_SIZE));
+                    for (block, (&stored, bytes)) in run.get_blocks().zip(contents) {
+                        // Equal legacy checksums do not show equal data.
+                        let checksum =
+                            if stored.is_legacy() { BlockChecksum::compute(bytes) } else { stored };
+                        push_digest(block..block + 1, ContentDigest::Checksum(checksum));
                     }
                 }
                 BlockContent::Zero => push_digest(run.get_blocks(), ContentDigest::Zero),
@@ -98,7 +102,7 @@ impl VersionList {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BLOCK_SIZE, BlockData};
+    use crate::BlockData;
 
     /// Takes (block, version, byte) for each written block, where the byte 0 means a discard.
     fn build_list(complete_index: LogIndex, blocks: &[(u64, LogIndex, u8)]) -> VersionList {
@@ -108,6 +112,18 @@ mod tests {
             BlockRun { first_block, block_count: 1, version, content }
         });
         VersionList::new(0..8, complete_index, &Vec::from_iter(runs))
+    }
+
+    #[test]
+    fn different_blocks_with_one_legacy_checksum_conflict() {
+        let [left, right] = [1, 2].map(|byte| {
+            let checksums = vec![BlockChecksum::compute_legacy(&[])].into();
+            let data = BlockData { bytes: vec![byte; BLOCK_SIZE].into(), checksums };
+            let content = BlockContent::Data(data);
+            let run = BlockRun { first_block: 0, block_count: 1, version: 1, content };
+            VersionList::new(0..8, 1, &[run])
+        });
+        assert_eq!(left.find_differences(&right).conflicting, RangeSet::from_iter(Some(0..1)));
     }
 
     #[test]

@@ -121,8 +121,12 @@ pub(super) fn summarize_replica(
 ) -> ReplicaSummary {
     let has_controller = replica.has_controller(context.now);
     let foreign_node = replica.get_foreign_node(context);
-    let has_unreadable_entry =
-        || disk.storage.get_tail(replica.id).iter().any(|entry| !entry.operation.is_well_formed());
+    let has_unreadable_entry = || {
+        disk.storage
+            .get_tail(replica.id)
+            .iter()
+            .any(|entry| !entry.operation.is_well_formed() || entry.operation.is_unconfirmed())
+    };
     let condition = match foreign_node {
         Some(node) => {
             ReplicaCondition::Lost(format!("the disk is from host {}", context.get_host_name(node)))

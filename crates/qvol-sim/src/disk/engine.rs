@@ -103,13 +103,20 @@ impl Image for SimulatedDisk {
     }
 
     fn fail_read(&mut self, skip_count: u64) {
-        self.fail_next_reads(skip_count, 1);
+        self.fail_next_reads(skip_count, 1 + skip_count % 3);
     }
 
     fn open(mut self: Box<Self>, options: EngineOptions) -> Box<dyn Backend> {
         self.fail_next_syncs(0);
         // A node that finds damage refuses to start on a full disk, until the operator makes room.
         self.set_capacity(SimulatedDiskOptions::default().capacity_bytes);
+        // It also refuses while no checkpoint is readable, until the operator gives them up.
+        let checkpoints = [0, 1].map(FileId::Checkpoint);
+        if checkpoints.into_iter().any(|file| self.has_unreadable_sector(file))
+            && AnyEngine::open(Self::clone(&self), options).is_err()
+        {
+            checkpoints.into_iter().for_each(|file| self.remove_file(file));
+        }
         let mut engine = AnyEngine::open(*self, options).expect("the engine recovers");
         if let AnyEngine::Mapped(engine) = &mut engine {
             let report = engine.check_space().expect("the disk is readable");

@@ -80,7 +80,7 @@ pub(crate) trait Image: Any {
     /// Takes some of the files of `older`, which is an earlier copy of this disk. Returns whether
     /// the WAL is among them.
     fn restore_some_files(&mut self, older: &dyn Image, rng: &mut fastrand::Rng) -> bool;
-    /// Makes the read after the next `skip_count` fail, once.
+    /// Makes one to three reads fail, after the next `skip_count`.
     fn fail_read(&mut self, skip_count: u64);
     fn open(self: Box<Self>, options: EngineOptions) -> Box<dyn Backend>;
 }

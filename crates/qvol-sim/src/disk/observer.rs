@@ -160,6 +160,10 @@ impl Storage for ObservedStorage {
         self.backend.clear_damage(replica, max_version);
     }
 
+    fn end_salvage(&mut self, replica: ReplicaId) {
+        self.backend.end_salvage(replica);
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.backend.has_mutation_gap(replica)
     }

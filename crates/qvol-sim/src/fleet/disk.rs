@@ -99,7 +99,8 @@ impl FleetDisk {
             run.block_count = run.block_count.min(free_count);
             if run.content == BlockContent::Zero {
                 let bytes = Bytes::from_static(&FILLER[..run.block_count as usize * BLOCK_SIZE]);
-                let checksums = vec![0; run.block_count as usize].into();
+                let checksums =
+                    vec![qvol_core::BlockChecksum::compute(&[]); run.block_count as usize].into();
                 run.content = BlockContent::Data(BlockData { bytes, checksums });
             }
             free_count -= run.block_count;

@@ -4,16 +4,17 @@ use std::{mem, ops::Range};
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Priority, Query, QueryResult,
-    ReplicaId, StorageError, StorageEvent, compute_checksum,
+    BLOCK_BYTES, BLOCK_SIZE, BlockChecksum, BlockContent, BlockData, BlockRun, Priority, Query,
+    QueryResult, ReplicaId, StorageError, StorageEvent,
 };
 
 use super::{Engine, Purpose};
 use crate::{
-    Buffer, Disk, DiskResult, FileId, Request, Response, Side,
+    Buffer, Disk, DiskError, DiskResult, FileId, PageErrors, Request, Response, Side,
     memory::{
         MAX_CACHED_READ_BLOCKS, MAX_COPIED_BYTES, MAX_PINNED_BYTES, MAX_QUERY_COUNT, MAX_READ_BYTES,
     },
+    mutation::{Change, ReplicaMutation},
     overlay::{Block, Content},
     replica::{MissingPage, Replica},
     scan::{self, Piece},
@@ -56,6 +57,14 @@ impl PendingQuery {
     fn uses_block_cache(&self) -> bool {
         matches!(&self.query, Query::Blocks(blocks) if blocks.end - blocks.start <= MAX_CACHED_READ_BLOCKS)
     }
+}
+
+/// A stored page of a table. Its entries that are lost or unreadable are corrupt in `buffer`.
+pub struct VerifiedPage {
+    pub page: u64,
+    pub buffer: Buffer,
+    pub is_salvaged: bool,
+    pub is_unreadable: bool,
 }
 
 pub enum QueryRead {
@@ -262,19 +271,29 @@ impl<D: Disk> Engine<D> {
         if write_stamp != ExtentSummary::WRITING
             && extent.is_some_and(|extent| extent.write_stamp == write_stamp)
         {
-            for (page, buffer) in self.verify_table_pages(id, pages, result) {
+            for VerifiedPage { page, buffer, is_salvaged, is_unreadable } in
+                self.verify_table_pages(id, pages, result)
+            {
                 self.table_cache.insert((id, page), (), &buffer);
+                if is_salvaged && !is_unreadable {
+                    self.store_salvaged_loss(id, page, TablePage::view(&buffer));
+                }
             }
-        } else if let Ok(Response::Data(data)) = result {
-            // A stored page is zero only if it is unreadable.
+        } else if let Ok(Response::PartialData(_, errors)) = result {
             let is_stored =
-                |page| extent.is_some_and(|it| it.stored_pages & get_page_bit(page) != 0);
-            let mut pages = pages.zip(data.chunks(BLOCK_SIZE));
-            let unreadable =
-                pages.find(|(page, bytes)| is_stored(*page) && bytes.iter().all(|byte| *byte == 0));
-            self.queries[query_key].unreadable_page = unreadable.map(|(page, _)| page);
+                |page: &u64| extent.is_some_and(|it| it.stored_pages & get_page_bit(*page) != 0);
+            self.queries[query_key].unreadable_page =
+                errors.keys().map(|index| pages.start + *index as u64).find(is_stored);
         }
         self.evaluate_query(query_key);
+    }
+
+    /// Has `page` rewritten if it has lost entries, so that they cause no damage once the salvage ends.
+    fn store_salvaged_loss(&mut self, id: ReplicaId, page: u64, content: &TablePage) {
+        let is_lost = |block: &u64| content.get_block(*block) == Block::new(1, Content::Corrupt);
+        if let Some(block) = (page * PAGE_BLOCKS..(page + 1) * PAGE_BLOCKS).find(is_lost) {
+            self.log_change(id, Change::new_lost(block), ReplicaMutation::Repair);
+        }
     }
 
     /// Returns the stored ones of `pages`, which lie in one extent, from the `result` of reading
@@ -284,13 +303,13 @@ impl<D: Disk> Engine<D> {
         id: ReplicaId,
         pages: Range<u64>,
         result: DiskResult,
-    ) -> Vec<(u64, Buffer)> {
+    ) -> Vec<VerifiedPage> {
         let summary = self.state.replicas.get(&id).map(|replica| &replica.summary);
         let extent = summary.and_then(|summary| summary.get_stored_extent(pages.start));
         let extent = extent.cloned().unwrap_or_default();
-        let mut remainder = take_data(result, (pages.end - pages.start) as usize);
+        let (mut remainder, errors) = take_data(result, (pages.end - pages.start) as usize);
         let mut verified_pages = Vec::new();
-        for page in pages {
+        for (index, page) in pages.enumerate() {
             let mut buffer = remainder.split_to(BLOCK_SIZE);
             if extent.stored_pages & get_page_bit(page) == 0 {
                 continue;
@@ -300,7 +319,9 @@ impl<D: Disk> Engine<D> {
                 let reason = format!("page {page} of {} is unreadable", FileId::Table(id));
                 self.damage_replica_files(id, reason);
             }
-            verified_pages.push((page, buffer));
+            let is_unreadable = errors.get(&index).is_some_and(DiskError::is_device_failure);
+            self.state.replicas.entry(id).and_modify(|it| it.has_lasting_io_error |= is_unreadable);
+            verified_pages.push(VerifiedPage { page, buffer, is_salvaged, is_unreadable });
         }
         verified_pages
     }
@@ -326,10 +347,11 @@ impl<D: Disk> Engine<D> {
         if result.is_err() {
             pending.error = Some(StorageError::Busy);
         } else if !pending.must_repeat {
-            let data = take_data(result, pieces.len());
-            for (Piece { blocks, block }, bytes) in pieces.iter_mut().zip(data.chunks(BLOCK_SIZE)) {
-                let checksum = compute_checksum(bytes);
-                if get_checksum(block) != Some(checksum) {
+            let (data, errors) = take_data(result, pieces.len());
+            for (index, bytes) in data.chunks(BLOCK_SIZE).enumerate() {
+                let Piece { blocks, block } = &mut pieces[index];
+                let checksum = get_checksum(block).expect("only blocks with data are read");
+                if errors.contains_key(&index) || !checksum.is_matched_by(bytes) {
                     // A cached copy would hide the damage from the read that repairs it.
                     self.block_cache.remove((pending.replica, blocks.start));
                     block.content = Content::Corrupt;
@@ -378,13 +400,15 @@ impl<D: Disk> Engine<D> {
     }
 }
 
-/// Returns the data of a read that succeeded. Unreadable pages are zero, and then fail their
-/// checksums, unless that is the right data.
-fn take_data(result: DiskResult, block_count: usize) -> Buffer {
-    match result {
-        Ok(Response::Data(buffer)) => buffer,
-        _ => Buffer::new(block_count * BLOCK_SIZE),
-    }
+/// Returns the data of a read of `page_count` pages. If it has none, each page has an error.
+fn take_data(result: DiskResult, page_count: usize) -> (Buffer, PageErrors) {
+    let error = match result.map(Response::into_data) {
+        Ok(Some(data)) => return data,
+        Ok(None) => DiskError::Failed("the read was cancelled".into()),
+        Err(error) => error,
+    };
+    let errors = (0..page_count).map(|index| (index, error.clone()));
+    (Buffer::new(page_count * BLOCK_SIZE), errors.collect())
 }
 
 fn get_side_to_read(piece: &Piece) -> Option<Side> {
@@ -394,7 +418,7 @@ fn get_side_to_read(piece: &Piece) -> Option<Side> {
     }
 }
 
-fn get_checksum(block: &Block) -> Option<u32> {
+fn get_checksum(block: &Block) -> Option<BlockChecksum> {
     match block.content {
         Content::Data { checksum, .. } => Some(checksum),
         _ => None,

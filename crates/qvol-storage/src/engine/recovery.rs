@@ -62,7 +62,7 @@ impl<D: Disk> Engine<D> {
             ring,
             file_length: get_length(FileId::Wal),
             checkpointed: header.wal_point,
-            is_current_format: format_version == FORMAT_VERSION,
+            is_current_format: format_version != format_1::VERSION,
             has_dirty_changes: replayed.state.has_dirty_changes(),
         };
         let (wal, keeps_wal) = old_wal.resume(&mut disk, &replayed, options.wal_bytes)?;
@@ -187,7 +187,8 @@ fn replay_unstamped_wal(
         bytes.extend_from_slice(pages);
         Ok(true)
     })?;
-    format_1::replay_ring(&bytes, ring, replay).map_err(|error| error.for_file(FileId::Wal))?;
+    format_1::replay_ring(&bytes, &unreadable_ranges, ring, replay)
+        .map_err(|error| error.for_file(FileId::Wal))?;
     let mut next_ranges = ring.list_batch_ranges(replay.get_head().offset).into_iter();
     if next_ranges.any(|range| unreadable_ranges.overlaps(&range)) {
         // Without stamps, nothing shows that the sectors were not part of the last batch.

@@ -14,6 +14,7 @@ use slab::Slab;
 
 use super::{
     Engine, Purpose,
+    query::VerifiedPage,
     sparse::list_sparse_ranges,
     write_back_plan::{ExtentPlan, get_written_back_overlay},
     write_back_sync::UnsyncedFiles,
@@ -285,6 +286,9 @@ impl<D: Disk> Engine<D> {
         for page in plan.list_changed_pages() {
             if replica.summary.get_stored_extent(page).is_none() {
                 pages.insert(page, self.io_arena.allocate(BLOCK_SIZE));
+            } else if replica.has_lasting_io_error {
+                // The cache may hold what stands for an unreadable page.
+                missing_pages.push(page);
             } else if let Some(bytes) = self.table_cache.get((id, page), ()) {
                 pages.insert(page, self.io_arena.copy(bytes));
             } else {
@@ -352,7 +356,14 @@ impl<D: Disk> Engine<D> {
             self.record_progress(job_key, io.count);
         }
         let job = &mut self.get_write_back().jobs[job_key];
-        job.pages.extend(table_pages);
+        for VerifiedPage { page, buffer, is_salvaged, is_unreadable } in table_pages {
+            // The page may be intact, and its replica, which is now damaged, the last copy.
+            if is_unreadable && !is_salvaged {
+                job.plan.skip_page(page);
+            } else {
+                job.pages.insert(page, buffer);
+            }
+        }
         job.is_abandoned |= is_retryable;
         job.request_count -= 1;
         self.advance_job(job_key);
@@ -373,6 +384,7 @@ impl<D: Disk> Engine<D> {
                     is_blocking,
                 ))
         {
+            self.state.replicas.entry(replica).and_modify(|it| it.has_lasting_io_error = true);
             self.damage_replica_files(replica, reason.clone());
             return false;
         }
@@ -429,7 +441,10 @@ impl<D: Disk> Engine<D> {
         if !job.is_abandoned {
             let last_page = job.written_pages.last().map(|(page, _)| *page);
             write_back.unsynced.record_extent(job.replica, summary, &plan, last_page);
-            summary.replace_extent(plan.index, plan.summary);
+            // A salvage may have begun or ended since the plan was made.
+            let salvaged_pages = summary.extents.get(&plan.index).map_or(0, |it| it.salvaged_pages)
+                & plan.get_unchanged_pages();
+            summary.replace_extent(plan.index, ExtentSummary { salvaged_pages, ..plan.summary });
             summary.zeroed_pages.extend(plan.zeroed_pages);
             for (has_file, uses) in summary.has_block_file.iter_mut().zip(plan.uses_side) {
                 *has_file |= uses;

@@ -91,6 +91,16 @@ impl ExtentPlan {
             .filter(move |&page| changed_pages & get_page_bit(page) != 0)
     }
 
+    /// Returns the bitmap of the pages that stay stored as they are.
+    pub fn get_unchanged_pages(&self) -> u64 {
+        self.summary.stored_pages & !self.changed_pages
+    }
+
+    /// Leaves the stored `page` and its blocks as they are, and so drops the overlay's changes to them.
+    pub fn skip_page(&mut self, page: u64) {
+        self.changed_pages &= !get_page_bit(page);
+    }
+
     /// Updates `pages`, the old content of the changed pages, and the replica's unused blocks.
     /// Returns the writes to the block files, in offset order.
     pub fn merge(
@@ -193,6 +203,7 @@ impl ExtentPlan {
         // The table still gets the new checksum, so if the WAL loses the later write to bit rot,
         // the block is corrupt and not silently old. Its file exists if it is already on `side`.
         let is_obsolete = old_block.get_side() == Some(side)
+            && !checksum.is_legacy()
             && self.is_overwritten(replica, index, block.version);
         (!is_written && !is_obsolete).then_some((side, bytes))
     }
@@ -227,8 +238,10 @@ impl ExtentPlan {
         });
         unused.extend(discarded_pages.map(|page| page * PAGE_BLOCKS..(page + 1) * PAGE_BLOCKS));
         let is_unused = |index: &u64| {
-            TablePage::view(&pages[&(index / PAGE_BLOCKS)]).get_block(*index).get_side()
-                != Some(side)
+            let page = pages.get(&(index / PAGE_BLOCKS));
+            page.is_some_and(|page| {
+                TablePage::view(page).get_block(*index).get_side() != Some(side)
+            })
         };
         let indexes: Vec<_> = moved_blocks.iter().cloned().flatten().filter(is_unused).collect();
         let runs = indexes.chunk_by(|left, right| left + 1 == *right);
@@ -255,7 +268,6 @@ impl ExtentPlan {
         for page in self.zeroed_pages.iter().flat_map(|(pages, _)| pages.clone()) {
             summary.stored_pages &= !get_page_bit(page);
         }
-        summary.salvaged_pages &= summary.stored_pages & !self.changed_pages;
         // The dropped pages were not read, so assume that they held their share of the data.
         summary.data_block_count = (summary.data_block_count * summary.stored_pages.count_ones())
             .div_ceil(old_page_count.max(1));

@@ -26,7 +26,7 @@ use super::{
     directory::Directory,
     removal::{free_next_data, punch_durably},
 };
-use crate::{DiskResult, FileId, Request, Response};
+use crate::{DiskError, DiskResult, FileId, Request, Response, SECTOR_SIZE};
 
 /// Linux's `IOV_MAX`.
 pub const MAX_IOVEC_COUNT: usize = 1024;
@@ -87,9 +87,8 @@ impl OpenFile {
             let length = retry_on_intr(|| pread(&self.handle, &mut *buffer, offset))?;
             buffer = &mut buffer[length..];
             offset += length as u64;
-            if length == 0 || !length.is_multiple_of(BLOCK_SIZE) {
-                buffer.fill(0);
-                break;
+            if length == 0 || !length.is_multiple_of(SECTOR_SIZE) {
+                return Err(ErrorKind::UnexpectedEof.into());
             }
         }
         Ok(())
@@ -152,10 +151,12 @@ impl Files {
         let (file, result) = match request {
             Request::Read { file, offset, mut buffer } => {
                 let result = self.open(file, false).and_then(|open| open.read(offset, &mut buffer));
-                if ignore_missing(result).map_err(|error| convert_error(file, error))?.is_none() {
-                    buffer.fill(0);
-                }
-                return Ok(Response::Data(buffer));
+                return result.map(|()| Response::Data(buffer)).map_err(|error| {
+                    match error.kind() {
+                        ErrorKind::NotFound | ErrorKind::UnexpectedEof => DiskError::Missing(file),
+                        _ => convert_error(file, error),
+                    }
+                });
             }
             Request::Write { file, offset, buffers, is_durable } => {
                 let write = || self.write(file, offset, &buffers, is_durable);

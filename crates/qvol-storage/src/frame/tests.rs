@@ -39,8 +39,10 @@ fn encode_frame(mutations: &[Mutation]) -> Vec<u8> {
     builder.encode(FORMAT_VERSION, 7, &1u64, &mut Arena::new(0)).concat()
 }
 
-fn decode_frame(bytes: &[u8]) -> Option<Frame<u64>> {
-    VerifiedFrame::new(bytes, BLOCK_SIZE)?.decode(FORMAT_VERSION, &mut Arena::new(0)).ok()
+fn decode_frame(bytes: &[u8]) -> Option<Frame<(u64, u64)>> {
+    VerifiedFrame::new(bytes, BLOCK_SIZE)?
+        .decode(FORMAT_VERSION, &RangeSet::new(), &mut Arena::new(0))
+        .ok()
 }
 
 proptest! {

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use qvol_core::{
     BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, LogIndex, RecordKey, ReplicaId,
-    VolumeId, compute_checksum,
+    VolumeId,
 };
 
 use super::{
@@ -188,13 +188,14 @@ fn read_bucket(disk: &mut impl Disk, runs: &[Run]) -> Result<Option<Vec<u8>>, Di
             return Ok(None);
         };
         let (file, index) = FileId::locate_address(*address);
-        let (data, _) = read_sectors(
+        let (data, unreadable_ranges) = read_sectors(
             disk,
             file,
             index * BLOCK_BYTES,
             Buffer::new(checksums.len() * BLOCK_SIZE),
         )?;
-        if !data.chunks(BLOCK_SIZE).map(compute_checksum).eq(checksums.iter().copied()) {
+        let mut blocks = data.chunks(BLOCK_SIZE).zip(checksums);
+        if !unreadable_ranges.is_empty() || !blocks.all(|(block, it)| it.is_matched_by(block)) {
             return Ok(None);
         }
         bytes.extend_from_slice(&data);

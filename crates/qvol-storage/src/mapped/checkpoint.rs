@@ -26,7 +26,7 @@ use super::{
     write_back::WriteBack,
 };
 use crate::{
-    DiskError, DiskResult, FileId, MAPPED_FORMAT_VERSION, Request, Response,
+    DiskError, DiskResult, FileId, MAPPED_FORMAT_VERSION, Request,
     buffer::Arena,
     checkpoint_copies::CheckpointHeader,
     frame::FrameBuilder,
@@ -277,9 +277,12 @@ impl Checkpointer {
             }
             (
                 CheckpointIo::Page { page, is_garbage },
-                Ok(Response::Data(bytes)),
+                Ok(response),
                 Stage::WritingBack(write_back),
-            ) => write_back.finish_page_read(store, page, is_garbage, bytes),
+            ) => {
+                let data = response.into_data().expect("a read returns data");
+                write_back.finish_page_read(store, page, is_garbage, data);
+            }
             _ => {}
         }
     }

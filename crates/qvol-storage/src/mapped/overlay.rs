@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, compute_checksum};
+use qvol_core::BLOCK_SIZE;
 use rangemap::RangeSet;
 
 use super::run::{Address, Content, Run, merge_runs_with, push_run};
@@ -53,10 +53,10 @@ impl Overlay {
         if !payload.is_damaged {
             return self.insert(if is_clipped { run.slice(&blocks) } else { run });
         }
-        let actual_checksums = payload.bytes.chunks(BLOCK_SIZE).map(compute_checksum);
-        for ((block, expected), actual) in blocks.zip(&payload.checksums).zip(actual_checksums) {
+        let contents = payload.checksums.iter().zip(payload.bytes.chunks(BLOCK_SIZE));
+        for (block, (checksum, bytes)) in blocks.zip(contents) {
             let mut part = run.slice(&(block..block + 1));
-            if actual != *expected {
+            if !checksum.is_matched_by(bytes) {
                 part.content = Content::Corrupt;
             }
             self.insert(part);

@@ -8,8 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_SIZE, BlockContent, BlockData, BlockRun, Priority, Query, QueryResult, ReplicaId,
-    StorageError, StorageEvent, compute_checksum,
+    BLOCK_SIZE, BlockChecksum, BlockContent, BlockData, BlockRun, Priority, Query, QueryResult,
+    ReplicaId, StorageError, StorageEvent,
 };
 use slab::Slab;
 
@@ -49,6 +49,8 @@ struct PendingQuery {
     revision: u64,
     /// The data of those of `runs` that were read, with their indexes.
     read_data: Vec<(usize, Bytes)>,
+    /// The blocks for which that data is missing.
+    unread_blocks: Vec<u64>,
     read_count: usize,
     has_failed: bool,
 }
@@ -132,6 +134,7 @@ impl Queries {
             next_block: 0,
             revision: 0,
             read_data: Vec::new(),
+            unread_blocks: Vec::new(),
             read_count: 0,
             has_failed: false,
         });
@@ -212,7 +215,7 @@ impl Queries {
                 *bytes = Bytes::copy_from_slice(bytes);
                 continue;
             }
-            let copy_cached = |mut data: Vec<u8>, (block, checksum): (u64, &u32)| {
+            let copy_cached = |mut data: Vec<u8>, (block, checksum): (u64, &BlockChecksum)| {
                 let cached = self.block_cache.get((replica, block), (run.version, *checksum))?;
                 data.reserve_exact(checksums.len() * BLOCK_SIZE - data.len());
                 data.extend_from_slice(cached);
@@ -256,7 +259,10 @@ impl Queries {
                 let get_length =
                     |index: usize| pending.runs[index].get_block_count() as usize * BLOCK_SIZE;
                 self.read_bytes -= run_indexes.clone().map(get_length).sum::<usize>();
-                if let Ok(Response::Data(data)) = result {
+                if let Ok(Some((data, errors))) = result.map(Response::into_data) {
+                    let runs = &pending.runs[run_indexes.clone()];
+                    let get_block = |index| runs.iter().flat_map(|it| it.blocks.clone()).nth(index);
+                    pending.unread_blocks.extend(errors.into_keys().filter_map(get_block));
                     let must_copy = data.len() <= MAX_COPIED_BYTES
                         || store.io_arena.get_size_bytes() > MAX_PINNED_BYTES;
                     let mut data =
@@ -281,7 +287,7 @@ impl Queries {
     ) {
         self.read_bytes -= BLOCK_SIZE;
         let query_keys = self.page_reads.remove(&page.id).unwrap_or_default();
-        let Ok(Response::Data(bytes)) = result else {
+        let Ok(Some((bytes, errors))) = result.map(Response::into_data) else {
             return query_keys
                 .into_iter()
                 .for_each(|key| self.finish(key, Err(StorageError::Busy)));
@@ -289,7 +295,7 @@ impl Queries {
         if store.map.verify_page(&page.subtree, page.id, &bytes) {
             store.map.insert_page(page.subtree.replica, page.id, &bytes);
         } else if revision == store.map.get_revision() || is_in_tree(store, &page) {
-            store.report_lost_page(page);
+            store.report_lost_page(page, &errors);
         }
         query_keys.into_iter().for_each(|query_key| self.evaluate(store, query_key));
     }
@@ -304,6 +310,7 @@ impl Queries {
         }
         if !pending.is_current(store) {
             pending.read_data.clear();
+            pending.unread_blocks.clear();
             return self.evaluate(store, query_key);
         }
         pending.read_data.sort_unstable_by_key(|(index, _)| *index);
@@ -313,7 +320,13 @@ impl Queries {
         for (index, run) in mem::take(&mut pending.runs).into_iter().enumerate() {
             match read_data.next_if(|(other, _)| *other == index) {
                 Some((_, data)) => {
-                    verify_run(run, data, (replica, &mut self.block_cache, uses_cache), &mut runs);
+                    verify_run(
+                        run,
+                        data,
+                        &pending.unread_blocks,
+                        (replica, &mut self.block_cache, uses_cache),
+                        &mut runs,
+                    );
                 }
                 None => runs.push(convert_run(run)),
             }
@@ -341,10 +354,11 @@ fn is_in_tree(store: &mut Store, page: &MissingPage) -> bool {
     })
 }
 
-/// Appends `run` with its `data` to `output`. Each block that fails its checksum is corrupt.
+/// Appends `run` with its `data` to `output`. A block that is unread or fails its checksum is corrupt.
 fn verify_run(
     mut run: Run,
     data: Bytes,
+    unread_blocks: &[u64],
     (replica, cache, uses_cache): (ReplicaId, &mut BlockCache, bool),
     output: &mut Vec<BlockRun>,
 ) {
@@ -353,7 +367,7 @@ fn verify_run(
     for ((block, &checksum), bytes) in
         run.blocks.clone().zip(&*checksums).zip(data.chunks(BLOCK_SIZE))
     {
-        if compute_checksum(bytes) != checksum {
+        if unread_blocks.contains(&block) || !checksum.is_matched_by(bytes) {
             // A cached copy would hide the damage from the read that repairs it.
             cache.remove((replica, block));
             corrupt_blocks.push(block);

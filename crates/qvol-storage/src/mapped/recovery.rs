@@ -30,6 +30,7 @@ use crate::{
     checkpoint_copies::{CheckpointHeader, StoredCheckpoint},
     frame::DecodeError,
     memory::MemoryBudget,
+    mutation::invalidate_block,
     state::State,
     wal::{
         Ring, Wal,
@@ -118,6 +119,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         io_arena: Arena::for_wal(options.wal_bytes),
         requests: Vec::new(),
         defects: Vec::new(),
+        salvaged_losses: Vec::new(),
     };
     if let Some((file, bytes)) = list_missing_bytes(region_count, &file_lengths).next() {
         let Range { start, end } = bytes;
@@ -249,7 +251,10 @@ fn restore_holds(store: &mut Store) -> Vec<Range<Address>> {
             if get_placed_addresses(change).is_some_and(|addresses| !hold(addresses))
                 && let Some(payload) = change.get_payload_mut()
             {
-                let bytes = Buffer::new(payload.get_length()).freeze();
+                let mut buffer = Buffer::new(payload.get_length());
+                let blocks = buffer.chunks_mut(BLOCK_SIZE).zip(&payload.checksums);
+                blocks.for_each(|(block, checksum)| invalidate_block(block, *checksum));
+                let bytes = buffer.freeze();
                 (payload.placement, payload.bytes, payload.is_damaged) = (None, bytes, true);
             }
         }

@@ -70,6 +70,8 @@ impl ReplicaState for Replica {
     fn apply_to_layout(&mut self, mutation: ReplicaMutation) {
         if mutation == ReplicaMutation::ClearDamage {
             self.salvaged_number = self.root.pointer.page.map(|page| page.number);
+        } else if mutation == ReplicaMutation::EndSalvage {
+            self.salvaged_number = None;
         }
     }
 }

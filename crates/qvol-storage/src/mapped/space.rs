@@ -248,7 +248,7 @@ impl Space {
             (SpaceIo::ReadGroup(group), result) => {
                 self.loading_groups.remove(&group);
                 self.is_failing |= result.is_err();
-                if let Ok(Response::Data(page)) = result
+                if let Ok(Some((page, _))) = result.map(Response::into_data)
                     && !allocator.load_group(group, &page)
                 {
                     tracing::error!(

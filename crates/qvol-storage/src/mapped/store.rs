@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use super::{
     allocator::{Allocator, group::StoredPage},
     archive::Archive,
-    map::{Map, MissingPage, Subtree},
+    map::{Map, MissingPage, PageLoss, Subtree},
     purpose::Requests,
     replica::Replica,
     run::Address,
     space::Space,
 };
-use crate::{buffer::Arena, state::State};
+use crate::{DiskError, PageErrors, buffer::Arena, state::State};
 
 /// What the trees hold beside the replicas' blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -66,6 +66,8 @@ pub struct Store {
     /// The engine starts these, and damages these replicas, after each call.
     pub requests: Requests,
     pub defects: Vec<(ReplicaId, String)>,
+    /// It also has these lost pages replaced, so that they cause no damage once the salvage ends.
+    pub salvaged_losses: Vec<Subtree>,
 }
 
 pub fn describe_lost_page(subtree: &Subtree) -> String {
@@ -80,12 +82,21 @@ impl Store {
     }
 
     /// Handles a page of a replica's current tree that does not verify.
-    pub fn report_lost_page(&mut self, MissingPage { subtree, id, .. }: MissingPage) {
-        self.map.mark_lost(id);
-        let replica = self.state.get_replica(subtree.replica);
-        if replica.is_some_and(|replica| replica.salvaged_number < Some(id.number)) {
-            self.defects.push((subtree.replica, describe_lost_page(&subtree)));
+    pub fn report_lost_page(&mut self, page: MissingPage, errors: &PageErrors) {
+        let MissingPage { subtree, id, .. } = page;
+        let is_unreadable = errors.values().any(DiskError::is_device_failure);
+        let mut loss = PageLoss::Final;
+        match self.state.get_replica(subtree.replica) {
+            Some(replica) if replica.salvaged_number < Some(id.number) => {
+                self.defects.push((subtree.replica, describe_lost_page(&subtree)));
+                loss = if is_unreadable { PageLoss::Unreadable } else { loss };
+            }
+            Some(_) if !is_unreadable => self.salvaged_losses.push(subtree),
+            _ => {}
         }
+        self.map.mark_lost(id, loss);
+        let replica = self.state.replicas.entry(subtree.replica);
+        replica.and_modify(|replica| replica.has_lasting_io_error |= is_unreadable);
     }
 
     /// Damages all replicas.

@@ -18,7 +18,7 @@ use super::{
         split_addresses,
     },
     map::{
-        Map, MissingPage, Subtree,
+        Map, MissingPage, PageLoss, Subtree,
         page::{PageId, PageOwner, Pointer},
         update::{Node, Transaction},
     },
@@ -40,7 +40,7 @@ pub struct Outcome {
     pub usage: BTreeMap<u64, Vec<(Range<Address>, bool)>>,
     /// The pages that no tree refers to any longer.
     pub old_pages: Vec<(ReplicaId, PageId)>,
-    /// Pages of replicas that were lost, and whose blocks are now stored as corrupt.
+    /// Pages of replicas that were lost, and whose blocks are now stored as corrupt or are outdated.
     pub lost_pages: Vec<(Subtree, PageId)>,
 }
 
@@ -279,6 +279,13 @@ impl Transaction for Writer<'_> {
 
     fn take_node(&mut self, subtree: &Subtree, blocks: Range<u64>) -> Option<Node> {
         self.take_stored_node(subtree, blocks, false)
+    }
+
+    fn skip_subtree(&mut self, subtree: &Subtree) -> bool {
+        let page = subtree.pointer.page;
+        let page = page.filter(|id| self.map.get_loss(*id) == Some(PageLoss::Unreadable));
+        self.changes.outcome.lost_pages.extend(page.map(|id| (*subtree, id)));
+        page.is_some()
     }
 
     fn discard_subtree(&mut self, subtree: Subtree) {

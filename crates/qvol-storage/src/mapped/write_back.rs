@@ -7,14 +7,14 @@ use qvol_core::ReplicaId;
 use super::{
     archive::ARCHIVE_ID,
     map::{
-        MissingPage,
+        MissingPage, PageLoss,
         update::{Step, TreeUpdate},
     },
     purpose::CheckpointIo,
     store::Store,
     transaction::{Changes, Writer},
 };
-use crate::{Buffer, Request, replica_log::Generation};
+use crate::{Buffer, PageErrors, Request, replica_log::Generation};
 
 /// Bounds the pages that are read ahead: each update reads up to one node's children on each level.
 const MAX_UPDATE_COUNT: usize = 16;
@@ -135,14 +135,14 @@ impl WriteBack {
         store: &mut Store,
         page: MissingPage,
         is_garbage: bool,
-        bytes: Buffer,
+        (bytes, errors): (Buffer, PageErrors),
     ) {
         let is_intact = store.map.verify_page(&page.subtree, page.id, &bytes);
         if !is_intact && is_garbage {
             tracing::error!("a freed page of a map is unreadable; the next start frees its blocks");
-            store.map.mark_lost(page.id);
+            store.map.mark_lost(page.id, PageLoss::Final);
         } else if !is_intact {
-            store.report_lost_page(page);
+            store.report_lost_page(page, &errors);
         }
         self.changes.finish_page_read(page.id, is_intact.then_some(bytes));
     }

@@ -110,6 +110,10 @@ impl SimulatedDisk {
         self.files.entry(id).and_modify(|file| file.unreadable_sectors.extend(sectors));
     }
 
+    pub fn has_unreadable_sector(&self, id: FileId) -> bool {
+        self.files.get(&id).is_some_and(|file| !file.unreadable_sectors.is_empty())
+    }
+
     /// Returns each file with the offset of each of its allocated pages.
     pub fn list_pages(&self) -> Vec<(FileId, u64)> {
         let files = self.files.iter();

@@ -263,6 +263,10 @@ impl SimulatedDisk {
             if let Request::Write { is_durable, .. } = &mut request {
                 *is_durable = false;
             }
+            if let Request::Write { file: FileId::Checkpoint(_), buffers, .. } = &mut request {
+                // A large checkpoint is written in pieces, so a stop can cut it off anywhere.
+                buffers.truncate(1 + self.completed_count as usize % buffers.len());
+            }
             if self.rng.bool() {
                 _ = self.execute(request, 0);
             }
@@ -322,8 +326,9 @@ impl SimulatedDisk {
         self.completed_count += 1;
         match request {
             Request::Read { file, offset, mut buffer } => {
-                let missing_file = SimulatedFile::default();
-                let content = self.files.get(&file).unwrap_or(&missing_file);
+                let end = offset.saturating_add(buffer.len() as u64);
+                let content = self.files.get(&file).filter(|content| end <= content.length);
+                let content = content.ok_or(DiskError::Missing(file))?;
                 let (skip_count, count) = self.failing_reads;
                 let is_failing = skip_count == 0 && count > 0;
                 self.failing_reads = (skip_count.saturating_sub(1), count - u64::from(is_failing));

@@ -11,7 +11,7 @@ use super::{
     stamp::{BODY_SIZE, PageStamps, Stamp, append_bodies, get_stamped_length},
 };
 use crate::{
-    FORMAT_VERSION,
+    FORMAT_VERSION, LEGACY_FORMAT_VERSION,
     buffer::Arena,
     frame::{DecodeError, Frame, VerifiedFrame, peek_salt},
     replica_log::ReplicaState,
@@ -47,6 +47,8 @@ pub struct RingScan {
     /// The bytes of the ring that the frame being read may take, and its content so far.
     frame_range: Range<u64>,
     frame_bytes: Vec<u8>,
+    /// The parts of `frame_bytes` that come from sectors without a valid stamp.
+    invalid_ranges: RangeSet<usize>,
     arena: Arena,
 }
 
@@ -61,6 +63,7 @@ impl RingScan {
             durable_sequences: BTreeMap::new(),
             frame_range: 0..0,
             frame_bytes: Vec::new(),
+            invalid_ranges: RangeSet::new(),
             arena: Arena::for_wal(ring.capacity),
         }
     }
@@ -90,6 +93,7 @@ impl RingScan {
                 self.frame_range = offset..(offset + length).min(self.ring.capacity);
             }
             if self.frame_range.contains(&offset) {
+                self.invalid_ranges.extend(stamps.list_invalid_ranges(self.frame_bytes.len()));
                 append_bodies(&mut self.frame_bytes, page);
             }
             if self.frame_range.end == offset + BLOCK_BYTES {
@@ -106,7 +110,7 @@ impl RingScan {
             stamp.is_filler()
                 || distances.contains(&stamp.get_distance_to(self.checkpointed.offset))
         };
-        !stamps.is_mixed && !stamps.has_invalid && stamps.first.is_some_and(is_old)
+        !stamps.is_mixed && !stamps.has_invalid() && stamps.first.is_some_and(is_old)
     }
 
     /// Returns the most that a frame at `file_offset` takes, unless `stamps` show that none starts
@@ -130,7 +134,10 @@ impl RingScan {
     pub fn finish_frame(&mut self) -> Result<(), DecodeError> {
         let file_offset = mem::take(&mut self.frame_range).start;
         if let Some(frame) = VerifiedFrame::new(&self.frame_bytes, BODY_SIZE) {
-            let frame: Frame<BatchHeader> = frame.decode(FORMAT_VERSION, &mut self.arena)?;
+            let is_legacy = frame.format_version == LEGACY_FORMAT_VERSION;
+            let version = if is_legacy { LEGACY_FORMAT_VERSION } else { FORMAT_VERSION };
+            let frame: Frame<BatchHeader> =
+                frame.decode(version, &self.invalid_ranges, &mut self.arena)?;
             let header = &frame.header;
             header.check_counters()?;
             if header.offset % self.ring.capacity == file_offset
@@ -142,6 +149,7 @@ impl RingScan {
             }
         }
         self.frame_bytes.clear();
+        self.invalid_ranges.clear();
         Ok(())
     }
 
@@ -176,7 +184,7 @@ impl RingScan {
         let is_discarded =
             |stamp: Stamp| !stamp.is_filler() && stamp.get_distance_to(head.offset) <= 0;
         let is_defective = |page: &PageStamps| {
-            page.has_invalid || page.is_mixed || page.first.is_some_and(is_discarded)
+            page.has_invalid() || page.is_mixed || page.first.is_some_and(is_discarded)
         };
         // The page before the checkpoint's point shows that the file is current.
         let end = self.checkpointed.offset + self.ring.capacity - BLOCK_BYTES;
@@ -250,7 +258,7 @@ impl RingScan {
             Verdict::Torn
         } else if frame.is_none() {
             Verdict::Damaged
-        } else if pages.any(|page| page.has_invalid) {
+        } else if pages.any(|page| page.has_invalid()) {
             Verdict::Readable
         } else {
             Verdict::Intact

@@ -151,12 +151,13 @@ pub struct PageStamps {
     pub first: Option<Stamp>,
     /// Whether another valid stamp differs from it.
     pub is_mixed: bool,
-    pub has_invalid: bool,
+    /// The bitmap of the sectors without a valid stamp, which includes the unreadable ones.
+    invalid_sectors: u8,
 }
 
 impl PageStamps {
     pub const FILLER: Self =
-        Self { first: Some(Stamp::FILLER), is_mixed: false, has_invalid: false };
+        Self { first: Some(Stamp::FILLER), is_mixed: false, invalid_sectors: 0 };
 
     pub fn read(page: &[u8], file_offset: u64, salt: u64) -> Self {
         let sectors = <[Sector]>::ref_from_bytes(page).expect("a page is whole sectors");
@@ -168,7 +169,7 @@ impl PageStamps {
             let expected = if is_repeated { first_checksum } else { stamp.compute_checksum(salt) };
             let address = get_sector_index(file_offset).wrapping_add(index as u32);
             if stamp.page_count == 0 || *checksum != expected ^ address {
-                stamps.has_invalid = true;
+                stamps.invalid_sectors |= 1 << index;
             } else if stamps.first.is_none() {
                 (stamps.first, first_checksum) = (Some(*stamp), expected);
             } else {
@@ -176,6 +177,19 @@ impl PageStamps {
             }
         }
         stamps
+    }
+
+    pub fn has_invalid(&self) -> bool {
+        self.invalid_sectors != 0
+    }
+
+    /// Returns the byte ranges of a frame that the invalid sectors hold, if the page holds its bytes
+    /// from `frame_offset` on.
+    pub fn list_invalid_ranges(self, frame_offset: usize) -> impl Iterator<Item = Range<usize>> {
+        (0..BLOCK_SIZE / SECTOR_SIZE)
+            .filter(move |index| self.invalid_sectors & 1 << index != 0)
+            .map(move |index| frame_offset + index * BODY_SIZE)
+            .map(|start| start..start + BODY_SIZE)
     }
 
     pub fn has_other_than(&self, stamp: Stamp) -> bool {

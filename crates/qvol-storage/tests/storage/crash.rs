@@ -4,14 +4,15 @@ use std::{collections::BTreeMap, ops::Range, panic::RefUnwindSafe, thread, time:
 
 use fastrand::Rng;
 use qvol_core::{
-    BLOCK_BYTES, BlockContent, BlockRun, Entry, LogIndex, MemoryStorage, Operation, Priority,
-    Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+    BLOCK_BYTES, BlockContent, BlockData, BlockRun, Entry, LogIndex, MemoryStorage, Operation,
+    Priority, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent,
+    WalPosition,
 };
 use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::{RangeMap, RangeSet};
 
 use crate::harness::{
-    FIRST, Harness, LAYOUT, TestDisk, build_data, build_entry, build_write, build_zero,
+    FIRST, Harness, LAYOUT, TestDisk, build_data, build_entry, build_zero, convert_to_legacy,
     repeat_on_mapped_layout,
 };
 
@@ -49,6 +50,15 @@ impl Call {
         }
         Ok(())
     }
+}
+
+/// Depending on `seed`, the blocks are zero or have equal CRC32Cs, and their checksums are legacy ones.
+fn draw_data(blocks: Range<u64>, seed: u64) -> BlockData {
+    let mut data = build_data(blocks, seed);
+    if seed.is_multiple_of(11) {
+        data = BlockData::new(vec![0; data.bytes.len()].into());
+    }
+    if seed.is_multiple_of(2) { convert_to_legacy(data) } else { data }
 }
 
 /// Block values in a form that does not depend on how they are split into runs.
@@ -120,7 +130,7 @@ impl Machine for SimulatedMachine {
 
     fn inject_errors(&self, disk: &mut SimulatedDisk, rng: &mut Rng) {
         match (self.error_count > 0).then(|| rng.u8(..3)) {
-            Some(0) => disk.fail_next_reads(rng.u64(..8), 1),
+            Some(0) => disk.fail_next_reads(rng.u64(..8), self.error_count.min(2).into()),
             Some(1) => disk.fail_next_writes(self.error_count),
             Some(_) => disk.fail_next_syncs(self.error_count),
             None => {}
@@ -221,13 +231,17 @@ impl<M: Machine> Scenario<M> {
                 let (blocks, content) = match self.rng.u8(..4) {
                     0 => (self.draw_discarded_blocks(), BlockContent::Zero),
                     1 => (blocks, BlockContent::Corrupt),
-                    _ => (blocks.clone(), BlockContent::Data(build_data(blocks, seed))),
+                    _ => (blocks.clone(), BlockContent::Data(draw_data(blocks, seed))),
                 };
                 let (first_block, block_count) = (blocks.start, blocks.end - blocks.start);
                 Call::Repair(BlockRun { first_block, block_count, version: any_index, content })
             }
             50..64 => Call::Append(build_entry(index, build_zero(self.draw_discarded_blocks()))),
-            _ => Call::Append(build_entry(index, build_write(self.draw_blocks(64), seed))),
+            _ => {
+                let blocks = self.draw_blocks(64);
+                let (first_block, data) = (blocks.start, draw_data(blocks, seed));
+                Call::Append(build_entry(index, Operation::Write { first_block, data }))
+            }
         }
     }
 

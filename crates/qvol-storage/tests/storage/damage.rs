@@ -209,7 +209,7 @@ fn intact_frame_that_does_not_decode_stops_the_start_and_changes_nothing() {
 }
 
 /// Lets `edit` change the metadata of `frame`, and updates its checksum.
-fn edit_metadata(frame: &mut [u8], edit: impl FnOnce(&mut [u8])) {
+pub fn edit_metadata(frame: &mut [u8], edit: impl FnOnce(&mut [u8])) {
     let length = u32::from_le_bytes(frame[12..16].try_into().unwrap()) as usize;
     edit(&mut frame[..length]);
     let checksum = compute_checksum(&frame[4..length]);

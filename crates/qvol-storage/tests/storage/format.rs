@@ -2,16 +2,20 @@
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
-use qvol_core::{BlockContent, RecordKey, Storage};
+use qvol_core::{BlockContent, Operation, RecordKey, Storage};
 use qvol_storage::{
-    Disk, DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId, Request,
-    SimulatedDisk,
+    Disk, DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId, Layout,
+    MAPPED_FORMAT_VERSION, Request, SimulatedDisk,
 };
 
 use crate::{
+    damage::edit_metadata,
     files::{MAY_FORMAT, create_directory, open_harness},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, TestDisk, build_entry, build_write, build_zero},
+    harness::{
+        COLLIDING_SEED, FIRST, Harness, LAYOUT, TestDisk, build_data, build_entry, build_write,
+        build_zero, convert_to_legacy,
+    },
 };
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
@@ -36,7 +40,10 @@ fn load_sample(version: u32, seed: u64) -> SimulatedDisk {
 fn assert_sample(harness: &mut Harness<impl TestDisk>) {
     assert_eq!(harness.list_records(), [(RecordKey::Replica(FIRST), "promise".into())]);
     assert_eq!(harness.get_progress(FIRST).unwrap().get_complete_index(), 4);
-    assert_eq!(harness.get_tail(FIRST), [build_entry(9, build_write(20..21, 9))]);
+    let (tail, data) = (harness.get_tail(FIRST), build_data(20..21, 9));
+    let expected_tails = [convert_to_legacy(data.clone()), data]
+        .map(|data| vec![build_entry(9, Operation::Write { first_block: 20, data })]);
+    assert!(expected_tails.contains(&tail), "{tail:?}");
     harness.assert_data(FIRST, 0..1, 4);
     harness.assert_data(FIRST, 1..2, 1);
     harness.assert_data(FIRST, 2..10, 2);
@@ -47,7 +54,9 @@ fn assert_sample(harness: &mut Harness<impl TestDisk>) {
 
 #[test]
 fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
-    for version in 1..=FORMAT_VERSION {
+    for version in 1..=MAPPED_FORMAT_VERSION {
+        let is_mapped = [3, MAPPED_FORMAT_VERSION].contains(&version);
+        let new_version = if is_mapped { MAPPED_FORMAT_VERSION } else { FORMAT_VERSION };
         let directory = create_directory();
         for (name, bytes) in read_sample(version) {
             fs::write(directory.path().join(name), bytes).unwrap();
@@ -58,7 +67,7 @@ fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
         }
         assert_eq!(wal_file.metadata().unwrap().nlink(), 1);
         let text = fs::read_to_string(directory.path().join("format")).unwrap();
-        assert_eq!(text, format!("qvol data directory, format version {FORMAT_VERSION}\n"));
+        assert_eq!(text, format!("qvol data directory, format version {new_version}\n"));
     }
 }
 
@@ -97,15 +106,81 @@ fn migration_survives_a_crash_at_each_request() {
     }
 }
 
-#[test]
-fn torn_last_batch_of_format_1_is_dropped_without_damage() {
-    let mut disk = load_sample(1, 0);
+/// Returns the offset of the payload of the last batch of format 1, which follows its metadata.
+fn find_last_payload(disk: &SimulatedDisk) -> u64 {
     let wal = disk.read_file(FileId::Wal);
-    let last_page = wal.chunks(4096).rposition(|page| page.iter().any(|byte| *byte != 0)).unwrap();
-    disk.overwrite_bytes(FileId::Wal, last_page as u64 * 4096, &[0; 512]);
+    wal.chunks(4096).rposition(|page| page.iter().any(|byte| *byte != 0)).unwrap() as u64 * 4096
+}
+
+#[test]
+fn last_batch_of_format_1_with_bad_data_causes_no_damage_and_serves_no_older_version() {
+    let mut disk = load_sample(1, 0);
+    disk.overwrite_bytes(FileId::Wal, find_last_payload(&disk), &[0; 512]);
     let mut harness = Harness::open(disk, EngineOptions::for_simulation());
+    let run = harness.read(FIRST, 0..1).remove(0);
+    assert_eq!((run.version, run.content), (4, BlockContent::Corrupt));
+    harness.assert_data(FIRST, 1..2, 1);
+    assert_eq!(harness.damaged, []);
+}
+
+#[test]
+fn last_batch_of_format_1_is_dropped_if_unwritten_and_is_a_loss_if_its_metadata_is_damaged() {
+    let offset = find_last_payload(&load_sample(1, 0)) - 4096;
+    let [mut torn, mut damaged] = [0, 1].map(|seed| load_sample(1, seed));
+    torn.overwrite_bytes(FileId::Wal, offset, &[0; 512]);
+    let mut harness = Harness::open(torn, EngineOptions::for_simulation());
     harness.assert_data(FIRST, 0..2, 1);
     assert_eq!(harness.damaged, []);
+    damaged.corrupt_byte(FileId::Wal, offset + 30);
+    assert_eq!(Harness::open(damaged, EngineOptions::for_simulation()).damaged, [FIRST]);
+}
+
+/// Changes the block at `offset` of `file`, but not its CRC32C.
+fn replace_with_colliding_block(disk: &mut SimulatedDisk, file: FileId, offset: u64) {
+    let old_block = disk.read_file(file).into_iter().skip(offset as usize);
+    let pairs = old_block.zip(build_data(0..1, COLLIDING_SEED).bytes);
+    disk.overwrite_bytes(file, offset, &Vec::from_iter(pairs.map(|(left, right)| left ^ right)));
+}
+
+#[test]
+fn entry_in_the_last_batch_of_format_1_is_unconfirmed_only_if_the_ring_has_colliding_data() {
+    for has_collision in [false, true] {
+        let mut disk = load_sample(1, 0);
+        let offset = find_last_payload(&disk) - 4096;
+        let mut frame = disk.read_file(FileId::Wal)[offset as usize..][..8192].to_vec();
+        // The batch ends with the commit of its entry.
+        edit_metadata(&mut frame, |metadata| *metadata.last_mut().unwrap() -= 1);
+        disk.overwrite_bytes(FileId::Wal, offset, &frame);
+        disk.overwrite_bytes(FileId::Wal, offset + 8192, &frame[4096..]);
+        if has_collision {
+            replace_with_colliding_block(&mut disk, FileId::Wal, offset + 4096);
+        }
+        let harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});
+        let entry = harness.get_tail(FIRST).remove(0);
+        assert_eq!((entry.index, entry.operation.is_unconfirmed()), (4, has_collision));
+    }
+}
+
+#[test]
+fn torn_checkpoint_of_a_released_format_is_not_used_although_its_blocks_collide() {
+    for (version, copy) in (1..=3).flat_map(|version| [(version, 0), (version, 1)]) {
+        for is_first_copy in [false, true] {
+            let (mut disk, file) = (load_sample(version, 0), FileId::Checkpoint(copy));
+            replace_with_colliding_block(&mut disk, file, 4096);
+            if is_first_copy {
+                let mut frame = disk.read_file(file);
+                // The header starts with the checkpoint's number.
+                edit_metadata(&mut frame, |metadata| metadata[24] += 1);
+                disk.overwrite_bytes(file, 0, &frame);
+            }
+            let mut harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});
+            if is_first_copy {
+                assert_sample(&mut harness);
+            } else {
+                assert!(!harness.get_tail(FIRST)[0].operation.is_well_formed());
+            }
+        }
+    }
 }
 
 #[test]
@@ -135,7 +210,13 @@ fn migration_on_a_full_disk_uses_the_reserve_file() {
 #[test]
 #[ignore = "run once for each new format version, and commit the result"]
 fn write_sample_of_the_current_format() {
-    let path = Path::new(SAMPLES).join(format!("format-{FORMAT_VERSION}"));
+    write_sample(FORMAT_VERSION);
+    LAYOUT.set(Layout::Mapped);
+    write_sample(MAPPED_FORMAT_VERSION);
+}
+
+fn write_sample(version: u32) {
+    let path = Path::new(SAMPLES).join(format!("format-{version}"));
     fs::create_dir(&path).unwrap();
     let mut harness = open_harness(&path, MAY_FORMAT);
     harness.put_record(RecordKey::Replica(FIRST), "promise".into());
@@ -147,5 +228,5 @@ fn write_sample_of_the_current_format() {
     harness.checkpoint();
     harness.write(FIRST, 0..1, 4);
     assert!(harness.get_backlog_bytes() > 0, "the last write must be only in the WAL");
-    fs::remove_file(path.join(FileId::Reserve.to_string())).unwrap();
+    _ = fs::remove_file(path.join(FileId::Reserve.to_string()));
 }

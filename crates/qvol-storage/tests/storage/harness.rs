@@ -7,8 +7,9 @@ use std::{
 };
 
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex, Operation,
-    Priority, Query, QueryResult, ReplicaId, Storage, StorageError, StorageEvent,
+    BLOCK_BYTES, BLOCK_SIZE, BlockChecksum, BlockContent, BlockData, BlockRun, Entry, Epoch,
+    LogIndex, Operation, Priority, Query, QueryResult, ReplicaId, Storage, StorageError,
+    StorageEvent, compute_checksum,
 };
 use qvol_storage::{
     AnyEngine, BlockLocations, Disk, EngineOptions, FileDisk, FileId, Layout, OpenError, Side,
@@ -20,6 +21,9 @@ pub const FIRST: ReplicaId = ReplicaId(1);
 pub const SECOND: ReplicaId = ReplicaId(2);
 /// Above every index that a test writes.
 pub const RECOVERY_INDEX: u64 = 1 << 40;
+/// From this seed on, each block of [`build_data`] has a zero block's CRC32C if `seed % 3` is 0, and
+/// all share another if it is 1. So does any mix of their sectors.
+pub const COLLIDING_SEED: u64 = 3000;
 /// The node polls at least this often.
 const TICK: Duration = Duration::from_millis(50);
 const MAX_STEP_COUNT: u32 = 1_000_000;
@@ -252,8 +256,20 @@ pub fn build_data(blocks: Range<u64>, seed: u64) -> BlockData {
     for (sector, sector_index) in bytes.chunks_mut(512).zip(blocks.start * 8 + 1..) {
         sector[..8].copy_from_slice(&seed.to_le_bytes());
         sector[8..16].copy_from_slice(&sector_index.to_le_bytes());
+        if seed >= COLLIDING_SEED
+            && let residue @ (0 | 1) = (seed % 3) as u32
+        {
+            let trailer = compute_checksum(&sector[..16]) ^ compute_checksum(&[0; 16]) ^ residue;
+            sector[16..20].copy_from_slice(&trailer.to_le_bytes());
+        }
     }
     BlockData::new(bytes.into())
+}
+
+/// Returns `data` with the CRC32Cs that data directory versions 1 to 3 store.
+pub fn convert_to_legacy(BlockData { bytes, .. }: BlockData) -> BlockData {
+    let checksums = bytes.chunks(BLOCK_SIZE).map(BlockChecksum::compute_legacy).collect();
+    BlockData { bytes, checksums }
 }
 
 pub fn build_write(blocks: Range<u64>, seed: u64) -> Operation {

@@ -1,5 +1,6 @@
 //! Tests of the engine through its public interface.
 
+mod colliding_checksums;
 mod crash;
 mod damage;
 mod file_systems;
@@ -9,6 +10,7 @@ mod format;
 mod harness;
 mod io_errors;
 mod isolation;
+mod last_copies;
 mod mapped_damage;
 mod mapped_space;
 mod old_files;

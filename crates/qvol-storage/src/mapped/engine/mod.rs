@@ -201,6 +201,10 @@ impl<D: Disk> MappedEngine<D> {
         for (purpose, request) in self.store.requests.drain(..) {
             self.io.start(purpose, request);
         }
+        for subtree in mem::take(&mut self.store.salvaged_losses) {
+            let change = Change::new_lost(subtree.pointer.first_block);
+            self.log_change(subtree.replica, change, ReplicaMutation::Repair);
+        }
         for (replica, reason) in mem::take(&mut self.store.defects) {
             if self.store.state.get_healthy_replica(replica).is_some() {
                 tracing::error!(%replica, reason, "replica is damaged");
@@ -442,6 +446,16 @@ impl<D: Disk> Storage for MappedEngine<D> {
     fn clear_damage(&mut self, replica: ReplicaId, _max_version: LogIndex) {
         if self.store.state.get_healthy_replica(replica).is_none() {
             self.mutate_replica(replica, ReplicaMutation::ClearDamage);
+            // A page that was unreadable gets another read, and the changes that skipped it.
+            self.store.map.forget_losses();
+            self.checkpointer.require_retry();
+        }
+    }
+
+    fn end_salvage(&mut self, replica: ReplicaId) {
+        if self.store.state.get_replica(replica).is_some_and(|it| it.salvaged_number.is_some()) {
+            self.mutate_replica(replica, ReplicaMutation::EndSalvage);
+            self.store.map.forget_losses();
         }
     }
 

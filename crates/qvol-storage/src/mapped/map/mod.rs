@@ -6,7 +6,7 @@
 pub mod page;
 pub mod update;
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeMap, ops::Range};
 
 use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, ReplicaId};
 use serde::{Deserialize, Serialize};
@@ -42,20 +42,29 @@ pub struct MissingPage {
     pub end_block: u64,
 }
 
+/// What a write-back does with a page that did not verify.
+#[derive(Clone, Copy, PartialEq)]
+pub enum PageLoss {
+    /// It replaces the page with corrupt blocks.
+    Final,
+    /// It keeps the page, which may be intact, and drops the changes to its blocks.
+    Unreadable,
+}
+
 /// The pages of all replicas' trees that are in memory.
 pub struct Map {
     salt: u64,
     /// By replica and address.
     cache: PageCache<PageId>,
     /// Pages that did not verify. They are not read again until a restart.
-    lost_pages: BTreeSet<PageId>,
+    lost_pages: BTreeMap<PageId, PageLoss>,
     /// Changes whenever stored blocks or pages may be overwritten from then on.
     revision: u64,
 }
 
 impl Map {
     pub fn new(salt: u64, cache: PageCache<PageId>) -> Self {
-        Self { salt, cache, lost_pages: BTreeSet::new(), revision: 0 }
+        Self { salt, cache, lost_pages: BTreeMap::new(), revision: 0 }
     }
 
     pub fn get_cache_mut(&mut self) -> &mut PageCache<PageId> {
@@ -116,15 +125,24 @@ impl Map {
         self.lost_pages.remove(&id);
     }
 
-    pub fn mark_lost(&mut self, id: PageId) {
-        self.lost_pages.insert(id);
+    pub fn mark_lost(&mut self, id: PageId, loss: PageLoss) {
+        self.lost_pages.insert(id, loss);
+    }
+
+    pub fn get_loss(&self, id: PageId) -> Option<PageLoss> {
+        self.lost_pages.get(&id).copied()
+    }
+
+    /// Has each lost page read again when it is next needed.
+    pub fn forget_losses(&mut self) {
+        self.lost_pages.clear();
     }
 
     /// If the page of `pointer` is lost, returns what stands for it: blocks that are corrupt at the
     /// lowest version, so that any other copy can replace them.
     pub fn get_substitute(&self, pointer: &Pointer) -> Option<Run> {
         let blocks = pointer.first_block..pointer.written_end_block;
-        (pointer.page.filter(|id| self.lost_pages.contains(id))).map(|_| Run {
+        (pointer.page.filter(|id| self.lost_pages.contains_key(id))).map(|_| Run {
             blocks,
             version: 1,
             content: Content::Corrupt,

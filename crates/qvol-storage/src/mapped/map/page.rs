@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_SIZE, Checksums, LogIndex, ReplicaId, compute_checksum};
+use qvol_core::{BLOCK_SIZE, BlockChecksum, Checksums, LogIndex, ReplicaId, compute_checksum};
 use serde::{Deserialize, Serialize};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
@@ -144,7 +144,9 @@ struct RawRun {
     version: U64,
     /// [`KIND_ZERO`], [`KIND_CORRUPT`], or the block count of data.
     kind: u8,
-    address: [u8; 7],
+    address: [u8; 6],
+    /// Of all checksums of the run.
+    checksum_kind: u8,
     /// Without data, the block count. For one block of data, its checksum. For more, the offset of
     /// their checksums in the page's body.
     value: U32,
@@ -171,14 +173,17 @@ impl RawRun {
             let address = Some(Address::from_le_bytes(address) + start);
             Content::Data { address, checksums, bytes: Bytes::new() }
         };
+        let build_checksum = |value| BlockChecksum::from_parts(self.checksum_kind, value);
         let content = match self.kind {
             KIND_ZERO => Content::Zero,
             KIND_CORRUPT => Content::Corrupt,
-            1 => build_data(Checksums::from_buf_and_len([self.value.get(); 4], 1)),
+            1 => build_data(Checksums::from_buf_and_len([build_checksum(self.value.get()); 2], 1)),
             _ => {
                 let (words, _) = body[self.value.get() as usize..].as_chunks();
                 let words = &words[start as usize..end as usize];
-                build_data(words.iter().copied().map(u32::from_le_bytes).collect())
+                build_data(
+                    words.iter().copied().map(u32::from_le_bytes).map(build_checksum).collect(),
+                )
             }
         };
         Run { blocks, version: self.version.get(), content }
@@ -234,26 +239,29 @@ pub fn encode_leaf(page: &mut [u8], owner: PageOwner, runs: &[Run]) -> Pointer {
     let body = start_page(page, owner, runs.len());
     let (mut offset, mut summary) = (runs.len() * size_of::<RawRun>(), Pointer::default());
     for (index, run) in runs.iter().enumerate() {
+        let mut checksum_kind = 0;
         let (kind, address, value) = match &run.content {
             Content::Zero => (KIND_ZERO, 0, run.get_block_count() as u32),
             Content::Corrupt => (KIND_CORRUPT, 0, run.get_block_count() as u32),
             Content::Data { address, checksums, .. } => {
-                let mut value = checksums[0];
+                let mut value;
+                (checksum_kind, value) = checksums[0].to_parts();
                 if checksums.len() > 1 {
                     value = offset as u32;
                     for (word, checksum) in
                         body[offset..].as_chunks_mut().0.iter_mut().zip(checksums)
                     {
-                        *word = checksum.to_le_bytes();
+                        *word = checksum.to_parts().1.to_le_bytes();
                     }
-                    offset += size_of_val(&checksums[..]);
+                    offset += checksums.len() * size_of::<u32>();
                 }
                 (checksums.len() as u8, address.expect("stored data has an address"), value)
             }
         };
-        let [address @ .., _] = address.to_le_bytes();
+        let [address @ .., _, _] = address.to_le_bytes();
         let (first_block, version) = ((run.blocks.start as u32).into(), run.version.into());
-        let entry = RawRun { first_block, version, kind, address, value: value.into() };
+        let entry =
+            RawRun { first_block, version, kind, address, checksum_kind, value: value.into() };
         body[index * size_of::<RawRun>()..][..size_of::<RawRun>()]
             .copy_from_slice(entry.as_bytes());
         summary.written_end_block = summary.written_end_block.max(run.blocks.end);
@@ -301,7 +309,10 @@ mod tests {
     use super::*;
 
     fn build_data(blocks: Range<u64>, version: LogIndex, address: Address) -> Run {
-        let checksums = blocks.clone().map(|block| (block * version) as u32).collect();
+        let checksums = blocks
+            .clone()
+            .map(|block| BlockChecksum::from_parts(version as u8 % 2, block as u32))
+            .collect();
         let content = Content::Data { address: Some(address), checksums, bytes: Bytes::new() };
         Run { blocks, version, content }
     }

@@ -54,6 +54,8 @@ pub trait Transaction {
     /// Returns the content of `subtree`, which describes `blocks`, and frees its page. Returns
     /// `None` while the page is being read.
     fn take_node(&mut self, subtree: &Subtree, blocks: Range<u64>) -> Option<Node>;
+    /// Returns whether `subtree` has to stay as it is, without the changes to its blocks.
+    fn skip_subtree(&mut self, subtree: &Subtree) -> bool;
     /// Frees `subtree` and all that it refers to.
     fn discard_subtree(&mut self, subtree: Subtree);
     /// Stores the data of `run`, and appends the result to `output`.
@@ -240,6 +242,11 @@ impl TreeUpdate {
             frame.children.pop_front();
             frame.push_child(Pointer::new_uniform(&run), transaction);
             return Step::Advanced(change.is_some_and(|run| run.blocks.end == blocks.end).into());
+        }
+        if transaction.skip_subtree(&child) {
+            frame.children.pop_front();
+            frame.push_child(child.pointer, transaction);
+            return Step::Advanced(0);
         }
         let Some(node) = transaction.take_node(&child, blocks.clone()) else {
             return Step::WaitingForPage;

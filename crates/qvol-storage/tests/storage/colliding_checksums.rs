@@ -1,0 +1,142 @@
+//! Tears, read errors and lost writes are noticed although all blocks have a zero block's CRC32C.
+
+use std::{cell::RefCell, ops::Range};
+
+use qvol_core::{BlockContent, Operation, Storage, compute_checksum};
+use qvol_storage::{EngineOptions, FileId, Request, Side};
+
+use crate::{
+    damage::create_checkpointed,
+    files::{MAY_FORMAT, create_directory, open_harness},
+    filtered_disk::FilteredDisk,
+    harness::{
+        COLLIDING_SEED, FIRST, Harness, TestDisk, build_data, build_entry, convert_to_legacy,
+        repeat_on_mapped_layout,
+    },
+    io_errors::fail_if,
+};
+
+/// Returns a write with CRC32Cs, as the data of earlier formats has. Each is that of a zero block.
+fn build_legacy_write(blocks: Range<u64>, number: u64) -> Operation {
+    let data = convert_to_legacy(build_data(blocks.clone(), COLLIDING_SEED + 3 * number));
+    assert_eq!(compute_checksum(&data.bytes[..4096]), compute_checksum(&[0; 4096]));
+    Operation::Write { first_block: blocks.start, data }
+}
+
+fn list_corrupt_blocks(harness: &mut Harness<impl TestDisk>, blocks: Range<u64>) -> Vec<u64> {
+    let runs = harness.read(FIRST, blocks).into_iter();
+    runs.filter(|run| run.content == BlockContent::Corrupt)
+        .flat_map(|run| run.get_blocks())
+        .collect()
+}
+
+#[test]
+fn stop_in_the_middle_of_a_checkpoint_loses_nothing() {
+    let (mut harness, options) = (create_checkpointed(), EngineOptions::for_simulation());
+    harness.append_entry(FIRST, build_entry(2, build_legacy_write(0..2, 2))).unwrap();
+    harness.checkpoint();
+    harness.commit_entries(FIRST, 2);
+    let entry = build_entry(3, build_legacy_write(4..8, 3));
+    harness.append_entry(FIRST, entry.clone()).unwrap();
+    harness.sync();
+
+    let (mut disk, first_write) = (harness.engine.into_disk(), RefCell::new(None));
+    let filter = |request: &Request| {
+        let Request::Write { file: FileId::Checkpoint(copy), buffers, .. } = request else {
+            return Ok(());
+        };
+        first_write.replace(Some((*copy, buffers.concat())));
+        fail_if(true)
+    };
+    Harness::open(FilteredDisk::new(&mut disk, filter), options)
+        .run_until(|_| first_write.borrow().is_some());
+    let (first_copy, frame) = first_write.take().unwrap();
+    // The new frame is longer than the old one, so a torn copy has both old and missing blocks.
+    for copy in [first_copy, first_copy ^ 1] {
+        for length in (4096..=frame.len()).step_by(4096) {
+            disk.overwrite_bytes(FileId::Checkpoint(copy), 0, &frame[..length]);
+            let harness = Harness::open(disk.clone(), options);
+            let tail = harness.get_tail(FIRST);
+            assert!(tail.iter().eq([&entry]), "copy {copy} was written up to byte {length}");
+            assert_eq!(harness.damaged, []);
+        }
+    }
+}
+
+#[test]
+fn unreadable_block_is_corrupt() {
+    let mut harness = create_checkpointed();
+    harness.apply(FIRST, build_legacy_write(0..4, 2)).unwrap();
+    harness.checkpoint();
+    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    harness.get_disk_mut().make_unreadable(file, offset);
+    assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [2]);
+}
+
+#[test]
+fn blocks_that_are_cut_off_a_real_file_are_corrupt() {
+    let directory = create_directory();
+    let mut harness = open_harness(directory.path(), MAY_FORMAT);
+    harness.apply(FIRST, build_legacy_write(0..4, 1)).unwrap();
+    harness.checkpoint();
+    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    let path = directory.path().join(file.to_string());
+    std::fs::File::options().write(true).open(path).unwrap().set_len(offset).unwrap();
+    assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [2, 3]);
+}
+
+#[test]
+fn unreadable_block_of_a_large_tail_entry_hides_its_data() {
+    let mut harness = create_checkpointed();
+    harness.append_entry(FIRST, build_entry(2, build_legacy_write(0..64, 2))).unwrap();
+    harness.sync();
+    let (file, offset) = harness.locate_data(FIRST, 5, Side::B);
+    let harness = harness.restart(|disk| disk.make_unreadable(file, offset));
+    assert!(!harness.get_tail(FIRST)[0].operation.is_well_formed());
+}
+
+#[test]
+fn blocks_in_unreadable_pages_of_the_wal_are_corrupt() {
+    let mut harness = create_checkpointed();
+    harness.apply(FIRST, build_legacy_write(0..6, 2)).unwrap();
+    let start = harness.get_disk().list_wal_writes().pop().unwrap().start;
+    let mut harness = harness.restart(|disk| {
+        (1..5).for_each(|index| disk.make_unreadable(FileId::Wal, start + index * 4096));
+    });
+    assert_eq!(list_corrupt_blocks(&mut harness, 0..6), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn block_that_is_unreadable_in_both_checkpoints_stays_lost_after_they_are_rewritten() {
+    let mut harness = create_checkpointed();
+    harness.append_entry(FIRST, build_entry(2, build_legacy_write(0..4, 2))).unwrap();
+    harness.checkpoint();
+    let harness = harness.restart(|disk| {
+        (0..2).for_each(|copy| disk.make_unreadable(FileId::Checkpoint(copy), 8192));
+    });
+    let mut harness = harness.restart(|_| {});
+    harness.commit_entries(FIRST, 2);
+    assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [1]);
+}
+
+#[test]
+fn new_block_whose_write_the_device_lost_is_corrupt() {
+    for old_block in [build_data(1..2, COLLIDING_SEED).bytes, vec![0; 4096].into()] {
+        let mut harness = create_checkpointed();
+        harness.write(FIRST, 0..4, COLLIDING_SEED + 3);
+        harness.checkpoint();
+        let (file, offset) = harness.locate_data(FIRST, 1, Side::A);
+        let mut harness = harness.restart(|disk| disk.overwrite_bytes(file, offset, &old_block));
+        assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [1]);
+    }
+}
+
+repeat_on_mapped_layout! {
+    stop_in_the_middle_of_a_checkpoint_loses_nothing,
+    unreadable_block_is_corrupt,
+    blocks_that_are_cut_off_a_real_file_are_corrupt,
+    unreadable_block_of_a_large_tail_entry_hides_its_data,
+    blocks_in_unreadable_pages_of_the_wal_are_corrupt,
+    block_that_is_unreadable_in_both_checkpoints_stays_lost_after_they_are_rewritten,
+    new_block_whose_write_the_device_lost_is_corrupt,
+}

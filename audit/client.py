@@ -22,6 +22,8 @@ QUEUE_DEPTH = 16
 HEAVY_RATE = 20_000
 RECONNECT_SECONDS = 0.1
 MAX_READS_PER_POLL = 256
+# Half of the zeroing requests up to this size are ordinary writes, whose blocks have checksums.
+MAX_ZERO_DATA_BYTES = 32 << 10
 
 
 @dataclass
@@ -229,6 +231,9 @@ class Client:
             )
         elif kind == "write":
             request.buffer = encode_sectors(request_id, self.volume.salt, sectors)
+            self.handle.aio_pwrite(request.buffer, offset, complete_request)
+        elif kind == "zero" and request_id % 2 and length <= MAX_ZERO_DATA_BYTES:
+            request.buffer = bytes(length)
             self.handle.aio_pwrite(request.buffer, offset, complete_request)
         elif kind == "zero":
             self.handle.aio_zero(length, offset, complete_request)

@@ -74,3 +74,15 @@ def corrupt_wal(path: Path, payload: bytes, generator: random.Random) -> str | N
         file.seek(defects[name][0])
         file.write(defects[name][1])
     return name
+
+
+def tear_checkpoint(directory: Path, generator: random.Random) -> None:
+    """Leaves one of two equal checkpoints as a stop after its metadata does. The node must be stopped."""
+    paths = [directory / f"checkpoint-{copy}" for copy in range(2)]
+    frame = paths[0].read_bytes()
+    if frame == paths[1].read_bytes():
+        metadata_bytes = int.from_bytes(frame[12:16], "little")
+        payload_offset = metadata_bytes + -metadata_bytes % BLOCK_BYTES
+        with generator.choice(paths).open("r+b") as file:
+            file.seek(payload_offset)
+            file.write(bytes(len(frame) - payload_offset))

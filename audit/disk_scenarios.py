@@ -14,6 +14,7 @@ from corruption import (
     corrupt_wal,
     count_corrupt_blocks,
     has_enough_blocks,
+    tear_checkpoint,
 )
 from files import BLOCK_BYTES, SIDE_KINDS, copy_files
 from loop_disk import mount_loop_disk
@@ -174,6 +175,17 @@ def corrupt_last_batch(nemesis: Nemesis, volume: str) -> None:
     restart_without_witnesses(nemesis, volume, [failed_node, stale], is_in_doubt=False)
     for client in writers:
         client.is_writer = True
+
+
+def stop_during_checkpoint(nemesis: Nemesis, volume: str) -> None:
+    """Reads from a majority that includes a node whose last checkpoint was torn."""
+    failed_node = nemesis.choose_killable_member(volume)
+    other = next(n for n in nemesis.list_members(volume) if n != failed_node)
+    nemesis.inject_fault([failed_node], nemesis.generator.choice(["stop", "kill"]))
+    tear_checkpoint(nemesis.cluster.get_data_directory(failed_node), nemesis.generator)
+    nemesis.end_fault([failed_node])
+    nemesis.inject_fault([other])
+    nemesis.read_volumes()
 
 
 def take_snapshot(nemesis: Nemesis, node: str) -> Path:

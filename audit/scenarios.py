@@ -38,6 +38,7 @@ PROCESS_SCENARIOS: list[Scenario] = [
     connection_scenarios.queue_writes_on_paused_node,
     command_scenarios.delay_handover,
     disk_scenarios.corrupt_last_batch,
+    disk_scenarios.stop_during_checkpoint,
     disk_scenarios.restore_snapshot,
     disk_scenarios.restore_replica_files,
     disk_scenarios.truncate_replica_files,

@@ -15,6 +15,7 @@ mod uri;
 
 pub use bench::BenchArgs;
 pub use check::CheckArgs;
+pub use pattern::add_crc_trailer;
 pub use statistics::Percentiles;
 pub use uri::NbdUri;
 

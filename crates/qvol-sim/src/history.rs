@@ -134,6 +134,8 @@ pub(crate) struct History {
     /// By id.
     connections: Vec<Connection>,
     pub acknowledged_write_count: u64,
+    /// Whether some small [`Access::Zero`] requests are sent as ordinary writes.
+    pub writes_zeroes_as_data: bool,
     tick: Tick,
 }
 
@@ -249,6 +251,12 @@ impl History {
         match request.access {
             Access::Read => IoRequest::Read { offset, length },
             Access::Extents => IoRequest::Extents { offset, length },
+            // Zeroes as data have checksums, which a discard has not.
+            Access::Zero
+                if index.is_multiple_of(4) && length <= 32 << 10 && self.writes_zeroes_as_data =>
+            {
+                IoRequest::Write { offset, data: encode_sectors(0, request.sectors.clone()) }
+            }
             Access::Zero => IoRequest::Zero { offset, length },
             Access::Fill => IoRequest::Write { offset, data: FILL_DATA.slice(..length as usize) },
             Access::Write => IoRequest::Write {

@@ -1,4 +1,5 @@
-//! The data that clients write. Each sector names its write and its position.
+//! The data that clients write. Each sector names its write and its position. The blocks of
+//! two writes in three have colliding CRC32Cs.
 
 use std::sync::LazyLock;
 
@@ -24,11 +25,17 @@ fn build_word(value: Value, sector: u64) -> [u8; WORD_SIZE] {
     (position << 32 | u64::from(value)).to_le_bytes()
 }
 
+fn build_sector(value: Value, sector: u64) -> [u8; SECTOR_SIZE as usize] {
+    let mut bytes = [0; SECTOR_SIZE as usize];
+    bytes.as_chunks_mut().0.fill(build_word(value, sector));
+    qvol_check::add_crc_trailer(&mut bytes, value.into());
+    bytes
+}
+
 pub(crate) fn encode_sectors(value: Value, sectors: std::ops::Range<u64>) -> Bytes {
     let mut bytes = Vec::with_capacity(((sectors.end - sectors.start) * SECTOR_SIZE) as usize);
     for sector in sectors {
-        let words = [build_word(value, sector); SECTOR_SIZE as usize / WORD_SIZE];
-        bytes.extend_from_slice(words.as_flattened());
+        bytes.extend_from_slice(&build_sector(value, sector));
     }
     bytes.into()
 }
@@ -37,8 +44,7 @@ pub(crate) fn encode_sectors(value: Value, sectors: std::ops::Range<u64>) -> Byt
 pub(crate) fn decode_sectors(bytes: &[u8], first_sector: u64) -> impl Iterator<Item = Value> {
     bytes.chunks(SECTOR_SIZE as usize).zip(first_sector..).map(|(bytes, sector)| {
         let value = Value::from_le_bytes(*bytes.first_chunk().expect("a sector is not empty"));
-        let is_intact = bytes.starts_with(&build_word(value, sector))
-            && bytes[WORD_SIZE..] == bytes[..SECTOR_SIZE as usize - WORD_SIZE];
+        let is_intact = bytes == build_sector(value, sector);
         assert!(is_intact, "sector {sector} holds bytes that no client wrote there");
         value
     })

@@ -124,7 +124,7 @@ impl Recorder {
         let blocks =
             client.submit_write(index, offset, length, tag).chunks_mut(block_size as usize);
         for (block, offset) in blocks.zip(self.list_offsets(&request)) {
-            pattern.fill(offset, value, block);
+            pattern.fill_colliding(offset, value, block);
         }
     }
 
@@ -138,7 +138,8 @@ impl Recorder {
                 (Some(value), Some(_)) => (Action::Write(value), now),
                 (Some(value), None) => (Action::IndeterminateWrite(value), UNBOUNDED),
                 (None, Some(data)) => {
-                    let value = pattern.decode(offset, &data[index * block_size..][..block_size]);
+                    let value =
+                        pattern.decode_colliding(offset, &data[index * block_size..][..block_size]);
                     (value.map_or(Action::TornRead, Action::Read), now)
                 }
                 (None, None) => return None,

@@ -93,6 +93,7 @@ impl Run {
         world.trace(format_args!("{plan:?}"));
         let mut rng = world.rng.fork();
         world.link_conditions = plan.links;
+        world.history.writes_zeroes_as_data = true;
         let draw_placement = |_| {
             let mut hosts: Vec<_> = world.list_hosts().collect();
             rng.shuffle(&mut hosts);

@@ -96,6 +96,8 @@ def unreadable_wal():
     path, offset = find_content([disk.mount_point / "wal"], encode_label("new", 2))
     disk.add_bad_sectors(path, offset // BLOCK_SIZE * BLOCK_SIZE, 4 * BLOCK_SIZE)
     scenario.start_nodes("node1")
+    # The start repeats the read for 10 s.
+    scenario.cluster.wait_until_healthy()
     scenario.scrub_and_check_reads("node1", "node2")
 
 

@@ -12,16 +12,17 @@ torn and whole, and damage was not considered.
 - An entry of such a batch is *unconfirmed* if a block fails its CRC32C, or if that value is a zero block's or is shared by
   different pages of the ring. The mark is a kind of checksum, so it survives restarts and reaches the candidate.
 - An unconfirmed copy counts only beside an equal or a confirmed one, and the recovered entry replaces it.
-- If all voters have answered, and all copies are unconfirmed and no two are equal, no quorum had the entry, and it is dropped.
+- Once all voters have answered, the only readable copy of several counts too. The first version of the fix dropped it, and lost an
+  acknowledged write whose blocks collide and whose other copy had a flipped bit. Otherwise no quorum had the entry, and it is dropped.
 - Invalid metadata that fits in one sector cannot be torn, so it counts as a lost batch.
 
 **Rejected.** Treating every doubtful block as corrupt loses data at an ordinary upgrade, since all three replicas then have the
 same unproven last batch. Keeping a failed entry as plainly unreadable blocks a volume for good after a power cut that tore it on two nodes.
 
 **Left.** If the other two replicas committed the entry, the holder of a torn copy whose blocks all collide may apply it before any
-copy arrives. It then compares itself with the other voters, which reports the difference but cannot repair it. Damage that
-destroys the last batch's first sector still looks like a batch that was never written.
+copy arrives. It then compares itself with the other voters, which reports the difference but cannot repair it. A torn copy is also accepted if the
+same power cut tore the only other one visibly. Damage that destroys the last batch's first sector still looks like a batch that was never written.
 
-**Tests.** The three `last_batch_of_format_1` tests in `format.rs`, and `unconfirmed_copy_is_intact_only_beside_an_equal_one`.
+**Tests.** The three `last_batch_of_format_1` tests in `format.rs`, and `unconfirmed_copy_is_intact_only_if_a_quorum_may_have_had_it`.
 
 **Cost.** At the upgrade from 0.1.0 with a host down, a volume waits for that host if only one of the other two has an unconfirmed entry.

@@ -65,11 +65,6 @@ fn list_table_files(directory: &Path) -> Vec<PathBuf> {
     paths.filter(|path| path.extension().is_some_and(|extension| extension == "table")).collect()
 }
 
-/// The node refuses the declaration if it has no replica that counts as copied.
-fn declare_copy_exact(cluster: &TestCluster, node: &str) {
-    cluster.build_command(&["host", "declare-exact", node]).output().unwrap();
-}
-
 #[track_caller]
 fn assert_volume_content(cluster: &TestCluster, node: &str, expected: &[u8]) {
     let path = cluster.get_directory().join("volume.raw");
@@ -107,7 +102,7 @@ fn check_fixture(archive_name: &str, table_count: usize) {
     let cluster = TestCluster::start_in(directory, &["--nodes", "3", "--set", "wal_size=2MiB"]);
     // Extracting the archive has copied the directories of killed nodes.
     for node in NODES {
-        declare_copy_exact(&cluster, node);
+        cluster.run(&["host", "declare-exact", node]);
     }
     cluster.wait_until_healthy(VOLUME);
     for node in NODES {

@@ -252,9 +252,9 @@ impl Candidate {
         let commit_index = promises().map(|promise| promise.commit_index).max()?;
         let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
         let copies = EntryCopies::new(promises().flat_map(|it| &it.tail).filter(|it| is_valid(it)));
-        let mut valid = copies.list_intact(self.config.voters.len());
         let has_all_voters = (self.config.voters.iter().chain(&self.config.next_voters))
             .all(|voter| self.get_promise(*voter).is_some());
+        let mut valid = copies.list_intact(has_all_voters, self.config.voters.len());
         // An unreadable entry may have been acknowledged, so its holder counts only beside a copy.
         let is_known = |entry: &Entry| {
             !is_valid(entry)
@@ -330,13 +330,19 @@ impl<'a> EntryCopies<'a> {
         Self(copies)
     }
 
-    /// An unconfirmed copy is intact only beside an equal one, if there is another voter.
-    fn list_intact(&self, voter_count: usize) -> BTreeMap<LogIndex, &'a Entry> {
+    /// An unconfirmed copy is intact beside an equal one, or as the only voter's. So it is if all other
+    /// holders' copies are unreadable: it is then the last copy of a write that may be acknowledged.
+    fn list_intact(
+        &self,
+        has_all_voters: bool,
+        voter_count: usize,
+    ) -> BTreeMap<LogIndex, &'a Entry> {
         let find_intact = |copies: &Vec<&'a Entry>| {
-            copies.iter().copied().rfind(|entry| {
-                let count_equal = || copies.iter().filter(|other| *other == entry).count();
-                entry.operation.is_well_formed()
-                    && (!entry.operation.is_unconfirmed() || count_equal() >= voter_count.min(2))
+            let readable = || copies.iter().copied().filter(|it| it.operation.is_well_formed());
+            readable().rfind(|entry| {
+                !entry.operation.is_unconfirmed()
+                    || readable().filter(|other| other == entry).count() >= voter_count.min(2)
+                    || (has_all_voters && copies.len() > 1 && readable().count() == 1)
             })
         };
         self.0.values().filter_map(find_intact).map(|entry| (entry.index, entry)).collect()
@@ -367,16 +373,20 @@ mod tests {
     }
 
     #[test]
-    fn unconfirmed_copy_is_intact_only_beside_an_equal_one() {
+    fn unconfirmed_copy_is_intact_only_if_a_quorum_may_have_had_it() {
         let [whole, torn, unreadable] = [Some(1), Some(2), None].map(build_unconfirmed);
         let find_intact = |copies: &[&Entry], voter_count| {
-            EntryCopies::new(copies.iter().copied()).list_intact(voter_count).remove(&1).cloned()
+            EntryCopies::new(copies.iter().copied())
+                .list_intact(true, voter_count)
+                .remove(&1)
+                .cloned()
         };
         assert_eq!(find_intact(&[&torn], 3), None);
         assert_eq!(find_intact(&[&whole, &torn, &unreadable], 3), None);
         assert_eq!(find_intact(&[&unreadable, &unreadable], 3), None);
         assert_eq!(find_intact(&[&whole, &whole, &torn], 3), Some(whole.clone()));
         assert_eq!(find_intact(&[&whole.to_confirmed(), &torn], 3), Some(whole.to_confirmed()));
+        assert_eq!(find_intact(&[&whole, &unreadable], 3), Some(whole.clone()));
         assert_eq!(find_intact(&[&whole], 1), Some(whole.clone()));
     }
 }

@@ -100,10 +100,15 @@ fn check_fixture(archive_name: &str, table_count: usize) {
     }
 
     let cluster = TestCluster::start_in(directory, &["--nodes", "3", "--set", "wal_size=2MiB"]);
-    // Extracting the archive has copied the directories of killed nodes.
+    // Extracting the archive has copied the directories of killed nodes. Each is declared exact while
+    // it runs alone, because a majority would replace the third replica.
+    cluster.control_nodes("kill", &NODES);
     for node in NODES {
+        cluster.control_nodes("start", &[node]);
         cluster.run(&["host", "declare-exact", node]);
+        cluster.control_nodes("kill", &[node]);
     }
+    cluster.control_nodes("start", &NODES);
     cluster.wait_until_healthy(VOLUME);
     for node in NODES {
         assert_volume_content(&cluster, node, &expected);

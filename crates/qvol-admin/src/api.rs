@@ -4,15 +4,19 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    extract::{FromRequest, FromRequestParts, Path, Query, Request, State},
-    http::{header::CONTENT_TYPE, request::Parts},
-    response::IntoResponse,
+    extract::{FromRequest, FromRequestParts, MatchedPath, Path, Query, Request, State},
+    http::{Method, header::CONTENT_TYPE, request::Parts},
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse, Response},
     routing::get,
 };
 use qvol_catalog::Operation;
 use qvol_core::{Call, HostCall, VolumeCall, VolumeId, VolumeSelector, VolumeState};
 use serde::{Deserialize, de::DeserializeOwned};
-use utoipa::{IntoParams, OpenApi, openapi};
+use utoipa::{
+    IntoParams, OpenApi,
+    openapi::{self, path::ParameterIn},
+};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
@@ -66,8 +70,42 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(set_resync_limits))
         .split_for_parts();
     add_error_responses(&mut document);
+    let full =
+        full.route_layer(from_fn_with_state(Arc::new(document.paths.clone()), check_query_keys));
     let full = full.route("/openapi.json", get(Json(document)));
     (full.with_state(service.clone()), Router::from(read_only).with_state(service.clone()))
+}
+
+/// Refuses a query key that the operation does not declare. A misspelled `id` would otherwise let a
+/// request act on whichever volume has the name.
+async fn check_query_keys(
+    State(paths): State<Arc<openapi::Paths>>,
+    route: MatchedPath,
+    Options(query): Options<Vec<(String, String)>>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let item = paths.paths.get(route.as_str()).filter(|_| route.as_str().starts_with("/v1/"));
+    let operation = item.and_then(|item| match *request.method() {
+        Method::POST => item.post.as_ref(),
+        Method::PUT => item.put.as_ref(),
+        Method::DELETE => item.delete.as_ref(),
+        _ => item.get.as_ref(),
+    });
+    if let Some(operation) = operation {
+        let keys = Vec::from_iter(operation.parameters.iter().flatten().filter_map(|parameter| {
+            match parameter {
+                openapi::RefOr::T(it) if it.parameter_in == ParameterIn::Query => Some(&it.name),
+                _ => None,
+            }
+        }));
+        if let Some((key, _)) = query.iter().find(|(key, _)| !keys.contains(&key)) {
+            return Err(ApiError::invalid(format!(
+                "unknown query key {key:.80?}; this operation takes {keys:?}"
+            )));
+        }
+    }
+    Ok(next.run(request).await)
 }
 
 fn add_error_responses(document: &mut openapi::OpenApi) {
@@ -136,6 +174,8 @@ struct IdQuery {
 struct SurvivorQuery {
     /// The host whose copy becomes the new volume. By default, the most complete copy's.
     from: Option<String>,
+    /// Plan even if the store, which may be the only one to know of a deletion, does not answer.
+    without_store: Option<bool>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -252,9 +292,9 @@ async fn get_volume(
     State(service): Shared,
     Selected(selector): Selected,
 ) -> JsonResult<VolumeReport> {
-    let (_, volume) = match selector.id {
-        Some(_) => service.cluster.select_volume(&selector).await?,
-        None => service.cluster.find_volume(&selector.name).await?,
+    let volume = match selector.id {
+        Some(_) => service.cluster.select_volume(&selector).await?.1,
+        None => service.cluster.find_owner(&selector.name).await?,
     };
     Ok(Json(volume.into_detailed_report()))
 }
@@ -279,13 +319,14 @@ async fn get_version(
 }
 
 /// Runs a command if the volume still has the expected id and version. A delete needs the store.
-#[utoipa::path(post, path = "/v1/volumes/{name}/commands", params(Name), request_body = CommandRequest, responses((status = OK, description = "Success", body = CommandReport)))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/commands", params(Name, IdQuery), request_body = CommandRequest, responses((status = OK, description = "Success", body = CommandReport)))]
 async fn send_command(
     State(service): Shared,
-    Path(path): Path<Name>,
+    Selected(selector): Selected,
     Body(request): Body<CommandRequest>,
 ) -> JsonResult<CommandReport> {
-    service.send_command(&path.name, &request).await.map(Json)
+    service.cluster.check_selector(&selector, request.expected.id).await?;
+    service.send_command(&selector.name, &request).await.map(Json)
 }
 
 /// Lists the copies of a volume that has no majority.
@@ -298,13 +339,13 @@ async fn plan_abandonment(
 }
 
 /// Deletes the plan's copies if they are unchanged, and frees the name. Needs the store.
-#[utoipa::path(post, path = "/v1/volumes/{name}/abandonment", params(Name), request_body = AbandonmentPlan, responses((status = OK, description = "Success")))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/abandonment", params(Name, IdQuery), request_body = AbandonmentPlan, responses((status = OK, description = "Success")))]
 async fn abandon_volume(
     State(service): Shared,
     Selected(selector): Selected,
     Body(plan): Body<AbandonmentPlan>,
 ) -> ApiResult<()> {
-    service.abandon_volume(&selector.name, &plan).await
+    service.abandon_volume(&selector, &plan).await
 }
 
 /// Grows a volume. Needs the store.
@@ -382,12 +423,12 @@ async fn get_top(
 }
 
 /// Starts to verify every replica of a volume against its checksums.
-#[utoipa::path(put, path = "/v1/volumes/{name}/scrub", params(Name), responses((status = OK, description = "Success", body = BroadcastReport)))]
+#[utoipa::path(put, path = "/v1/volumes/{name}/scrub", params(Name, IdQuery), responses((status = OK, description = "Success", body = BroadcastReport)))]
 async fn start_scrub(
     State(service): Shared,
-    Path(path): Path<Name>,
+    Selected(selector): Selected,
 ) -> JsonResult<BroadcastReport> {
-    let (survey, volume) = service.cluster.find_volume(&path.name).await?;
+    let (survey, volume) = service.cluster.select_volume(&selector).await?;
     let call = HostCall::StartScrub(volume.location.volume);
     let calls = volume.location.nodes.iter().map(|node| (*node, call.clone()));
     Ok(Json(service.cluster.broadcast(&survey, calls).await))
@@ -400,18 +441,21 @@ async fn plan_recovery(
     Selected(selector): Selected,
     Options(query): Options<SurvivorQuery>,
 ) -> JsonResult<RecoveryPlan> {
-    service.plan_recovery(&selector, query.from.as_deref()).await.map(Json)
+    service
+        .plan_recovery(&selector, query.from.as_deref(), query.without_store == Some(true))
+        .await
+        .map(Json)
 }
 
 /// Carries out a recovery plan if its survivor is unchanged. The new volume may lack writes.
-#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", params(Name, CancelQuery), request_body = RecoveryPlan, responses((status = OK, description = "Success", body = RecoveryReport)))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/recovery", params(Name, IdQuery, CancelQuery), request_body = RecoveryPlan, responses((status = OK, description = "Success", body = RecoveryReport)))]
 async fn recover_volume(
     State(service): Shared,
-    Path(path): Path<Name>,
+    Selected(selector): Selected,
     Options(query): Options<CancelQuery>,
     Body(plan): Body<RecoveryPlan>,
 ) -> JsonResult<RecoveryReport> {
-    service.recover_volume(&path.name, plan, query.cancel == Some(true)).await.map(Json)
+    service.recover_volume(&selector, plan, query.cancel == Some(true)).await.map(Json)
 }
 
 /// Cancels a create that has no replicas yet. Needs the store.
@@ -472,7 +516,7 @@ async fn check_stop(
     State(service): Shared,
     Body(selection): Body<HostSelection>,
 ) -> JsonResult<StopVerdict> {
-    maintenance::check_stop(&service.cluster.survey_all().await?, &selection).map(Json)
+    maintenance::check_stop(&service, &selection).await.map(Json)
 }
 
 /// Overrides the hosts' configured resync limits, across restarts.

@@ -158,11 +158,15 @@ impl Client {
         &self,
         selector: &VolumeSelector,
         from: Option<&str>,
+        is_store_optional: bool,
     ) -> ApiResult<RecoveryPlan> {
         let mut path = format_volume_path(selector, "/recovery")?;
         if let Some(host) = from {
             qvol_core::validate_name(host).map_err(ApiError::invalid)?;
             path += &format!("&from={host}");
+        }
+        if is_store_optional {
+            path += "&without_store=true";
         }
         self.get(&path)
     }

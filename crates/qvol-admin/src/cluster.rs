@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use qvol_catalog::{Catalog, StoreState};
 use qvol_core::{
     Call, CallError, CallResult, CatalogCopy, HostCall, HostStatus, NodeClient, NodeId, Reply,
 };
@@ -39,6 +40,8 @@ const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
     pub node: Arc<dyn NodeClient>,
+    /// Only its health is read.
+    pub catalog: Catalog,
     /// Bounds the surveys of many hosts that run at once.
     pub survey_permits: Semaphore,
 }
@@ -89,7 +92,14 @@ impl Cluster {
     pub async fn survey_hosts(&self, catalog: CatalogCopy, nodes: &[NodeId]) -> Survey {
         let replies = self.ask_hosts(nodes, HostCall::GetBriefStatus).await.into_iter();
         let answers = replies.filter_map(|(node, reply)| Some((node, to_host_status(reply)?)));
-        Survey { catalog, answers: answers.collect() }
+        self.build_survey(catalog, answers.collect())
+    }
+
+    fn build_survey(&self, catalog: CatalogCopy, answers: BTreeMap<NodeId, HostStatus>) -> Survey {
+        let store = self.catalog.get_health();
+        let is_catalog_current =
+            store.state == StoreState::Available && !store.is_repairing && !store.is_sync_deferred;
+        Survey { catalog, is_catalog_current, answers }
     }
 
     /// Returns the replies of the `nodes` that answer in time.
@@ -140,7 +150,7 @@ impl Cluster {
                     answers.insert(node, status);
                 }
                 Some((_, None)) => {}
-                None => return (Survey { catalog, answers }, asked_nodes),
+                None => return (self.build_survey(catalog, answers), asked_nodes),
             }
         }
     }

@@ -65,9 +65,8 @@ impl Problem {
             | StateLost | InvariantViolated | NameConflict | DuplicateNode => Severity::Critical,
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
-            | WriterDisplaced | TooManyFences | DrainBlocked | LeftoverVolume | VolumeDegraded => {
-                Severity::Warning
-            }
+            | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | LeftoverVolume
+            | VolumeDegraded => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
@@ -91,6 +90,17 @@ pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
             format!("volume {name}"),
             format!("{} reads failed because every copy is corrupt", volume.failed_read_count),
             "restore the affected files from a backup; overwriting a block repairs it".into(),
+        ));
+    }
+    if !volume.retained_nodes.is_empty() {
+        let nodes = volume.retained_nodes.join(", ");
+        problems.push(Problem::new(
+            ProblemKind::ReplicaRetained,
+            format!("volume {name}"),
+            format!("the former replica on {nodes} may have the only intact copy of a block"),
+            format!(
+                "run {nodes} with its disk until the block is repaired, or overwrite the block"
+            ),
         ));
     }
     let fence_count = volume.fenced_clients.len();
@@ -249,7 +259,23 @@ pub fn diagnose_drain(host: &HostReport, hosts: &[HostReport]) -> Option<Problem
     let name = &host.name;
     let usable_count = hosts.iter().filter(|other| other.state == HostState::Up).count();
     let cause = format!("draining; replicas left: {}", host.replica_count);
-    let (kind, cause, action) = if usable_count < REPLICA_COUNT {
+    let member_count = host
+        .replica_count
+        .saturating_sub(host.retained_replica_count + host.diverged_replica_count);
+    let (kind, cause, action) = if host.diverged_replica_count == host.replica_count {
+        (
+            ProblemKind::DrainBlocked,
+            format!("{cause}, which have diverged and hold writes that their volumes lack"),
+            "keep its disk until they are recovered or deleted (runbook: QvolReplicaDiverged)"
+                .into(),
+        )
+    } else if member_count == 0 && host.state == HostState::Unreachable {
+        (
+            ProblemKind::DrainBlocked,
+            format!("{cause}, which may have the only intact copy of a block"),
+            format!("start {name} with its disk, or overwrite those blocks; see `qvol status`"),
+        )
+    } else if member_count > 0 && usable_count < REPLICA_COUNT {
         (
             ProblemKind::DrainBlocked,
             format!("{cause}, and only {usable_count} hosts admit replicas"),

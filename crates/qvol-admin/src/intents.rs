@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use qvol_catalog::{IntentError, Operation, OperationResult, StoreHealth, StoreState, VolumeSpec};
+use qvol_catalog::{
+    IntentError, Operation, OperationReply, OperationResult, StoreHealth, StoreState, VolumeSpec,
+};
 
 use crate::{latency::get_unix_time, service::Service, *};
 
 const CREATE_TIMEOUT: Duration = Duration::from_secs(90);
+const STORE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Service {
@@ -44,6 +47,15 @@ impl Service {
         self.catalog.execute(operation, INTENT_TIMEOUT).await
     }
 
+    /// Runs a read of the store, which first makes the cached catalog current. Returns `None` soon if the
+    /// store is down.
+    pub async fn query_store(&self, operation: Operation) -> Option<OperationReply> {
+        if self.catalog.get_health().state == StoreState::Unavailable {
+            return None;
+        }
+        self.catalog.execute(operation, STORE_QUERY_TIMEOUT).await.ok()
+    }
+
     pub async fn list_intents(&self) -> ApiResult<Vec<IntentReport>> {
         let intents = self.catalog.list_intents(INTENT_TIMEOUT).await?;
         let reports = intents.into_iter().map(|intent| IntentReport {
@@ -51,6 +63,7 @@ impl Service {
             name: intent.name,
             age_seconds: get_unix_time().saturating_sub(intent.unix_time),
             last_error: intent.last_error,
+            diverged_volumes: intent.diverged_volumes,
         });
         Ok(reports.collect())
     }

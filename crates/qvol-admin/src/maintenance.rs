@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
-use qvol_core::{CatalogCopy, HostCall, Member, NodeId, ResyncLimits, VolumeConfig, VolumeState};
+use qvol_catalog::Operation;
+use qvol_core::{
+    CatalogCopy, HostCall, Member, NodeId, ReplicaCondition, ResyncLimits, VolumeConfig,
+    VolumeState,
+};
 
 use crate::{
-    cluster::Cluster, diagnosis::describe_defect, paths::PathFaults, survey::Survey,
+    cluster::Cluster, diagnosis::describe_defect, paths::PathFaults, service::Service,
     surveyed_volume::SurveyedVolume, *,
 };
 
@@ -31,17 +35,50 @@ fn select_hosts(catalog: &CatalogCopy, selection: &HostSelection) -> ApiResult<V
 }
 
 /// Decides whether every volume keeps a majority of complete replicas without the selected hosts.
-pub fn check_stop(survey: &Survey, selection: &HostSelection) -> ApiResult<StopVerdict> {
+pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResult<StopVerdict> {
+    let cluster = &service.cluster;
+    let mut survey = cluster.survey_all().await?;
     let nodes = select_hosts(&survey.catalog, selection)?;
     if nodes.is_empty() {
         return Err(ApiError::invalid("name at least one host, or a rack"));
     }
-    let (volumes, paths) = (survey.list_volumes(), PathFaults::new(survey));
+    // Only the catalog shows a volume whose hosts are all silent.
+    if let Some(silent) = nodes.iter().find(|node| !survey.answers.contains_key(node)) {
+        if service.query_store(Operation::ListIntents).await.is_none()
+            || service.catalog.get_health().is_repairing
+        {
+            return Err(ApiError::unavailable(format!(
+                "cannot determine which volumes {} holds, because it did not answer and this node has \
+                 no current catalog; see `qvol status`, or ask another node",
+                survey.get_name(*silent)
+            )));
+        }
+        survey.catalog = cluster.get_catalog().await?;
+    }
+    let (volumes, paths) = (survey.list_volumes(), PathFaults::new(&survey));
     // A leftover has no majority to lose, and would block its hosts until it is deleted.
-    let blockers: Vec<StopBlocker> = (survey.group_by_name(&volumes))
-        .flat_map(|group| group.volumes.iter().filter(move |volume| !group.is_leftover(volume)))
-        .filter(|volume| volume.location.nodes.iter().any(|node| nodes.contains(node)))
-        .filter_map(|volume| find_blocker(volume, &nodes, &paths))
+    let mut affected: Vec<&SurveyedVolume> = Vec::new();
+    for group in survey.group_by_name(&volumes) {
+        affected.extend(
+            group
+                .volumes
+                .iter()
+                .filter(|it| !group.is_leftover(it) && depends_on(it, &nodes, &paths)),
+        );
+    }
+    let mut remaining =
+        BTreeSet::from_iter(affected.iter().flat_map(|it| &it.location.nodes).copied());
+    remaining.retain(|node| !nodes.contains(node) && survey.has_listed_replicas(*node));
+    let syncs = Vec::from_iter(remaining.into_iter().map(|node| (node, HostCall::SyncDisks)));
+    let failed_syncs = cluster.broadcast(&survey, syncs.into_iter()).await.failed;
+    let blockers = Vec::from_iter(
+        affected.iter().filter_map(|it| find_blocker(it, &nodes, &paths, &failed_syncs)),
+    );
+    let diverged_volumes: BTreeSet<String> = (nodes.iter())
+        .filter_map(|node| survey.answers.get(node))
+        .flat_map(|host| &host.replicas)
+        .filter(|replica| replica.condition == ReplicaCondition::Diverged)
+        .filter_map(|replica| Some(replica.config.as_ref()?.name.clone()))
         .collect();
     let attached_volumes: BTreeSet<String> = (nodes.iter())
         .filter_map(|node| survey.answers.get(node))
@@ -55,7 +92,21 @@ pub fn check_stop(survey: &Survey, selection: &HostSelection) -> ApiResult<StopV
         nodes: names.into_iter().collect(),
         blockers,
         attached_volumes: attached_volumes.into_iter().collect(),
+        diverged_volumes: diverged_volumes.into_iter().collect(),
     })
+}
+
+/// Whether one of `nodes` has a member or a retained replica of `volume`, or relays its data.
+fn depends_on(volume: &SurveyedVolume, nodes: &[NodeId], paths: &PathFaults) -> bool {
+    let members = &volume.location.nodes;
+    let retained = volume.config.iter().flat_map(|config| &config.retained);
+    let mut senders = members.iter().chain(volume.config.iter().map(|it| &it.version.epoch.node));
+    members.iter().chain(retained.map(|it| &it.member.node)).any(|node| nodes.contains(node))
+        || senders.any(|from| {
+            members
+                .iter()
+                .any(|to| paths.has_route(*from, *to, &[]) && !paths.has_route(*from, *to, nodes))
+        })
 }
 
 /// A stale replica would keep the volume writable, but some blocks would be left with one copy.
@@ -63,11 +114,22 @@ fn find_blocker(
     volume: &SurveyedVolume,
     stopping: &[NodeId],
     paths: &PathFaults,
+    failed_syncs: &[HostFailure],
 ) -> Option<StopBlocker> {
+    let has_synced =
+        |replica: &ReplicaReport| failed_syncs.iter().all(|it| it.node != replica.node);
     let report = &volume.report;
     let cause = match (&volume.config, report.state) {
         (None, _) | (_, VolumeState::Unknown) => "its state is unknown".to_owned(),
         (_, VolumeState::Unavailable) => "it is unavailable".to_owned(),
+        (Some(config), _)
+            if config.retained.iter().any(|it| stopping.contains(&it.member.node)) =>
+        {
+            format!(
+                "the former replica on {} may have the only intact copy of a block",
+                report.retained_nodes.join(", ")
+            )
+        }
         (Some(config), _) => {
             let replicas = || config.get_members().zip(&report.replicas);
             let can_take_data = |member: Member| {
@@ -79,7 +141,9 @@ fn find_blocker(
                 !stopping.contains(&voter.node)
                     && can_take_data(voter)
                     && replicas().any(|(member, replica)| {
-                        member == voter && replica.state == ReplicaState::Complete
+                        member == voter
+                            && replica.state == ReplicaState::Complete
+                            && has_synced(replica)
                     })
             };
             // A learner that is copying now is complete by the time that it votes.
@@ -97,6 +161,11 @@ fn find_blocker(
                 stops
                     .then(|| format!("{} stops", replica.node))
                     .or_else(|| describe_defect(replica))
+                    .or_else(|| {
+                        (!has_synced(replica)).then(|| {
+                            format!("the disk of {} did not complete a write", replica.node)
+                        })
+                    })
                     .or_else(|| {
                         (!can_take_data(member))
                             .then(|| format!("{} is on a failing path", replica.node))

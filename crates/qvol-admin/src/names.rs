@@ -1,13 +1,13 @@
 //! Says which of several volumes has their name, as a handshake decides it, and what the others are.
 
-use qvol_core::{CatalogCopy, VolumeState};
+use qvol_core::VolumeState;
 
-use crate::{surveyed_volume::SurveyedVolume, *};
+use crate::{survey::Survey, surveyed_volume::SurveyedVolume, *};
 
 /// The volumes that have one name and are not known to be deleted.
 pub struct NameGroup<'a> {
     pub volumes: &'a [SurveyedVolume],
-    pub catalog: &'a CatalogCopy,
+    pub survey: &'a Survey,
 }
 
 impl SurveyedVolume {
@@ -33,9 +33,10 @@ impl NameGroup<'_> {
         });
         indexes.sort_by_key(|index| {
             let volume = &self.volumes[*index];
-            let is_listed = (self.catalog.volumes.get(&volume.report.name))
-                .is_some_and(|listed| listed.volume == volume.location.volume);
-            (self.is_superseded(volume), !volume.is_serving(), volume.config.is_none(), !is_listed)
+            // The listed volume keeps its name while its hosts are down.
+            let is_owner =
+                self.is_listed(volume) && (volume.config.is_some() || volume.is_silent());
+            (self.is_superseded(volume), !is_owner, !volume.is_serving(), volume.config.is_none())
         });
         indexes
     }
@@ -45,6 +46,11 @@ impl NameGroup<'_> {
         let has_successor = || self.volumes.iter().any(SurveyedVolume::is_serving);
         !volume.is_serving()
             && (self.is_superseded(volume) || (has_successor() && !self.is_in_conflict()))
+    }
+
+    fn is_listed(&self, volume: &SurveyedVolume) -> bool {
+        let listed = self.survey.catalog.volumes.get(&volume.report.name);
+        listed.is_some_and(|listed| listed.volume == volume.location.volume)
     }
 
     fn is_superseded(&self, volume: &SurveyedVolume) -> bool {
@@ -61,11 +67,24 @@ impl NameGroup<'_> {
                 reported.filter(|volume| !self.is_superseded(volume)).count() > 1
             }
             [sole] => {
-                let mut rivals = self.catalog.rivals.get(&sole.report.name).into_iter().flatten();
-                let is_rival = rivals.any(|rival| rival.volume == sole.location.volume);
-                let has_silent_owner =
-                    self.volumes.iter().any(|it| it.is_silent() && !self.is_superseded(it));
-                self.volumes.len() > 1 && (is_rival || has_silent_owner || self.is_superseded(sole))
+                let has_lost_name = |volume: &SurveyedVolume| {
+                    self.is_superseded(volume)
+                        || self
+                            .survey
+                            .catalog
+                            .has_lost_name(&volume.report.name, volume.location.volume)
+                };
+                let may_be_owner = |other: &SurveyedVolume| match self.survey.is_catalog_current {
+                    true => !self.is_listed(sole),
+                    // A volume that an outdated catalog does not know is newer than the listed one.
+                    false => !self.is_listed(other),
+                };
+                let has_other_owner = self.volumes.iter().any(|it| {
+                    !it.is_serving()
+                        && !has_lost_name(it)
+                        && (it.is_silent() || (it.config.is_some() && may_be_owner(it)))
+                });
+                self.volumes.len() > 1 && (has_other_owner || has_lost_name(sole))
             }
             _ => true,
         }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use qvol_catalog::{Operation, OperationReply, StoreState};
+use qvol_catalog::{IntentKind, Operation, OperationReply};
 use qvol_core::{
-    Call, HostCall, NodeId, ReplicaAction, ReplicaCommand, ReplicaCondition, ReplicaStatus,
-    ReplicaVersion, Reply, StoredName, VolumeId, VolumeLocation, VolumeSelector, VolumeState,
+    Call, HostCall, NodeId, RecoveryHints, ReplicaAction, ReplicaCommand, ReplicaCondition,
+    ReplicaStatus, ReplicaVersion, Reply, StoredName, VolumeId, VolumeLocation, VolumeSelector,
+    VolumeState, compute_checksum,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,7 +17,6 @@ use crate::{
 };
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
-const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One replica, as its own host reports it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -60,6 +60,10 @@ pub struct RecoveryPlan {
     pub survivor_damage: Option<String>,
     /// Always empty: a recovery deletes nothing.
     pub discarded_nodes: Vec<String>,
+    /// The largest size that a host or the store knows the volume to have had. The new volume gets it.
+    pub size_bytes: u64,
+    /// The host with a newer config than the survivor's, which supplies the writer, fences and limits.
+    pub config_node: Option<String>,
     /// Members that do not answer.
     pub lost_nodes: Vec<String>,
 }
@@ -90,6 +94,7 @@ impl Service {
         &self,
         selector: &VolumeSelector,
         from: Option<&str>,
+        is_store_optional: bool,
     ) -> ApiResult<RecoveryPlan> {
         // All hosts, so that a stale catalog hides no replica and no tombstone.
         let survey = self.cluster.survey_all().await?;
@@ -115,14 +120,24 @@ impl Service {
         if from.is_none() || survivor.condition != ReplicaCondition::Diverged {
             check_no_majority(&survey, &volume).map_err(refuse)?;
         }
-        self.check_not_deleted(&survey, &volume, selector.id.is_some()).await.map_err(refuse)?;
+        self.check_not_deleted(&survey, &volume, selector.id.is_some(), is_store_optional)
+            .await
+            .map_err(refuse)?;
+        let hints = self.collect_hints(&survey, &selector.name, survivor).await;
 
         let needs_choice = from.is_none()
             && copies[1..].iter().any(|(_, other)| may_have_other_writes(other, survivor));
         let commit_index = copies.iter().map(|(_, copy)| copy.commit_index).max().unwrap_or(0);
         Ok(RecoveryPlan {
             volume_id: id,
-            new_volume_id: VolumeId(fastrand::u64(1..)),
+            new_volume_id: derive_volume_id(
+                &selector.name,
+                id,
+                hints.min_size_bytes,
+                fastrand::u32(1..),
+            ),
+            size_bytes: hints.min_size_bytes,
+            config_node: hints.config_host.map(|node| survey.get_name(node)),
             copies: describe_copies(&survey, &copies),
             needs_choice,
             survivor: survey.get_name(survivor_node),
@@ -134,6 +149,35 @@ impl Service {
         })
     }
 
+    /// The survivor may have missed a resize, a limit or the writer. A guest's host knows them.
+    async fn collect_hints(
+        &self,
+        survey: &Survey,
+        name: &str,
+        survivor: &ReplicaStatus,
+    ) -> RecoveryHints {
+        let nodes = Vec::from_iter(survey.answers.keys().copied());
+        let (replies, record) = tokio::join!(
+            self.cluster.ask_hosts(&nodes, HostCall::ListCopies(survivor.volume)),
+            self.query_store(Operation::GetRecord(name.into()))
+        );
+        let (mut config_host, mut newest) = (None, survivor.config.as_ref());
+        for (node, reply) in &replies {
+            if let Reply::Copies(copies) = reply
+                && let Some(config) = copies.get_newest_config()
+                && newest.is_none_or(|newest| newest.version < config.version)
+            {
+                (config_host, newest) = (Some(*node), Some(config));
+            }
+        }
+        let listed_size = match record {
+            Some(OperationReply::Record(Some(it))) if it.volume == survivor.volume => it.size_bytes,
+            _ => 0,
+        };
+        let min_size_bytes = listed_size.max(newest.map_or(0, |config| config.size_bytes));
+        RecoveryHints { config_host, min_size_bytes }
+    }
+
     /// A host that missed a deletion keeps its replica and its catalog entry. So the store is asked,
     /// and, unless the caller named the id, the catalog of every other host.
     async fn check_not_deleted(
@@ -141,19 +185,26 @@ impl Service {
         survey: &Survey,
         volume: &SurveyedVolume,
         has_id: bool,
+        is_store_optional: bool,
     ) -> Result<(), String> {
         let (name, id) = (&volume.report.name, volume.location.volume);
-        let mut has_store_answered = false;
-        if self.catalog.get_health().state == StoreState::Available {
-            match self.catalog.execute(Operation::CheckDeletion(id), STORE_CHECK_TIMEOUT).await {
-                Ok(OperationReply::IsDeleted(true)) => {
-                    return Err(format!("volume {id} was deleted, and its replicas are leftovers"));
-                }
-                result => has_store_answered = result.is_ok(),
-            }
+        let reply = self.query_store(Operation::CheckDeletion(id)).await;
+        if reply == Some(OperationReply::IsDeleted(true)) {
+            return Err(format!("volume {id} was deleted, and its replicas are leftovers"));
+        }
+        let has_store_answered = reply.is_some();
+        if !has_store_answered && !is_store_optional {
+            return Err("the store does not answer, and it alone may know that the volume was \
+                        deleted or resized. If it was neither, pass --without-store"
+                .into());
         }
         if has_id {
             return Ok(());
+        }
+        if survey.catalog.abandoned_volumes.contains_key(&id) {
+            return Err(format!(
+                "volume {id} was deleted without a majority. To restore it, pass --id {id}"
+            ));
         }
         let origin = volume.get_origin();
         let listings = join_all(survey.answers.keys().map(async |node| {
@@ -183,20 +234,27 @@ impl Service {
     /// plan for good unless it has carried it out.
     pub async fn recover_volume(
         &self,
-        name: &str,
+        selector: &VolumeSelector,
         plan: RecoveryPlan,
         is_cancelled: bool,
     ) -> ApiResult<RecoveryReport> {
+        let (name, nonce) = (&selector.name, plan.new_volume_id.0 as u32);
         let survivor = plan.copies.first().filter(|copy| {
             copy.node == plan.survivor
                 && copy.version.volume == plan.volume_id
-                && plan.new_volume_id != plan.volume_id
+                && selector.allows_id(plan.volume_id)
+                && plan.new_volume_id
+                    == derive_volume_id(name, plan.volume_id, plan.size_bytes, nonce)
         });
         let survivor = survivor.ok_or_else(|| {
-            ApiError::invalid("the plan was changed; to choose the survivor, plan with `from`")
+            ApiError::invalid(format!("the plan was changed, or is not for {selector}; to choose the survivor, plan with `from`"))
         })?;
         tracing::warn!(volume = name, ?plan, is_cancelled, "recovering a volume from one replica");
-        let action = ReplicaAction::Recover { new_volume: plan.new_volume_id };
+        let catalog = self.cluster.get_catalog().await?;
+        let config_host =
+            plan.config_node.as_ref().map(|it| find_host(&catalog, it)).transpose()?;
+        let hints = RecoveryHints { config_host, min_size_bytes: plan.size_bytes };
+        let action = ReplicaAction::Recover { new_volume: plan.new_volume_id, hints };
         self.command_copy(survivor, action, is_cancelled).await?;
         let new_volume_id = plan.new_volume_id.to_string();
         Ok(RecoveryReport { plan, new_volume_id, tombstones: BroadcastReport::default() })
@@ -206,7 +264,9 @@ impl Service {
         let survey = self.cluster.survey_all().await?;
         let volume = match survey.select_volume(selector) {
             Ok(volume) => volume,
-            Err(error) => return plan_origin_abandonment(&survey, selector).ok_or(error),
+            Err(error) => {
+                return self.plan_unlisted_abandonment(&survey, selector).await.ok_or(error);
+            }
         };
         check_no_majority(&survey, &volume).map_err(|cause| {
             ApiError::refused(format!("cannot delete {selector} without a majority: {cause}"))
@@ -219,9 +279,46 @@ impl Service {
         })
     }
 
-    pub async fn abandon_volume(&self, name: &str, plan: &AbandonmentPlan) -> ApiResult<()> {
-        if plan.copies.iter().any(|copy| copy.version.volume != plan.volume_id) {
-            return Err(ApiError::invalid("the plan has a copy of another volume"));
+    /// Covers a volume that neither a host nor the catalog lists: the origin of a recovered volume, or
+    /// one whose create lost all its hosts.
+    async fn plan_unlisted_abandonment(
+        &self,
+        survey: &Survey,
+        selector: &VolumeSelector,
+    ) -> Option<AbandonmentPlan> {
+        let volume_id = selector.id?;
+        if let Some(plan) = plan_origin_abandonment(survey, selector) {
+            return Some(plan);
+        }
+        let OperationReply::Intents(intents) = self.query_store(Operation::ListIntents).await?
+        else {
+            return None;
+        };
+        let mut creates = intents.iter().filter(|intent| intent.kind == IntentKind::Create);
+        creates
+            .any(|intent| intent.name == selector.name && intent.volume == selector.id)
+            .then(|| AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes: Vec::new() })
+    }
+
+    pub async fn abandon_volume(
+        &self,
+        selector: &VolumeSelector,
+        plan: &AbandonmentPlan,
+    ) -> ApiResult<()> {
+        let name = &selector.name;
+        if !selector.allows_id(plan.volume_id)
+            || plan.copies.iter().any(|copy| copy.version.volume != plan.volume_id)
+        {
+            return Err(ApiError::invalid(format!(
+                "the plan, or one of its copies, is not of {selector}"
+            )));
+        }
+        let listed = self.cluster.get_catalog().await?.volumes;
+        if listed.iter().any(|(other, location)| other != name && location.volume == plan.volume_id)
+        {
+            return Err(ApiError::invalid(format!(
+                "the plan is of a volume that is not called {name}"
+            )));
         }
         // Nothing is deleted unless the store can then free the name.
         self.execute_operation(Operation::CheckDeletion(plan.volume_id)).await?;
@@ -247,6 +344,18 @@ impl Service {
     /// The hosts compare only the copies in `plan`, so nothing else notices one that has returned.
     async fn check_abandonment(&self, name: &str, plan: &AbandonmentPlan) -> ApiResult<()> {
         let survey = self.cluster.survey_all().await?;
+        let selector = VolumeSelector { name: name.into(), id: Some(plan.volume_id) };
+        let is_repeated =
+            survey.catalog.abandoned_volumes.get(&plan.volume_id) == Some(&selector.name);
+        if !is_repeated
+            && survey.select_volume(&selector).is_err()
+            && self.plan_unlisted_abandonment(&survey, &selector).await.is_none()
+        {
+            return Err(ApiError::invalid(format!(
+                "no volume called {name} has the plan's id {}",
+                plan.volume_id
+            )));
+        }
         let is_planned = |id| plan.copies.iter().any(|copy| copy.version.replica == id);
         let copies = survey.list_copies(plan.volume_id);
         match copies.iter().find(|(_, copy)| !is_planned(copy.replica)) {
@@ -284,6 +393,13 @@ impl Service {
         };
         Err(ApiError::refused(message).with_outcome(outcome))
     }
+}
+
+/// Returns the id of a recovered volume: a checksum of the plan's subject, then `nonce`. So a plan
+/// that names an existing volume's id, or is sent under another name, is recognized without any state.
+fn derive_volume_id(name: &str, origin: VolumeId, size_bytes: u64, nonce: u32) -> VolumeId {
+    let checksum = compute_checksum(format!("{name}/{origin}/{size_bytes}/{nonce}").as_bytes());
+    VolumeId(u64::from(checksum) << u32::BITS | u64::from(nonce))
 }
 
 /// After a recovery, only the new volume's config may be left to tell of the old one.

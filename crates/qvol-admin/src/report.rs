@@ -44,8 +44,11 @@ pub struct IntentReport {
     /// The volume's or the host's name.
     pub name: String,
     pub age_seconds: u64,
-    /// Why the last attempt failed, if the answering node made it.
+    /// Why the last attempt failed, if it is a drain or the answering node made that attempt.
     pub last_error: Option<String>,
+    /// For a drain, the volumes of which the host's last report in the store lists a diverged replica.
+    #[serde(default)]
+    pub diverged_volumes: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -81,8 +84,14 @@ pub struct HostReport {
     pub admin_address: String,
     pub nbd_socket: Option<String>,
     pub nbd_address: Option<String>,
-    /// The volumes whose membership includes this host, whether or not it answered.
+    /// The members on this host, whether or not it answered, plus the two counts below.
     pub replica_count: usize,
+    /// Former members that may hold the only intact copy of a block.
+    #[serde(default)]
+    pub retained_replica_count: usize,
+    /// Former members with writes that their volume lacks. 0 if the host did not answer.
+    #[serde(default)]
+    pub diverged_replica_count: usize,
     pub controller_count: usize,
     /// This and the following fields are null if the host did not answer.
     pub uptime_seconds: Option<u64>,
@@ -149,6 +158,9 @@ pub struct VolumeReport {
     pub fenced_clients: Vec<String>,
     pub connected_clients: Vec<String>,
     pub replicas: Vec<ReplicaReport>,
+    /// The hosts of former members that may hold the only intact copy of a block.
+    #[serde(default)]
+    pub retained_nodes: Vec<String>,
     /// A membership change is in progress.
     pub is_moving: bool,
     /// Reads that failed because every copy was corrupt.
@@ -273,6 +285,7 @@ pub enum ProblemKind {
     StoreUnavailable,
     WriterDisplaced,
     TooManyFences,
+    ReplicaRetained,
     DrainBlocked,
     LeftoverVolume,
     VolumeDegraded,
@@ -379,10 +392,13 @@ pub struct HostSelection {
 pub struct StopVerdict {
     pub is_ok: bool,
     pub nodes: Vec<String>,
-    /// Volumes that would be left without a majority of complete replicas.
+    /// Volumes that would be left without a majority of complete replicas, or a retained replica.
     pub blockers: Vec<StopBlocker>,
     /// Volumes that clients have open through these hosts. Their I/O pauses until the node returns.
     pub attached_volumes: Vec<String>,
+    /// Volumes with a diverged replica on these hosts. Erasing those disks loses acknowledged writes.
+    #[serde(default)]
+    pub diverged_volumes: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

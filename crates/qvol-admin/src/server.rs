@@ -32,6 +32,7 @@ pub struct ServerOptions {
 pub async fn serve(options: ServerOptions) -> io::Result<()> {
     let service = Arc::new(Service {
         cluster: Cluster {
+            catalog: options.catalog.clone(),
             node: options.node,
             survey_permits: Semaphore::new(MAX_CONCURRENT_SURVEYS),
         },

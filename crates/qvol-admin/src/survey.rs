@@ -15,6 +15,8 @@ use crate::{names::NameGroup, surveyed_volume::SurveyedVolume, *};
 /// The local node's cached catalog, and the status of each host that answered.
 pub struct Survey {
     pub catalog: CatalogCopy,
+    /// The node follows a store that is up and repaired.
+    pub is_catalog_current: bool,
     pub answers: BTreeMap<NodeId, HostStatus>,
 }
 
@@ -24,6 +26,14 @@ struct Evidence<'a> {
     catalog_entry: Option<(&'a String, &'a VolumeLocation)>,
     controller: Option<&'a VolumeStatus>,
     replicas: Vec<&'a ReplicaStatus>,
+}
+
+/// The replicas on one host. None is counted twice.
+#[derive(Clone, Copy, Default)]
+struct ReplicaCounts {
+    member_count: usize,
+    retained_count: usize,
+    diverged_count: usize,
 }
 
 impl Survey {
@@ -56,7 +66,7 @@ impl Survey {
 
     pub fn find_volume(&self, name: &str) -> ApiResult<SurveyedVolume> {
         let mut volumes = self.merge_volumes(|candidate| candidate == name);
-        let group = NameGroup { volumes: &volumes, catalog: &self.catalog };
+        let group = NameGroup { volumes: &volumes, survey: self };
         let index = group.list_contenders().first().copied();
         index.map(|index| volumes.swap_remove(index)).ok_or_else(|| self.build_lookup_error(name))
     }
@@ -67,7 +77,7 @@ impl Survey {
         volumes: &'a [SurveyedVolume],
     ) -> impl Iterator<Item = NameGroup<'a>> {
         let groups = volumes.chunk_by(|left, right| left.report.name == right.report.name);
-        groups.map(|volumes| NameGroup { volumes, catalog: &self.catalog })
+        groups.map(|volumes| NameGroup { volumes, survey: self })
     }
 
     /// A name is unknown only if every host has answered, and they are enough to hold a volume.
@@ -170,6 +180,11 @@ impl Survey {
                 .collect(),
             connected_clients: connected_clients.map(ToString::to_string).collect(),
             replicas,
+            retained_nodes: config
+                .retained
+                .iter()
+                .map(|it| self.get_name(it.member.node))
+                .collect(),
             is_moving: config.is_joint() || !config.learners.is_empty(),
             failed_read_count: controller.map_or(0, |status| status.failed_read_count),
             limits: Some(config.limits.into()),
@@ -272,6 +287,7 @@ impl Survey {
             fenced_clients: Vec::new(),
             connected_clients: Vec::new(),
             replicas: replicas.collect(),
+            retained_nodes: Vec::new(),
             is_moving: false,
             failed_read_count: 0,
             limits: None,
@@ -283,22 +299,30 @@ impl Survey {
 
     /// Returns every known host, sorted by rack and name.
     pub fn list_hosts(&self, volumes: &[SurveyedVolume]) -> Vec<HostReport> {
-        let mut replica_counts: HashMap<NodeId, usize> = HashMap::new();
+        let mut replica_counts: HashMap<NodeId, ReplicaCounts> = HashMap::new();
         for node in volumes.iter().flat_map(|volume| &volume.location.nodes) {
-            *replica_counts.entry(*node).or_default() += 1;
+            replica_counts.entry(*node).or_default().member_count += 1;
+        }
+        let configs = volumes.iter().filter_map(|volume| volume.config.as_ref());
+        for retained in configs.clone().flat_map(|config| &config.retained) {
+            replica_counts.entry(retained.member.node).or_default().retained_count += 1;
+        }
+        for (node, host) in &self.answers {
+            let diverged = host.replicas.iter().filter(|it| {
+                it.condition == ReplicaCondition::Diverged
+                    && !configs.clone().any(|config| {
+                        config.has_member(it.replica) || config.get_retained(it.replica).is_some()
+                    })
+            });
+            replica_counts.entry(*node).or_default().diverged_count = diverged.count();
         }
         let replicas = volumes.iter().flat_map(|volume| &volume.report.replicas);
         let slow_hosts: HashSet<&String> =
             replicas.filter(|it| it.is_slow).map(|it| &it.node).collect();
         let mut hosts: Vec<HostReport> = (self.catalog.hosts.iter())
             .map(|(node, host)| {
-                let replica_count = replica_counts.get(node).copied().unwrap_or(0);
-                describe_host(
-                    host,
-                    self.answers.get(node),
-                    replica_count,
-                    slow_hosts.contains(&host.name),
-                )
+                let counts = replica_counts.get(node).copied().unwrap_or_default();
+                describe_host(host, self.answers.get(node), counts, slow_hosts.contains(&host.name))
             })
             .collect();
         hosts.sort_by(|left, right| (&left.rack, &left.name).cmp(&(&right.rack, &right.name)));
@@ -328,7 +352,7 @@ fn infer_state(
 fn describe_host(
     cached: &HostInfo,
     status: Option<&HostStatus>,
-    replica_count: usize,
+    counts: ReplicaCounts,
     is_slow: bool,
 ) -> HostReport {
     let host = status.map_or(cached, |status| &status.host);
@@ -347,7 +371,9 @@ fn describe_host(
         admin_address: host.admin_address.clone(),
         nbd_socket: host.nbd_socket.clone(),
         nbd_address: host.nbd_address.clone(),
-        replica_count,
+        replica_count: counts.member_count + counts.retained_count + counts.diverged_count,
+        retained_replica_count: counts.retained_count,
+        diverged_replica_count: counts.diverged_count,
         controller_count: status.map_or(0, |status| status.volumes.len()),
         uptime_seconds: status.map(|status| status.uptime.as_secs()),
         capacity_bytes: status.map(|status| status.space.capacity_bytes),

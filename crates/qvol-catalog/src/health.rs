@@ -41,6 +41,8 @@ pub struct StoreHealth {
     pub last_error: Option<String>,
     /// The store was empty or restored, and its repair from the replicas has not finished.
     pub is_repairing: bool,
+    /// The node has restarted, and uses its cached catalog until its first full sync.
+    pub is_sync_deferred: bool,
     /// The name of the host that was last seen to run the reconciler.
     pub reconciler: Option<String>,
     /// Transactions that this node has sent since it started.

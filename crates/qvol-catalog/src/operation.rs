@@ -35,6 +35,8 @@ pub enum Operation {
     AbandonVolume { name: String, volume: VolumeId },
     /// Returns [`OperationReply::IsDeleted`]: whether the store has a record of the deletion.
     CheckDeletion(VolumeId),
+    /// Returns [`OperationReply::Record`]: the store's record of this name.
+    GetRecord(String),
     /// Removes a create of this name that has no replicas yet.
     CancelCreate(String),
     /// Returns once the intent is recorded and the host, if it is reachable, admits no new replica.
@@ -54,6 +56,7 @@ pub enum OperationReply {
     Intents(Vec<PendingIntent>),
     Outcome(CommandOutcome),
     IsDeleted(bool),
+    Record(Option<crate::records::VolumeRecord>),
 }
 
 pub type OperationResult = Result<OperationReply, IntentError>;
@@ -103,6 +106,8 @@ pub struct PendingIntent {
     pub size_bytes: Option<u64>,
     /// When it was recorded, in seconds since 1970.
     pub unix_time: u64,
-    /// Why the last attempt failed, if the node that answers made it.
+    /// Why the last attempt failed, if it is a drain or the node that answers made that attempt.
     pub last_error: Option<String>,
+    /// For a drain, the volumes of which the host's last report lists a diverged replica.
+    pub diverged_volumes: Vec<String>,
 }

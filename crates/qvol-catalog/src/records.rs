@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Entry, IntentKind, PendingIntent, VolumeSpec};
 
-/// A node leaves a store with another version alone. Adding a field does not change it.
-pub const FORMAT_VERSION: u32 = 1;
+/// A node raises a lower version, and leaves a store with a higher one alone. A node of version 1
+/// may take a recovery or an abandonment for a deletion. Adding a field does not change it.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Holds an [`Identity`].
 pub const IDENTITY_KEY: &str = "identity";
@@ -32,6 +33,8 @@ const TOKEN_SLOT_COUNT: u64 = 4096;
 pub const HOST_PREFIX: &str = "catalog/hosts/";
 /// A [`VolumeRecord`] by volume name.
 pub const VOLUME_PREFIX: &str = "catalog/volumes/";
+/// The name of each volume with a [`Tombstone::Abandoned`], by volume id.
+pub const ABANDONED_PREFIX: &str = "catalog/abandoned/";
 /// A [`HostReport`] by host name.
 pub const STATUS_PREFIX: &str = "status/";
 /// An [`Intent`] by [`Intent::get_key`].
@@ -130,6 +133,18 @@ impl From<&VolumeConfig> for VolumeRecord {
 }
 
 impl VolumeRecord {
+    /// Returns the record of a volume that no host has reported. Its size is 0 until one does.
+    pub(crate) fn from_location(VolumeLocation { volume, nodes }: VolumeLocation) -> Self {
+        Self {
+            volume,
+            size_bytes: 0,
+            nodes,
+            version: (0, 0),
+            recovered_from: None,
+            rivals: Vec::new(),
+        }
+    }
+
     pub fn get_location(&self) -> VolumeLocation {
         VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
     }
@@ -210,6 +225,12 @@ pub struct Intent {
     pub id: u64,
     pub unix_time: u64,
     pub action: Action,
+    /// The [`Identity::history`] in which it was recorded. Format version 1 has none.
+    #[serde(default)]
+    pub history: Option<u64>,
+    /// Why a drain's last pass failed. Only the reconciler would know that otherwise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_error: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,7 +251,7 @@ pub enum Action {
         name: String,
         location: VolumeLocation,
         /// A write with a higher index may be newer than the request, and cancels it.
-        #[serde(default, skip_serializing_if = "is_zero")]
+        #[serde(default)]
         last_index: LogIndex,
     },
     /// `is_acknowledged` is set once the host has stored its flag, which then rules.
@@ -242,12 +263,10 @@ pub enum Action {
     CancelDrain {
         host: String,
         is_racing: bool,
+        /// Only the flag of a host that is down is left to clear. Later moves are not the drain's.
+        #[serde(default)]
+        has_aborted_moves: bool,
     },
-}
-
-/// A guard compares an intent's text, so one that was stored without a field must encode without it.
-fn is_zero(index: &LogIndex) -> bool {
-    *index == 0
 }
 
 /// A new volume's id has its name's hash, then 26 bits of its intent's id and 14 of its attempt.
@@ -297,6 +316,8 @@ impl Intent {
             Action::CancelDrain { host, .. } => (IntentKind::CancelDrain, host, None, None),
         };
         let unix_time = self.unix_time;
-        PendingIntent { kind, name: name.clone(), volume, size_bytes, unix_time, last_error }
+        let last_error = last_error.or_else(|| self.last_error.clone());
+        let (name, diverged_volumes) = (name.clone(), Vec::new());
+        PendingIntent { kind, name, volume, size_bytes, unix_time, last_error, diverged_volumes }
     }
 }

@@ -75,6 +75,8 @@ pub enum HostCall {
     SetResyncLimits(Option<ResyncLimits>),
     /// Verifies the volume's replica here now, at the resync rate. Returns when it has started.
     StartScrub(VolumeId),
+    /// Writes and syncs a record on each disk. An idle disk's failure is otherwise unnoticed.
+    SyncDisks,
 }
 
 /// Each returns [`Reply::Volume`], from a controller that has a quorum, once its config is committed.
@@ -129,6 +131,15 @@ pub enum Reply {
 pub struct Copies {
     pub replicas: Vec<ReplicaStatus>,
     pub location: Option<Location>,
+    /// The last config that the host saw as a frontend or controller of the volume.
+    pub cached_config: Option<Arc<VolumeConfig>>,
+}
+
+impl Copies {
+    pub fn get_newest_config(&self) -> Option<&Arc<VolumeConfig>> {
+        let configs = self.location.iter().map(|location| &location.config);
+        configs.chain(&self.cached_config).max_by_key(|config| config.version)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]

@@ -21,7 +21,8 @@ pub struct HostInfo {
     pub nbd_address: Option<String>,
     /// The host admits no new replica.
     pub is_draining: bool,
-    /// Raised by the host itself whenever it sees a record of itself that is untrue.
+    /// Raised by the host itself whenever it sees a record of itself that is untrue, and by a drain
+    /// that sets `is_draining` for a host that is down.
     pub version: u64,
 }
 
@@ -91,4 +92,38 @@ pub struct CatalogCopy {
     pub volumes: Arc<BTreeMap<String, VolumeLocation>>,
     /// By name, the volumes that have it too, besides the one in `volumes`. Normally empty.
     pub rivals: Arc<BTreeMap<String, Vec<VolumeLocation>>>,
+    /// The name of each volume that was deleted without a majority, and so may serve again. A node
+    /// never removes an entry, whatever the store loses.
+    pub abandoned_volumes: Arc<BTreeMap<VolumeId, String>>,
+    /// The volume that took the name of each key, as peers reported it while the fields above did
+    /// not show it. Local to a node.
+    pub successors: Arc<BTreeMap<VolumeId, VolumeLocation>>,
+}
+
+impl CatalogCopy {
+    /// Whether the store has recorded that `volume` does not own `name`.
+    pub fn has_lost_name(&self, name: &str, volume: VolumeId) -> bool {
+        self.abandoned_volumes.contains_key(&volume)
+            || self.rivals.get(name).is_some_and(|all| all.iter().any(|it| it.volume == volume))
+    }
+
+    /// Returns the volume that the store has given `name` to, if `volume` is known to have lost it.
+    /// A listing alone does not show that, because it may predate `volume`.
+    pub fn find_listed_successor(&self, name: &str, volume: VolumeId) -> Option<&VolumeLocation> {
+        self.volumes.get(name).filter(|listed| {
+            self.has_lost_name(name, volume) && !self.has_lost_name(name, listed.volume)
+        })
+    }
+
+    /// As [`Self::find_listed_successor`], with the reports of peers too.
+    pub fn find_successor(&self, name: &str, volume: VolumeId) -> Option<&VolumeLocation> {
+        self.find_listed_successor(name, volume).or_else(|| self.successors.get(&volume))
+    }
+
+    /// Returns each volume for which [`Self::has_lost_name`] holds, with that name.
+    pub(crate) fn list_former_owners(&self) -> impl Iterator<Item = (VolumeId, &String)> {
+        let rivals =
+            self.rivals.iter().flat_map(|(name, all)| all.iter().map(move |it| (it.volume, name)));
+        self.abandoned_volumes.iter().map(|(volume, name)| (*volume, name)).chain(rivals)
+    }
 }

@@ -118,4 +118,9 @@ pub enum OpenError {
     DeletedVolume,
     #[error("no volume has this name and id; `qvol volume uri` prints a volume's current options")]
     UnknownVolumeId,
+    #[error(
+        "no volume has this name in the store, and the node cannot determine whether a host that \
+         did not answer has one; see `qvol volume list`"
+    )]
+    NotInStore,
 }

@@ -63,8 +63,8 @@ pub use metrics::{
 pub use patch::Patch;
 pub use placement::{PlacementCandidate, choose_host};
 pub use protocol::command::{
-    Command, CommandAction, CommandOutcome, CommandRecord, DeleteCondition, ReplicaAction,
-    ReplicaCommand, ReplicaVersion,
+    Command, CommandAction, CommandOutcome, CommandRecord, DeleteCondition, RecoveryHints,
+    ReplicaAction, ReplicaCommand, ReplicaVersion,
 };
 pub use protocol::config::{
     ConfigEvent, MAX_NAME_LENGTH, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, RetainedReplica,

@@ -55,7 +55,7 @@ fn replica_whose_data_is_missing_can_be_discarded_but_not_recovered() {
         let command = ReplicaCommand { expected, action, is_cancelled: false };
         call_host(&mut node, &mut now, HostCall::CommandReplica(command))
     };
-    let reply = run_command(ReplicaAction::Recover { new_volume: VolumeId(2) });
+    let reply = run_command(ReplicaAction::recover_as(VolumeId(2)));
     assert!(matches!(reply, Reply::Outcome(CommandOutcome::Refused(_))), "{reply:?}");
     assert_eq!(run_command(ReplicaAction::Discard), Reply::Outcome(CommandOutcome::Done));
 }

@@ -16,7 +16,9 @@ pub const CATALOG_FILE: &str = "catalog";
 pub const ADDRESS_FILE: &str = "addresses";
 
 /// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
-const MAGIC: &[u8] = b"qvolcat2";
+const MAGIC: &[u8] = b"qvolcat3";
+/// Version 2 has no abandoned volumes and no successors.
+const VERSION_2_MAGIC: &[u8] = b"qvolcat2";
 /// Release 0.1.0 saved no rivals.
 const VERSION_1_MAGIC: &[u8] = b"qvolcat1";
 /// Creating thousands of volumes changes the catalog constantly, and each save writes all of it.
@@ -41,6 +43,10 @@ fn decode_catalog(bytes: &[u8]) -> Option<CatalogCopy> {
     match magic {
         _ if u32::from_le_bytes(*checksum) != compute_checksum(body) => None,
         MAGIC => postcard::from_bytes(body).ok(),
+        VERSION_2_MAGIC => {
+            let (hosts, volumes, rivals) = postcard::from_bytes(body).ok()?;
+            Some(CatalogCopy { hosts, volumes, rivals, ..CatalogCopy::default() })
+        }
         VERSION_1_MAGIC => {
             let (hosts, volumes) = postcard::from_bytes(body).ok()?;
             Some(CatalogCopy { hosts, volumes, ..CatalogCopy::default() })
@@ -143,6 +149,17 @@ mod tests {
         let catalog = build_catalog("disk");
         let body = postcard::to_stdvec(&(&catalog.hosts, &catalog.volumes)).unwrap();
         let bytes = [b"qvolcat1", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
+        assert_eq!(decode_catalog(&bytes), Some(catalog));
+    }
+
+    #[test]
+    fn file_of_version_2_is_loaded() {
+        let mut catalog = build_catalog("disk");
+        let rival = VolumeLocation { volume: VolumeId(8), nodes: vec![NodeId(3)] };
+        catalog.rivals = Arc::new([("disk".into(), vec![rival])].into());
+        let body =
+            postcard::to_stdvec(&(&catalog.hosts, &catalog.volumes, &catalog.rivals)).unwrap();
+        let bytes = [b"qvolcat2", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
         assert_eq!(decode_catalog(&bytes), Some(catalog));
     }
 

@@ -66,7 +66,7 @@ fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)>
         Call::Host(_, HostCall::CommandReplica(command)) => {
             let source = command.expected.replica;
             let (id, kind) = match command.action {
-                ReplicaAction::Recover { new_volume } => {
+                ReplicaAction::Recover { new_volume, .. } => {
                     (new_volume.0, CommandKind::Recover { source, new_volume })
                 }
                 ReplicaAction::Discard => {

@@ -262,13 +262,17 @@ fn recover_restores_three_replicas_from_one_and_supersedes_the_old_volume() {
     cluster.control_nodes("kill", &["node1", "node2"]);
     cluster.wait_until_state("vm", "unavailable");
 
-    let error = cluster.run_failing(&["volume", "recover", "vm"]);
+    let error = cluster.run_failing(&["volume", "recover", "vm", "--yes"]);
+    assert_contains(&error, "--without-store");
+    let error = cluster.run_failing(&["volume", "recover", "vm", "--without-store"]);
     for expected in ["replica on node3", "may be lost", "start them instead", "--yes"] {
         assert_contains(&error, expected);
     }
     assert_eq!(cluster.show_volume("vm")["id"], old_id);
 
-    let new_id = cluster.run_json(&["volume", "recover", "vm", "--yes"])["new_volume_id"].take();
+    let new_id =
+        cluster.run_json(&["volume", "recover", "vm", "--yes", "--without-store"])["new_volume_id"]
+            .take();
     run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_PATTERN);
     run_qemu_io(&cluster.get_uri("node5", "vm"), &["write -P 4 20M 1M"]);
     wait_until("vm has three complete replicas", || {

@@ -15,10 +15,13 @@ pub const COMMIT_INDEX: LogIndex = 1000;
 pub struct Fleet {
     pub hosts: BTreeMap<NodeId, HostStatus>,
     pub volumes: BTreeMap<String, VolumeLocation>,
+    pub abandoned_volumes: BTreeMap<VolumeId, String>,
     /// What these hosts' catalogs say about any name.
     pub listings: BTreeMap<NodeId, StoredName>,
     /// Calls to these hosts are never answered.
     pub silent_hosts: BTreeSet<NodeId>,
+    /// These hosts answer, but complete no write.
+    pub hosts_with_failed_disks: BTreeSet<NodeId>,
     /// How long each of these hosts takes to answer.
     pub answer_delays: BTreeMap<NodeId, Duration>,
     /// The catalog's own calls are among them.
@@ -161,7 +164,10 @@ impl Fleet {
             Call::Host(node, call)
                 if !matches!(
                     call,
-                    HostCall::GetStatus | HostCall::GetBriefStatus | HostCall::GetListing(_)
+                    HostCall::GetStatus
+                        | HostCall::GetBriefStatus
+                        | HostCall::GetListing(_)
+                        | HostCall::ListCopies(_)
                 ) =>
             {
                 Some((*node, call.clone()))
@@ -178,6 +184,11 @@ impl Fleet {
             Call::Host(node, HostCall::GetStatus | HostCall::GetBriefStatus) => {
                 Some(Reply::Host(self.hosts[node].clone().into()))
             }
+            Call::Host(node, HostCall::SyncDisks)
+                if self.hosts_with_failed_disks.contains(node) =>
+            {
+                None
+            }
             Call::Host(node, HostCall::ListBusyVolumes) => {
                 let volumes = self.hosts[node].volumes.iter().filter(|it| it.usage.is_some());
                 Some(Reply::Volumes(volumes.cloned().collect()))
@@ -185,13 +196,25 @@ impl Fleet {
             Call::Host(node, HostCall::GetListing(_)) => Some(Reply::Listing(
                 self.listings.get(node).cloned().unwrap_or(StoredName::Unknown),
             )),
+            Call::Host(node, HostCall::ListCopies(volume)) => {
+                let mut replicas = self.hosts[node].replicas.clone();
+                replicas.retain(|replica| replica.volume == *volume);
+                let config = replicas.first().and_then(|replica| replica.config.clone());
+                let location = config.map(|config| Location {
+                    config,
+                    is_committed: false,
+                    has_controller: false,
+                });
+                Some(Reply::Copies(Copies { replicas, location, cached_config: None }))
+            }
             Call::Host(_, HostCall::CommandReplica(_)) => {
                 Some(Reply::Outcome(CommandOutcome::Done))
             }
             Call::GetCatalog => Some(Reply::Catalog(CatalogCopy {
-                rivals: Arc::default(),
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
                 volumes: Arc::new(self.volumes.clone()),
+                abandoned_volumes: Arc::new(self.abandoned_volumes.clone()),
+                ..CatalogCopy::default()
             })),
             _ => Some(Reply::Done),
         }

@@ -6,6 +6,7 @@ mod maintenance;
 mod metrics;
 mod page;
 mod recovery;
+mod selection;
 mod server;
 mod uri;
 mod usage;

@@ -109,3 +109,66 @@ fn any_rack_label_that_the_config_allows_selects_its_hosts() {
     let no_label = HostSelection { nodes: Vec::new(), rack: Some(String::new()) };
     assert_eq!(server.client.check_stop(&no_label).unwrap_err().kind, ErrorKind::NotFound);
 }
+
+#[test]
+fn retained_replica_counts_for_its_host_while_that_is_down() {
+    let mut fleet = Fleet::new(5);
+    let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
+    let member = Member::new(ReplicaId(7), get_node_id(3));
+    config.retained.push(qvol_core::RetainedReplica { member, commit_index: 1 });
+    fleet.get_controller("vm").config = config.into();
+    fleet.get_host(3).host.is_draining = true;
+    let server = TestServer::start(fleet);
+    assert_eq!(list_blockers(&server, &["host3"], None), ["vm"]);
+
+    server.lock_fleet().silence_host(3);
+    let status = server.client.get_status().unwrap();
+    assert_eq!(status.hosts[3].replica_count, 1);
+    assert!(status.problems.iter().any(|problem| problem.kind == ProblemKind::DrainBlocked));
+    let problem = status.problems.iter().find(|problem| problem.subject == "volume vm").unwrap();
+    crate::assert_contains(&problem.cause, "host3");
+}
+
+#[test]
+fn diverged_replica_that_was_replaced_counts_for_its_host() {
+    let mut fleet = Fleet::new(5);
+    fleet.add_volume("vm", [0, 1, 2]);
+    let mut copy = fleet.get_replica(2, "vm").clone();
+    (copy.replica, copy.condition) = (ReplicaId(7), qvol_core::ReplicaCondition::Diverged);
+    fleet.get_host(3).replicas.push(copy);
+    fleet.get_host(3).host.is_draining = true;
+    let status = TestServer::start(fleet).client.get_status().unwrap();
+    assert_eq!(status.hosts[3].replica_count, 1);
+    assert!(status.problems.iter().any(|problem| problem.kind == ProblemKind::DrainBlocked));
+}
+
+#[test]
+fn stop_of_the_relay_between_two_voters_is_refused() {
+    let mut fleet = Fleet::new(5);
+    fleet.add_volume("vm", [1, 2, 3]);
+    fleet.get_controller("vm").members[2].state = MemberState::Unreachable;
+    let fault = qvol_core::paths::PathFault { peer: get_node_id(2), relay: Some(get_node_id(4)) };
+    fleet.get_host(1).path_faults.push(fault);
+    let server = TestServer::start(fleet);
+    assert_eq!(list_blockers(&server, &["host4"], None), ["vm"]);
+    assert!(list_blockers(&server, &["host0"], None).is_empty());
+}
+
+#[test]
+fn stop_of_silent_hosts_is_refused_without_a_current_catalog() {
+    let mut fleet = Fleet::new(4);
+    (1..4).for_each(|index| fleet.silence_host(index));
+    let selection = HostSelection { nodes: vec!["host2".into(), "host3".into()], rack: None };
+    let error = TestServer::start(fleet).client.check_stop(&selection).unwrap_err();
+    crate::assert_contains(&error.message, "cannot determine which volumes");
+}
+
+#[test]
+fn stop_needs_that_the_remaining_disks_complete_a_write() {
+    let mut fleet = Fleet::new(3);
+    fleet.add_volume("vm", [0, 1, 2]);
+    fleet.hosts_with_failed_disks.insert(get_node_id(2));
+    let server = TestServer::start(fleet);
+    assert_eq!(list_blockers(&server, &["host1"], None), ["vm"]);
+    assert!(list_blockers(&server, &["host2"], None).is_empty());
+}

@@ -20,7 +20,7 @@ fn recovery_is_refused_while_the_volume_may_have_a_majority() {
         ("no-survivor", "no host that answers has a replica"),
     ] {
         assert_contains(
-            &server.client.plan_recovery(&name.into(), None).unwrap_err().message,
+            &server.client.plan_recovery(&name.into(), None, true).unwrap_err().message,
             expected,
         );
     }
@@ -33,7 +33,7 @@ fn copy_on_a_hung_disk_is_neither_part_of_a_majority_nor_the_survivor() {
     fleet.remove_controller("vm");
     fleet.silence_host(3);
     fleet.get_host(1).shards.insert(Slot(0), ShardState::Hung);
-    let plan = TestServer::start(fleet).client.plan_recovery(&"vm".into(), None).unwrap();
+    let plan = TestServer::start(fleet).client.plan_recovery(&"vm".into(), None, true).unwrap();
     assert_eq!((plan.survivor.as_str(), plan.copies.len()), ("host2", 1));
     assert_eq!(plan.lost_nodes, ["host3", "host1"]);
 }
@@ -54,12 +54,12 @@ fn recovery_shows_every_copy_and_changes_only_the_chosen_one() {
     let expected = fleet.get_replica(2, "vm").version;
     let server = TestServer::start(fleet);
 
-    let plan = server.client.plan_recovery(&"vm".into(), None).unwrap();
+    let plan = server.client.plan_recovery(&"vm".into(), None, true).unwrap();
     let copies = plan.copies.iter().map(|copy| (copy.node.as_str(), copy.damage.as_deref()));
     assert_eq!(Vec::from_iter(copies), [("host1", Some("WAL damage")), ("host2", None)]);
     assert!(plan.needs_choice);
 
-    let plan = server.client.plan_recovery(&"vm".into(), Some("host2")).unwrap();
+    let plan = server.client.plan_recovery(&"vm".into(), Some("host2"), true).unwrap();
     assert_eq!((plan.survivor.as_str(), plan.doubtful_write_count), ("host2", 30));
     assert_eq!((plan.needs_choice, &plan.lost_nodes[..]), (false, &["host3".to_owned()][..]));
     let edited_plan = qvol_admin::RecoveryPlan { survivor: "host1".into(), ..plan.clone() };
@@ -68,7 +68,8 @@ fn recovery_shows_every_copy_and_changes_only_the_chosen_one() {
     assert_eq!(server.lock_fleet().list_changes(), []);
 
     server.client.recover_volume("vm", &plan).unwrap();
-    let action = ReplicaAction::Recover { new_volume: plan.new_volume_id };
+    let hints = RecoveryHints { config_host: None, min_size_bytes: 200 << 30 };
+    let action = ReplicaAction::Recover { new_volume: plan.new_volume_id, hints };
     let call = HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false });
     assert_eq!(server.lock_fleet().list_changes(), [(get_node_id(2), call)]);
 }
@@ -76,7 +77,7 @@ fn recovery_shows_every_copy_and_changes_only_the_chosen_one() {
 #[test]
 fn intact_copy_that_is_as_new_as_every_other_needs_no_choice() {
     let server = TestServer::start(build_fleet_without_majority());
-    let plan = server.client.plan_recovery(&"vm".into(), None).unwrap();
+    let plan = server.client.plan_recovery(&"vm".into(), None, true).unwrap();
     assert_eq!((plan.survivor.as_str(), plan.needs_choice), ("host2", false));
 }
 
@@ -88,10 +89,10 @@ fn recovery_needs_the_id_if_another_catalog_disagrees() {
         let id = fleet.volumes["vm"].volume;
         fleet.listings.insert(get_node_id(4), listing);
         let server = TestServer::start(fleet);
-        let error = server.client.plan_recovery(&"vm".into(), None).unwrap_err();
+        let error = server.client.plan_recovery(&"vm".into(), None, true).unwrap_err();
         assert_contains(&error.message, "the catalog of host4");
         let selector = VolumeSelector { name: "vm".into(), id: Some(id) };
-        assert_eq!(server.client.plan_recovery(&selector, None).unwrap().volume_id, id);
+        assert_eq!(server.client.plan_recovery(&selector, None, true).unwrap().volume_id, id);
     }
 }
 
@@ -105,7 +106,7 @@ fn recovery_needs_a_choice_if_the_survivor_may_lack_a_write_below_its_last_index
         fleet.get_replica(1, "vm").version.last_index += 2;
         fleet.get_replica(2, "vm").version.last_index += 10;
         change(&mut fleet);
-        let plan = TestServer::start(fleet).client.plan_recovery(&"vm".into(), None).unwrap();
+        let plan = TestServer::start(fleet).client.plan_recovery(&"vm".into(), None, true).unwrap();
         assert_eq!((plan.survivor.as_str(), plan.needs_choice), ("host2", true));
     }
 }
@@ -124,4 +125,21 @@ fn command_needs_the_id_if_the_listed_volume_is_down_and_another_serves() {
         let selector = VolumeSelector { name: "vm".into(), id: Some(id) };
         assert_eq!(server.client.pin_volume(&selector).unwrap().id, Some(id));
     }
+}
+
+#[test]
+fn recovery_is_refused_by_default_while_the_store_cannot_rule_out_a_deletion() {
+    let server = TestServer::start(build_fleet_without_majority());
+    let error = server.client.plan_recovery(&"vm".into(), None, false).unwrap_err();
+    assert_contains(&error.message, "--without-store");
+}
+
+#[test]
+fn recovery_plan_names_the_host_with_the_newest_config() {
+    let mut fleet = build_fleet_without_majority();
+    let config = std::sync::Arc::make_mut(fleet.get_replica(1, "vm").config.as_mut().unwrap());
+    (config.version.generation, config.size_bytes) = (9, 300 << 30);
+    let plan =
+        TestServer::start(fleet).client.plan_recovery(&"vm".into(), Some("host2"), true).unwrap();
+    assert_eq!((plan.config_node.as_deref(), plan.size_bytes), (Some("host1"), 300 << 30));
 }

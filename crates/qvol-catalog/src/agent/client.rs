@@ -12,6 +12,7 @@ use super::{
     context::{Context, Outcome},
     create::{build_exists_error, find_existing_volume, get_outcome},
     deletion::{cancel_create, send_command, write_tombstone},
+    drain::list_diverged_volumes,
     follow::update_record,
     intent::list_intents,
     intent_driver::start_driving,
@@ -75,25 +76,36 @@ pub(super) async fn run_operation(
             let entry = request.retry(async || Ok(context.io.get_entry(&key).await?)).await?;
             return Ok(OperationReply::IsDeleted(entry.as_ref().is_some_and(is_deletion)));
         }
+        Operation::GetRecord(name) => {
+            let key = get_volume_key(&name);
+            let entry = request.retry(async || Ok(context.io.get_entry(&key).await?)).await?;
+            return Ok(OperationReply::Record(entry.as_ref().and_then(decode)));
+        }
         Operation::CancelCreate(name) => {
             request.retry(async || cancel_create(context, &name).await).await??
         }
         Operation::DrainHost(host) => return request.set_draining(host, true).await,
         Operation::CancelDrain(host) => return request.set_draining(host, false).await,
         Operation::ListIntents => {
-            let intents = request
-                .retry_or_explain(async || Ok(list_intents(context).await?))
-                .await
-                .map_err(IntentError::Unavailable)?;
-            let known = context.intents.borrow();
-            let pending = intents.iter().map(|intent| {
-                intent.to_pending(known.get(&intent.id).and_then(|known| known.last_error.clone()))
-            });
-            return Ok(OperationReply::Intents(pending.collect()));
+            let intents = request.retry_or_explain(async || describe_intents(context).await).await;
+            return intents.map(OperationReply::Intents).map_err(IntentError::Unavailable);
         }
     };
     io.run_until(io.get_time() + FINAL_SYNC_TIMEOUT, context.syncer.refresh()).await;
     Ok(reply)
+}
+
+async fn describe_intents(context: &Context) -> Result<Vec<PendingIntent>, Failure> {
+    let mut descriptions = Vec::new();
+    for intent in list_intents(context).await? {
+        let error = context.intents.borrow().get(&intent.id).and_then(|it| it.last_error.clone());
+        let mut pending = intent.to_pending(error);
+        if pending.kind == IntentKind::Drain {
+            pending.diverged_volumes = list_diverged_volumes(context, &pending.name).await?;
+        }
+        descriptions.push(pending);
+    }
+    Ok(descriptions)
 }
 
 fn validate_operation(operation: &Operation) -> Result<(), String> {
@@ -110,6 +122,7 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         | Operation::QueueDelete { name, .. }
         | Operation::AbandonVolume { name, .. }
         | Operation::CancelCreate(name)
+        | Operation::GetRecord(name)
         | Operation::DrainHost(name)
         | Operation::CancelDrain(name) => validate_name(name),
         Operation::ListIntents | Operation::CheckDeletion(_) => Ok(()),
@@ -421,7 +434,7 @@ impl Request<'_> {
             let is_racing = stored.as_ref().and_then(decode::<Intent>).is_some_and(|stored| {
                 !matches!(stored.action, Action::Drain { is_acknowledged: true, .. })
             });
-            intent.action = Action::CancelDrain { host, is_racing };
+            intent.action = Action::CancelDrain { host, is_racing, has_aborted_moves: false };
         }
         self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await?;
         Ok(OperationReply::Done)

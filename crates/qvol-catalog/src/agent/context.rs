@@ -48,6 +48,8 @@ impl Context {
     }
 
     pub fn build_intent(&self, action: Action) -> Intent {
-        Intent { id: self.io.generate_id(), unix_time: self.io.get_time().as_secs(), action }
+        let history = Some(self.syncer.state.borrow().history);
+        let (id, unix_time) = (self.io.generate_id(), self.io.get_time().as_secs());
+        Intent { id, unix_time, action, history, last_error: None }
     }
 }

@@ -13,7 +13,7 @@ use super::{
     follow::may_take_name,
     intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
     io::{Failure, build_reply_error},
-    volume::finish_intent,
+    volume::{finish_intent, has_tombstone},
 };
 use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
 
@@ -224,6 +224,11 @@ pub(super) async fn activate_volume(
         discard_pending_replicas(context, volume, nodes);
         return Ok(None);
     }
+    let is_recovered = (context.surveyor.state.borrow().volumes.find_volumes(&spec.name))
+        .any(|record| record.recovered_from == Some(volume));
+    if is_recovered {
+        return remove_intent(context, intent, Err(build_exists_error(&spec.name))).await;
+    }
     let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
     let activate = |member: &Member| {
         context.io.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
@@ -235,6 +240,9 @@ pub(super) async fn activate_volume(
     let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {
         Ok(status) => VolumeRecord::from(&*status.config),
         Err(CallError::Deleted) => {
+            return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
+        }
+        Err(_) if has_tombstone(context, volume).await? => {
             return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
         }
         // The replicas expired or were wiped before they started, or the volume has moved on.

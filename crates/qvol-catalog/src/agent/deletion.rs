@@ -1,6 +1,6 @@
 //! Deletes volumes. The replicas decide; the catalog records the result.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use qvol_core::{
@@ -12,10 +12,11 @@ use super::{
     context::Context,
     intent::{remove_intent, replace_intent, report_outcome},
     io::{CALL_TIMEOUT, Failure, build_reply_error},
+    sync::PAGE_SIZE,
     volume::{build_call_failure, build_not_found_error},
 };
 use crate::{
-    Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
+    Entry, Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
 };
 
 pub(super) async fn send_command(
@@ -68,7 +69,24 @@ pub(super) async fn run_queued_delete(
     Ok(result.map(|()| None)?)
 }
 
-/// Frees the name if `volume` still has it, and ends a delete of `volume` that waits.
+/// Records again each abandonment that this node knows of and a wiped or restored store lacks.
+pub(super) async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Failure> {
+    let cached = context.io.get_local_catalog().await?.abandoned_volumes;
+    if cached.is_empty() {
+        return Ok(());
+    }
+    let mut stored_keys = BTreeSet::new();
+    let visit = |entry: Entry| _ = stored_keys.insert(entry.key);
+    context.io.list_entries(ABANDONED_PREFIX, PAGE_SIZE, visit).await?;
+    for (volume, name) in cached.iter() {
+        if !stored_keys.contains(&format!("{ABANDONED_PREFIX}{volume}")) {
+            write_tombstone(context, *volume, &Tombstone::Abandoned { name: name.clone() }).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Frees the name if `volume` still has it, and ends a create or delete of `volume` that waits.
 pub(super) async fn write_tombstone(
     context: &Rc<Context>,
     volume: VolumeId,
@@ -90,19 +108,28 @@ async fn plan_tombstone(
     }
     let (Tombstone::Deleted(name) | Tombstone::Abandoned { name }) = tombstone;
     let (key, tombstone_key) = (get_volume_key(name), get_tombstone_key(volume));
-    let (_, [entry, old_tombstone]) = context.io.get_entries([&key, &tombstone_key]).await?;
-    let mut writes = Vec::new();
+    let create_key = get_create_key(name);
+    let (_, [entry, old_tombstone, create]) =
+        context.io.get_entries([&key, &tombstone_key, &create_key]).await?;
+    let (mut guards, mut writes) = (Vec::new(), Vec::new());
     if !old_tombstone.as_ref().is_some_and(is_deletion) {
         writes.push((tombstone_key, Some(encode(tombstone))));
+    }
+    if matches!(tombstone, Tombstone::Abandoned { .. }) {
+        writes.push((format!("{ABANDONED_PREFIX}{volume}"), Some(encode(name))));
+    }
+    if let Some(create) = create
+        && decode::<Intent>(&create).is_some_and(|it| it.to_pending(None).volume == Some(volume))
+    {
+        guards.push(Guard::Equals(create.key, create.value));
+        writes.push((create_key, None));
     }
     if entry.as_ref().and_then(decode::<VolumeRecord>).is_some_and(|stored| stored.volume == volume)
     {
         writes.push((key.clone(), None));
     }
-    Ok(Transaction {
-        guards: vec![Guard::Equals(key, entry.and_then(|entry| entry.value))],
-        writes,
-    })
+    guards.push(Guard::Equals(key, entry.and_then(|entry| entry.value)));
+    Ok(Transaction { guards, writes })
 }
 
 /// Whether every host that is known to have held the volume answers, and holds no replica of it.
@@ -124,9 +151,12 @@ pub(super) async fn cancel_create(
     let Some(entry) = context.io.get_entry(&get_create_key(name)).await? else {
         return Ok(Err(build_not_found_error(name)));
     };
-    if let Some(Intent { action: Action::Create { placement: Some(_), .. }, .. }) = decode(&entry) {
+    if let Some(Intent { action: Action::Create { placement: Some((id, _)), .. }, .. }) =
+        decode(&entry)
+    {
         return Ok(Err(IntentError::Refused(format!(
-            "volume {name} is being activated on its hosts: retry when it is listed"
+            "volume {name} is being activated on its hosts: retry when it is listed. If they are \
+             gone for good, pass --id {id} --without-majority"
         ))));
     }
     let writes = vec![(entry.key.clone(), None)];

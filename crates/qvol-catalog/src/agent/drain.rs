@@ -2,21 +2,30 @@
 //!
 //! Once the host has stored its draining flag, the flag rules: an intent that a restored store
 //! brings back is dropped if the flag is clear, and a lost one is recorded again if it is set.
+//! A host that is down cannot store the flag, so the drain sets it in the host's record instead.
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use futures::{StreamExt, stream};
-use qvol_core::{CallError, HostCall, HostStatus, NodeId, VolumeCall, VolumeId, VolumeLocation};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream,
+};
+use qvol_core::{
+    CallError, HostCall, HostInfo, HostStatus, NodeId, ReplicaCondition, VolumeCall, VolumeId,
+    VolumeLocation,
+};
 
 use super::{
     context::Context,
     intent::{record_error, reload_intent, remove_intent, replace_intent, report_outcome},
     io::{CALL_TIMEOUT, Failure},
 };
-use crate::{Guard, StoreError, Transaction, records::*};
+use crate::{Guard, IntentError, StoreError, Transaction, records::*};
 
 /// Matches the default of resyncs that a host admits at once.
 const MAX_CONCURRENT_MOVE_COUNT: usize = 4;
+const MAX_SURVEY_AGE: Duration = Duration::from_secs(10);
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn drain_host(
@@ -28,9 +37,12 @@ pub(super) async fn drain_host(
     let node = NodeId::from_name(host);
     if !is_acknowledged {
         ensure_current(context, intent).await?;
-        if context.io.call_host(node, HostCall::SetDraining(true)).await.is_ok() {
+        if is_revoked(context, intent, node, true).await? {
+            return remove_intent(context, intent, Err(build_revoked_error(host))).await;
+        }
+        if set_flag(context, intent, node, true).await? {
             let action = Action::Drain { host: host.into(), is_acknowledged: true };
-            let next = Intent { action, ..intent.clone() };
+            let next = Intent { action, last_error: None, ..intent.clone() };
             replace_intent(context, intent, Some(&next), Transaction::default()).await?;
             return Ok(Some(next));
         }
@@ -45,23 +57,118 @@ pub(super) async fn drain_host(
         Ok(_) if !is_acknowledged => return Ok(Some(intent.clone())),
         Ok(status) if status.host.is_draining => list_locations(status),
         Ok(_) => BTreeMap::new(),
-        Err(_) => {
-            let volumes = context.io.get_local_catalog().await?.volumes;
-            let held = volumes.values().filter(|location| location.nodes.contains(&node));
-            held.map(|location| (location.volume, location.clone())).collect()
-        }
+        Err(_) => list_cached_locations(context, node).await?,
     };
     let moves = stream::iter(locations.values())
         .map(|location| move_volume(context, intent, location, node))
         .buffer_unordered(MAX_CONCURRENT_MOVE_COUNT);
-    moves.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
-    match status {
-        Ok(_) if locations.is_empty() => remove_intent(context, intent, Ok(None)).await,
-        Ok(_) => Err(Failure::Cluster(format!("host {host} is deleting its last replicas"))),
-        Err(_) => Err(Failure::Cluster(format!(
-            "host {host} has no volumes left, but is unreachable and may not know that it is drained"
-        ))),
+    let result = moves.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>();
+    let cause = match (result, status) {
+        (Err(Failure::Cluster(cause)), _) => cause,
+        (Err(error), _) => return Err(error),
+        (_, Ok(_)) if !locations.is_empty() => format!("host {host} is deleting its last replicas"),
+        (_, Ok(status)) => match describe_kept_replica(&status).filter(|_| status.host.is_draining)
+        {
+            Some(cause) => cause,
+            None => return remove_intent(context, intent, Ok(None)).await,
+        },
+        (_, Err(_)) => format!(
+            "host {host} is a member of no volume, but is unreachable and may not know that it is drained"
+        ),
+    };
+    if intent.last_error.as_ref() != Some(&cause) {
+        let next = Intent { last_error: Some(cause.clone()), ..intent.clone() };
+        replace_intent(context, intent, Some(&next), Transaction::default()).await?;
     }
+    Err(Failure::Cluster(cause))
+}
+
+/// Describes a replica of the host that is no member, and may hold the only copy of some data.
+fn describe_kept_replica(status: &HostStatus) -> Option<String> {
+    status.replicas.iter().find_map(|replica| {
+        let config = replica.config.as_ref()?;
+        let kind = match replica.condition {
+            ReplicaCondition::Diverged => "diverged",
+            _ => config.get_retained(replica.replica).map(|_| "retained")?,
+        };
+        Some(format!("host {} holds a {kind} replica of volume {}", status.host.name, config.name))
+    })
+}
+
+/// Returns the volumes, other than deleted ones, of which the stored report of `host` lists a
+/// diverged replica. Nothing else shows such a replica while its host is down.
+pub(super) async fn list_diverged_volumes(
+    context: &Context,
+    host: &str,
+) -> Result<Vec<String>, StoreError> {
+    let entry = context.io.get_entry(&format!("{STATUS_PREFIX}{host}")).await?;
+    let mut names = Vec::new();
+    for replica in
+        entry.as_ref().and_then(decode::<HostReport>).into_iter().flat_map(|it| it.replicas)
+    {
+        if replica.state == ReplicaState::Diverged {
+            let tombstone = context.io.get_entry(&get_tombstone_key(replica.record.volume)).await?;
+            names.extend((!tombstone.as_ref().is_some_and(is_deletion)).then_some(replica.name));
+        }
+    }
+    Ok(names)
+}
+
+/// Whether a restore has brought `intent` back, after a later request changed the host's flag.
+async fn is_revoked(
+    context: &Context,
+    intent: &Intent,
+    node: NodeId,
+    is_draining: bool,
+) -> Result<bool, Failure> {
+    let hosts = context.io.get_local_catalog().await?.hosts;
+    Ok(intent.history.is_some_and(|history| history != context.syncer.state.borrow().history)
+        && hosts.get(&node).is_some_and(|host| host.is_draining != is_draining))
+}
+
+fn build_revoked_error(host: &str) -> IntentError {
+    IntentError::Refused(format!(
+        "the store was restored during the request for host {host}: retry"
+    ))
+}
+
+/// Returns whether the host has stored the flag. If it is down, sets the flag in its record, which
+/// peers pass on without the store. The host corrects that record when it returns.
+async fn set_flag(
+    context: &Rc<Context>,
+    intent: &Intent,
+    node: NodeId,
+    is_draining: bool,
+) -> Result<bool, Failure> {
+    let io = &context.io;
+    let set_flag = io.call_host(node, HostCall::SetDraining(is_draining));
+    // A host whose disk hangs answers only this call, and would correct the record at once.
+    let (result, liveness) =
+        join(set_flag, io.call_host(node, HostCall::GetListing(String::new()))).await;
+    if result.is_err()
+        && liveness.is_err()
+        && let Some(host) = io.get_local_catalog().await?.hosts.get(&node)
+        && host.is_draining != is_draining
+    {
+        let host =
+            HostInfo { is_draining, version: host.version.saturating_add(1), ..host.clone() };
+        let writes = vec![(format!("{HOST_PREFIX}{}", host.name), Some(encode(&host)))];
+        replace_intent(context, intent, Some(intent), Transaction { guards: Vec::new(), writes })
+            .await?;
+        context.syncer.refresh().await?;
+    }
+    Ok(result.is_ok())
+}
+
+/// Returns the volumes that the catalog lists on `node`, those that do not own their name included.
+async fn list_cached_locations(
+    context: &Context,
+    node: NodeId,
+) -> Result<BTreeMap<VolumeId, VolumeLocation>, Failure> {
+    let catalog = context.io.get_local_catalog().await?;
+    let locations = catalog.volumes.values().chain(catalog.rivals.values().flatten());
+    let held = locations.filter(|location| location.nodes.contains(&node));
+    Ok(held.map(|location| (location.volume, location.clone())).collect())
 }
 
 /// Returns the volumes that have a member on the host.
@@ -85,13 +192,27 @@ async fn move_volume(
     location: &VolumeLocation,
     from: NodeId,
 ) -> Result<(), Failure> {
+    let (mut to, mut tried_nodes) = (None, vec![from]);
     loop {
         if !context.syncer.state.borrow().is_leader() || context.io.health.borrow().is_unavailable()
         {
             return Err(Failure::Cluster("the reconciler has lost its lease or the store".into()));
         }
         ensure_current(context, intent).await?;
-        match context.io.call_volume(location, VolumeCall::Move { from, to: None }).await {
+        let result = context.io.call_volume(location, VolumeCall::Move { from, to }).await;
+        // A controller needs a timeout to rule out each dead host, and may prefer a dead rack.
+        let needs_target = matches!(
+            (&result, to.take()),
+            (Err(CallError::Timeout), None) | (Err(CallError::Refused(_)), Some(_))
+        );
+        if needs_target
+            && let Some(target) = choose_target(context, location, from, &tried_nodes).await
+        {
+            to = Some(target);
+            tried_nodes.push(target);
+            continue;
+        }
+        match result {
             Ok(status) if status.config.get_members().any(|member| member.node == from) => {}
             Ok(_) | Err(CallError::Deleted) => return Ok(()),
             Err(error) => {
@@ -104,34 +225,75 @@ async fn move_volume(
     }
 }
 
+/// Returns a host that has answered a recent survey, for the replica on `from`. Returns `None` too
+/// if the volume has no majority.
+async fn choose_target(
+    context: &Context,
+    location: &VolumeLocation,
+    from: NodeId,
+    excluded: &[NodeId],
+) -> Option<NodeId> {
+    let status = context.io.call_volume(location, VolumeCall::GetStatus).await.ok()?;
+    let mut staying = VolumeLocation::from(&*status.config).nodes;
+    staying.retain(|node| *node != from);
+    context.surveyor.survey_hosts(MAX_SURVEY_AGE).await.ok()?;
+    context.surveyor.state.borrow().choose_next_host(
+        &staying,
+        excluded,
+        &mut context.io.rng.borrow_mut(),
+    )
+}
+
 pub(super) async fn cancel_drain(
     context: &Rc<Context>,
     intent: &Intent,
     host: &str,
     is_racing: bool,
+    has_aborted_moves: bool,
 ) -> Result<Option<Intent>, Failure> {
     let node = NodeId::from_name(host);
-    let to_failure = |error| Failure::Cluster(format!("host {host}: {error}"));
     ensure_current(context, intent).await?;
-    context.io.call_host(node, HostCall::SetDraining(false)).await.map_err(to_failure)?;
-    let status = context.io.get_host_status(node).await.map_err(to_failure)?;
-    for replica in &status.replicas {
-        if let Some(config) = replica.config.as_deref()
-            && config.outgoing_voter == Some(replica.replica)
-        {
-            // A move that cannot be aborted finishes, which does no harm.
-            let _ = context.io.call_volume(&config.into(), VolumeCall::AbortMove).await;
-        }
+    if is_revoked(context, intent, node, false).await? {
+        return remove_intent(context, intent, Err(build_revoked_error(host))).await;
     }
-    if !is_racing {
+    let is_acknowledged = set_flag(context, intent, node, false).await?;
+    if !has_aborted_moves {
+        let locations = match is_acknowledged {
+            true => list_locations(&*context.io.get_host_status(node).await?),
+            false => list_cached_locations(context, node).await?,
+        };
+        join_all(locations.values().map(|location| abort_move(context, location, node))).await;
+    }
+    if is_acknowledged && !is_racing {
         return remove_intent(context, intent, Ok(None)).await;
     }
     report_outcome(context, intent, Ok(None));
-    context.io.sleep(2 * CALL_TIMEOUT).await;
-    let action = Action::CancelDrain { host: host.into(), is_racing: false };
+    if has_aborted_moves {
+        return Err(Failure::Cluster(format!(
+            "host {host} does not answer, and may still be draining"
+        )));
+    }
+    if is_racing {
+        context.io.sleep(2 * CALL_TIMEOUT).await;
+    }
+    let action =
+        Action::CancelDrain { host: host.into(), is_racing: false, has_aborted_moves: !is_racing };
     let next = Intent { action, ..intent.clone() };
     replace_intent(context, intent, Some(&next), Transaction::default()).await?;
     Ok(Some(next))
+}
+
+/// Aborts the replacement of the volume's voter on `node`. One that cannot be aborted does no harm.
+async fn abort_move(context: &Context, location: &VolumeLocation, node: NodeId) {
+    if let Ok(status) = context.io.call_volume(location, VolumeCall::GetStatus).await
+        && status
+            .config
+            .voters
+            .iter()
+            .any(|it| it.node == node && Some(it.replica) == status.config.outgoing_voter)
+    {
+        let _ = context.io.call_volume(location, VolumeCall::AbortMove).await;
+    }
 }
 
 /// Records a drain for each host that is draining and still holds volumes, but has no intent.
@@ -141,23 +303,24 @@ pub(super) async fn restore_drain_intents(
 ) -> Result<(), Failure> {
     let catalog = context.io.get_local_catalog().await?;
     for (node, host) in catalog.hosts.iter().filter(|(_, host)| host.is_draining) {
-        let action = Action::Drain { host: host.name.clone(), is_acknowledged: true };
-        let intent = context.build_intent(action);
-        let key = intent.get_key();
-        if catalog.volumes.values().any(|location| location.nodes.contains(node))
-            && intents.iter().all(|recorded| recorded.get_key() != key)
-            && context
-                .io
-                .get_host_status(*node)
-                .await
-                .is_ok_and(|status| status.host.is_draining && !list_locations(&status).is_empty())
+        let build_intent = |is_acknowledged| {
+            context.build_intent(Action::Drain { host: host.name.clone(), is_acknowledged })
+        };
+        let key = build_intent(true).get_key();
+        if !catalog.volumes.values().any(|location| location.nodes.contains(node))
+            || intents.iter().any(|recorded| recorded.get_key() == key)
         {
-            let guards = vec![Guard::Equals(key.clone(), None)];
-            context
-                .committer
-                .commit(Transaction { guards, writes: vec![(key, Some(encode(&intent)))] })
-                .await?;
+            continue;
         }
+        let intent = match context.io.get_host_status(*node).await {
+            Ok(status) if !status.host.is_draining || list_locations(&status).is_empty() => {
+                continue;
+            }
+            result => build_intent(result.is_ok()),
+        };
+        let guards = vec![Guard::Equals(key.clone(), None)];
+        let writes = vec![(key, Some(encode(&intent)))];
+        context.committer.commit(Transaction { guards, writes }).await?;
     }
     Ok(())
 }

@@ -13,7 +13,8 @@ use futures::{
 use qvol_core::{Call, HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
 
 use super::{
-    context::Context, survey::STRAGGLER_DELAY, sync::PAGE_SIZE, volume_index::VolumeIndex,
+    context::Context, deletion::write_tombstone, io::Failure, survey::STRAGGLER_DELAY,
+    sync::PAGE_SIZE, volume_index::VolumeIndex,
 };
 use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 
@@ -28,7 +29,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) async fn follow_replicas(
     context: &Rc<Context>,
     creating_names: &BTreeSet<String>,
-) -> Result<(), StoreError> {
+) -> Result<(), Failure> {
     context.surveyor.state.borrow_mut().volumes.prune_deleted();
     let names = context
         .surveyor
@@ -39,13 +40,17 @@ pub(super) async fn follow_replicas(
         .map(|name| (name.clone(), None))
         .collect();
     let mut entries: BTreeMap<String, Option<Entry>> = names;
+    let cached = context.io.get_local_catalog().await?;
     let visit = |entry: Entry| {
         let name = entry.key[VOLUME_PREFIX.len()..].to_owned();
         let index = &context.surveyor.state.borrow().volumes;
         let stored = decode::<VolumeRecord>(&entry);
         let record = plan_record(index, &name, stored.as_ref(), false, None);
         // A rival's tombstone may be in the store alone.
-        if record == stored && record.is_none_or(|record| record.rivals.is_empty()) {
+        let is_settled = |record: &VolumeRecord| {
+            record.rivals.is_empty() && !cached.has_lost_name(&name, record.volume)
+        };
+        if record == stored && record.as_ref().is_none_or(is_settled) {
             entries.remove(&name);
         } else {
             entries.insert(name, Some(entry));
@@ -61,10 +66,10 @@ pub(super) async fn follow_replicas(
         match result {
             Ok(()) => {}
             Err(StoreError::Conflict) => outcome = result,
-            Err(_) => return result,
+            Err(error) => return Err(error.into()),
         }
     }
-    outcome
+    Ok(outcome?)
 }
 
 /// Corrects the record of `name`, whose present value is `entry`, from the survey.
@@ -74,20 +79,16 @@ pub(super) async fn update_record(
     entry: Option<&Entry>,
 ) -> Result<(), StoreError> {
     let stored = entry.and_then(decode::<VolumeRecord>);
+    let lost_record = find_lost_record(context, name, stored.as_ref()).await;
+    let current = lost_record.as_ref().or(stored.as_ref());
     let plan = |is_outdated, serving| {
-        plan_record(
-            &context.surveyor.state.borrow().volumes,
-            name,
-            stored.as_ref(),
-            is_outdated,
-            serving,
-        )
+        plan_record(&context.surveyor.state.borrow().volumes, name, current, is_outdated, serving)
     };
     let mut record = plan(false, None);
     if let Some(contested) = record.as_ref().filter(|record| !record.rivals.is_empty()) {
         let rivals = contested.rivals.iter().map(|rival| rival.volume);
         read_tombstones(context, rivals.chain([contested.volume])).await?;
-        let is_outdated = is_from_backup(context, name, stored.as_ref()).await;
+        let is_outdated = is_from_backup(context, name, current).await;
         record = plan(is_outdated, None);
         if record.as_ref().is_some_and(|new| {
             !new.rivals.is_empty() && stored.as_ref().is_none_or(|it| it.volume != new.volume)
@@ -125,6 +126,23 @@ pub(super) async fn update_record(
     result
 }
 
+/// During a repair, returns the cached record of `name` if the name would otherwise return to a volume
+/// that this node has seen lose it. The successor's hosts may only be down.
+async fn find_lost_record(
+    context: &Context,
+    name: &str,
+    stored: Option<&VolumeRecord>,
+) -> Option<VolumeRecord> {
+    if context.syncer.state.borrow().is_repaired {
+        return None;
+    }
+    let cached = context.io.get_local_catalog().await.ok()?;
+    let owner = plan_record(&context.surveyor.state.borrow().volumes, name, stored, false, None)?;
+    let successor = cached.find_listed_successor(name, owner.volume)?.clone();
+    let rivals = cached.rivals.get(name).cloned().unwrap_or_default();
+    Some(VolumeRecord { rivals, ..VolumeRecord::from_location(successor) })
+}
+
 /// Returns the volume that a handshake on this node would open under `name`.
 async fn find_serving_volume(context: &Context, name: &str) -> Option<VolumeId> {
     match context.io.call(Call::FindVolume(name.into()), LOOKUP_TIMEOUT).await {
@@ -135,14 +153,22 @@ async fn find_serving_volume(context: &Context, name: &str) -> Option<VolumeId> 
 
 /// Marks those of `volumes` as deleted that have a tombstone in the store.
 async fn read_tombstones(
-    context: &Context,
+    context: &Rc<Context>,
     volumes: impl IntoIterator<Item = VolumeId>,
 ) -> Result<(), StoreError> {
     let volumes = BTreeMap::from_iter(volumes.into_iter().map(|it| (get_tombstone_key(it), it)));
     let request = StoreRequest::Get(volumes.keys().cloned().collect());
     let tombstones = context.io.execute(request).await?.entries;
-    let index = &mut context.surveyor.state.borrow_mut().volumes;
-    tombstones.iter().filter_map(|it| volumes.get(&it.key)).for_each(|it| index.mark_released(*it));
+    for entry in &tombstones {
+        let Some(&volume) = volumes.get(&entry.key) else { continue };
+        // Format version 1 did not publish an abandonment to the nodes' catalogs.
+        if let Some(tombstone @ Tombstone::Abandoned { .. }) = decode(entry)
+            && context.io.get_entry(&format!("{ABANDONED_PREFIX}{volume}")).await?.is_none()
+        {
+            write_tombstone(context, volume, &tombstone).await?;
+        }
+        context.surveyor.state.borrow_mut().volumes.mark_released(volume);
+    }
     Ok(())
 }
 

@@ -55,11 +55,24 @@ pub(super) async fn replace_intent(
     context: &Rc<Context>,
     intent: &Intent,
     next: Option<&Intent>,
-    mut transaction: Transaction,
+    transaction: Transaction,
 ) -> Result<(), StoreError> {
-    transaction.guards.push(Guard::Equals(intent.get_key(), Some(encode(intent))));
-    transaction.writes.push((intent.get_key(), next.map(encode)));
-    context.committer.commit(transaction).await
+    let (key, text) = (intent.get_key(), encode(intent));
+    let commit = async |mut transaction: Transaction, stored_text| {
+        transaction.guards.push(Guard::Equals(key.clone(), stored_text));
+        transaction.writes.push((key.clone(), next.map(encode)));
+        context.committer.commit(transaction).await
+    };
+    let result = commit(transaction.clone(), Some(text.clone())).await;
+    // A guard compares text, and another release may have encoded the same intent differently.
+    if result == Err(StoreError::Conflict)
+        && let Ok(Some(entry)) = context.io.get_entry(&key).await
+        && entry.value != Some(text)
+        && decode(&entry).as_ref() == Some(intent)
+    {
+        return commit(transaction, entry.value).await;
+    }
+    result
 }
 
 /// Removes `intent`, and only then reports `outcome`: a refusal must leave nothing that fires later.

@@ -116,8 +116,8 @@ async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Inten
         Action::Drain { host, is_acknowledged } => {
             drain::drain_host(context, intent, host, *is_acknowledged).await
         }
-        Action::CancelDrain { host, is_racing } => {
-            drain::cancel_drain(context, intent, host, *is_racing).await
+        Action::CancelDrain { host, is_racing, has_aborted_moves } => {
+            drain::cancel_drain(context, intent, host, *is_racing, *has_aborted_moves).await
         }
     }
 }

@@ -9,10 +9,12 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::REPLICA_COUNT;
+use futures::{StreamExt, stream::FuturesUnordered};
+use qvol_core::{HostCall, REPLICA_COUNT};
 
 use super::{
     context::Context,
+    deletion::restore_abandonments,
     drain::restore_drain_intents,
     follow::follow_replicas,
     intent::list_intents,
@@ -30,6 +32,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(60);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
 const STATUS_PAGE_SIZE: usize = 64;
+/// How many hosts a reconciler asks to decide whether it is cut off.
+const REACHABILITY_SAMPLE_SIZE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -86,6 +90,7 @@ struct Reconciler {
     /// The head revision, survey version and names being created at the last complete comparison.
     followed: Option<(Revision, u64, BTreeSet<String>)>,
     has_truncated_report: bool,
+    next_reachability_check_time: Duration,
     /// When to compact, and to which revision.
     next_compaction: Option<(Duration, Revision)>,
 }
@@ -107,7 +112,20 @@ async fn run_reconciler(context: &Rc<Context>) {
         io.sleep(if is_repaired { interval.max(Duration::from_secs(1)) } else { interval / 2 })
             .await;
     }
+    context.syncer.state.borrow_mut().is_yielding_lease = false;
     context.intents.borrow_mut().retain(|_, progress| progress.is_active);
+}
+
+/// Whether at least half of a random sample of the other hosts answers.
+async fn reaches_most_hosts(context: &Context) -> Result<bool, Failure> {
+    let hosts = context.io.get_local_catalog().await?.hosts;
+    let others = hosts.keys().copied().filter(|node| *node != context.node);
+    let sample = context.io.rng.borrow_mut().choose_multiple(others, REACHABILITY_SAMPLE_SIZE);
+    let required_count = sample.len().div_ceil(2);
+    let ask_host = |node| context.io.call_host(node, HostCall::GetListing(String::new()));
+    let replies = FuturesUnordered::from_iter(sample.into_iter().map(ask_host));
+    let answers = replies.filter(|reply| std::future::ready(reply.is_ok()));
+    Ok(answers.take(required_count).count().await == required_count)
 }
 
 impl Reconciler {
@@ -116,6 +134,9 @@ impl Reconciler {
         self.compact_history(context).await;
         let intents = list_intents(context).await?;
         adopt_intents(context, &intents);
+        if self.followed.is_none() {
+            restore_abandonments(context).await?;
+        }
         self.merge_status_records(context).await?;
         let is_repaired = context.syncer.state.borrow().is_repaired;
         // The status records may be as old as a backup, so a new reconciler asks the hosts.
@@ -148,7 +169,23 @@ impl Reconciler {
             tracing::info!("the catalog is repaired");
             context.syncer.refresh().await?;
         }
-        restore_drain_intents(context, &intents).await
+        restore_drain_intents(context, &intents).await?;
+        // A change of reconciler would restart the repair's timeout.
+        if is_repaired {
+            self.check_reachability(context).await?;
+        }
+        Ok(())
+    }
+
+    /// The lease needs only the store, but intents need the hosts.
+    async fn check_reachability(&mut self, context: &Context) -> Result<(), Failure> {
+        if context.io.get_time() >= self.next_reachability_check_time {
+            self.next_reachability_check_time = context.io.get_time() + SURVEY_INTERVAL;
+            let has_intents = !context.intents.borrow().is_empty();
+            let is_yielding = has_intents && !reaches_most_hosts(context).await?;
+            context.syncer.state.borrow_mut().is_yielding_lease = is_yielding;
+        }
+        Ok(())
     }
 
     /// Whether some replica of every volume has been seen, or waiting longer is pointless.

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use qvol_core::{HostInfo, HostStatus};
+use qvol_core::{CatalogCopy, HostInfo, HostStatus};
 
 use super::{context::Context, io::Failure, leftovers::delete_leftovers};
 use crate::{Entry, Guard, Transaction, records::*};
@@ -41,7 +41,8 @@ impl Reporter {
         self.next_check_time = now + CHECK_INTERVAL;
         let status = context.io.get_host_status(context.node).await?;
         delete_leftovers(context, &status).await?;
-        let (report, host) = (build_report(context, &status).await?, status.host);
+        let catalog = io.get_local_catalog().await?;
+        let (report, host) = (build_report(&catalog, &status), status.host);
         let host_key = format!("{HOST_PREFIX}{}", host.name);
         let status_key = format!("{STATUS_PREFIX}{}", host.name);
         let history = context.syncer.state.borrow().history;
@@ -67,14 +68,18 @@ impl Reporter {
         let guards = vec![Guard::Equals(status_key.clone(), stored_value)];
         let mut transaction = Transaction { guards, writes: Vec::new() };
         let stored_report = stored.status.as_ref().and_then(decode::<HostReport>);
-        if !stored_report.is_some_and(|stored| stored.is_equivalent(&report)) {
+        if stored_report
+            .is_none_or(|it| !it.is_equivalent(&report) || corrects_listing(&report, &it, &catalog))
+        {
             transaction.writes.push((status_key, Some(encode(&report))));
         }
         if stored.host.as_ref() != Some(&host) {
             transaction.writes.push((host_key, Some(encode(&host))));
         }
         // The lease is renewed in the same transaction, so the reconciler writes no more often.
-        if context.syncer.state.borrow().is_leader() {
+        if context.syncer.state.borrow().is_leader()
+            && !context.syncer.state.borrow().is_yielding_lease
+        {
             transaction.guards.push(Guard::Equals(LEADER_KEY.into(), Some(host.name.clone())));
             transaction.writes.push((LEADER_KEY.into(), Some(host.name)));
         }
@@ -88,14 +93,24 @@ impl Reporter {
     }
 }
 
-async fn build_report(context: &Context, status: &HostStatus) -> Result<HostReport, Failure> {
+/// Whether `report` has a newer version than the equivalent `stored` of a volume that `catalog` lists
+/// on other hosts. After a move away and back, only that version outranks the listing.
+fn corrects_listing(report: &HostReport, stored: &HostReport, catalog: &CatalogCopy) -> bool {
+    report.replicas.iter().zip(&stored.replicas).any(|(new, old)| {
+        new.record.version > old.record.version
+            && catalog.volumes.get(&new.name).is_some_and(|listed| {
+                listed.volume == new.record.volume && listed.nodes != new.record.nodes
+            })
+    })
+}
+
+fn build_report(catalog: &CatalogCopy, status: &HostStatus) -> HostReport {
     let mut report = HostReport::from(status);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
     if !report.deleted_volumes.is_empty() {
-        let catalog = context.io.get_local_catalog().await?;
         let listed = catalog.volumes.values().map(|location| location.volume);
         let deleted = listed.filter(|volume| report.deleted_volumes.contains(volume));
         report.deleted_volumes = deleted.take(MAX_REPORTED_VOLUME_COUNT).collect();
     }
-    Ok(report)
+    report
 }

@@ -115,19 +115,20 @@ impl Survey {
     /// Such a record has a size of 0 until a replica reports.
     pub fn keep_unanswered_names(&mut self, cached: &BTreeMap<String, VolumeLocation>) {
         let has_answered = |node| self.hosts.get(node).is_some_and(|host| host.has_answered);
-        for (name, VolumeLocation { volume, nodes }) in cached {
-            if !nodes.iter().any(has_answered) {
-                let record = VolumeRecord {
-                    volume: *volume,
-                    size_bytes: 0,
-                    nodes: nodes.clone(),
-                    version: (0, 0),
-                    recovered_from: None,
-                    rivals: Vec::new(),
-                };
-                self.volumes.insert_if_absent(name, record);
+        for (name, location) in cached {
+            if !location.nodes.iter().any(has_answered) {
+                self.volumes.insert_if_absent(name, VolumeRecord::from_location(location.clone()));
             }
         }
+    }
+
+    /// Whether a host that is still being asked would keep a new volume from repeating a rack.
+    fn is_asking_needed_rack(&self) -> bool {
+        let eligible = self.hosts.values().filter(|observation| observation.is_eligible());
+        let racks = BTreeSet::from_iter(eligible.map(|observation| &observation.host.rack));
+        let mut asked = self.hosts.values().filter(|it| it.is_being_asked && !it.host.is_draining);
+        racks.len() < REPLICA_COUNT
+            && asked.any(|it| !it.host.rack.is_empty() && !racks.contains(&it.host.rack))
     }
 
     pub fn release_if_idle(&mut self, now: Duration) {
@@ -194,21 +195,8 @@ impl Survey {
     ) -> Result<Vec<NodeId>, String> {
         self.check_placement(pinned)?;
         let mut nodes: Vec<_> = pinned.iter().map(|name| NodeId::from_name(name)).collect();
-        let eligible = self.hosts.iter().filter(|(_, observation)| observation.is_eligible());
-        let mut candidates =
-            Vec::from_iter(eligible.map(|(&node, observation)| PlacementCandidate {
-                node,
-                rack: &observation.host.rack,
-                weight: observation.get_weight(),
-            }));
         while nodes.len() < REPLICA_COUNT {
-            candidates.retain(|candidate| !nodes.contains(&candidate.node));
-            let racks: Vec<_> =
-                nodes.iter().map(|node| self.hosts[node].host.rack.as_str()).collect();
-            // The better of two random choices balances far more evenly than one.
-            let choices = (0..2).filter_map(|_| choose_host(&candidates, &racks, rng));
-            let choice = choices.max_by_key(|node| self.hosts[node].get_weight());
-            nodes.push(choice.ok_or("too few hosts qualify")?);
+            nodes.push(self.choose_next_host(&nodes, &[], rng).ok_or("too few hosts qualify")?);
         }
         for node in &nodes {
             self.hosts.entry(*node).and_modify(|observation| {
@@ -217,6 +205,28 @@ impl Survey {
             });
         }
         Ok(nodes)
+    }
+
+    /// Picks a host that is not in `excluded`, for one more replica of a volume on `nodes`.
+    pub fn choose_next_host(
+        &self,
+        nodes: &[NodeId],
+        excluded: &[NodeId],
+        rng: &mut fastrand::Rng,
+    ) -> Option<NodeId> {
+        let eligible = self.hosts.iter().filter(|(node, observation)| {
+            observation.is_eligible() && !nodes.contains(node) && !excluded.contains(node)
+        });
+        let candidates = Vec::from_iter(eligible.map(|(&node, observation)| PlacementCandidate {
+            node,
+            rack: &observation.host.rack,
+            weight: observation.get_weight(),
+        }));
+        let observations = nodes.iter().filter_map(|node| self.hosts.get(node));
+        let racks = Vec::from_iter(observations.map(|it| it.host.rack.as_str()));
+        // The better of two random choices balances far more evenly than one.
+        let choices = (0..2).filter_map(|_| choose_host(&candidates, &racks, rng));
+        choices.max_by_key(|node| self.hosts[node].get_weight())
     }
 
     fn record_answer(&mut self, node: NodeId, status: Option<Box<HostStatus>>, now: Duration) {
@@ -265,7 +275,7 @@ impl Surveyor {
     }
 
     /// Asks all hosts for their status, unless that was done within `max_age`. Hosts that were
-    /// unreachable are asked too, but not waited for.
+    /// unreachable are asked too, but waited for only if placement needs their rack.
     pub async fn survey_hosts(self: &Rc<Self>, max_age: Duration) -> Result<(), Failure> {
         let io = &self.io;
         let oldest_time = io.get_time().saturating_sub(max_age);
@@ -289,6 +299,9 @@ impl Surveyor {
                 let mut survey = self.state.borrow_mut();
                 if survey.generation != generation {
                     break;
+                }
+                if io.get_time() < start + STRAGGLER_DELAY && survey.is_asking_needed_rack() {
+                    continue;
                 }
                 let awaited =
                     survey.hosts.values_mut().filter(|observation| observation.is_awaited());
@@ -323,6 +336,9 @@ impl Surveyor {
                 has_new_replica: false,
                 pending_volumes: BTreeMap::new(),
             });
+            if host.version > observation.host.version {
+                observation.host = host.clone();
+            }
             if !std::mem::replace(&mut observation.is_being_asked, true) {
                 nodes.push((observation.reachability == Reachability::Unreachable, host.get_id()));
             }

@@ -62,6 +62,8 @@ pub(super) struct SyncState {
     /// The latest known write of [`HEAD_KEY`].
     pub head_revision: Revision,
     pub leader: Option<Entry>,
+    /// This reconciler has intents and reaches few hosts, so it lets its lease expire.
+    pub is_yielding_lease: bool,
     pub host_name: String,
     identity_value: Option<String>,
     pub host_count: usize,
@@ -110,6 +112,10 @@ fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a st
         Arc::make_mut(&mut catalog.hosts).insert(host.get_id(), host);
         return None;
     }
+    if let Some(volume) = entry.key.strip_prefix(ABANDONED_PREFIX) {
+        Arc::make_mut(&mut catalog.abandoned_volumes).insert(volume.parse().ok()?, decode(entry)?);
+        return None;
+    }
     let name = entry.key.strip_prefix(VOLUME_PREFIX)?;
     let (record, rivals) = (decode::<VolumeRecord>(entry), Arc::make_mut(&mut catalog.rivals));
     match record.as_ref().filter(|record| !record.rivals.is_empty()) {
@@ -154,9 +160,11 @@ impl Syncer {
         // Until the repair ends, the node's cache is newer than the store.
         if self.state.borrow().is_repaired {
             if is_background && self.is_full_sync_deferred(&catalog) {
+                self.io.health.borrow_mut().is_sync_deferred = true;
                 return Ok(());
             }
             self.update_local_catalog(catalog, head).await?;
+            self.io.health.borrow_mut().is_sync_deferred = false;
         }
         let mut state = self.state.borrow_mut();
         state.last_successful_poll = state.started_poll_count;
@@ -193,7 +201,7 @@ impl Syncer {
         Ok(catalog)
     }
 
-    /// Starts a new history if the store is empty or has gone back.
+    /// Starts a new history if the store is empty or has gone back, and raises an older format version.
     async fn poll_identity(&self) -> Result<Head, StoreError> {
         let io = &self.io;
         loop {
@@ -201,7 +209,7 @@ impl Syncer {
             let known_head_revision = self.state.borrow().head_revision;
             let keys = [IDENTITY_KEY, HEAD_KEY, REPAIRED_KEY, LEADER_KEY];
             let (revision, [identity, head, repaired, leader]) = self.io.get_entries(keys).await?;
-            let history = self.read_history(identity.as_ref())?;
+            let Identity { format_version, history } = self.read_identity(identity.as_ref())?;
             let history_revision = identity.as_ref().map_or(0, |entry| entry.revision);
             let identity_value = identity.and_then(|entry| entry.value);
             let head = head.map_or_else(Head::default, |entry| Head {
@@ -213,7 +221,9 @@ impl Syncer {
                 let has_gone_back =
                     revision < state.revision || head.revision < known_head_revision;
                 let is_continuous = history == state.history && !has_gone_back;
-                if history > 0 && head.revision > 0 && (is_continuous || history > state.history) {
+                let is_intact =
+                    history > 0 && head.revision > 0 && (is_continuous || history > state.history);
+                if is_intact && format_version == FORMAT_VERSION {
                     if !is_continuous {
                         (state.cursor, state.head_revision) = (None, 0);
                         state.first_full_sync_time = None;
@@ -234,19 +244,27 @@ impl Syncer {
                     state.leader = leader;
                     return Ok(head);
                 }
-                // The clock only makes it likely that a node that knows no history raises it at once.
-                let history =
-                    (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
+                let (mut history, mut writes) = (history, Vec::new());
+                // For a node that has seen the current format, an older one shows a restore.
+                if !is_intact || state.history > 0 {
+                    // The clock only makes it likely that a node without a history raises it at once.
+                    history =
+                        (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
+                    writes.extend(build_head_writes(io.generate_id()));
+                    writes.push((LEADER_KEY.into(), Some(state.host_name.clone())));
+                }
                 let identity = Identity { format_version: FORMAT_VERSION, history };
-                let mut writes = Vec::from(build_head_writes(io.generate_id()));
                 writes.push((IDENTITY_KEY.into(), Some(encode(&identity))));
-                writes.push((LEADER_KEY.into(), Some(state.host_name.clone())));
                 Transaction {
                     guards: vec![Guard::Equals(IDENTITY_KEY.into(), identity_value)],
                     writes,
                 }
             };
+            let is_upgrade = transaction.writes.iter().all(|(key, _)| key == IDENTITY_KEY);
             match io.execute(StoreRequest::Commit(transaction)).await {
+                Ok(_) if is_upgrade => {
+                    tracing::info!("raised the catalog's format version to {FORMAT_VERSION}")
+                }
                 Ok(_) => {
                     tracing::info!("the store is new or restored; repairing it from the replicas")
                 }
@@ -256,11 +274,12 @@ impl Syncer {
         }
     }
 
-    /// Returns 0 if the identity is absent or damaged.
-    fn read_history(&self, entry: Option<&Entry>) -> Result<u64, StoreError> {
-        let Some(identity) = entry.and_then(decode::<Identity>) else { return Ok(0) };
-        if identity.format_version == FORMAT_VERSION {
-            return Ok(identity.history);
+    /// Returns the history 0 if the identity is absent or damaged.
+    fn read_identity(&self, entry: Option<&Entry>) -> Result<Identity, StoreError> {
+        let absent = Identity { format_version: FORMAT_VERSION, history: 0 };
+        let identity = entry.and_then(decode).unwrap_or(absent);
+        if identity.format_version <= FORMAT_VERSION {
+            return Ok(identity);
         }
         let cause = format!(
             "the catalog has format version {}, and this node reads only {FORMAT_VERSION}: upgrade it",
@@ -304,7 +323,10 @@ impl Syncer {
             }
         };
         let applied_catalog = CatalogCopy { hosts: Arc::default(), ..catalog.clone() };
-        if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
+        if !catalog.hosts.is_empty()
+            || !Arc::ptr_eq(&catalog.volumes, &cached.volumes)
+            || catalog.abandoned_volumes.keys().any(|it| !cached.abandoned_volumes.contains_key(it))
+        {
             io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
         }
         let mut state = self.state.borrow_mut();

@@ -49,13 +49,14 @@ pub(super) async fn finish_intent(
         && stored.volume == record.volume
         && stored.version < record.version
     {
-        transaction.writes.push((entry.key.clone(), Some(encode(record))));
+        let record = VolumeRecord { rivals: stored.rivals, ..record.clone() };
+        transaction.writes.push((entry.key.clone(), Some(encode(&record))));
         transaction.guards.push(Guard::Equals(entry.key, entry.value));
     }
     replace_intent(context, intent, None, transaction).await
 }
 
-async fn has_tombstone(context: &Context, volume: VolumeId) -> Result<bool, StoreError> {
+pub(super) async fn has_tombstone(context: &Context, volume: VolumeId) -> Result<bool, StoreError> {
     Ok(context.io.get_entry(&get_tombstone_key(volume)).await?.is_some())
 }
 

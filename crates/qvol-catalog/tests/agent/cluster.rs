@@ -73,6 +73,10 @@ pub struct Cluster {
     pub listed_entry_count: usize,
     /// How long the store's replies take to reach these hosts.
     pub reply_delays: BTreeMap<usize, Duration>,
+    /// How long the messages of other hosts take to reach these hosts.
+    pub message_delays: BTreeMap<usize, Duration>,
+    /// These exchange no message with other hosts, and still reach the store.
+    pub isolated_hosts: BTreeSet<usize>,
     rack_count: usize,
     call_results: BTreeMap<u64, qvol_core::CallResult>,
     indexes: BTreeMap<NodeId, usize>,
@@ -96,6 +100,8 @@ impl Cluster {
             results: BTreeMap::new(),
             listed_entry_count: 0,
             reply_delays: BTreeMap::new(),
+            message_delays: BTreeMap::new(),
+            isolated_hosts: BTreeSet::new(),
             rack_count,
             call_results: BTreeMap::new(),
             indexes: (0..host_count).map(|index| (get_node_id(index), index)).collect(),
@@ -314,9 +320,17 @@ impl Cluster {
     }
 
     fn send_input(&mut self, index: usize, start_count: u64, input: Input) {
-        let reply_delay =
-            self.reply_delays.get(&index).filter(|_| matches!(input, Input::StoreResult(..)));
-        let mut delay = reply_delay.copied().unwrap_or(LATENCY);
+        let delay = match input {
+            Input::Message(from, _) if from != get_node_id(index) => {
+                if [index, self.indexes[&from]].iter().any(|it| self.isolated_hosts.contains(it)) {
+                    return;
+                }
+                self.message_delays.get(&index)
+            }
+            Input::StoreResult(..) => self.reply_delays.get(&index),
+            _ => None,
+        };
+        let mut delay = delay.copied().unwrap_or(LATENCY);
         if self.store_fault == StoreFault::Unreliable && !matches!(input, Input::Message(..)) {
             match self.rng.u32(..100) {
                 0..4 => return,

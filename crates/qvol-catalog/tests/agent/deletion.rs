@@ -1,7 +1,9 @@
 //! What the store may and may not do to a volume that has no majority.
 
 use qvol_catalog::{records::*, *};
-use qvol_core::{HostCall, ReplicaAction, ReplicaCommand, VolumeId, VolumeLocation};
+use qvol_core::{
+    Call, Command, CommandAction, CommandOutcome, Reply, VolumeCall, VolumeId, VolumeLocation,
+};
 
 use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
 
@@ -136,12 +138,7 @@ fn store_keeps_the_copy_that_a_recovery_did_not_choose() {
     let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
     cluster.kill_hosts(4..6);
     cluster.run_for(from_secs(5));
-    let call = HostCall::CommandReplica(ReplicaCommand {
-        expected: cluster.get_host_status(6).replicas[0].version,
-        action: ReplicaAction::Recover { new_volume: VolumeId(7) },
-        is_cancelled: false,
-    });
-    cluster.run_call(0, qvol_core::Call::Host(get_node_id(6), call)).unwrap();
+    cluster.recover_volume(6, VolumeId(7));
     cluster.start_host(5);
     cluster.run_for(2 * CONVERGENCE_TIME);
     assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
@@ -154,4 +151,53 @@ fn abandonment_that_is_undone_in_the_store_does_not_become_a_deletion() {
     let _ = cluster.create_volume(cluster.get_leader(), "disk", &[]);
     cluster.run_for(2 * CONVERGENCE_TIME);
     assert_eq!(count_replicas(&mut cluster, volume), 1);
+}
+
+#[test]
+fn command_with_the_id_of_an_earlier_command_fails_and_writes_no_tombstone() {
+    let (mut cluster, location) = start_cluster();
+    let delete = cluster.plan_delete(0, "disk", false);
+    let Operation::SendDeleteCommand { command, .. } = &delete else { panic!("{delete:?}") };
+    let handover = CommandAction::Handover { to: None, client: None };
+    for (action, expected) in [
+        (CommandAction::FenceWriter, CommandOutcome::Done),
+        (CommandAction::FenceWriter, CommandOutcome::Done),
+        (CommandAction::Cancel, CommandOutcome::Done),
+        (handover, CommandOutcome::Failed),
+    ] {
+        let call = VolumeCall::Command(Command { action, ..command.clone() });
+        let reply = cluster.run_call(0, Call::Volume(location.clone(), call));
+        assert_eq!(reply, Ok(Reply::Outcome(expected)));
+    }
+    let reply = cluster.run_operation(0, delete);
+    assert_eq!(reply, Ok(OperationReply::Outcome(CommandOutcome::Failed)));
+    assert_eq!(cluster.store.list_values(DELETED_PREFIX).count(), 0);
+}
+
+#[test]
+fn abandonment_ends_a_create_that_has_lost_its_majority() {
+    let mut cluster = Cluster::new(5);
+    cluster.start_create(0, "disk", &[2, 3, 4]);
+    cluster.wait_until_placed();
+    cluster.kill_hosts(3..5);
+    cluster.run_for(from_secs(40));
+    let Action::Create { placement: Some((volume, _)), .. } = cluster.list_intents()[0].action
+    else {
+        panic!("the create has no placement");
+    };
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    assert_ne!(cluster.create_volume(1, "disk", &[]).unwrap().volume, volume);
+}
+
+#[test]
+fn recovery_ends_a_create_that_has_lost_its_majority() {
+    let mut cluster = Cluster::new(5);
+    cluster.start_create(0, "disk", &[2, 3, 4]);
+    cluster.wait_until_placed();
+    cluster.kill_hosts(3..5);
+    cluster.run_for(from_secs(40));
+    cluster.recover_volume(2, VolumeId(7));
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_intents(), []);
+    assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
 }

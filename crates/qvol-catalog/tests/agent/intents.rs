@@ -283,3 +283,18 @@ fn drain_needs_enough_other_hosts() {
         "there are 2",
     );
 }
+
+#[test]
+fn create_waits_for_a_rack_that_has_returned_since_the_last_survey() {
+    let mut cluster = Cluster::with_options(6, 3, 0);
+    cluster.run_for(from_secs(5));
+    let rack = [2, 5];
+    cluster.kill_hosts(rack);
+    cluster.create_volume(0, "early", &[]).unwrap();
+    cluster.run_for(from_secs(10));
+    cluster.start_hosts(rack);
+    cluster.message_delays.extend(rack.map(|index| (index, from_secs(1) / 10)));
+    cluster.run_for(from_secs(5));
+    let nodes = cluster.create_volume(0, "late", &[]).unwrap().nodes;
+    assert!(rack.iter().any(|index| nodes.contains(&get_node_id(*index))));
+}

@@ -96,3 +96,19 @@ fn answers_from_before_a_create_do_not_refuse_a_later_lookup() {
     assert_eq!(cluster.wait_for_call(early_lookup), Err(CallError::NotFound));
     assert!(matches!(cluster.wait_for_call(late_lookup), Ok(Reply::Location(_))));
 }
+
+#[test]
+fn volume_with_an_id_is_not_called_unknown_on_the_word_of_the_store() {
+    let mut cluster = build_cluster_with_outdated_host();
+    let id = Some(cluster.list_volumes()["disk"].volume);
+    cluster.kill_hosts(0..5);
+    // As after a restore that no node has noticed.
+    let keys = ["catalog/volumes/disk", "status/host0", "status/host1", "status/host2"];
+    cluster.write_store(keys.map(|key| (key.into(), None)).into());
+    cluster.start_host(5);
+    let selector = qvol_core::VolumeSelector { name: "disk".into(), id };
+    let lookup = cluster.start_call(5, Call::FindVolume(selector));
+    cluster.run_for(from_secs(10));
+    cluster.start_hosts(0..3);
+    assert!(matches!(cluster.wait_for_call(lookup), Ok(Reply::Location(_))));
+}

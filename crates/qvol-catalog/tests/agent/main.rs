@@ -2,12 +2,15 @@
 
 mod cluster;
 mod deletion;
+mod drains;
 mod intents;
 mod lookups;
+mod name_reuse;
 mod operations;
 mod random;
 mod repair;
 mod reporting;
+mod upgrade;
 
 use std::time::Duration;
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_catalog::{records::*, *};
 use qvol_core::{
-    Call, Command, CommandAction, CommandId, CommandOutcome, DeleteCondition, Reply, VolumeCall,
-    VolumeId, VolumeLocation,
+    Call, Command, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall,
+    ReplicaAction, ReplicaCommand, Reply, VolumeCall, VolumeId, VolumeLocation,
 };
 
 use crate::cluster::*;
@@ -84,6 +84,17 @@ impl Cluster {
             }
             other => panic!("unexpected reply {other:?}"),
         }
+    }
+
+    /// Makes the first replica on host `index` the volume `new_volume`.
+    pub fn recover_volume(&mut self, index: usize, new_volume: VolumeId) {
+        let call = HostCall::CommandReplica(ReplicaCommand {
+            expected: self.get_host_status(index).replicas[0].version,
+            action: ReplicaAction::recover_as(new_volume),
+            is_cancelled: false,
+        });
+        let reply = self.run_call(0, Call::Host(get_node_id(index), call));
+        assert_eq!(reply, Ok(Reply::Outcome(CommandOutcome::Done)));
     }
 
     pub fn get_leader(&self) -> usize {

@@ -332,7 +332,7 @@ fn catalog_follows_a_recovery() {
     cluster.run_for(from_secs(5));
     let call = HostCall::CommandReplica(qvol_core::ReplicaCommand {
         expected: cluster.get_host_status(2).replicas[0].version,
-        action: qvol_core::ReplicaAction::Recover { new_volume: VolumeId(7) },
+        action: qvol_core::ReplicaAction::recover_as(VolumeId(7)),
         is_cancelled: false,
     });
     cluster.run_call(0, Call::Host(get_node_id(2), call)).unwrap();
@@ -355,7 +355,7 @@ fn store_of_a_later_format_is_left_alone() {
     let identity = Identity { format_version: FORMAT_VERSION + 1, history: 1 };
     cluster.write_store(vec![(IDENTITY_KEY.into(), serde_json::to_string(&identity).ok())]);
     let error = cluster.create_volume(0, "disk", &[]).unwrap_err();
-    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert!(error.to_string().contains("format version 3"), "{error}");
     assert_eq!(cluster.store.list_values("").count(), 1);
     assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
 }

@@ -1,8 +1,15 @@
 //! Maintains the node's copy of the catalog, from the store and from peers.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+};
 
-use crate::{CatalogCopy, HostInfo, NodeId};
+use crate::{CatalogCopy, HostInfo, NodeId, VolumeId, VolumeLocation};
+
+/// Further successors are dropped.
+const MAX_SUCCESSOR_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Directory {
@@ -73,7 +80,13 @@ impl Directory {
 
     pub fn merge_host(&mut self, id: NodeId, host: &HostInfo) {
         let known = self.catalog.hosts.get(&id);
-        if known.is_some_and(|known| known.version >= host.version) || id != host.get_id() {
+        // A drain may have given another record of this host the same version.
+        let is_own = self.own_host.as_ref().is_some_and(|own_host| own_host.name == host.name);
+        let is_news = |known: &HostInfo| {
+            known.version < host.version
+                || (is_own && known.version == host.version && known != host)
+        };
+        if !known.is_none_or(is_news) || id != host.get_id() {
             return;
         }
         self.insert_host(id, host.clone());
@@ -88,10 +101,45 @@ impl Directory {
         }
     }
 
-    /// Takes all of `catalog` but its hosts.
-    pub fn set_volumes(&mut self, CatalogCopy { volumes, rivals, .. }: CatalogCopy) {
-        self.has_changed |= volumes != self.catalog.volumes || rivals != self.catalog.rivals;
-        (self.catalog.volumes, self.catalog.rivals) = (volumes, rivals);
+    /// Replaces the volumes and rivals with those of `catalog`, and adds its abandoned volumes.
+    pub fn set_volumes(&mut self, catalog: CatalogCopy) {
+        let CatalogCopy { volumes, rivals, abandoned_volumes, .. } = catalog;
+        let own = &mut self.catalog;
+        self.has_changed |= volumes != own.volumes || rivals != own.rivals;
+        (own.volumes, own.rivals) = (volumes, rivals);
+        for (volume, name) in abandoned_volumes.iter() {
+            if !own.abandoned_volumes.contains_key(volume) {
+                Arc::make_mut(&mut own.abandoned_volumes).insert(*volume, name.clone());
+                self.has_changed = true;
+            }
+        }
+        if !own.successors.is_empty() {
+            let former = BTreeSet::from_iter(own.list_former_owners().map(|(volume, _)| volume));
+            self.remove_successors(|old, new| former.contains(&old) || former.contains(&new));
+        }
+    }
+
+    /// Records a peer's report that `successor` has taken `name` from `volume`. What this node has
+    /// read from the store about either takes precedence.
+    pub fn record_successor(&mut self, name: &str, volume: VolumeId, successor: &VolumeLocation) {
+        let catalog = &mut self.catalog;
+        if [volume, successor.volume].iter().all(|it| !catalog.has_lost_name(name, *it))
+            && volume != successor.volume
+            && catalog.successors.get(&volume) != Some(successor)
+            && catalog.successors.len() < MAX_SUCCESSOR_COUNT
+        {
+            Arc::make_mut(&mut catalog.successors).insert(volume, successor.clone());
+            self.has_changed = true;
+        }
+    }
+
+    /// Removes the entries for whose older volume and successor `predicate` holds.
+    pub fn remove_successors(&mut self, predicate: impl Fn(VolumeId, VolumeId) -> bool) {
+        let successors = &mut self.catalog.successors;
+        if successors.iter().any(|(old, new)| predicate(*old, new.volume)) {
+            Arc::make_mut(successors).retain(|old, new| !predicate(*old, new.volume));
+            self.has_changed = true;
+        }
     }
 
     /// Returns each host in turn, from a random start. Independent draws could miss the few that run.

@@ -36,6 +36,9 @@ pub(crate) struct Route {
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Routes {
     by_volume: BTreeMap<VolumeId, Route>,
+    /// The newest config that a controller has sent to this frontend, and when it last sent one. A
+    /// route's config may lack the writer, which a recovery must fence.
+    session_configs: BTreeMap<VolumeId, (Arc<VolumeConfig>, Duration)>,
 }
 
 impl Routes {
@@ -48,6 +51,19 @@ impl Routes {
             .values()
             .filter(|route| !route.is_deleted)
             .filter_map(|route| route.config.as_ref())
+    }
+
+    pub fn get_newest_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
+        let routed = self.get(volume).and_then(|route| route.config.as_ref());
+        let received = self.session_configs.get(&volume).map(|(config, _)| config);
+        routed.into_iter().chain(received).max_by_key(|config| config.version)
+    }
+
+    pub fn record_session_config(&mut self, config: &Arc<VolumeConfig>, now: Duration) {
+        if self.session_configs.get(&config.volume).is_none_or(|it| it.0.version <= config.version)
+        {
+            self.session_configs.insert(config.volume, (config.clone(), now));
+        }
     }
 
     /// Starts a route from `hint`, or adds the hint's nodes to the route.
@@ -89,6 +105,9 @@ impl Routes {
 
     pub fn remove_idle(&mut self, now: Duration) {
         self.by_volume.retain(|_, route| now < route.used_at + IDLE_TIMEOUT);
+        self.session_configs.retain(|volume, (_, at)| {
+            now < *at + IDLE_TIMEOUT || self.by_volume.contains_key(volume)
+        });
     }
 
     /// Records that a caller still needs a controller. Returns whether its hints may all be outdated.

@@ -53,6 +53,8 @@ pub enum SearchTarget {
     /// The volumes whose name has this [`compute_name_hash`].
     Name(u32),
     Volume(VolumeId),
+    /// The volume that has taken this one's name. Every host whose catalog shows one answers.
+    Successor(VolumeId),
 }
 
 impl SearchTarget {
@@ -77,6 +79,8 @@ pub struct SearchResult {
     pub location: VolumeLocation,
     /// The records of `location.nodes`, whose addresses the receiver may lack.
     pub hosts: Vec<HostInfo>,
+    /// The volumes that are known to have lost `name` to `location.volume`.
+    pub predecessors: Vec<VolumeId>,
 }
 
 /// Each broadcast with the number of hosts that have passed it on.
@@ -143,7 +147,9 @@ impl Searches {
     pub fn list_frontends(&self, result: &SearchResult) -> BTreeSet<NodeId> {
         let targets =
             [SearchTarget::from_name(&result.name), SearchTarget::Volume(result.location.volume)];
-        let requests = targets.iter().filter_map(|target| self.requests.get(target));
+        let targets =
+            result.predecessors.iter().copied().map(SearchTarget::Successor).chain(targets);
+        let requests = targets.filter_map(|target| self.requests.get(&target));
         requests.flat_map(|request| &request.frontends).copied().collect()
     }
 

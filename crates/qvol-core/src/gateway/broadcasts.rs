@@ -62,7 +62,8 @@ impl Gateway {
         }
     }
 
-    /// Only the hosts of a serving or deleted volume answer, because each answer may need a dial.
+    /// Each answer may need a dial, so only the hosts of a serving or deleted volume answer, unless a
+    /// volume has lost its name.
     fn answer_broadcasts(&mut self, batch: &BroadcastBatch) {
         let names =
             self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
@@ -72,8 +73,12 @@ impl Gateway {
             for &target in &broadcast.targets {
                 let named = names.range((target, VolumeId(0))..=(target, VolumeId(u64::MAX)));
                 volumes.extend(named.map(|(_, volume)| *volume));
-                if let SearchTarget::Volume(volume) = target {
-                    volumes.insert(volume);
+                match target {
+                    SearchTarget::Name(_) => {}
+                    SearchTarget::Volume(volume) => _ = volumes.insert(volume),
+                    SearchTarget::Successor(volume) => {
+                        self.send_successor(broadcast.origin, volume)
+                    }
                 }
             }
             for volume in volumes {
@@ -94,12 +99,38 @@ impl Gateway {
             nodes.extend(known.config.get_members().map(|member| member.node));
             nodes.insert(known.config.version.epoch.node);
         }
-        let hosts = &self.context.directory.get_catalog().hosts;
-        Some(SearchResult {
-            name: known.config.name.clone(),
-            hosts: nodes.iter().filter_map(|node| hosts.get(node)).cloned().collect(),
-            location: VolumeLocation { volume, nodes: nodes.into_iter().collect() },
-        })
+        let location = VolumeLocation { volume, nodes: nodes.into_iter().collect() };
+        let mut result = self.describe_location(&known.config.name, location);
+        result.predecessors.extend(known.config.recovered_from);
+        result.predecessors.retain(|_| !known.config.is_deleted);
+        Some(result)
+    }
+
+    fn send_successor(&mut self, to: NodeId, volume: VolumeId) {
+        let catalog = self.context.directory.get_catalog();
+        let former_owner = catalog.list_former_owners().find(|(it, _)| *it == volume);
+        if let Some((_, name)) = former_owner
+            && let Some(successor) = catalog.find_listed_successor(name, volume)
+        {
+            let result = self.describe_location(name, successor.clone());
+            self.context.send(to, Message::SearchResult(Box::new(result)));
+        }
+    }
+
+    fn describe_location(&self, name: &str, location: VolumeLocation) -> SearchResult {
+        let catalog = self.context.directory.get_catalog();
+        let predecessors = catalog.list_former_owners().filter(|(volume, former_name)| {
+            *former_name == name
+                && catalog
+                    .find_listed_successor(name, *volume)
+                    .is_some_and(|it| it.volume == location.volume)
+        });
+        SearchResult {
+            name: name.to_owned(),
+            hosts: location.nodes.iter().filter_map(|it| catalog.hosts.get(it)).cloned().collect(),
+            predecessors: predecessors.map(|(volume, _)| volume).collect(),
+            location,
+        }
     }
 
     pub(super) fn handle_search_result(&mut self, result: Box<SearchResult>) {
@@ -109,6 +140,9 @@ impl Gateway {
         }
         let context = &mut self.context;
         result.hosts.iter().for_each(|host| context.directory.merge_host(host.get_id(), host));
+        for volume in &result.predecessors {
+            context.directory.record_successor(&result.name, *volume, &result.location);
+        }
         for frontend in context.searches.list_frontends(&result) {
             context.send(frontend, Message::SearchResult(result.clone()));
         }

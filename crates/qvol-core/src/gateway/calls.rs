@@ -176,8 +176,10 @@ impl Gateway {
         let (replicas, hung): (Vec<_>, Vec<_>) = replicas
             .filter(|replica| replica.volume == volume)
             .partition(|replica| replica.is_running(&states));
+        let cached_config = self.context.routes.get_newest_config(volume).cloned();
+        let location = self.get_location(volume);
         ((self.shards.are_all_open() && hung.is_empty()) || !replicas.is_empty())
-            .then(|| Reply::Copies(Copies { replicas, location: self.get_location(volume) }))
+            .then_some(Reply::Copies(Copies { replicas, location, cached_config }))
     }
 
     fn list_busy_volumes(&self) -> Vec<VolumeStatus> {

@@ -2,9 +2,9 @@
 
 use super::Gateway;
 use crate::{
-    Endpoint, FrontendMessage, HostCall, Location, Member, Message, NameQuery, NodeId, Part,
-    ReplicaAddress, ReplicaReply, SessionAddress, Slot, VolumeId, gateway::controller::Controller,
-    gateway::shard_calls::Caller,
+    ControllerMessage, Endpoint, FrontendMessage, HostCall, Location, Member, Message, NameQuery,
+    NodeId, Part, ReplicaAddress, ReplicaReply, SessionAddress, Slot, VolumeId,
+    gateway::controller::Controller, gateway::shard_calls::Caller,
 };
 
 impl Gateway {
@@ -25,6 +25,9 @@ impl Gateway {
         };
         match message {
             Message::ToFrontend(address, message) if address.attachment.frontend == context.id => {
+                if let ControllerMessage::Status(status) = &message {
+                    context.routes.record_session_config(&status.config, context.now);
+                }
                 self.frontend.handle_message(context, from, address, message);
             }
             Message::Location(location) => self.handle_location(from, location),
@@ -243,6 +246,7 @@ impl Gateway {
         if is_deleted {
             self.candidates.remove(&volume);
             self.rivals.remove_volume(volume);
+            context.directory.remove_successors(|old, new| old == volume || new == volume);
             context.incidents.remove_volume(volume);
             for connection in self.frontend.handle_deletion(context, volume) {
                 self.start_connection_lookup(connection);

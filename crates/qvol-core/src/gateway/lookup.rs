@@ -152,7 +152,9 @@ impl Gateway {
             Waiter::Connection(connection) => self.finish_connection_lookup(connection, result),
             Waiter::Call(token) => {
                 let result = result.map_err(|error| match error {
-                    OpenError::UnknownVolume | OpenError::UnknownVolumeId => CallError::NotFound,
+                    OpenError::UnknownVolume
+                    | OpenError::UnknownVolumeId
+                    | OpenError::NotInStore => CallError::NotFound,
                     OpenError::DeletedVolume => CallError::Deleted,
                     OpenError::Undetermined => CallError::Busy(error.to_string()),
                     OpenError::AmbiguousName => CallError::Refused(error.to_string()),
@@ -191,6 +193,9 @@ impl Gateway {
     }
 
     pub(super) fn handle_name_answer(&mut self, from: NodeId, answer: NameAnswer) {
+        for (volume, successor) in &answer.successors {
+            self.context.directory.record_successor(&answer.name, *volume, successor);
+        }
         self.lookups.update_resolutions(&answer.name, |resolution| {
             if resolution.get_token() == answer.token {
                 resolution.record_answer(from, &answer, self.context.now);

@@ -41,7 +41,11 @@ impl Gateway {
         let rivals = hints.chain(self.rivals.list_locations(&name)).filter(is_rival);
         let search_durations =
             volumes.iter().map(|it| self.shards.get_name_search_duration(*it, self.context.now));
+        let successors = volumes
+            .iter()
+            .filter_map(|it| Some((*it, catalog.find_successor(&name, *it)?.clone())));
         let answer = NameAnswer {
+            successors: successors.collect(),
             search_duration: search_durations.max().flatten(),
             rivals: rivals.cloned().collect(),
             name,

@@ -146,9 +146,7 @@ impl Resolution {
             self.inquiry.provisional.insert(from, now + search_duration);
         }
         if answer.search_duration.is_some() && self.selector.id.is_none() {
-            // A search that the host is running replaces this node's own.
-            let duration = if search_duration.is_zero() { RIVAL_TIMEOUT } else { Duration::ZERO };
-            self.rival_deadline.get_or_insert(now + duration);
+            self.rival_deadline.get_or_insert(now + RIVAL_TIMEOUT);
         }
         self.inquiry.intact_replicas.extend(answer.intact_volumes.iter().map(|it| (*it, from)));
         self.max_host_count = self.max_host_count.max(answer.host_count);
@@ -187,6 +185,9 @@ impl Resolution {
             self.choose_candidate(context, &candidates)?
         };
         context.searches.cancel_target(self.get_search_target());
+        for volume in candidates.keys().filter(|_| self.selector.id.is_none()) {
+            context.searches.cancel_target(SearchTarget::Successor(*volume));
+        }
         Some(result)
     }
 
@@ -220,6 +221,8 @@ impl Resolution {
             let nodes = config.former_members.iter().map(|member| member.node).collect();
             hints.extend(config.recovered_from.map(|volume| VolumeLocation { volume, nodes }));
         }
+        let successors = hints.iter().filter_map(|hint| catalog.successors.get(&hint.volume));
+        hints.extend(Vec::from_iter(successors.cloned()));
 
         let mut candidates: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for hint in hints.iter().filter(|hint| self.selector.allows_id(hint.volume)) {
@@ -250,6 +253,9 @@ impl Resolution {
         self.has_serving_candidate = !serving.is_empty();
         if self.has_serving_candidate {
             self.inquiry.expire_provisional_answers(now);
+        } else if let Some(deadline) = &mut self.rival_deadline {
+            // The search for a successor starts only once a candidate serves.
+            *deadline = now + RIVAL_TIMEOUT;
         }
         // The host of a recovered volume is the only one that is sure to know of it, and it was a
         // member of the old one.
@@ -271,6 +277,9 @@ impl Resolution {
             if is_overdue || may_have_rival || self.contested_at.is_some() {
                 self.ask_store(context);
                 context.searches.request_target(self.get_search_target(), now);
+                for config in &serving {
+                    context.searches.request_target(SearchTarget::Successor(config.volume), now);
+                }
             }
         }
         result
@@ -311,10 +320,7 @@ impl Resolution {
         let listed = if self.inquiry.get_store_answer_time().is_some() {
             self.inquiry.get_stored_location()
         } else {
-            // A cached listing may predate the volume, unless it names that volume as a rival.
-            let rivals = catalog.rivals.get(&config.name)?;
-            let is_rival = rivals.iter().any(|rival| rival.volume == config.volume);
-            catalog.volumes.get(&config.name).filter(|_| is_rival)
+            catalog.find_successor(&config.name, config.volume)
         };
         // The catalog follows a recovery only with the next report.
         let owner = listed?.volume;
@@ -346,15 +352,14 @@ impl Resolution {
             && hosts.len() >= self.max_host_count.max(REPLICA_COUNT);
         // Without a candidate, a record in the store is of a deleted volume, or of another id.
         let store_answer_time = self.inquiry.get_store_answer_time();
-        if have_all_answered
-            || store_answer_time.is_some_and(|at| now >= at + CONTRADICTION_TIMEOUT)
-        {
-            let is_pinned = self.selector.id.is_some();
-            return Some(if is_pinned {
-                OpenError::UnknownVolumeId
-            } else {
-                OpenError::UnknownVolume
-            });
+        let has_store_denied =
+            store_answer_time.is_some_and(|at| now >= at + CONTRADICTION_TIMEOUT);
+        match self.selector.id {
+            Some(_) if have_all_answered => return Some(OpenError::UnknownVolumeId),
+            None if have_all_answered => return Some(OpenError::UnknownVolume),
+            // A plain name may be mistyped. An id shows that the volume has existed.
+            None if has_store_denied => return Some(OpenError::NotInStore),
+            _ => {}
         }
         (now >= self.hinted_at + LOOKUP_TIMEOUT).then(|| {
             let (name, answer_count, host_count) =

@@ -65,9 +65,27 @@ pub struct CommandRecord {
     pub id: CommandId,
     #[serde(rename = "expected_stamp")]
     pub expected_version: ConfigVersion,
+    /// Distinguishes commands that reuse an id. `None` in a config that an earlier release stored.
+    #[serde(default)]
+    pub action_checksum: Option<u32>,
 }
 
 impl Command {
+    pub(crate) fn to_record(&self) -> CommandRecord {
+        let action = serde_json::to_vec(&self.action).expect("an action contains no map");
+        let action_checksum = Some(crate::compute_checksum(&action));
+        CommandRecord { id: self.id, expected_version: self.expected_version, action_checksum }
+    }
+
+    /// Whether `record`, which has this command's id and is the last in `config`, is of its action.
+    fn has_action_of(&self, record: CommandRecord, config: &VolumeConfig) -> bool {
+        match self.action {
+            CommandAction::Cancel => true,
+            CommandAction::Delete(_) => config.is_deleted,
+            _ => record.action_checksum.is_none() || record == self.to_record(),
+        }
+    }
+
     /// Returns the outcome if `committed_config` is late enough to decide it.
     pub(crate) fn find_outcome(&self, committed_config: &VolumeConfig) -> Option<CommandOutcome> {
         (committed_config.version > self.expected_version).then(|| {
@@ -75,7 +93,10 @@ impl Command {
                 Some(last)
                     if last.id == self.id && last.expected_version == self.expected_version =>
                 {
-                    CommandOutcome::Done
+                    match self.has_action_of(last, committed_config) {
+                        true => CommandOutcome::Done,
+                        false => CommandOutcome::Failed,
+                    }
                 }
                 Some(last) if last.expected_version > self.expected_version => {
                     CommandOutcome::Superseded
@@ -118,7 +139,22 @@ pub struct ReplicaCommand {
 pub enum ReplicaAction {
     /// Makes the replica the only voter of `new_volume`, under the same name. Its controller then
     /// adds replicas. The old volume keeps its other replicas.
-    Recover { new_volume: VolumeId },
+    Recover { new_volume: VolumeId, hints: RecoveryHints },
     /// Deletes the replica. It leaves no tombstone, which would delete the other replicas too.
     Discard,
+}
+
+/// What the caller of a recovery knows of config changes that the surviving members have missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecoveryHints {
+    /// The host with the newest config, such as that of the last writer. It need not be a member.
+    pub config_host: Option<NodeId>,
+    pub min_size_bytes: u64,
+}
+
+impl ReplicaAction {
+    /// Returns a recovery that relies on the members' configs alone.
+    pub const fn recover_as(new_volume: VolumeId) -> Self {
+        Self::Recover { new_volume, hints: RecoveryHints { config_host: None, min_size_bytes: 0 } }
+    }
 }

@@ -144,6 +144,8 @@ pub struct NameAnswer {
     pub intact_volumes: Vec<VolumeId>,
     /// The other volumes of this name that the sender has heard of, if it has `locations`.
     pub rivals: Vec<VolumeLocation>,
+    /// Each volume of `locations` that the sender knows to have lost the name, with its successor.
+    pub successors: Vec<(VolumeId, VolumeLocation)>,
     /// Set if one of `locations` has had an outage. The sender searches for more rivals for this much
     /// longer, and is then to be asked again.
     pub search_duration: Option<Duration>,

@@ -103,6 +103,7 @@ fn run_call(
         HostCall::DeclareCopyExact { boot_number } => {
             replicas.declare_copy_exact(disk, boot_number)?
         }
+        HostCall::SyncDisks => disk.save_node_record(),
         HostCall::SetDraining(is_draining) => {
             disk.record.is_draining = is_draining;
             disk.save_node_record();

@@ -7,8 +7,8 @@ use super::{
     records::ReplicaRecord, replicas::Replicas,
 };
 use crate::{
-    BlockContent, BlockRun, CommandOutcome, LogIndex, Member, ReplicaAction, ReplicaCommand,
-    ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
+    BlockContent, BlockRun, CommandOutcome, LogIndex, Member, RecoveryHints, ReplicaAction,
+    ReplicaCommand, ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
 };
 
 /// A resync may have copied versions from beyond the replica's last index. New writes must win.
@@ -45,7 +45,9 @@ pub(super) fn check_command(
     if volume != expected.volume {
         let origin = config.and_then(|config| config.recovered_from);
         return Err(match action {
-            ReplicaAction::Recover { new_volume } if new_volume == volume => CommandOutcome::Done,
+            ReplicaAction::Recover { new_volume, .. } if new_volume == volume => {
+                CommandOutcome::Done
+            }
             ReplicaAction::Recover { .. } if origin != Some(expected.volume) => {
                 CommandOutcome::Superseded
             }
@@ -83,12 +85,14 @@ pub(super) fn finish_command(
             tracing::warn!(replica = %id, "deleting a replica that has no majority");
             replicas.delete_replicas(disk, |replica| replica.id == id);
         }
-        (Finding::NoMajority(config), ReplicaAction::Recover { new_volume }) => {
-            recover_replica(context, disk, replicas, &command.expected, &config, new_volume);
+        (Finding::NoMajority(config), ReplicaAction::Recover { new_volume, hints }) => {
+            recover_replica(context, disk, replicas, &command.expected, &config, new_volume, hints);
         }
         // The majority lacks this replica's writes, so nothing else can bring them back.
-        (Finding::Majority(config), ReplicaAction::Recover { new_volume }) if is_diverged => {
-            recover_replica(context, disk, replicas, &command.expected, &config, new_volume);
+        (Finding::Majority(config), ReplicaAction::Recover { new_volume, hints })
+            if is_diverged =>
+        {
+            recover_replica(context, disk, replicas, &command.expected, &config, new_volume, hints);
         }
         (finding, _) => {
             count_refusal(disk, replicas, &command.expected);
@@ -122,10 +126,13 @@ fn recover_replica(
     source: &ReplicaVersion,
     old: &VolumeConfig,
     new_volume: VolumeId,
+    hints: RecoveryHints,
 ) {
     let id = source.replica;
     let voters = vec![Member { replica: id, node: context.id, slot: context.slot }];
-    let mut config = VolumeConfig::new(new_volume, old.name.clone(), old.size_bytes, voters);
+    let hinted_size = Some(hints.min_size_bytes).filter(|it| crate::validate_size(*it).is_ok());
+    let size_bytes = old.size_bytes.max(hinted_size.unwrap_or(0));
+    let mut config = VolumeConfig::new(new_volume, old.name.clone(), size_bytes, voters);
     config.recovered_from = Some(old.volume);
     config.limits = old.limits;
     config.former_members = old.get_members().filter(|member| member.replica != id).collect();

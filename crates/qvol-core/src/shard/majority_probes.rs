@@ -9,8 +9,8 @@ use std::{
 
 use super::context::Context;
 use crate::{
-    Copies, Endpoint, HostCall, Message, NodeId, ReplicaCommand, ReplicaStatus, VolumeConfig,
-    flow::Backoff, timing::LEASE_INTERVAL,
+    Copies, Endpoint, HostCall, Message, NodeId, ReplicaAction, ReplicaCommand, ReplicaStatus,
+    VolumeConfig, flow::Backoff, timing::LEASE_INTERVAL,
 };
 
 /// Covers the dial of a host that has just returned. A member that is later than this costs a name
@@ -68,10 +68,10 @@ impl MajorityProbes {
                 continue;
             };
             probe.answers.insert(*node, copies.clone());
-            if let Some(location) = &copies.location
-                && location.config.version > probe.config.version
+            if let Some(config) = copies.get_newest_config()
+                && config.version > probe.config.version
             {
-                probe.config = location.config.clone();
+                probe.config = config.clone();
             }
         }
     }
@@ -121,6 +121,10 @@ impl Probe {
         }
         let configs = ReplicaStatus::find_takeover_config(copies).into_iter().chain([&self.config]);
         let members = configs.flat_map(|config| config.get_members()).map(|member| member.node);
+        let members = members.chain(match self.command.action {
+            ReplicaAction::Recover { hints, .. } => hints.config_host,
+            ReplicaAction::Discard => None,
+        });
         let silent_nodes =
             BTreeSet::from_iter(members.filter(|node| !self.answers.contains_key(node)));
         if silent_nodes.iter().any(|node| !self.tokens.contains_key(node)) {

@@ -177,7 +177,7 @@ impl Run {
     }
 
     fn build_recovery(&mut self, host: NodeIndex, source: &ReplicaStatus) -> Call {
-        let action = ReplicaAction::Recover { new_volume: VolumeId(self.rng.u64(..)) };
+        let action = ReplicaAction::recover_as(VolumeId(self.rng.u64(..)));
         let command = ReplicaCommand { expected: source.version, action, is_cancelled: false };
         Call::Host(self.world.get_node_id(host), HostCall::CommandReplica(command))
     }

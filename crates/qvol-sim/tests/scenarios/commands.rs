@@ -13,7 +13,7 @@ use crate::cluster::*;
 const DELETE_UNUSED: CommandAction = CommandAction::Delete(DeleteCondition::Unused);
 const FORCE_DELETE: CommandAction = CommandAction::Delete(DeleteCondition::NoWriter);
 const NEW_VOLUME: VolumeId = VolumeId(7);
-const RECOVER: ReplicaAction = ReplicaAction::Recover { new_volume: NEW_VOLUME };
+const RECOVER: ReplicaAction = ReplicaAction::recover_as(NEW_VOLUME);
 
 #[track_caller]
 fn plan_command(cluster: &mut Cluster, via: NodeIndex, action: CommandAction) -> Command {
@@ -182,7 +182,7 @@ fn a_recovery_that_lost_to_another_stays_failed_after_a_restart() {
     run_unchecked_scenario(|cluster| {
         lose_majority(cluster);
         let [winner, loser] = [NEW_VOLUME, VolumeId(8)].map(|new_volume| {
-            plan_replica_command(cluster, C, ReplicaAction::Recover { new_volume })
+            plan_replica_command(cluster, C, ReplicaAction::recover_as(new_volume))
         });
         assert_eq!(get_outcome(cluster.call_host(C, winner.clone())), CommandOutcome::Done);
         cluster.cut_power(C);
@@ -287,7 +287,7 @@ fn one_of_two_recoveries_wins_and_the_old_majority_keeps_its_writes() {
         lose_majority(cluster);
         let source = cluster.get_node_id(C);
         let tokens = [(D, NEW_VOLUME), (E, VolumeId(8))].map(|(via, new_volume)| {
-            let command = plan_replica_command(cluster, C, ReplicaAction::Recover { new_volume });
+            let command = plan_replica_command(cluster, C, ReplicaAction::recover_as(new_volume));
             cluster.start_call(via, Call::Host(source, command))
         });
         let outcomes = tokens.map(|token| get_outcome(cluster.wait_for_call(token)));
@@ -326,7 +326,7 @@ fn a_power_cut_leaves_the_source_unchanged_or_wholly_recovered() {
                 let version = cluster.get_host_status(C).replicas[0].version;
                 assert_ne!(version.volume, NEW_VOLUME);
                 assert_eq!(version.last_index, last_index);
-                let action = ReplicaAction::Recover { new_volume: VolumeId(8) };
+                let action = ReplicaAction::recover_as(VolumeId(8));
                 let command = plan_replica_command(&mut cluster, C, action);
                 assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
             }
@@ -413,4 +413,25 @@ fn a_config_that_only_a_replica_in_doubt_holds_does_not_prevent_a_recovery() {
         let reader = cluster.add_pinned_client(B, recovered);
         assert_eq!(cluster.read(reader, X), value);
     });
+}
+
+#[test]
+fn a_recovery_fences_a_writer_that_only_a_frontend_knows() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.wait_for_controller(A);
+    cluster.cut_power(C);
+    let client = cluster.add_client(E, VOLUME);
+    cluster.run_until(TIMEOUT, |world| world.is_connected(client));
+    cluster.write(client, X);
+    lose_majority(&mut cluster);
+    cluster.run_for(from_millis(100_000));
+    cluster.start_node(C);
+    cluster.run_for(TIMEOUT);
+    let config_host = Some(cluster.get_node_id(E));
+    let hints = qvol_core::RecoveryHints { config_host, min_size_bytes: 32 * 4096 };
+    let action = ReplicaAction::Recover { new_volume: NEW_VOLUME, hints };
+    let command = plan_replica_command(&mut cluster, C, action);
+    assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+    let config = get_own_config(&mut cluster, C);
+    assert_eq!((config.fenced_clients.len(), config.size_bytes), (1, hints.min_size_bytes));
 }

@@ -160,7 +160,7 @@ fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
     cluster.run_for(TIMEOUT);
 
     let expected = cluster.get_host_status(C).replicas[0].version;
-    let action = ReplicaAction::Recover { new_volume: VolumeId(7) };
+    let action = ReplicaAction::recover_as(VolumeId(7));
     let command = ReplicaCommand { expected, action, is_cancelled: false };
     let outcome = cluster.call_host(C, HostCall::CommandReplica(command));
     assert_eq!(outcome, Ok(Reply::Outcome(CommandOutcome::Done)));

@@ -2,9 +2,10 @@
 
 use anyhow::{Context, bail, ensure};
 use qvol_admin::{
-    Client, ExactCopyRequest, HostReport, HostSelection, ProblemKind, ResyncLimitsRequest,
-    StopVerdict, diagnose_drain,
+    Client, ExactCopyRequest, HostReport, HostSelection, HostState, ProblemKind,
+    ResyncLimitsRequest, StopVerdict, diagnose_drain,
 };
+use qvol_catalog::IntentKind;
 
 use super::admin::*;
 use crate::{config::Config, credentials::connect_client};
@@ -172,7 +173,7 @@ fn find_host(hosts: &[HostReport], name: &str) -> anyhow::Result<HostReport> {
 fn wait_for_drain(client: &Client, name: &str) -> anyhow::Result<HostReport> {
     eprintln!("Draining {name}. Interrupting this command does not end the drain; --cancel does.");
     let bar = create_progress_bar(0, "{pos}/{len} replicas")?;
-    let mut was_draining = false;
+
     let host = poll_until(|| {
         let hosts = client.list_hosts()?;
         let host = find_host(&hosts, name)?;
@@ -181,8 +182,20 @@ fn wait_for_drain(client: &Client, name: &str) -> anyhow::Result<HostReport> {
         {
             bail!("{name} cannot finish {}; {}", problem.cause, problem.action);
         }
-        ensure!(host.is_draining || !was_draining, "the drain of {name} was cancelled");
-        was_draining = host.is_draining;
+        // The flag is briefly clear when a host that was drained in its absence returns.
+        let is_unconfirmed = host.replica_count == 0 && host.state == HostState::Unreachable;
+        if is_unconfirmed || (!host.is_draining && host.replica_count > 0) {
+            let mut intents = client.list_intents()?.into_iter();
+            let drain = intents.find(|it| it.kind == IntentKind::Drain && it.name == name);
+            ensure!(host.is_draining || drain.is_some(), "the drain of {name} was cancelled");
+            let diverged = drain.map(|drain| drain.diverged_volumes).unwrap_or_default();
+            ensure!(
+                !is_unconfirmed || diverged.is_empty(),
+                "{name} last reported diverged replicas of {}, with writes that those volumes lack; \
+                 keep its disk (runbook: QvolReplicaDiverged)",
+                join_names(&diverged)
+            );
+        }
         let total_count = bar.length().unwrap_or(0).max(host.replica_count as u64);
         bar.set_length(total_count);
         bar.set_position(total_count - host.replica_count as u64);
@@ -223,9 +236,13 @@ fn format_hosts(hosts: &[HostReport]) -> String {
 fn format_verdict(verdict: &StopVerdict) -> String {
     if !verdict.is_ok {
         let rows = verdict.blockers.iter().map(|item| [item.volume.clone(), item.cause.clone()]);
-        return format_table(["VOLUME", "WHY IT WOULD HAVE NO COMPLETE MAJORITY"], rows);
+        return format_table(["VOLUME", "WHY IT NEEDS THESE HOSTS"], rows);
     }
     let mut text = format!("ok to stop {}\n", join_names(&verdict.nodes));
+    if !verdict.diverged_volumes.is_empty() {
+        let names = join_names(&verdict.diverged_volumes);
+        text += &format!("Keep the disks, which have diverged replicas of: {names}\n");
+    }
     if !verdict.attached_volumes.is_empty() {
         let names = join_names(&verdict.attached_volumes);
         text += &format!("Clients connected there pause until their node returns: {names}");

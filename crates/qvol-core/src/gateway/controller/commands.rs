@@ -6,8 +6,8 @@ use super::{
     writer_role::{RoleChange, Successor, WriterRole},
 };
 use crate::{
-    CallError, ClientId, Command, CommandAction, CommandOutcome, CommandRecord, DeleteCondition,
-    NodeId, VolumeConfig, context::Context,
+    CallError, ClientId, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId,
+    VolumeConfig, context::Context,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -31,7 +31,7 @@ impl PendingCommand {
         role: &mut WriterRole,
         sessions: &Sessions,
     ) -> Result<Option<CommandOutcome>, CallError> {
-        let Command { id, expected_version, ref action } = self.command;
+        let Command { expected_version, ref action, .. } = self.command;
         let config = replication.get_config();
         if let Some(outcome) = self.command.find_outcome(config) {
             return Ok(Some(self.refusal.take().map_or(outcome, CommandOutcome::Refused)));
@@ -47,7 +47,7 @@ impl PendingCommand {
         match apply_action(context, replication, role, sessions, action, &mut draft) {
             Ok(None) => {}
             Ok(Some(description)) => {
-                let last_command = Some(CommandRecord { id, expected_version });
+                let last_command = Some(self.command.to_record());
                 replication.propose_config(context, Some(description), |config| {
                     *config = VolumeConfig { version: config.version, last_command, ..draft };
                 });

@@ -21,6 +21,9 @@ pub struct RecoverArgs {
     /// The host whose copy becomes the new volume [default: the most complete copy]
     #[arg(long, value_name = "HOST")]
     from: Option<String>,
+    /// Recover although the store does not answer. That can revive a deleted volume
+    #[arg(long)]
+    without_store: bool,
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
@@ -32,7 +35,11 @@ pub struct RecoverArgs {
 impl RecoverArgs {
     pub fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let name = &self.volume.name;
-        let plan = client.plan_recovery(&self.volume.to_selector(), self.from.as_deref())?;
+        let plan = client.plan_recovery(
+            &self.volume.to_selector(),
+            self.from.as_deref(),
+            self.without_store,
+        )?;
         if self.dry_run {
             return output.print_report(&plan, |plan| format_plan(name, plan));
         }
@@ -103,6 +110,11 @@ fn format_plan(name: &str, plan: &RecoveryPlan) -> String {
          Recovery makes the replica on {survivor} a new volume called {name}, and deletes nothing.\n\
          - It is complete through write {complete_index}. Later acknowledged writes may be lost.\n",
         format_table(["HOST", "PROMISE", "COMPLETE", "COMMITTED", "LAST", "CONDITION"], rows)
+    );
+    text += &format!(
+        "- It gets {}, and the limits and fences that {} knows. A later writer is not fenced.\n",
+        format_size(plan.size_bytes),
+        plan.config_node.as_ref().unwrap_or(survivor)
     );
     if plan.doubtful_write_count > 0 {
         let count = plan.doubtful_write_count;

@@ -34,7 +34,8 @@ enum BusArgument {
 
 #[derive(clap::Args)]
 pub struct UriArgs {
-    name: String,
+    #[command(flatten)]
+    volume: super::SelectorArgs,
     #[arg(long, value_enum, default_value = "uri")]
     format: Format,
     /// Connect to this node [default: the first that answers, which on a host is its own]
@@ -79,11 +80,11 @@ impl UriArgs {
         if let Some(client_id) = &self.client_id {
             qvol_core::validate_name(client_id).map_err(|error| anyhow!("--client-id: {error}"))?;
         }
-        let volume = client.get_volume(&self.name)?;
+        let volume = client.get_selected_volume(&self.volume.to_selector())?;
         // A URI may be for a tool with several connections, or behind a proxy.
         let uri_export = match &self.client_id {
-            Some(client_id) => format!("{}@{client_id}", volume.name),
-            None => volume.name.clone(),
+            Some(client_id) => format!("{}@{client_id}", self.volume.to_selector()),
+            None => self.volume.to_selector().to_string(),
         };
         let (bus, default_target) = match self.bus {
             BusArgument::Virtio => (Bus::Virtio, "vda"),

@@ -1,0 +1,123 @@
+//! A plain name never opens a volume that a reachable node knows to have lost that name.
+
+use qvol_catalog::*;
+use qvol_core::{Call, CallError, Reply, VolumeId};
+
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs, operations::SIZE_BYTES};
+
+const OLD_HOSTS: [usize; 3] = [1, 2, 3];
+const NEW_HOSTS: [usize; 3] = [4, 5, 6];
+
+/// Returns the old and the new volume of a name. Only host 0, which has no replica, still runs.
+fn reuse_name() -> (Cluster, [VolumeId; 2]) {
+    let mut cluster = Cluster::new(7);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(OLD_HOSTS);
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    let successor = cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap().volume;
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(NEW_HOSTS);
+    (cluster, [volume, successor])
+}
+
+fn resolve_name(cluster: &mut Cluster, index: usize) -> Result<VolumeId, CallError> {
+    cluster.run_call(index, Call::FindVolume("disk".into())).map(|reply| match reply {
+        Reply::Location(location) => location.volume,
+        reply => panic!("unexpected reply {reply:?}"),
+    })
+}
+
+#[track_caller]
+fn assert_name_is_refused(cluster: &mut Cluster, index: usize) {
+    let result = resolve_name(cluster, index);
+    assert!(matches!(result, Err(CallError::Refused(_))), "host {index}: {result:?}");
+}
+
+#[test]
+fn catalog_of_a_host_without_replicas_protects_the_name_while_the_store_is_down() {
+    for index in [0, 2] {
+        let (mut cluster, _) = reuse_name();
+        cluster.store_fault = StoreFault::Down;
+        cluster.start_hosts(OLD_HOSTS);
+        cluster.run_for(from_secs(10));
+        assert_name_is_refused(&mut cluster, index);
+    }
+}
+
+#[test]
+fn members_remember_a_successor_across_restarts() {
+    let (mut cluster, _) = reuse_name();
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_hosts(NEW_HOSTS);
+    cluster.run_for(from_secs(10));
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(from_secs(10));
+    cluster.kill_hosts(0..7);
+    cluster.start_hosts(OLD_HOSTS);
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+#[test]
+fn older_volume_opens_again_once_its_successor_is_deleted() {
+    let mut cluster = Cluster::new(7);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    cluster.kill_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, VolumeId(7));
+    cluster.start_hosts(2..4);
+    cluster.run_for(CONVERGENCE_TIME);
+    (0..7).for_each(|index| assert_name_is_refused(&mut cluster, index));
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.store_fault = StoreFault::Down;
+    (0..7).for_each(|index| assert_eq!(resolve_name(&mut cluster, index), Ok(volume)));
+}
+
+#[test]
+fn repair_keeps_the_name_for_a_successor_whose_hosts_are_down() {
+    let (mut cluster, [_, successor]) = reuse_name();
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(from_secs(30));
+    cluster.store = MemoryStore::default();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, successor);
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+#[test]
+fn repair_keeps_the_name_for_a_recovered_volume_whose_hosts_are_down() {
+    let mut cluster = Cluster::new(7);
+    cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+    cluster.kill_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, VolumeId(7));
+    cluster.run_for(CONVERGENCE_TIME);
+    let size_bytes = 2 * SIZE_BYTES;
+    let resize = Operation::ResizeVolume { name: "disk".into(), location: None, size_bytes };
+    cluster.run_operation(0, resize).unwrap();
+    let record = cluster.list_volumes()["disk"].clone();
+    assert_eq!(record.rivals.len(), 1);
+    cluster.start_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.kill_hosts((0..7).filter(|index| record.nodes.contains(&get_node_id(*index))));
+    cluster.store = MemoryStore::default();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+#[test]
+fn restore_does_not_undo_an_abandonment() {
+    let mut cluster = Cluster::new(7);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    cluster.run_for(from_secs(15));
+    let backup = cluster.store.clone();
+    cluster.kill_hosts(OLD_HOSTS);
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.store = backup;
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().is_empty());
+    cluster.create_volume(0, "disk", &[]).unwrap();
+}

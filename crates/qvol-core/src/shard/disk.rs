@@ -228,7 +228,7 @@ impl<S: Storage> Disk<S> {
         self.reads.set_min_background_rate(rate);
     }
 
-    /// Returns false, and starts nothing, if the replica has too many queries.
+    /// Returns false, and starts nothing, if the replica has too many queries, or has this one.
     pub fn start_query(
         &mut self,
         context: &mut Context,
@@ -238,8 +238,19 @@ impl<S: Storage> Disk<S> {
         owner: QueryOwner,
     ) -> bool {
         let token = context.allocate_token();
-        let has_room =
-            self.reads.push_query((token, replica, query), weight, &self.storage, context.now);
+        let read = match owner {
+            QueryOwner::Peer { address, token, scan_bytes: None, .. } => {
+                Some((replica, address.epoch, token))
+            }
+            _ => None,
+        };
+        let has_room = self.reads.push_query(
+            (token, replica, query),
+            read,
+            weight,
+            &self.storage,
+            context.now,
+        );
         if has_room {
             self.queries.insert(token, owner);
         }

@@ -1,11 +1,17 @@
 //! Holds queries until it is their turn at the device.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::disk_queue::{DiskQueue, Flow, Ticket};
-use crate::{Priority, Query, ReplicaId, Storage, Weight};
+use crate::{Epoch, Priority, Query, ReplicaId, Storage, Weight};
 
-/// As many as a controller has reads, so only repeats of waiting queries exceed it.
+/// A controller's read of one replica, by the controller's token.
+type ReadKey = (ReplicaId, Epoch, u64);
+
+/// As many as a controller has reads.
 const MAX_FLOW_QUERY_COUNT: usize = 4096;
 /// A query of data in memory completes at once, so the window does not bound the time that one poll
 /// spends copying. Beyond this, only light queries start.
@@ -16,15 +22,20 @@ pub(super) struct ReadQueue {
     queue: DiskQueue<(u64, ReplicaId, Query)>,
     /// By token.
     running: BTreeMap<u64, Ticket>,
+    /// The reads that are queued or running, and the same by token. A controller repeats a late
+    /// read, and each repeat that reached the device would make the others later.
+    reads: BTreeSet<ReadKey>,
+    reads_by_token: BTreeMap<u64, ReadKey>,
     /// Of the queries that have started in this poll.
     poll_bytes: usize,
 }
 
 impl ReadQueue {
-    /// Returns false, and queues nothing, if the query's flow has too many.
+    /// Returns false, and queues nothing, if the query's flow has too many or `read` is a repeat.
     pub fn push_query(
         &mut self,
         (token, replica, query): (u64, ReplicaId, Query),
+        read: Option<ReadKey>,
         weight: Weight,
         storage: &impl Storage,
         now: Duration,
@@ -38,13 +49,15 @@ impl ReadQueue {
                 (Flow::Background, Weight::default(), u64::from(*max_bytes))
             }
         };
-        let has_room = self.queue.get_usage(flow).request_count < MAX_FLOW_QUERY_COUNT;
-        if has_room {
+        let is_accepted = self.queue.get_usage(flow).request_count < MAX_FLOW_QUERY_COUNT
+            && read.is_none_or(|read| self.reads.insert(read));
+        if is_accepted {
+            self.reads_by_token.extend(read.map(|read| (token, read)));
             let cost = storage.estimate_query_cost(replica, &query);
             let ticket = Ticket::new(flow, cost, bytes as usize, now);
             self.queue.push(ticket, weight, (token, replica, query));
         }
-        has_room
+        is_accepted
     }
 
     pub fn start_poll(&mut self) {
@@ -76,6 +89,9 @@ impl ReadQueue {
     }
 
     pub fn finish_query(&mut self, token: u64, now: Duration) {
+        if let Some(read) = self.reads_by_token.remove(&token) {
+            self.reads.remove(&read);
+        }
         if let Some(ticket) = self.running.remove(&token) {
             self.queue.finish_request(ticket, now);
         }
@@ -106,7 +122,13 @@ mod tests {
         let (heavy, light) = (ReplicaId(1), ReplicaId(2));
         let push_read = |queue: &mut ReadQueue, token, replica, block_count| {
             let query = (token, replica, Query::Blocks(0..block_count));
-            queue.push_query(query, Weight::default(), &MemoryStorage::default(), Duration::ZERO);
+            queue.push_query(
+                query,
+                None,
+                Weight::default(),
+                &MemoryStorage::default(),
+                Duration::ZERO,
+            );
         };
         (1..=1000).for_each(|token| push_read(&mut queue, token, heavy, 16));
         let mut heavy_count = 0;

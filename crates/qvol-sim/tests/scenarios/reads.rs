@@ -1,6 +1,8 @@
 //! Reads and resyncs that have no complete replica to go to.
 
-use crate::cluster::*;
+use qvol_storage::{DeviceCosts, EngineOptions};
+
+use crate::{cluster::*, guests::*, isolation::set_costs};
 
 #[test]
 fn a_merged_read_includes_a_write_whose_commit_no_survivor_heard_of() {
@@ -84,6 +86,19 @@ fn an_older_version_never_stands_in_for_a_corrupt_one() {
 
         cluster.start_node(C);
         assert_eq!([read, read_after_resync].map(|read| cluster.finish_read(read)), [value; 2]);
+    });
+}
+
+#[test]
+fn a_read_that_waits_for_an_intact_copy_asks_the_live_members_again() {
+    run_scenario_with(build_options(), |cluster| {
+        let (writer, ..) = corrupt_newest_version(cluster);
+        let reader = cluster.connect(D);
+        cluster.cut_power(C);
+        let read = cluster.start_read(reader, X);
+        cluster.check_blocked(read, from_millis(2000));
+        let value = cluster.write(writer, X);
+        assert_eq!(cluster.finish_read(read), value);
     });
 }
 
@@ -204,4 +219,24 @@ fn a_read_does_not_wait_for_the_confirmation_of_the_one_before() {
         assert_eq!(cluster.finish_read(first), value);
         assert!(cluster.get_time() - cluster.get_request(first).submitted_at < from_millis(20));
     });
+}
+
+/// The guests' whole backlog takes the three disks 5.1 s.
+#[test]
+fn repeats_of_deep_read_queues_do_not_overload_the_disks() {
+    let engine = EngineOptions { wal_bytes: 32 << 20, block_cache_bytes: 0, ..<_>::default() };
+    let options = WorldOptions { storage: StorageKind::Engine, engine, ..build_options() };
+    let mut cluster = Cluster::new(options, 1 << 20);
+    let mut guests = Guest::start_all(&mut cluster, 2 << 20, &[A, B].repeat(12));
+    guests.iter().for_each(|guest| guest.fill_volume(&mut cluster));
+    cluster.run_for(from_millis(5000));
+    let costs = DeviceCosts { request_time: from_millis(5), ..<_>::default() };
+    set_costs(&mut cluster, &[A, B, C], costs);
+    guests.iter_mut().for_each(|guest| guest.load = Some(Load::random(Access::Read, 4096, 128)));
+    let period = run_guests(&mut cluster, &mut guests, 4 * TIMEOUT);
+    cluster.check_no_request_failed();
+    let latencies = guests.iter().flat_map(|guest| guest.list_latencies(&cluster, &period));
+    let longest_wait = latencies.max().unwrap();
+    println!("the longest wait is {longest_wait:?}");
+    assert!(longest_wait < 2 * TIMEOUT);
 }

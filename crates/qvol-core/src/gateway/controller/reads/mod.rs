@@ -361,7 +361,7 @@ impl Reads {
             self.start_read(context, replication, read.query, read.purpose);
         } else {
             for follower in group.get_followers().iter().filter(|follower| !follower.is_lost()) {
-                if !read.has_reply(follower.get_member()) {
+                if !read.has_reply(follower.get_member()) || read.may_have_outdated_replies() {
                     read.ask_member(context, follower.get_member());
                 }
             }

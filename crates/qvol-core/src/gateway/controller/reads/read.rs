@@ -103,6 +103,12 @@ impl Read {
         self.replies.iter().any(|reply| reply.member == member)
     }
 
+    /// A corrupt copy may have been unreadable only for a moment, or be repaired or overwritten by now.
+    pub fn may_have_outdated_replies(&self) -> bool {
+        !matches!(self.purpose, Purpose::Repair { .. })
+            && self.replies.iter().flat_map(|reply| &reply.runs).any(BlockRun::is_corrupt)
+    }
+
     pub fn ask_member(&mut self, context: &mut Context, member: Member) {
         if !self.asked.contains(&member) {
             self.asked.push(member);
@@ -126,9 +132,10 @@ impl Read {
     ) -> Option<Outcome> {
         let is_expected =
             matches!(&self.query, Query::Blocks(blocks) if is_exact_cover(&runs, blocks));
-        if !is_expected || self.has_reply(member) {
+        if !is_expected {
             return None;
         }
+        self.replies.retain(|reply| reply.member != member);
         if is_complete
             && self.replies.is_empty()
             && !matches!(self.purpose, Purpose::Repair { .. })

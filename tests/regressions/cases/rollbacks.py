@@ -5,24 +5,8 @@ import signal
 import time
 
 from harness.dev_cluster import DevCluster
-from harness.processes import create_directory, run_command
+from harness.disks import revert_snapshot, take_snapshot
 from harness.verdicts import check_promise, register_case
-
-
-def take_snapshot(*directories):
-    copies = {directory: create_directory() for directory in directories}
-    for directory, copy in copies.items():
-        run_command("cp", "-a", f"{directory}/.", copy)
-    return copies
-
-
-def revert_snapshot(copies):
-    """Keeps the inodes, as the revert of a machine's snapshot does."""
-    for directory, copy in copies.items():
-        for path in list(directory.rglob("*")):
-            if path.is_file() and not (copy / path.relative_to(directory)).exists():
-                path.unlink()
-        run_command("cp", "-r", "--reflink=never", f"{copy}/.", directory)
 
 
 @register_case("disk", "machine")

@@ -108,6 +108,7 @@ class Cluster:
     def start_frontend(self, name, *arguments, **options):
         """Starts `qvol attach`, and returns its socket's path and its process."""
         path = self.directory / f"{name}.sock"
+        path.unlink(missing_ok=True)
         process = self.start_cli(
             f"attach --socket {path}", *arguments, log_name=name, **options
         )

@@ -156,3 +156,19 @@ class LoopDisk:
         cleanup_stack.callback(remove_group)
         (group / "cgroup.procs").write_text(str(pid))
         set_rate(operations_per_second)
+
+
+def take_snapshot(*directories):
+    copies = {directory: create_directory() for directory in directories}
+    for directory, copy in copies.items():
+        run_command("cp", "-a", f"{directory}/.", copy)
+    return copies
+
+
+def revert_snapshot(copies):
+    """Keeps the inodes, as the revert of a machine's snapshot does."""
+    for directory, copy in copies.items():
+        for path in list(directory.rglob("*")):
+            if path.is_file() and not (copy / path.relative_to(directory)).exists():
+                path.unlink()
+        run_command("cp", "-r", "--reflink=never", f"{copy}/.", directory)

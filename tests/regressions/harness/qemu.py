@@ -36,6 +36,9 @@ class Qemu:
             *disk_arguments,
             *extra_arguments,
         ]
+        # A firmware of only HLT instructions sends no request of its own.
+        (directory / "firmware").write_bytes(b"\xf4" * 65536)
+        command += ["-bios", directory / "firmware"]
         self.process = start_process(*command, log_name=self.log_name)
         self.socket = socket.socket(socket.AF_UNIX)
         require_condition(

@@ -1,0 +1,152 @@
+"""Slow or saturated disks delay work in proportion, and stop none."""
+
+import os
+import random
+import selectors
+import time
+
+from harness.blocks import BLOCK_SIZE, MIB, build_block
+from harness.dev_cluster import DevCluster
+from harness.disks import VOLATILE_DISK
+from harness.nbd_client import READ, WRITE, NbdClient
+from harness.verdicts import check_promise, register_case
+
+
+def delay_disks(cluster, microseconds):
+    for disk in cluster.disks.values():
+        disk.send_command(f"io_delay {microseconds}")
+
+
+def measure_longest_read(clients, depth, block_count):
+    """Keeps `depth` random reads of one block outstanding on each client for 40 s."""
+    selector, start_times, longest_wait = selectors.DefaultSelector(), {}, 0
+
+    def send_read(client):
+        cookie = client.send_request(
+            READ, random.randrange(block_count) * BLOCK_SIZE, BLOCK_SIZE
+        )
+        start_times[client, cookie] = time.monotonic()
+
+    for client in clients:
+        selector.register(client.socket, selectors.EVENT_READ, client)
+        for _ in range(depth):
+            send_read(client)
+    deadline = time.monotonic() + 40
+    while time.monotonic() < deadline:
+        for key, _ in selector.select(0.1):
+            reply = key.data.receive_reply()
+            assert reply.errno == 0
+            longest_wait = max(
+                longest_wait,
+                time.monotonic() - start_times.pop((key.data, reply.cookie)),
+            )
+            send_read(key.data)
+    return max(longest_wait, time.monotonic() - min(start_times.values()))
+
+
+@register_case(core_count=2)
+def deep_read_queues():
+    """The whole backlog of 24 guests at depth 128 takes the three disks 5.5 s."""
+    cluster, clients = (
+        DevCluster(
+            3, {"wal_size": "16MiB", "block_cache_size": "64KiB"}, disk=VOLATILE_DISK
+        ),
+        [],
+    )
+    for index in range(24):
+        cluster.create_volume(f"disk{index}", size="16MiB")
+        clients.append(
+            cluster.connect_client(f"node{index % 2 + 1}", f"disk{index}@guest")
+        )
+        clients[-1].write(0, os.urandom(2 * MIB))
+    time.sleep(4)
+    delay_disks(cluster, 5000)
+    seconds = measure_longest_read(clients, 128, 512)
+    check_promise(seconds <= 30, f"a read waited {seconds:.1f} s")
+
+
+@register_case(core_count=3)
+def many_readers_of_limited_volume():
+    """The backlog of 50 frontends at depth 256 takes 6.4 s at the limit."""
+    cluster = DevCluster()
+    cluster.create_volume()
+    cluster.fill_volume("node1", 1)
+    cluster.run_cli("volume set disk --iops 2000")
+    clients = [
+        NbdClient(cluster.start_frontend(f"attach{index}", "--read-only")[0], "disk")
+        for index in range(50)
+    ]
+    seconds = measure_longest_read(clients, 256, 256)
+    check_promise(seconds <= 30, f"a read waited {seconds:.1f} s")
+
+
+@register_case(core_count=3)
+def neighbours_with_highest_weight():
+    cluster = DevCluster(disk={**VOLATILE_DISK, "size": 1500 * MIB})
+    cluster.create_volume()
+    guest = cluster.connect_client("node1", "disk@guest")
+    guest.write_block(0)
+    for index in range(4):
+        cluster.create_volume(f"heavy{index}", size="64MiB")
+        cluster.run_cli(f"volume set heavy{index} --weight 10000")
+    delay_disks(cluster, 4000)
+    command = "bench --duration 50s --block-size 1MiB --sequential --depth 8 --threads 1 --no-read-back"
+    cluster.start_cli(
+        command,
+        *(cluster.get_uri("node1", f"heavy{index}") for index in range(4)),
+        log_name="bench",
+    )
+    time.sleep(4)
+    outcome = guest.try_request(WRITE, 0, os.urandom(8 * MIB))
+    check_promise(
+        outcome == "done",
+        f"within 30 s, a write of 8 MiB with the default weight gave {outcome}",
+    )
+
+
+@register_case()
+def rebuilds_from_slow_disks():
+    """16 idle volumes have scattered blocks, and each request to their sources' disks takes 16 ms."""
+    cluster = DevCluster(
+        7,
+        {"wal_size": "16MiB", "replace_delay": "3s"},
+        disk=VOLATILE_DISK,
+        disk_nodes=["node1", "node2"],
+    )
+    for index in range(16):
+        cluster.create_volume(f"disk{index}", size="16MiB")
+        with cluster.connect_client("node1", f"disk{index}") as client:
+            client.complete_requests(
+                (WRITE, it * BLOCK_SIZE, build_block("data", it))
+                for it in range(0, 2048, 4)
+            )
+    time.sleep(4)
+    delay_disks(cluster, 16000)
+    cluster.kill_nodes("node3")
+
+    def count_bytes():
+        samples = [
+            item
+            for name in filter(cluster.is_node_running, cluster.nodes)
+            for item in cluster.get_metrics(name).items()
+        ]
+        return [
+            sum(
+                value
+                for key, value in samples
+                if key.startswith("qvol_resync") and word in key
+            )
+            for word in ("sent", "received")
+        ]
+
+    time.sleep(25)
+    first_counts = count_bytes()
+    time.sleep(10)
+    sent_bytes, accepted_bytes = (
+        last - first for last, first in zip(count_bytes(), first_counts)
+    )
+    assert sent_bytes, "no resync ran"
+    check_promise(
+        accepted_bytes >= sent_bytes / 10,
+        f"in 10 s, {sent_bytes=} and {accepted_bytes=}",
+    )

@@ -19,6 +19,8 @@ pub enum ConnectionError {
     Rerouted,
     #[error("no handshake within {0:?}")]
     HandshakeTimeout(Duration),
+    #[error("no answer to an echo within {0:?}")]
+    EchoTimeout(Duration),
     #[error("too many handshakes are pending, and this was the oldest")]
     Evicted,
     #[error("TLS: {0}")]
@@ -49,13 +51,15 @@ impl ConnectionError {
                 | Self::Silent
                 | Self::Rerouted
                 | Self::HandshakeTimeout(_)
+                | Self::EchoTimeout(_)
                 | Self::Evicted
                 | Self::UnknownPart(_)
         )
     }
 
-    /// Whether the peer's kernel stopped acknowledging.
+    /// Whether the peer's kernel stopped acknowledging, or the peer stopped answering.
     pub fn is_timeout(&self) -> bool {
         matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::TimedOut)
+            || matches!(self, Self::EchoTimeout(_))
     }
 }

@@ -13,7 +13,7 @@ use crate::error::ConnectionError;
 
 /// Postcard is positional, so raise this with any change to [`Hello`] or to a message other than a
 /// new last variant.
-pub const WIRE_VERSION: u32 = 2;
+pub const WIRE_VERSION: u32 = 3;
 const HEADER_BYTES: usize = 4;
 
 /// Sent by the dialer, and answered by the acceptor once it admits the dialer.
@@ -29,6 +29,8 @@ pub struct Hello {
     /// When the host's disk was formatted, or else the process started, since 1970. It only ranks
     /// two live processes that share an id.
     pub birth_time: std::time::Duration,
+    /// When the process started, since 1970. It ranks two processes with the same `birth_time`.
+    pub start_time: std::time::Duration,
     /// Present for a standalone frontend.
     pub instance: Option<String>,
     /// The acceptor closes the connection, because a newer process has the dialer's id.
@@ -69,7 +71,11 @@ pub enum Frame {
     },
     /// The receiver returns the padding on the same connection. At most one is unanswered.
     EchoRequest(Bytes),
-    EchoReply(Bytes),
+    EchoReply {
+        padding: Bytes,
+        /// The mean of the thread that answers.
+        scheduling_delay: std::time::Duration,
+    },
 }
 
 impl Hello {

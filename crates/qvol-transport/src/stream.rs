@@ -6,7 +6,7 @@ use std::{
     io::{self, Read},
     mem,
     net::{IpAddr, SocketAddr},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
@@ -36,7 +36,8 @@ pub enum Input {
     Hello(Hello),
     Message(Envelope),
     EchoRequest(Bytes),
-    EchoReply,
+    /// With the scheduling delay of the peer's thread.
+    EchoReply(Duration),
     /// The peer closes an idle connection.
     CloseNotify,
 }
@@ -212,9 +213,13 @@ impl Stream {
         self.write_value(&Frame::EchoRequest(vec![0; padding_bytes].into()))
     }
 
-    pub fn write_echo_reply(&mut self, padding: Bytes) -> Result<(), ConnectionError> {
+    pub fn write_echo_reply(
+        &mut self,
+        padding: Bytes,
+        scheduling_delay: Duration,
+    ) -> Result<(), ConnectionError> {
         if !self.has_unsent_echo {
-            self.write_value(&Frame::EchoReply(padding))?;
+            self.write_value(&Frame::EchoReply { padding, scheduling_delay })?;
             self.has_unsent_echo = self.is_blocked();
         }
         Ok(())
@@ -335,7 +340,9 @@ impl Session {
                         return Err(ConnectionError::Protocol("an echo request is too large"));
                     }
                     Frame::EchoRequest(padding) => inputs.push(Input::EchoRequest(padding)),
-                    Frame::EchoReply(_) => inputs.push(Input::EchoReply),
+                    Frame::EchoReply { scheduling_delay, .. } => {
+                        inputs.push(Input::EchoReply(scheduling_delay))
+                    }
                     Frame::Ping => self.unanswered_ping_count += 1,
                     Frame::Pong { ping_count } => (self.window.record_pong(ping_count, now))
                         .ok_or(ConnectionError::Protocol("a pong answers no ping"))?,

@@ -4,11 +4,13 @@ mod backoff;
 mod deadline_queue;
 mod latency;
 mod scheduler;
+mod scheduling_delay;
 mod window;
 mod work_budget;
 
 pub use self::backoff::Backoff;
 pub use self::scheduler::{Backlog, Scheduler};
+pub use self::scheduling_delay::SchedulingDelay;
 pub(crate) use self::window::DelayWindow;
 pub use self::work_budget::{MAX_LIGHT_BYTES, WorkBudget};
 pub(crate) use self::{

@@ -53,6 +53,15 @@ pub struct Probe {
     pub relay: Option<NodeId>,
 }
 
+/// How far a probe has got. It ranks the routes if none completes a probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProbeProgress {
+    /// The peer has answered over this route, on the probe's connection or lately on a link.
+    Authenticated,
+    /// A full-sized sample has returned.
+    Sampled,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PathAction {
     /// Must be answered by [`PathSelector::finish_probe`], unless it is cancelled.

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{
-    PathAction, PathFault, PeerRoute, Probe, SLOW_ROUND_TRIP, STALL_TIMEOUT, Symptom,
+    PathAction, PathFault, PeerRoute, Probe, ProbeProgress, SLOW_ROUND_TRIP, STALL_TIMEOUT,
+    Symptom,
     trial::{Actions, MAX_ALTERNATIVE_COUNT, Trial, Verdict},
 };
 use crate::NodeId;
@@ -12,6 +13,10 @@ use crate::NodeId;
 const MAX_TRIAL_COUNT: usize = 12;
 /// Between the rechecks of one faulty path, and between a node's trials for [`Symptom::Slow`].
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A shortage of CPU slows every path, and probes add to it. So the interval between the trials for
+/// [`Symptom::Slow`] grows by this many scheduling delays, up to a limit.
+const SLOW_TRIAL_DELAY_FACTOR: u32 = 1000;
+const MAX_SLOW_TRIAL_POSTPONEMENT: Duration = Duration::from_secs(8);
 /// Over all peers.
 const RECHECKS_PER_INTERVAL: u32 = 4;
 /// Consecutive rechecks that end a fault. Each relapse doubles that, so a flapping path stays unused.
@@ -55,6 +60,7 @@ struct Path {
     is_impaired: bool,
     failed_trial_count: u32,
     trial: Option<Trial>,
+    has_lost_last_trial: bool,
     /// Apart, so that a busy peer does not delay the trial of a stall.
     slow_trials: Recurrence,
     urgent_trials: Recurrence,
@@ -97,6 +103,7 @@ pub struct PathSelector {
     actions: Actions,
     /// One fault often cuts the paths to many peers, and the same relay avoids it.
     last_relay: Option<NodeId>,
+    scheduling_delay: Duration,
     next_slow_trial_at: Duration,
     next_recheck_at: Duration,
 }
@@ -108,6 +115,7 @@ impl PathSelector {
             paths: BTreeMap::new(),
             actions: Actions::default(),
             last_relay: None,
+            scheduling_delay: Duration::ZERO,
             next_slow_trial_at: Duration::ZERO,
             next_recheck_at: Duration::ZERO,
         }
@@ -115,6 +123,11 @@ impl PathSelector {
 
     pub fn get_route(&self, peer: NodeId) -> PeerRoute {
         self.paths.get(&peer).map_or_else(PeerRoute::default, |path| path.route)
+    }
+
+    /// Takes the mean of this thread's [`crate::flow::SchedulingDelay`].
+    pub fn set_scheduling_delay(&mut self, delay: Duration) {
+        self.scheduling_delay = delay;
     }
 
     /// `list_hosts` returns the possible relays, the connected ones first.
@@ -136,7 +149,10 @@ impl PathSelector {
         }
         let is_due = match symptom {
             Symptom::Slow => {
-                now >= self.next_slow_trial_at && path.slow_trials.is_due(PROBE_INTERVAL, now)
+                let postponement = (self.scheduling_delay * SLOW_TRIAL_DELAY_FACTOR)
+                    .min(MAX_SLOW_TRIAL_POSTPONEMENT);
+                now >= self.next_slow_trial_at + postponement
+                    && path.slow_trials.is_due(PROBE_INTERVAL, now)
             }
             _ => path.urgent_trials.is_due(STALL_TIMEOUT, now),
         };
@@ -168,6 +184,12 @@ impl PathSelector {
         })
     }
 
+    pub fn record_progress(&mut self, probe: Probe, progress: ProbeProgress) {
+        if let Some(trial) = self.paths.get_mut(&probe.peer).and_then(|path| path.trial.as_mut()) {
+            trial.record_progress(probe, progress);
+        }
+    }
+
     /// `round_trip` is the median of the probe's samples, or `None` if it has failed.
     pub fn finish_probe(&mut self, probe: Probe, round_trip: Option<Duration>, now: Duration) {
         let Some(path) = self.paths.get_mut(&probe.peer) else { return };
@@ -183,13 +205,19 @@ impl PathSelector {
 
     fn finish_trial(&mut self, peer: NodeId, verdict: Verdict, now: Duration) {
         let path = self.paths.entry(peer).or_default();
-        let Some(symptom) = path.trial.as_ref().map(Trial::get_symptom) else { return };
+        let Some(trial) = &path.trial else { return };
+        let (symptom, fallback) = (trial.get_symptom(), trial.find_fallback());
         path.cancel_probes(&mut self.actions);
         match symptom {
             Symptom::Slow => path.slow_trials.record(now),
             _ => path.urgent_trials.record(now),
         }
+        // Waits for a CPU can decide one trial, but seldom two in a row.
+        let has_lost = matches!(verdict, Verdict::Switch { relay: Some(_), .. });
+        let has_lost_before = std::mem::replace(&mut path.has_lost_last_trial, has_lost);
+        let is_noisy = symptom == Symptom::Slow && self.scheduling_delay >= SLOW_ROUND_TRIP / 2;
         match verdict {
+            _ if has_lost && is_noisy && !has_lost_before => {}
             Verdict::Keep => (path.failed_trial_count, path.relay_offset) = (0, 0),
             Verdict::Switch { relay, round_trip } => {
                 if path.route.relay.is_none() && !path.is_impaired {
@@ -207,6 +235,15 @@ impl PathSelector {
                     || path.failed_trial_count >= MAX_UNANSWERED_TRIAL_COUNT;
                 if is_impaired && !std::mem::replace(&mut path.is_impaired, true) {
                     path.faults.record(now);
+                }
+                // A lossy route is better than a dead one. A first failure of the direct path may
+                // itself be a loss.
+                let may_leave =
+                    path.route.relay.is_some() || (path.is_impaired && path.failed_trial_count > 1);
+                if let Some(relay) = fallback.filter(|_| may_leave) {
+                    let is_impaired = path.is_impaired;
+                    self.choose_route(peer, relay, now);
+                    self.paths.entry(peer).or_default().is_impaired = is_impaired;
                 }
             }
         }

@@ -13,6 +13,8 @@ struct Fixture {
     /// With their end and their result.
     probes: Vec<(Duration, Probe, Option<Duration>)>,
     probe_count: usize,
+    /// The routes whose probes return a sample before they fail.
+    lossy_relays: Vec<Option<NodeId>>,
     relay_history: Vec<Option<NodeId>>,
 }
 
@@ -20,7 +22,15 @@ impl Fixture {
     fn new(host_count: u64) -> Self {
         let (selector, now) = (PathSelector::new(OWN), Duration::ZERO);
         let (probes, relay_history) = (Vec::new(), Vec::new());
-        Self { selector, now, host_count, probes, probe_count: 0, relay_history }
+        Self {
+            selector,
+            now,
+            host_count,
+            probes,
+            probe_count: 0,
+            lossy_relays: Vec::new(),
+            relay_history,
+        }
     }
 
     /// `measure` gives a relay's round trip. `symptom` is reported while the route in use is not fast.
@@ -48,6 +58,9 @@ impl Fixture {
                         let result = measure(probe.relay);
                         self.probes.push((now + result.unwrap_or(PROBE_TIMEOUT), probe, result));
                         self.probe_count += 1;
+                        if self.lossy_relays.contains(&probe.relay) {
+                            selector.record_progress(probe, ProbeProgress::Sampled);
+                        }
                     }
                     PathAction::CancelProbe(probe) => self.probes.retain(|it| it.1 != probe),
                     PathAction::SetRoute(_, route) => self.relay_history.push(route.relay),
@@ -138,4 +151,36 @@ fn only_the_end_that_chose_a_relay_leaves_it() {
     }
     fixture.run(60_000, Symptom::Stalled, |_| FAST);
     assert_eq!((fixture.relay_history, fixture.probe_count), (vec![route.relay], 0));
+}
+
+#[test]
+fn a_dead_relay_is_left_for_a_lossy_direct_path() {
+    let mut fixture = Fixture::new(3);
+    fixture.lossy_relays = vec![None];
+    fixture.run(1000, Symptom::Stalled, |relay| relay.and(FAST));
+    for millis in [500, 60_000] {
+        fixture.run(millis, Symptom::Unanswered, |_| None);
+        assert_eq!(fixture.relay_history, [Some(NodeId(2)), None]);
+    }
+}
+
+#[test]
+fn a_lossy_relay_replaces_a_cut_path_but_not_a_lossy_one() {
+    let relay = Some(NodeId(2));
+    for (lossy_relays, expected) in [(vec![relay], vec![relay]), (vec![None, relay], vec![])] {
+        let mut fixture = Fixture { lossy_relays, ..Fixture::new(3) };
+        fixture.run(60_000, Symptom::Stalled, |_| None);
+        assert_eq!(fixture.relay_history, expected);
+    }
+}
+
+#[test]
+fn a_starved_node_probes_seldom_and_leaves_a_slow_path_after_two_trials() {
+    let mut fixture = Fixture::new(3);
+    fixture.selector.set_scheduling_delay(from_millis(20));
+    let measure = |relay: Option<_>| Some(from_millis(relay.map_or(40, |_| 10)));
+    fixture.run(16_000, Symptom::Slow, measure);
+    assert_eq!((fixture.probe_count, fixture.relay_history.len()), (3, 0));
+    fixture.run(2000, Symptom::Slow, measure);
+    assert_eq!(fixture.relay_history, [Some(NodeId(2))]);
 }

@@ -3,9 +3,12 @@
 //! Another route wins only if the current one loses both before and after it. So a peer that was
 //! paused or busy for a moment changes nothing.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use super::{PROBE_TIMEOUT, PathAction, Probe, SLOW_ROUND_TRIP, Symptom};
+use super::{PROBE_TIMEOUT, PathAction, Probe, ProbeProgress, SLOW_ROUND_TRIP, Symptom};
 use crate::NodeId;
 
 /// Alternatives start in two groups, the first this long after the current route's probe.
@@ -64,6 +67,8 @@ pub(super) struct Trial {
     current_round_trip: Option<Duration>,
     /// The first alternative that completed. The current route is being probed again.
     winner: Option<(Option<NodeId>, Duration)>,
+    /// By relay.
+    progress: BTreeMap<Option<NodeId>, ProbeProgress>,
 }
 
 impl Trial {
@@ -84,6 +89,7 @@ impl Trial {
             next_group_at: (symptom > Symptom::Slow).then_some(now + GROUP_INTERVAL),
             current_round_trip: None,
             winner: None,
+            progress: BTreeMap::new(),
         }
     }
 
@@ -97,6 +103,19 @@ impl Trial {
         let is_proven = symptom == Symptom::Stalled && self.current_round_trip.is_none();
         let (relay, round_trip) = self.winner.filter(|_| is_proven)?;
         Some(Verdict::Switch { relay, round_trip })
+    }
+
+    pub fn record_progress(&mut self, probe: Probe, progress: ProbeProgress) {
+        if self.running_probes.contains(&probe) {
+            self.progress.insert(probe.relay, progress);
+        }
+    }
+
+    /// If the current route has carried nothing, returns the one that has carried the most.
+    pub fn find_fallback(&self) -> Option<Option<NodeId>> {
+        let best =
+            self.progress.iter().max_by_key(|(relay, progress)| (**progress, relay.is_none()));
+        best.map(|(relay, _)| *relay).filter(|_| !self.progress.contains_key(&self.current_relay))
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {

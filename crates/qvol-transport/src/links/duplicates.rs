@@ -14,6 +14,10 @@ use qvol_core::{Incarnation, NodeId};
 /// A refused process redials well within this time, for as long as it runs.
 const REPORT_DURATION: Duration = Duration::from_secs(30);
 
+/// A hello's `birth_time`, then its `start_time`. So the late hello of a process that has been
+/// restarted on the same disk does not outrank its successor.
+pub type Rank = [Duration; 2];
+
 /// Held by each connection to one process, on whichever thread.
 #[derive(Clone, Default)]
 pub struct Admission {
@@ -34,8 +38,7 @@ impl Admission {
 /// The processes that have connected under one id.
 #[derive(Default)]
 struct Succession {
-    /// With its birth time.
-    current: Option<(Duration, Incarnation)>,
+    current: Option<(Rank, Incarnation)>,
     admission: Admission,
     replaced: Option<Incarnation>,
 }
@@ -48,17 +51,17 @@ pub struct PeerProcesses {
 
 impl PeerProcesses {
     /// Returns `None` for a duplicate. A process that returns after it was replaced is alive. All
-    /// peers then choose the one with the later `birth_time`, for as long as it is connected, or the
+    /// peers then choose the one with the higher `rank`, for as long as it is connected, or the
     /// two would take turns for ever.
     pub fn record_hello(
         &mut self,
         node: NodeId,
         incarnation: Incarnation,
-        birth_time: Duration,
+        rank: Rank,
         now: Instant,
     ) -> Option<Admission> {
         let Succession { current, admission, replaced } = self.successions.entry(node).or_default();
-        let process = Some((birth_time, incarnation));
+        let process = Some((rank, incarnation));
         if *replaced == Some(incarnation) && process < *current && admission.is_connected() {
             self.refused_at.insert(node, now);
             return None;
@@ -109,8 +112,8 @@ mod tests {
         ] {
             let mut processes = PeerProcesses::default();
             let mut record_hello = |number| {
-                let birth_time = Duration::from_secs(number);
-                processes.record_hello(NodeId(1), Incarnation(number), birth_time, Instant::now())
+                let rank = [Duration::from_secs(number), Duration::ZERO];
+                processes.record_hello(NodeId(1), Incarnation(number), rank, Instant::now())
             };
             let mut connection: Option<Admission> = None;
             for (number, expected) in &hellos {

@@ -1,7 +1,10 @@
 //! Admits connections, ties them to the link of the peer that they prove to reach, and closes them.
 
 use super::*;
-use crate::frame::{Hello, Purpose};
+use crate::{
+    frame::{Hello, Purpose},
+    path_monitor::read_wait_start,
+};
 
 const ACCEPTS_PER_ITERATION: usize = 32;
 
@@ -52,12 +55,13 @@ impl Links {
             usage: Usage::Link,
             route: PeerRoute::default(),
             relay_target: None,
+            recent_requests: RecentRequests::default(),
             monitor: PathMonitor::default(),
             rotation_count: self.credentials.get_rotation_count(),
             state: ConnectionState::Opening,
             deadline: self.now + HANDSHAKE_TIMEOUT,
             opened_at: self.now,
-            received_at: self.now,
+            received_at: read_wait_start(self.now),
             is_readable: false,
             is_writable: false,
         })?;
@@ -159,6 +163,9 @@ impl Links {
         let is_dialed = connection.is_dialed;
         if id == self.id || (is_dialed && connection.link != Some(key)) {
             return Err(ConnectionError::Protocol("the hello names the wrong node or channel"));
+        }
+        if !is_dialed && !connection.stream.is_relayed() {
+            self.router.record_source_address(id, connection.address.ip());
         }
         match hello.purpose {
             Purpose::Relay(target) if !is_dialed => return self.open_tunnel(index, id, target),
@@ -286,7 +293,7 @@ impl Links {
         match &connection.usage {
             Usage::Link => {}
             Usage::OwnProbe(run) => {
-                return self.paths.finish_probe(run.get_probe(), None, self.now - self.start_time);
+                return self.fail_probe(run.get_probe(), &connection, error.is_some());
             }
             Usage::PeerProbe => return,
         }
@@ -359,7 +366,8 @@ impl Links {
             .iter()
             .filter(|(_, connection)| connection.deadline <= self.now && !connection.is_readable);
         for index in Vec::from_iter(expired.map(|(index, _)| index)) {
-            let connection = &mut self.connections[index];
+            // A connection that times out closes others with it.
+            let Some(connection) = self.connections.get_mut(index) else { continue };
             let ConnectionState::Established(peer) = connection.state else {
                 let error = ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT);
                 self.close_connection(index, Some(error));

@@ -18,6 +18,7 @@ mod peer;
 mod probes;
 mod relay;
 mod resolver;
+mod retransmissions;
 mod router;
 mod routing;
 #[cfg(test)]
@@ -49,6 +50,7 @@ use self::{
     paths::Paths,
     peer::*,
     probes::ProbeRun,
+    retransmissions::RecentRequests,
     routing::{Mail, PeerChange},
 };
 use crate::{
@@ -181,6 +183,7 @@ pub struct Connection {
     /// The peer of a dial that has so far reached only its relay.
     relay_target: Option<NodeId>,
     monitor: PathMonitor,
+    recent_requests: RecentRequests,
     /// That of our own credentials when the connection was opened.
     rotation_count: u64,
     state: ConnectionState,
@@ -334,7 +337,9 @@ impl Links {
         if self.is_listener_ready {
             self.accept_connections();
         }
-        self.tunnels.forward_bytes(&mut self.read_buffer);
+        self.tunnels.forward_bytes(&mut self.read_buffer, |target, address| {
+            self.router.record_address_failure(target, address)
+        });
         let (mut budget, mut handshake_budget) =
             (WorkBudget::default(), HANDSHAKE_STEPS_PER_ITERATION);
         for _ in 0..self.ready_connections.len() {

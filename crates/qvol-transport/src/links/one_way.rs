@@ -37,6 +37,15 @@ impl Links {
         }
     }
 
+    /// Whether a link to `peer` through `relay`, or a direct one for `None`, has had input lately.
+    pub(super) fn has_recent_input(&self, peer: NodeId, relay: Option<NodeId>) -> bool {
+        self.connections.iter().any(|(_, connection)| {
+            connection.state == ConnectionState::Established(peer)
+                && connection.route.relay == relay
+                && !connection.is_silent(self.now)
+        })
+    }
+
     fn find_silent_connection(&mut self, key: LinkKey, is_dialed: bool) -> Option<usize> {
         let link = self.peers.get_link(key)?;
         let index = if is_dialed { link.dialed } else { link.accepted };

@@ -1,6 +1,9 @@
 //! Joins the connections of every thread to the gateway's [`PathSelector`].
 
-use qvol_core::paths::{PathAction, PathFault, PathSelector, Probe, STALL_TIMEOUT, Symptom};
+use qvol_core::{
+    flow::SchedulingDelay,
+    paths::{PathAction, PathFault, PathSelector, Probe, ProbeProgress, STALL_TIMEOUT, Symptom},
+};
 
 use super::*;
 use crate::{path_monitor::Activity, read_tcp_info};
@@ -11,6 +14,14 @@ const CHECK_INTERVAL: Duration = STALL_TIMEOUT.checked_div(2).unwrap();
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Exceeds a jumbo frame.
 const SAMPLE_BYTES: usize = 12 << 10;
+/// At this interval one of the data links whose kernel reports a long round trip carries an echo. On a
+/// lightly used link that figure is mostly the peer's delayed acknowledgement.
+const DELAY_ECHO_INTERVAL: Duration = Duration::from_millis(250);
+/// A single wait for a CPU can take this many times the mean.
+const CPU_WAIT_FACTOR: u32 = 4;
+/// Ends a connection that a proxy acknowledges and does not forward. As long as for a handshake, and
+/// for the same reason.
+pub(super) const ECHO_TIMEOUT: Duration = HANDSHAKE_TIMEOUT;
 
 pub(super) struct Paths {
     /// Has input only on the gateway's thread.
@@ -20,6 +31,8 @@ pub(super) struct Paths {
     /// `None` while no connection has anything in flight.
     next_check_time: Option<Instant>,
     sampled_at: Option<Instant>,
+    delay_echo_sent_at: Option<Instant>,
+    scheduling_delay: SchedulingDelay,
     faults: Arc<[PathFault]>,
 }
 
@@ -31,6 +44,8 @@ impl Paths {
             selector_deadline: None,
             next_check_time: None,
             sampled_at: None,
+            delay_echo_sent_at: None,
+            scheduling_delay: SchedulingDelay::default(),
             faults: Arc::default(),
         }
     }
@@ -48,6 +63,19 @@ impl Paths {
         self.has_selector_input = true;
     }
 
+    pub fn get_scheduling_delay(&self) -> Duration {
+        self.scheduling_delay.get_mean()
+    }
+
+    /// Returns how much of a round trip the wait of this thread and the peer's for a CPU can explain.
+    pub fn estimate_cpu_wait(&self, peer_delay: Duration) -> Duration {
+        self.get_scheduling_delay().saturating_add(peer_delay).saturating_mul(CPU_WAIT_FACTOR)
+    }
+
+    pub fn record_progress(&mut self, probe: Probe, progress: ProbeProgress) {
+        self.selector.record_progress(probe, progress);
+    }
+
     pub fn finish_probe(&mut self, probe: Probe, round_trip: Option<Duration>, uptime: Duration) {
         self.selector.finish_probe(probe, round_trip, uptime);
         self.has_selector_input = true;
@@ -60,6 +88,7 @@ impl Connection {
         &mut self,
         activity: Activity,
         has_blind_spot: bool,
+        cpu_wait: Duration,
         now: Instant,
     ) -> Option<Symptom> {
         let is_opening = self.state == ConnectionState::Opening;
@@ -67,11 +96,20 @@ impl Connection {
             return None;
         }
         let info = read_tcp_info(self.stream.get_socket()).ok()?;
-        // A host's handshake is often slow when a fleet starts.
-        let handshake_symptom = (is_opening && now >= self.received_at + STALL_TIMEOUT)
-            .then_some(if has_blind_spot { Symptom::Unanswered } else { Symptom::Slow });
-        let symptom = self.monitor.find_symptom(&info, now).or(handshake_symptom);
-        symptom.filter(|symptom| *symptom == Symptom::Stalled || !self.is_readable)
+        if self.monitor.record_tcp_info(&info, now) {
+            return Some(Symptom::Stalled);
+        }
+        let since =
+            if is_opening { self.received_at } else { self.monitor.get_pending_echo_time()? };
+        // Between two hosts, one of the kernels sees each loss. So this peer is most likely busy.
+        (!self.is_readable && now >= since + STALL_TIMEOUT + cpu_wait)
+            .then_some(if has_blind_spot { Symptom::Unanswered } else { Symptom::Slow })
+    }
+
+    /// On a slow link the echo may wait behind data, but then the window's pings are answered.
+    fn has_echo_timed_out(&self, now: Instant) -> bool {
+        let silent_since = self.monitor.get_pending_echo_time().map(|at| at.max(self.received_at));
+        silent_since.is_some_and(|since| now >= since + ECHO_TIMEOUT) && !self.is_readable
     }
 }
 
@@ -87,7 +125,9 @@ impl Links {
     }
 
     pub(super) fn run_path_checks(&mut self) {
-        if self.paths.next_check_time.take_if(|time| *time <= self.now).is_some() {
+        if let Some(due_time) = self.paths.next_check_time.take_if(|time| *time <= self.now) {
+            self.paths.scheduling_delay.record_lateness(self.now - due_time);
+            self.paths.selector.set_scheduling_delay(self.paths.scheduling_delay.get_mean());
             self.check_connections();
             self.paths.has_selector_input |= self.paths.selector_deadline.is_some();
         }
@@ -99,26 +139,33 @@ impl Links {
     fn check_connections(&mut self) {
         let (mut symptoms, mut echoes, mut sample_candidates) =
             (Vec::new(), Vec::new(), Vec::new());
+        let (mut delay_candidates, mut timed_out) = (Vec::new(), Vec::new());
         let mut is_waiting = false;
+        let cpu_wait = self.paths.estimate_cpu_wait(self.paths.get_scheduling_delay());
         for (index, connection) in &mut self.connections {
             let activity = connection.stream.take_activity();
+            let Some(key) = connection.link else { continue };
             // A frontend cannot be probed, so it watches both directions itself.
-            let Some(key) = connection.link.filter(|key| !key.peer.node.is_frontend()) else {
+            if key.peer.node.is_frontend() {
                 continue;
-            };
+            }
             let has_blind_spot = connection.route.relay.is_some() || self.id.is_frontend();
-            let symptom = connection.find_symptom(activity, has_blind_spot, self.now);
+            let symptom = connection.find_symptom(activity, has_blind_spot, cpu_wait, self.now);
             symptoms.extend(symptom.map(|symptom| (key.peer.node, symptom)));
-            let monitor = &connection.monitor;
-            is_waiting |= monitor.is_waiting() || !connection.is_established();
-            if activity == Activity::Messages && !monitor.is_echo_pending() {
+            timed_out.extend(connection.has_echo_timed_out(self.now).then_some(index));
+            is_waiting |= connection.monitor.is_waiting() || !connection.is_established();
+            let monitor = &mut connection.monitor;
+            if activity == Activity::Messages && monitor.get_pending_echo_time().is_none() {
                 // A sample would only block the small messages that still reach an impaired peer.
                 let impaired = PathFault { peer: key.peer.node, relay: None };
                 if key.channel == Channel::Control && !self.paths.faults.contains(&impaired) {
                     sample_candidates.push((monitor.get_sampled_at(), index));
                 }
-                if has_blind_spot || monitor.is_kernel_round_trip_slow() {
+                let is_one_way = monitor.record_messages(connection.received_at, self.now);
+                if has_blind_spot || is_one_way || monitor.has_unconfirmed_delay() {
                     echoes.push(index);
+                } else if key.channel != Channel::Control && monitor.is_kernel_round_trip_slow() {
+                    delay_candidates.push((monitor.get_last_echo_time(), index));
                 }
             }
         }
@@ -129,7 +176,16 @@ impl Links {
             echoes.retain(|other| *other != index);
             self.send_echo(index, SAMPLE_BYTES);
         }
+        if self.paths.delay_echo_sent_at.is_none_or(|at| self.now >= at + DELAY_ECHO_INTERVAL)
+            && let Some((_, index)) = delay_candidates.into_iter().min()
+        {
+            self.paths.delay_echo_sent_at = Some(self.now);
+            echoes.push(index);
+        }
         echoes.into_iter().for_each(|index| self.send_echo(index, 0));
+        for index in timed_out {
+            self.close_connection(index, Some(ConnectionError::EchoTimeout(ECHO_TIMEOUT)));
+        }
         symptoms.into_iter().for_each(|(peer, symptom)| self.report_symptom(peer, symptom));
         if is_waiting {
             self.schedule_path_check();

@@ -7,7 +7,7 @@ use qvol_core::{
     flow::{MAX_LIGHT_BYTES, Scheduler},
 };
 
-use super::dial::Backoff;
+use super::{dial::Backoff, retransmissions::is_repeated_until_answered};
 use crate::frame::Envelope;
 
 /// A volume may queue no more than it leaves free, so that a light one always finds room.
@@ -15,7 +15,7 @@ pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
 /// For all links together. Past it, the queue that has not moved for the longest is dropped.
 pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
 
-/// How many queued control messages a new one is compared with while its link is not up.
+/// How many queued messages a new one is compared with while its link is not up.
 const DUPLICATE_WINDOW: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,7 +105,7 @@ impl Peers {
         }
         // Retransmissions would pile up behind a slow handshake, and each would get an answer.
         if link.sender.is_none()
-            && key.channel == Channel::Control
+            && (key.channel == Channel::Control || is_repeated_until_answered(&message.message))
             && link.queue.iter().rev().take(DUPLICATE_WINDOW).any(|(.., queued)| *queued == message)
         {
             return true;

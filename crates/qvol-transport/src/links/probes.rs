@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use qvol_core::paths::{PROBE_TIMEOUT, Probe, STALL_TIMEOUT};
+use qvol_core::paths::{PROBE_TIMEOUT, Probe, ProbeProgress, STALL_TIMEOUT};
 
 use super::*;
 use crate::{frame::Purpose, path_monitor::MAX_SAMPLE_BYTES};
@@ -58,13 +58,32 @@ impl ProbeRun {
 
 impl Links {
     pub(super) fn start_probe(&mut self, probe: Probe) -> Option<()> {
-        let address = self.resolve_host(probe.relay.unwrap_or(probe.peer))?;
+        let address = self.router.choose_address(probe.relay.unwrap_or(probe.peer), self.now)?;
         let stream = Stream::connect(address, &self.configs).ok()?;
         let index = self.insert_connection(stream, address, true).ok()?;
         let connection = &mut self.connections[index];
         connection.set_route(probe.peer, PeerRoute { relay: probe.relay, ..PeerRoute::default() });
         connection.usage = Usage::OwnProbe(Box::new(ProbeRun::new(probe, self.now)));
+        if self.has_recent_input(probe.peer, probe.relay) {
+            self.paths.record_progress(probe, ProbeProgress::Authenticated);
+        }
         Some(())
+    }
+
+    /// Ends the probe of the closed `connection`, unless it has completed or was cancelled.
+    pub(super) fn fail_probe(&mut self, probe: Probe, connection: &Connection, has_error: bool) {
+        let has_reached_first_hop = match probe.relay {
+            Some(_) => connection.relay_target.is_none(),
+            None => connection
+                .identity
+                .as_ref()
+                .is_some_and(|it| it.get_node_id(None) == Ok(probe.peer)),
+        };
+        if has_error && !has_reached_first_hop {
+            self.router
+                .record_address_failure(probe.relay.unwrap_or(probe.peer), connection.address);
+        }
+        self.paths.finish_probe(probe, None, self.now - self.start_time);
     }
 
     pub(super) fn cancel_probe(&mut self, probe: Probe) {
@@ -87,7 +106,11 @@ impl Links {
             return Err(ConnectionError::WrongPeer(peer));
         }
         self.write_gateway_hello(index, Purpose::Probe)?;
+        self.paths.record_progress(probe, ProbeProgress::Authenticated);
         let connection = &mut self.connections[index];
+        if probe.relay.is_none() {
+            self.router.confirm_address(peer, connection.address);
+        }
         connection.usage = Usage::OwnProbe(Box::new(ProbeRun::new(probe, self.now)));
         connection.stream.write_echo_request(MAX_SAMPLE_BYTES)
     }
@@ -104,22 +127,28 @@ impl Links {
     ) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
         if connection.is_established() || matches!(connection.usage, Usage::PeerProbe) {
-            connection.stream.write_echo_reply(padding)?;
+            connection.stream.write_echo_reply(padding, self.paths.get_scheduling_delay())?;
             self.schedule_path_check();
         }
         Ok(())
     }
 
-    pub(super) fn handle_echo_reply(&mut self, index: usize) -> Result<(), ConnectionError> {
+    pub(super) fn handle_echo_reply(
+        &mut self,
+        index: usize,
+        peer_delay: Duration,
+    ) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
         if let Usage::OwnProbe(run) = &mut connection.usage {
+            self.paths.record_progress(run.probe, ProbeProgress::Sampled);
             let round_trip = match run.record_reply(self.now) {
                 ControlFlow::Continue(bytes) => return connection.stream.write_echo_request(bytes),
                 ControlFlow::Break(round_trip) => round_trip,
             };
             self.paths.finish_probe(run.probe, Some(round_trip), self.now - self.start_time);
             self.close_connection(index, None);
-        } else if let Some(symptom) = connection.monitor.record_echo_reply(self.now)
+        } else if let Some(symptom) =
+            connection.monitor.record_echo_reply(self.paths.estimate_cpu_wait(peer_delay), self.now)
             && let Some(key) = connection.link
         {
             self.report_symptom(key.peer.node, symptom);
@@ -134,7 +163,9 @@ impl Links {
         });
         let deadlines = probes.map(|(index, it)| (index, it.received_at + PROBE_TIMEOUT));
         let (silent, running): (Vec<_>, Vec<_>) = deadlines.partition(|(_, at)| *at <= self.now);
-        silent.into_iter().for_each(|(index, _)| self.close_connection(index, None));
+        for (index, _) in silent {
+            self.close_connection(index, Some(ConnectionError::EchoTimeout(PROBE_TIMEOUT)));
+        }
         running.into_iter().map(|(_, deadline)| deadline).min()
     }
 }

@@ -3,8 +3,6 @@
 //! The dialer authenticates to the relay and names the target in its hello. After the relay's hello
 //! both drop that session, and the dialer starts another with the target, on the same socket.
 
-use std::task::Poll;
-
 use super::*;
 use crate::frame::{Hello, Purpose};
 
@@ -26,6 +24,7 @@ impl Links {
         if self.connections[index].route.relay != Some(relay) {
             return Err(ConnectionError::WrongPeer(relay));
         }
+        self.router.confirm_address(relay, self.connections[index].address);
         self.write_gateway_hello(index, Purpose::Relay(target))
     }
 
@@ -42,7 +41,7 @@ impl Links {
         if !self.tunnels.has_room(dialer) {
             return Err(ConnectionError::Protocol("the limit on relayed connections is reached"));
         }
-        let address = (self.resolve_host(target).filter(|_| target != self.id))
+        let address = (self.router.choose_address(target, self.now).filter(|_| target != self.id))
             .ok_or(ConnectionError::Protocol("the target of a relay request is no known peer"))?;
         self.write_gateway_hello(index, Purpose::Relay(target))?;
         self.pending[0].remove_if(|pending| *pending == index);
@@ -52,17 +51,9 @@ impl Links {
             dialer,
             certificate,
             stream.into_socket(),
-            address,
+            (target, address),
             &self.registry,
         )?)
-    }
-
-    /// Returns `None` for an unknown host, and while its name is being looked up.
-    pub(super) fn resolve_host(&self, host: NodeId) -> Option<SocketAddr> {
-        match self.router.resolve_name(&self.router.get_address(host)?, 0, self.now) {
-            Poll::Ready(address) => address.ok(),
-            Poll::Pending => None,
-        }
     }
 
     /// For a connection that belongs to no link.

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{SocketAddr, ToSocketAddrs},
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
     path::PathBuf,
     sync::{Arc, OnceLock},
     task::Poll,
@@ -30,6 +30,10 @@ struct Entry {
     preferred: Option<SocketAddr>,
     /// From the last lookup that succeeded.
     answers: Vec<SocketAddr>,
+    /// The host's address in its last authenticated connection, whichever side dialed that.
+    last_ip: Option<IpAddr>,
+    /// Where probes and tunnels have not reached the host since then.
+    failed: Vec<SocketAddr>,
     last_error: Option<String>,
     lookup: Option<Lookup>,
     start_time: Option<Instant>,
@@ -119,8 +123,38 @@ impl Resolver {
     /// The host called `name` was authenticated at `address`.
     pub fn record_success(&mut self, name: &str, address: SocketAddr) {
         if let Some(entry) = self.entries.get_mut(name) {
-            entry.preferred = Some(address);
+            (entry.preferred, entry.last_ip) = (Some(address), Some(address.ip()));
+            entry.failed.clear();
         }
+    }
+
+    /// The host called `name` has dialed from `source`, where it need not listen.
+    pub fn record_source(&mut self, name: &str, source: IpAddr) {
+        let source = source.to_canonical();
+        if let Some(entry) = self.entries.get_mut(name)
+            && entry.last_ip.replace(source) != Some(source)
+        {
+            entry.failed.clear();
+        }
+    }
+
+    /// A result of [`Resolver::choose_address`] has not led to the host called `name`.
+    pub fn record_failure(&mut self, name: &str, address: SocketAddr) {
+        if let Some(entry) = self.entries.get_mut(name).filter(|it| !it.failed.contains(&address)) {
+            entry.failed.push(address);
+        }
+    }
+
+    /// For a dial that is not repeated: returns the likeliest address that has not failed, and starts
+    /// over once all have.
+    pub fn choose_address(&mut self, name: &str, now: Instant) -> Option<SocketAddr> {
+        let Poll::Ready(Ok(preferred)) = self.resolve(name, 0, now) else { return None };
+        let Some(entry) = self.entries.get_mut(name) else { return Some(preferred) };
+        let addresses = [preferred].into_iter().chain(entry.answers.iter().copied());
+        if addresses.clone().all(|address| entry.failed.contains(&address)) {
+            entry.failed.clear();
+        }
+        addresses.min_by_key(|it| (entry.failed.contains(it), Some(it.ip()) != entry.last_ip))
     }
 
     /// Even values of `attempt` get the preferred address, and odd ones each other answer in turn.

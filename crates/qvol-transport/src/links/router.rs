@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     hash::{BuildHasher, RandomState},
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock},
     task::Poll,
@@ -30,6 +30,8 @@ pub struct Router {
     id: NodeId,
     credentials: Credentials,
     incarnation: Incarnation,
+    /// Since 1970.
+    start_time: Duration,
     instance: Option<String>,
     state: Mutex<State>,
     mailboxes: RwLock<BTreeMap<Part, Arc<Mailbox<Mail>>>>,
@@ -52,11 +54,13 @@ impl Router {
     pub(super) fn new(credentials: Credentials, instance: Option<String>) -> io::Result<Self> {
         let id = credentials.get_identity().get_node_id(instance.as_deref());
         let id = id.map_err(io::Error::other)?;
-        let birth_time = instance.as_ref().and_then(|_| std::time::UNIX_EPOCH.elapsed().ok());
+        let start_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let birth_time = instance.as_ref().map(|_| start_time);
         Ok(Self {
             id,
             credentials,
             incarnation: Incarnation(RandomState::new().hash_one(id)),
+            start_time,
             instance,
             state: Mutex::new(State { birth_time, ..State::default() }),
             mailboxes: RwLock::default(),
@@ -102,6 +106,7 @@ impl Router {
             channel,
             incarnation: self.incarnation,
             birth_time: self.lock_state().birth_time.unwrap_or_default(),
+            start_time: self.start_time,
             instance: self.instance.clone(),
             is_refusal: false,
             purpose: Purpose::Link,
@@ -117,7 +122,12 @@ impl Router {
         now: Instant,
     ) -> Result<Admission, ConnectionError> {
         let processes = &mut self.lock_state().processes;
-        let admission = processes.record_hello(node, hello.incarnation, hello.birth_time, now);
+        let admission = processes.record_hello(
+            node,
+            hello.incarnation,
+            [hello.birth_time, hello.start_time],
+            now,
+        );
         admission.ok_or(ConnectionError::Duplicate)
     }
 
@@ -170,12 +180,32 @@ impl Router {
         self.lock_state().resolver.resolve(name, attempt, now)
     }
 
+    /// Returns the address for a probe of `node` or a tunnel to it: `None` for an unknown host, and
+    /// while its name is being looked up.
+    pub(super) fn choose_address(&self, node: NodeId, now: Instant) -> Option<SocketAddr> {
+        self.call_resolver(node, |resolver, name| resolver.choose_address(name, now))?
+    }
+
     /// `node` was authenticated at `address`.
     pub(super) fn confirm_address(&self, node: NodeId, address: SocketAddr) {
+        self.call_resolver(node, |resolver, name| resolver.record_success(name, address));
+    }
+
+    pub(super) fn record_address_failure(&self, node: NodeId, address: SocketAddr) {
+        self.call_resolver(node, |resolver, name| resolver.record_failure(name, address));
+    }
+
+    pub(super) fn record_source_address(&self, node: NodeId, source: IpAddr) {
+        self.call_resolver(node, |resolver, name| resolver.record_source(name, source));
+    }
+
+    fn call_resolver<T>(
+        &self,
+        node: NodeId,
+        call: impl FnOnce(&mut Resolver, &str) -> T,
+    ) -> Option<T> {
         let State { addresses, resolver, .. } = &mut *self.lock_state();
-        if let Some(name) = addresses.get(&node) {
-            resolver.record_success(name, address);
-        }
+        Some(call(resolver, addresses.get(&node)?))
     }
 
     pub(super) fn run_maintenance(&self, now: Instant) {

@@ -103,6 +103,12 @@ impl Links {
     }
 
     fn push_envelope(&mut self, key: LinkKey, envelope: Envelope) {
+        let delay = self.paths.get_scheduling_delay();
+        if let Some(index) = self.peers.get_link(key).and_then(|link| link.sender)
+            && !self.connections[index].recent_requests.admit_message(&envelope, delay, self.now)
+        {
+            return;
+        }
         self.peers.push_message(key, envelope);
         self.mark_link_ready(key);
     }

@@ -72,7 +72,7 @@ impl Links {
                 Input::Hello(hello) => self.handle_hello(index, hello)?,
                 Input::Message(envelope) => self.handle_envelope(index, envelope)?,
                 Input::EchoRequest(padding) => self.answer_echo(index, padding)?,
-                Input::EchoReply => self.handle_echo_reply(index)?,
+                Input::EchoReply(peer_delay) => self.handle_echo_reply(index, peer_delay)?,
                 Input::CloseNotify => self.close_connection(index, None),
             }
             if !self.connections.contains(index) {

@@ -43,6 +43,7 @@ fn build_hello(version: u32, instance: Option<&str>) -> Hello {
         channel: Channel::Data,
         incarnation: Incarnation(1),
         birth_time: Duration::ZERO,
+        start_time: Duration::ZERO,
         instance,
         is_refusal: false,
         purpose: Purpose::Link,
@@ -283,4 +284,29 @@ fn relay_closes_only_the_tunnels_of_a_withdrawn_certificate() {
     let client = thread::spawn(move || current.read(&mut [0]).unwrap());
     run_until([&mut relay], |_| client.is_finished());
     assert_eq!(client.join().unwrap(), 1);
+}
+
+#[test]
+fn relay_has_room_for_300_tunnels_of_frontends() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let cluster = Cluster::new();
+    let (mut relay, mut target) = (cluster.start_host("relay"), cluster.start_host("target"));
+    relay.learn_address(&target);
+    let route = PeerRoute { version: 1, owner: Some(target.id), relay: Some(relay.id) };
+    let credentials = cluster.issue(Role::Frontend, "frontend");
+    let mut connections = Vec::new();
+    for number in 0..300 {
+        let mut frontend = TestNode::start(credentials.clone(), Some(&number.to_string()), &[]);
+        frontend.learn_address(&relay);
+        frontend.links.set_addresses([(target.id, "no-port")]);
+        frontend.links.router.set_route(target.id, route);
+        frontend.links.send(target.id, build_data_message(number, 10));
+        run_until([&mut frontend, &mut relay, &mut target], |[frontend, _, target]| {
+            assert!(!frontend.has_link_down(target.id), "tunnel {number} was refused");
+            target.has_message(frontend.id, number)
+        });
+        connections.extend(frontend.links.connections.drain());
+    }
 }

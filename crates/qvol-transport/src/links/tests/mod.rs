@@ -4,6 +4,7 @@ mod addressing;
 mod bad_input;
 mod delivery;
 mod network_faults;
+mod paths;
 mod shards;
 mod startup;
 

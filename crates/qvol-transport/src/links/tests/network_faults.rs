@@ -86,6 +86,25 @@ fn closed_window_does_not_wait_for_a_connection_that_the_peer_has_dropped() {
     assert!(start.elapsed() < 3 * MAX_MAINTENANCE_INTERVAL, "{:?}", start.elapsed());
 }
 
+#[test]
+fn resuming_with_expired_connections_that_have_timed_out_closes_them_all() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let (mut a, mut b) = start_host_pair();
+    time_request(&mut a, &mut b, build_control_message);
+    time_request(&mut a, &mut b, build_small_data_message);
+    block_dials_to(&b);
+    a.links.send(b.id, build_control_message(1));
+    a.links.send(b.id, build_small_data_message(1));
+    a.run_iteration();
+    a.poll.poll(&mut Events::with_capacity(1), Some(TEST_TIMEOUT)).unwrap();
+    thread::sleep(Duration::from_millis(500));
+    // The pause began after the wait for events had returned.
+    a.links.flush(Instant::now() + IDLE_TIMEOUT);
+    assert!(a.links.connections.iter().all(|(_, connection)| !connection.is_established()));
+}
+
 /// Drops every packet of the connections that are dialed to `node`.
 fn block_dials_to(node: &TestNode) {
     let port = node.address.rsplit_once(':').unwrap().1;

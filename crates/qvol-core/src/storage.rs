@@ -91,6 +91,14 @@ pub enum Query {
     Changes { blocks: Range<u64>, excluded_versions: RangeSet<LogIndex>, max_bytes: u32 },
 }
 
+impl Query {
+    /// Whether this may be the first query of a scrub. The replica's cached metadata is then dropped,
+    /// so that the scrub verifies what the disk holds.
+    pub fn is_start_of_full_scan(&self) -> bool {
+        matches!(self, Self::Changes { blocks, excluded_versions, .. } if blocks.start == 0 && excluded_versions.is_empty())
+    }
+}
+
 /// The answer to the [`Query`] of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum QueryResult {

@@ -30,6 +30,7 @@ mod state;
 mod streaming;
 mod table;
 mod wal;
+mod write_counts;
 
 pub use any_engine::AnyEngine;
 pub use buffer::Buffer;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     FileId, Side,
     table::{Summary, SyncedFiles},
+    write_counts::WriteCounts,
 };
 
 pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
@@ -100,12 +101,6 @@ pub struct Change {
 }
 
 impl Change {
-    /// Returns the value that `block` has while its metadata is lost. As a repair it changes no
-    /// block, and makes a write-back replace that metadata.
-    pub fn new_lost(block: u64) -> Self {
-        Self { first_block: block, version: 1, content: ChangeContent::Corrupt { block_count: 1 } }
-    }
-
     /// Returns the changed blocks that lie within the largest possible volume.
     pub fn get_blocks(&self) -> Range<u64> {
         let block_count = match &self.content {
@@ -236,6 +231,8 @@ pub enum ReplicaMutation {
     RestoreUnexaminedBlocks(Box<RangeSet<u64>>),
     /// See [`qvol_core::Storage::end_salvage`].
     EndSalvage,
+    /// Only in a checkpoint.
+    RestoreWriteCounts(WriteCounts),
 }
 
 impl Mutation {

@@ -1,6 +1,9 @@
 //! One replica in memory: its tail, and its blocks as overlays on top of the table.
 
-use std::ops::{Deref, DerefMut, Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, DerefMut, Range},
+};
 
 use qvol_core::{BLOCK_BYTES, LogIndex, ReplicaId, WalPosition};
 use rangemap::RangeSet;
@@ -12,6 +15,7 @@ use crate::{
     overlay::{Block, Overlay, find_leading_version},
     replica_log::{Generation, ReplicaLog, ReplicaState},
     table::{EXTENT_BLOCKS, EXTENT_PAGES, PAGE_BLOCKS, Summary, SyncedFiles, TablePage, get_pages},
+    write_counts::WriteCounts,
 };
 
 /// One write-back examines up to 256 MiB of a replica.
@@ -36,6 +40,10 @@ pub struct Replica {
     pub log: ReplicaLog,
     pub summary: Summary,
     pub synced_files: SyncedFiles,
+    /// As of the last checkpoint.
+    pub write_counts: WriteCounts,
+    /// By extent: the bitmap of the pages that the running checkpoint's write-back has written.
+    pub written_pages: BTreeMap<u64, u64>,
     /// Oldest first, and only for generations that changed the replica.
     pub overlays: Vec<(Generation, Overlay)>,
     /// By side: false if there is certainly no block file, and so nothing to punch.
@@ -91,6 +99,7 @@ impl ReplicaState for Replica {
             ReplicaMutation::RestoreSummary(summary) => self.summary = *summary,
             ReplicaMutation::RestoreUnusedBlocks(blocks) => self.unused_blocks = *blocks,
             ReplicaMutation::RestoreUnexaminedBlocks(blocks) => self.unexamined_blocks = *blocks,
+            ReplicaMutation::RestoreWriteCounts(counts) => self.write_counts = counts,
             ReplicaMutation::RestoreSyncedFiles(files) => self.synced_files = files,
             _ => {}
         }

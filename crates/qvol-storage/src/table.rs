@@ -14,6 +14,7 @@ use zerocopy::{
 use crate::{
     SECTOR_SIZE, Side,
     overlay::{Block, Content},
+    write_counts::WriteCount,
 };
 
 const SECTOR_BLOCKS: usize = 32;
@@ -72,7 +73,7 @@ pub struct Sector {
     write_back_start: U16,
     /// Not zero if entries were lost. A write-back may rewrite the sector before that is durably known.
     is_damaged: u8,
-    reserved: u8,
+    write_count: u8,
     checksum: U32,
 }
 
@@ -116,6 +117,11 @@ impl TablePage {
         Block::new(entry.version.get(), content)
     }
 
+    pub fn count_data_blocks(&self) -> u32 {
+        let entries = self.0.iter().flat_map(|sector| &sector.entries);
+        entries.filter(|entry| matches!(entry.kind, KIND_SIDE_A | KIND_SIDE_B)).count() as u32
+    }
+
     pub fn set_block(&mut self, index: u64, block: &Block) {
         let index = (index % PAGE_BLOCKS) as usize;
         self.0[index / SECTOR_BLOCKS].entries[index % SECTOR_BLOCKS] = block.into();
@@ -129,30 +135,40 @@ impl TablePage {
     }
 
     /// Sets the location and checksum of each sector, before the page is written.
-    pub fn seal(&mut self, replica: ReplicaId, page: u64, write_back: WriteBackId) {
+    pub fn seal(
+        &mut self,
+        replica: ReplicaId,
+        page: u64,
+        write_back: WriteBackId,
+        write_count: WriteCount,
+    ) {
         for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
             sector.replica = replica.0.into();
             sector.sector_index = sector_index.into();
             sector.write_back_number = write_back.number.into();
             sector.write_back_start = write_back.start.into();
-            sector.reserved = 0;
+            sector.write_count = write_count.get_next();
             sector.checksum = sector.compute_checksum().into();
         }
     }
 
-    /// Verifies a page that was read, and returns whether it is intact or `is_salvaged`. The blocks
+    /// Verifies a page that was read, and returns whether it is intact and current. The blocks
     /// of a damaged sector become corrupt at the lowest version, so that any other copy can replace them.
-    pub fn verify(&mut self, replica: ReplicaId, page: u64, is_salvaged: bool) -> bool {
+    pub fn verify(&mut self, replica: ReplicaId, page: u64, write_count: WriteCount) -> bool {
         for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
             if !sector.is_valid(replica, sector_index) {
                 sector.entries.fill((&Block::new(1, Content::Corrupt)).into());
                 sector.is_damaged = 1;
-            }
-            if is_salvaged {
-                sector.is_damaged = 0;
+            } else if !write_count.is_matched_by(sector.write_count) {
+                sector.is_damaged = 1;
             }
         }
         self.0.iter().all(|sector| sector.is_damaged == 0)
+    }
+
+    /// Accepts the entries as they are, even if they are lost or outdated.
+    pub fn clear_damage(&mut self) {
+        self.0.iter_mut().for_each(|sector| sector.is_damaged = 0);
     }
 
     /// Whether `write_back`, or a later one, wrote a sector of this page.

@@ -186,6 +186,9 @@ impl<D: Disk> Engine<D> {
                     push(ReplicaMutation::RestoreUnexaminedBlocks(blocks));
                 }
                 push(ReplicaMutation::RestoreSyncedFiles(replica.synced_files.clone()));
+                let mut write_counts = replica.write_counts.clone();
+                write_counts.add_writes(&replica.written_pages);
+                push(ReplicaMutation::RestoreWriteCounts(write_counts));
             } else {
                 // The WAL holds the deletion, which already took effect on the files.
                 push(ReplicaMutation::MarkDamaged("its files were deleted".into()));
@@ -258,6 +261,7 @@ impl<D: Disk> Engine<D> {
         self.resume_reclaim();
         for replica in self.state.replicas.values_mut() {
             replica.overlays.retain(|(generation, _)| *generation > closed.generation);
+            replica.write_counts.add_writes(&std::mem::take(&mut replica.written_pages));
         }
         self.state.renew_tail_buffers(&closed.state_image, &mut self.write_arena);
     }

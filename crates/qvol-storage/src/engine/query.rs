@@ -14,7 +14,7 @@ use crate::{
     memory::{
         MAX_CACHED_READ_BLOCKS, MAX_COPIED_BYTES, MAX_PINNED_BYTES, MAX_QUERY_COUNT, MAX_READ_BYTES,
     },
-    mutation::{Change, ReplicaMutation},
+    mutation::{Change, ChangeContent, ReplicaMutation},
     overlay::{Block, Content},
     replica::{MissingPage, Replica},
     scan::{self, Piece},
@@ -63,6 +63,7 @@ impl PendingQuery {
 pub struct VerifiedPage {
     pub page: u64,
     pub buffer: Buffer,
+    /// It has a defect that `clear_damage` has accepted.
     pub is_salvaged: bool,
     pub is_unreadable: bool,
 }
@@ -92,6 +93,9 @@ impl<D: Disk> Engine<D> {
             if blocks.end - blocks.start > MAX_CACHED_READ_BLOCKS {
                 self.read_table_ahead(replica, blocks.start / PAGE_BLOCKS);
             }
+        }
+        if query.is_start_of_full_scan() {
+            self.table_cache.remove_replicas(&[replica].into());
         }
         self.insert_query(Some(token), replica, query);
     }
@@ -271,12 +275,10 @@ impl<D: Disk> Engine<D> {
         if write_stamp != ExtentSummary::WRITING
             && extent.is_some_and(|extent| extent.write_stamp == write_stamp)
         {
-            for VerifiedPage { page, buffer, is_salvaged, is_unreadable } in
-                self.verify_table_pages(id, pages, result)
-            {
-                self.table_cache.insert((id, page), (), &buffer);
-                if is_salvaged && !is_unreadable {
-                    self.store_salvaged_loss(id, page, TablePage::view(&buffer));
+            for verified in self.verify_table_pages(id, pages, result) {
+                self.table_cache.insert((id, verified.page), (), &verified.buffer);
+                if verified.is_salvaged && !verified.is_unreadable {
+                    self.rewrite_salvaged_page(id, verified.page);
                 }
             }
         } else if let Ok(Response::PartialData(_, errors)) = result {
@@ -288,12 +290,12 @@ impl<D: Disk> Engine<D> {
         self.evaluate_query(query_key);
     }
 
-    /// Has `page` rewritten if it has lost entries, so that they cause no damage once the salvage ends.
-    fn store_salvaged_loss(&mut self, id: ReplicaId, page: u64, content: &TablePage) {
-        let is_lost = |block: &u64| content.get_block(*block) == Block::new(1, Content::Corrupt);
-        if let Some(block) = (page * PAGE_BLOCKS..(page + 1) * PAGE_BLOCKS).find(is_lost) {
-            self.log_change(id, Change::new_lost(block), ReplicaMutation::Repair);
-        }
+    /// Has the defective `page` rewritten, so that it causes no damage once the salvage ends.
+    fn rewrite_salvaged_page(&mut self, id: ReplicaId, page: u64) {
+        // At version 0 it changes no block.
+        let content = ChangeContent::Zero { block_count: 1 };
+        let change = Change { first_block: page * PAGE_BLOCKS, version: 0, content };
+        self.log_change(id, change, ReplicaMutation::Repair);
     }
 
     /// Returns the stored ones of `pages`, which lie in one extent, from the `result` of reading
@@ -314,8 +316,13 @@ impl<D: Disk> Engine<D> {
             if extent.stored_pages & get_page_bit(page) == 0 {
                 continue;
             }
-            let is_salvaged = extent.salvaged_pages & get_page_bit(page) != 0;
-            if !TablePage::view_mut(&mut buffer).verify(id, page, is_salvaged) {
+            let content = TablePage::view_mut(&mut buffer);
+            let is_intact =
+                content.verify(id, page, self.state.replicas[&id].write_counts.get_count(page));
+            let is_salvaged = !is_intact && extent.salvaged_pages & get_page_bit(page) != 0;
+            if is_salvaged {
+                content.clear_damage();
+            } else if !is_intact {
                 let reason = format!("page {page} of {} is unreadable", FileId::Table(id));
                 self.damage_replica_files(id, reason);
             }

@@ -23,7 +23,7 @@ use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Side,
     replica_log::Generation,
     state::State,
-    table::{EXTENT_BLOCKS, ExtentSummary, WriteBackId},
+    table::{EXTENT_BLOCKS, ExtentSummary, WriteBackId, get_page_bit},
 };
 
 /// Bounds the time that one call of `submit` spends planning.
@@ -102,6 +102,8 @@ impl WriteBack {
     pub fn new(state: &mut State, generation: Generation, id: WriteBackId) -> Self {
         let (mut cursors, mut change_count) = (VecDeque::new(), 0);
         for (&id, replica) in &mut state.replicas {
+            // A failed attempt may have lost its writes.
+            replica.written_pages.clear();
             replica.schedule_examination(generation);
             if let Some(overlay) = replica.merge_overlays(generation) {
                 cursors.push_back(Cursor {
@@ -451,6 +453,7 @@ impl<D: Disk> Engine<D> {
             }
             for (page, bytes) in job.written_pages {
                 self.table_cache.insert((job.replica, page), (), &bytes);
+                *replica.written_pages.entry(plan.index).or_default() |= get_page_bit(page);
             }
         }
         if let Some(extent) = summary.extents.get_mut(&plan.index) {

@@ -78,6 +78,10 @@ impl ExtentPlan {
         if plan.zeroed_pages.is_empty() && plan.changed_pages.count_ones() >= DENSE_PAGE_COUNT {
             plan.changed_pages |= plan.summary.stored_pages;
         }
+        // Dropped pages are not read, so the data blocks of the others have to be counted.
+        if plan.get_dropped_pages() != 0 {
+            plan.changed_pages |= plan.summary.stored_pages & !plan.get_dropped_pages();
+        }
         plan
     }
 
@@ -133,12 +137,12 @@ impl ExtentPlan {
                 writes.extend(write.map(|(side, bytes)| (side, index, bytes)));
             }
             moved_blocks.extend(overlay.list_examined_ranges(blocks));
-            table_page.seal(replica.id, page, write_back);
+            table_page.seal(replica.id, page, write_back, replica.write_counts.get_count(page));
         }
         let unused_blocks =
             Side::BOTH.map(|side| self.find_unused_blocks(replica, side, pages, &moved_blocks));
         let (mut requests, mut used_blocks) = (Vec::new(), Vec::new());
-        self.update_stored_pages();
+        self.update_stored_pages(pages);
         for run in writes.chunk_by(|left, right| left.0 == right.0 && left.1 + 1 == right.1) {
             used_blocks.push((run[0].0, run[0].1..run[0].1 + run.len() as u64));
             requests.extend(run.chunks(MAX_WRITE_BLOCKS).map(|run| Request::Write {
@@ -261,16 +265,19 @@ impl ExtentPlan {
         }
     }
 
-    fn update_stored_pages(&mut self) {
-        let summary = &mut self.summary;
-        summary.stored_pages |= self.changed_pages;
-        let old_page_count = summary.stored_pages.count_ones();
-        for page in self.zeroed_pages.iter().flat_map(|(pages, _)| pages.clone()) {
-            summary.stored_pages &= !get_page_bit(page);
+    /// Returns the bitmap of the stored pages that become discarded as a whole.
+    fn get_dropped_pages(&self) -> u64 {
+        let pages = self.zeroed_pages.iter().flat_map(|(pages, _)| pages.clone());
+        pages.fold(0, |bitmap, page| bitmap | get_page_bit(page)) & self.summary.stored_pages
+    }
+
+    fn update_stored_pages(&mut self, pages: &BTreeMap<u64, Buffer>) {
+        let dropped_pages = self.get_dropped_pages();
+        self.summary.stored_pages = self.summary.stored_pages & !dropped_pages | self.changed_pages;
+        if dropped_pages != 0 {
+            let counts = pages.values().map(|page| TablePage::view(page).count_data_blocks());
+            self.summary.data_block_count = counts.sum();
         }
-        // The dropped pages were not read, so assume that they held their share of the data.
-        summary.data_block_count = (summary.data_block_count * summary.stored_pages.count_ones())
-            .div_ceil(old_page_count.max(1));
     }
 }
 

@@ -122,6 +122,9 @@ impl Queries {
             let result = Err(StorageError::Busy);
             return self.events.push_back(StorageEvent::QueryCompleted { token, result });
         }
+        if query.is_start_of_full_scan() {
+            store.map.get_cache_mut().remove_replicas(&[replica].into());
+        }
         let (blocks, detail) = scan::get_scope(&query);
         let is_read = detail == Detail::Values;
         let query_key = self.pending.insert(PendingQuery {

@@ -397,7 +397,19 @@ fn table_that_is_newer_than_the_wal_reads_the_same_before_and_after_a_write_back
     harness.restart(|_| {}).assert_data(FIRST, 0..1, 3);
 }
 
+#[test]
+fn scrub_finds_a_bad_page_although_it_is_cached() {
+    let mut harness = create_checkpointed();
+    harness.assert_data(FIRST, 0..4, 1);
+    let (file, offset) = harness.locate_page(FIRST, 0);
+    harness.get_disk_mut().corrupt_byte(file, offset);
+    let query =
+        Query::Changes { blocks: 0..4, excluded_versions: <_>::default(), max_bytes: 1 << 20 };
+    assert_eq!(harness.run_query(FIRST, query), Err(StorageError::Unavailable));
+}
+
 repeat_on_mapped_layout! {
+    scrub_finds_a_bad_page_although_it_is_cached,
     lost_metadata_of_the_last_batch_damages_all_replicas,
     lost_metadata_of_an_earlier_batch_damages_only_its_replicas,
     bad_data_in_a_batch_makes_only_that_block_corrupt,

@@ -1,13 +1,14 @@
-//! A single file of a replica that is old, truncated or missing is noticed at start.
+//! A single file of a replica that is old, truncated or missing is noticed at start, and an old
+//! page of its table when it is read.
 
 use fastrand::Rng;
-use qvol_core::{BlockContent, Storage};
+use qvol_core::{BlockContent, Query, Storage, StorageError};
 use qvol_storage::{EngineOptions, FileId, Side, SimulatedDisk};
 
 use crate::{
     crash::run_seeds,
     damage::{assert_damage, create_checkpointed},
-    harness::{FIRST, Harness},
+    harness::{FIRST, Harness, RECOVERY_INDEX},
 };
 
 const TABLE: FileId = FileId::Table(FIRST);
@@ -48,6 +49,44 @@ fn older_copy_of_a_file_damages_that_replica_and_an_old_block_is_never_served() 
             assert_eq!(harness.read(FIRST, 1..2)[0].content, BlockContent::Corrupt);
         }
     }
+}
+
+/// The device has lost the write-back of the table page that describes the first write to block 8.
+fn create_with_outdated_page(earlier_write_count: u64) -> Harness {
+    let mut harness = create_checkpointed();
+    for _ in 0..earlier_write_count {
+        harness.write(FIRST, 0..4, 1);
+        harness.checkpoint();
+    }
+    let old_page = harness.get_disk().read_file(TABLE);
+    harness.write(FIRST, 8..9, 2);
+    // A start examines only the page that was written last.
+    harness.write(FIRST, 1000..1001, 2);
+    harness.checkpoint();
+    harness.restart(|disk| disk.overwrite_bytes(TABLE, 0, &old_page))
+}
+
+#[test]
+fn outdated_table_page_damages_its_replica_when_it_is_read() {
+    for earlier_write_count in 0..5 {
+        let mut harness = create_with_outdated_page(earlier_write_count);
+        assert_eq!(harness.run_query(FIRST, Query::Blocks(8..9)), Err(StorageError::Unavailable));
+        assert_eq!(harness.damaged, [FIRST]);
+    }
+}
+
+#[test]
+fn outdated_table_page_can_be_salvaged_with_its_older_blocks() {
+    let mut harness = create_with_outdated_page(0);
+    harness.run_query(FIRST, Query::Blocks(8..9)).unwrap_err();
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
+    harness.assert_data(FIRST, 0..4, 1);
+    harness.checkpoint();
+    harness.end_salvage(FIRST);
+    harness.sync();
+    let mut harness = harness.restart(|_| {});
+    harness.assert_data(FIRST, 0..4, 1);
+    assert_eq!(harness.damaged, []);
 }
 
 #[test]

@@ -101,3 +101,17 @@ fn finding_unlisted_blocks_frees_them_all_and_adds_no_table_page() {
         harness.assert_data(FIRST, extent * EXTENT_BLOCKS + 7..extent * EXTENT_BLOCKS + 64, 1);
     });
 }
+
+#[test]
+fn allocated_bytes_are_exact_after_whole_pages_are_discarded() {
+    let mut harness = Harness::create(EngineOptions::for_simulation());
+    let write_block = |harness: &mut Harness, block| harness.write(FIRST, block..block + 1, 1);
+    (0..8).for_each(|page| write_block(&mut harness, page * PAGE_BLOCKS));
+    // The discarded page has more blocks than the others.
+    let start = 8 * PAGE_BLOCKS;
+    harness.write(FIRST, start..start + 64, 1);
+    harness.checkpoint();
+    harness.apply(FIRST, build_zero(start..start + PAGE_BLOCKS)).unwrap();
+    harness.checkpoint();
+    assert_eq!(harness.get_allocated_bytes(FIRST), 8 * BLOCK_BYTES);
+}

@@ -202,7 +202,9 @@ impl<D: Disk> MappedEngine<D> {
             self.io.start(purpose, request);
         }
         for subtree in mem::take(&mut self.store.salvaged_losses) {
-            let change = Change::new_lost(subtree.pointer.first_block);
+            // The block has this value already, so the change only makes a write-back replace the page.
+            let content = ChangeContent::Corrupt { block_count: 1 };
+            let change = Change { first_block: subtree.pointer.first_block, version: 1, content };
             self.log_change(subtree.replica, change, ReplicaMutation::Repair);
         }
         for (replica, reason) in mem::take(&mut self.store.defects) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Incarnation, NodeId, WalPosition};
+use crate::{DiskId, Incarnation, NodeId, Slot, WalPosition};
 
 /// A durable state that a node has told others about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +22,24 @@ struct Boot {
     number: u64,
     incarnation: Incarnation,
     recovered: WalPosition,
+}
+
+/// The states that a disk has lost if it was rolled back before its latest start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskRestart {
+    pub slot: Slot,
+    disk: DiskId,
+    boot_number: u64,
+    /// The boot before the latest, and the position that the latest recovered.
+    recovered: (u64, WalPosition),
+}
+
+impl DiskRestart {
+    pub(crate) fn is_contradicted_by(&self, witnessed: &DiskPosition) -> bool {
+        witnessed.disk == self.disk
+            && witnessed.boot_number != self.boot_number
+            && (witnessed.boot_number, witnessed.position) > self.recovered
+    }
 }
 
 /// The recent starts on one disk, each with the position that it recovered.
@@ -67,6 +85,13 @@ impl DiskHistory {
     pub(crate) fn get_position(&self, position: WalPosition) -> Option<DiskPosition> {
         let Boot { number, incarnation, .. } = *self.boots.last()?;
         Some(DiskPosition { disk: self.disk, boot_number: number, incarnation, position })
+    }
+
+    /// Returns `None` at the first start.
+    pub(crate) fn get_restart(&self, slot: Slot) -> Option<DiskRestart> {
+        let [previous, latest] = self.boots.last_chunk()?;
+        let recovered = (previous.number, latest.recovered);
+        Some(DiskRestart { slot, disk: self.disk, boot_number: latest.number, recovered })
     }
 
     /// Returns the history of a replica that the boot `boot_number` created. Boot numbers grow along

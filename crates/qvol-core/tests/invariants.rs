@@ -129,6 +129,8 @@ fn a_commit_index_that_falls_stops_only_its_volume() {
                 is_idle: false,
                 commit_index,
                 resync: None,
+                is_recovering: false,
+                elapsed_times: <_>::default(),
             };
             ReplicaRequest::Lease(Box::new(lease))
         };
@@ -193,6 +195,7 @@ fn run_takeover(
                     tail,
                     disk_history,
                     witnessed,
+                    elapsed_times: None,
                 };
                 ReplicaReply::Promise(Box::new(build_promise(address.epoch, promise)))
             }

@@ -18,6 +18,7 @@ use crate::{
     HostInfo, Message, NodeId, VolumeId, VolumeLocation, compute_name_hash,
     discovery::directory::{Directory, hash_pair},
     timing::from_millis,
+    witness::DiskRestart,
 };
 
 /// The mean number of neighbors. With half of the fleet down, one host in 3,000 has none left.
@@ -55,6 +56,8 @@ pub enum SearchTarget {
     Volume(VolumeId),
     /// The volume that has taken this one's name. Every host whose catalog shows one answers.
     Successor(VolumeId),
+    /// The hosts that saw the origin's disk in a state which it has lost.
+    Witnesses(DiskRestart),
 }
 
 impl SearchTarget {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::Gateway;
+use super::{Gateway, candidate::send_evidence};
 use crate::{
     Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, VolumeId,
     VolumeLocation, context::Context,
@@ -75,6 +75,13 @@ impl Gateway {
                 volumes.extend(named.map(|(_, volume)| *volume));
                 match target {
                     SearchTarget::Name(_) => {}
+                    SearchTarget::Witnesses(restart) => {
+                        let positions = self.witnesses.get(broadcast.origin);
+                        if positions.iter().any(|position| restart.is_contradicted_by(position)) {
+                            let shard = crate::Endpoint::shard(broadcast.origin, restart.slot);
+                            send_evidence(&mut self.context, shard, positions.to_vec());
+                        }
+                    }
                     SearchTarget::Volume(volume) => _ = volumes.insert(volume),
                     SearchTarget::Successor(volume) => {
                         self.send_successor(broadcast.origin, volume)

@@ -9,6 +9,7 @@ use crate::{
     context::{Context, Timer},
     flow::Backoff,
     incident::check_invariant,
+    protocol::elapsed::ElapsedTimes,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL},
 };
 
@@ -56,6 +57,7 @@ pub(crate) struct Takeover {
     pub commit_index: LogIndex,
     /// The entries from `commit_index + 1` through the cut.
     pub recovered: Vec<Entry>,
+    pub elapsed_times: ElapsedTimes,
 }
 
 impl Candidate {
@@ -160,6 +162,12 @@ impl Candidate {
                 if let Some(takeover) = self.build_takeover(context) {
                     return Some(takeover);
                 }
+            }
+            (ReplicaReply::PromiseSent { sent_count }, Phase::Prepare { promises, .. })
+                if !promises.contains_key(&address.replica) =>
+            {
+                let request = ReplicaRequest::RepeatPromise { sent_count };
+                context.send(from, Message::ToReplica(address, request));
             }
             (ReplicaReply::Refused { .. }, Phase::Prepare { .. }) => self.is_refused = true,
             _ => {}
@@ -316,7 +324,9 @@ impl Candidate {
         };
         let host = context.directory.get_host_name(context.id);
         config.record_event(context.unix_time, format!("controller on {host} ({reason})"));
-        Some(Takeover { config, previous_epoch, commit_index, recovered })
+        let leases = promises().filter_map(|promise| promise.elapsed_times.clone());
+        let (_, elapsed_times) = leases.min_by_key(|(age, _)| *age).unwrap_or_default();
+        Some(Takeover { config, previous_epoch, commit_index, recovered, elapsed_times })
     }
 }
 
@@ -355,7 +365,7 @@ impl<'a> EntryCopies<'a> {
 }
 
 /// Lets `shard` check `positions` itself, since it may not reach the host that witnessed them.
-fn send_evidence(context: &mut Context, shard: Endpoint, positions: Vec<DiskPosition>) {
+pub(super) fn send_evidence(context: &mut Context, shard: Endpoint, positions: Vec<DiskPosition>) {
     context.send(shard, Message::WitnessReport(WitnessReport { positions, ..Default::default() }));
 }
 

@@ -84,6 +84,9 @@ pub struct VolumeConfig {
     pub learners: Vec<Member>,
     /// The voter that the learner replaces, so that a successor finishes the change.
     pub outgoing_voter: Option<ReplicaId>,
+    /// The controller chose `outgoing_voter` itself, and no move named it.
+    #[serde(default)]
+    pub is_automatic_replacement: bool,
     /// These are not members: they have no vote and get no writes.
     pub retained: Vec<RetainedReplica>,
     pub writer: Option<Writer>,

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+use super::elapsed::ElapsedTimes;
 use crate::{
     AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogCopy, Claim, ClientId,
     ConfigVersion, ConnectionNumber, Departure, DiskHistory, DiskPosition, Entry, Epoch,
@@ -178,6 +179,10 @@ pub enum ReplicaRequest {
         handover_from: Option<Epoch>,
     },
     Prepare,
+    /// Answers a [`ReplicaReply::PromiseSent`] whose promise has not arrived.
+    RepeatPromise {
+        sent_count: u32,
+    },
     Configure(Arc<VolumeConfig>),
     Append {
         entry: Entry,
@@ -225,10 +230,13 @@ pub struct Lease {
     pub sent_at: Duration,
     /// The controller hears a quorum, and commits if anything is pending.
     pub has_progress: bool,
+    /// The same, but it serves nothing yet, because it is still committing recovered entries.
+    pub is_recovering: bool,
     /// The next lease comes up to two seconds later, unless [`ReplicaReply::NeedsLease`] asks for it.
     pub is_idle: bool,
     pub commit_index: LogIndex,
     pub resync: Option<ResyncOrder>,
+    pub elapsed_times: ElapsedTimes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -248,6 +256,11 @@ pub enum ReplicaReply {
         config: Arc<VolumeConfig>,
     },
     Promise(Box<Promise>),
+    /// Answers a repeated prepare, in place of a promise with a large tail. It follows that promise on
+    /// the same link, so one that is still missing was lost.
+    PromiseSent {
+        sent_count: u32,
+    },
     /// The config `version` and the entries at `indexes` are durable.
     Ack {
         version: ConfigVersion,
@@ -306,6 +319,8 @@ pub struct Promise {
     pub disk_history: DiskHistory,
     /// What the promising host has seen of the other members' disks.
     pub witnessed: Vec<(NodeId, DiskPosition)>,
+    /// The age of the last lease that reported progress, and that lease's times.
+    pub elapsed_times: Option<(Duration, ElapsedTimes)>,
 }
 
 /// How much a replica takes, and where its entries spend their time. See `docs/flow-control.md`.
@@ -339,6 +354,8 @@ pub struct ReplicaReport {
     pub has_corrupt_blocks: bool,
     /// Above the config's count if the replica has learned that it went on from a rollback.
     pub rollback_count: u32,
+    /// Changes whenever a resync advances.
+    pub resync_chunk_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 pub(crate) mod command;
 pub(crate) mod config;
+pub(crate) mod elapsed;
 pub(crate) mod endpoint;
 pub(crate) mod history;
 pub(crate) mod limits;

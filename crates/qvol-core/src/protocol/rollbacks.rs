@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DiskHistory, DiskPosition, Endpoint, LogIndex, NodeId, Progress, Promise, ReplicaId};
 
-/// These three keep a config small.
+/// These keep a config small.
 const MAX_DISK_COUNT: usize = 4;
 const MAX_BOOT_COUNT: usize = 4;
 const MAX_REMOVED_VOTER_COUNT: usize = 2;
+const MAX_UNARCHIVED_VOTER_COUNT: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RollbackEvidence {
@@ -21,6 +22,9 @@ pub struct RollbackEvidence {
     disks: Vec<(NodeId, DiskHistory)>,
     /// The latest voters that were replaced while absent. Their epoch archives are kept.
     removed_voters: Vec<ReplicaId>,
+    /// The earlier ones, whose commits may no longer be comparable with the history.
+    #[serde(default)]
+    unarchived_voters: Vec<ReplicaId>,
 }
 
 impl RollbackEvidence {
@@ -36,7 +40,15 @@ impl RollbackEvidence {
         &self.removed_voters
     }
 
+    pub(crate) fn is_unarchived(&self, replica: ReplicaId) -> bool {
+        self.unarchived_voters.contains(&replica)
+    }
+
     pub(crate) fn record_removed_voter(&mut self, replica: ReplicaId) {
+        if self.removed_voters.len() >= MAX_REMOVED_VOTER_COUNT {
+            let oldest = self.removed_voters[0];
+            push_bounded(&mut self.unarchived_voters, oldest, MAX_UNARCHIVED_VOTER_COUNT);
+        }
         push_bounded(&mut self.removed_voters, replica, MAX_REMOVED_VOTER_COUNT);
     }
 

@@ -8,7 +8,7 @@ use super::{
     doubt::Doubt,
     leases::LeaseState,
     records::{ReplicaRecord, save_record},
-    resync::Resync,
+    resync::{Resync, ResyncHistory},
     retention::RepairState,
     serial_writes::SerialWrites,
 };
@@ -18,6 +18,9 @@ use crate::{
     ReplicaId, ReplicaReply, ReplicaReport, ReplicaRequest, Storage, VolumeConfig, Weight,
     incident::check_invariant, is_valid_range,
 };
+
+/// A promise with more data is repeated only once it is known to be lost.
+const MAX_REPEATED_TAIL_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Replica {
@@ -29,7 +32,10 @@ pub(super) struct Replica {
     /// See [`crate::ReplicaVersion::refusal_count`].
     pub refusal_count: u64,
     pub resync: Option<Resync>,
+    pub resync_history: ResyncHistory,
     pub repair: RepairState,
+    /// How often this process has sent the current promise with a large tail.
+    large_promise_count: u32,
     reported_commit_index: LogIndex,
     /// Tail entries whose data the start could not read or confirm. A copy that arrives replaces one.
     unreadable_indexes: Vec<LogIndex>,
@@ -48,7 +54,9 @@ impl Replica {
             durable_complete_index: 0,
             refusal_count: 0,
             resync: None,
+            resync_history: ResyncHistory::default(),
             repair: RepairState::default(),
+            large_promise_count: 0,
             reported_commit_index: 0,
             unreadable_indexes: Vec::new(),
             unacknowledged: Vec::new(),
@@ -159,6 +167,13 @@ impl Replica {
             // A pending replica has no vote.
             ReplicaRequest::PreVote { .. } => {}
             ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
+            ReplicaRequest::RepeatPromise { sent_count } => {
+                if (epoch, sent_count) == (promised, self.large_promise_count)
+                    && let Some(message) = self.build_promise(context, disk, address)
+                {
+                    disk.run_after_sync(context, AfterSync::Send { to: from, message });
+                }
+            }
             // The controller does without this replica, and replaces it if it has a majority.
             ReplicaRequest::Configure(config) if self.is_diverged_from(disk, &config) => {
                 self.doubt.record_contradiction();
@@ -233,7 +248,7 @@ impl Replica {
         disk.writes.release_replica(self.id);
         context.needs_update = true;
         self.record.promised = epoch;
-        self.resync = None;
+        (self.resync, self.large_promise_count) = (None, 0);
         self.lease.start_epoch(context, epoch);
     }
 
@@ -244,7 +259,9 @@ impl Replica {
         from: Endpoint,
         address: ReplicaAddress,
     ) {
-        let Some(config) = self.record.config.clone() else { return };
+        if self.record.config.is_none() {
+            return;
+        }
         let is_fresh = address.epoch > self.record.promised;
         if is_fresh {
             // A restart of the controller's own host is no outage, because every majority has another member.
@@ -257,6 +274,30 @@ impl Replica {
         } else if self.lease.is_promise_pending() {
             return;
         }
+        let message = match self.large_promise_count {
+            0 => self.build_promise(context, disk, address),
+            sent_count => {
+                self.lease.record_promise_in_transit(context, address.epoch);
+                Some(Message::FromReplica(address, ReplicaReply::PromiseSent { sent_count }))
+            }
+        };
+        let Some(message) = message else { return };
+        // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
+        if is_fresh {
+            let action = AfterSync::Promise { replica: self.id, to: from, message };
+            self.lease.set_promise_pending(disk.run_after_sync(context, action));
+        } else {
+            disk.run_after_sync(context, AfterSync::Send { to: from, message });
+        }
+    }
+
+    fn build_promise(
+        &mut self,
+        context: &Context,
+        disk: &Disk<impl Storage>,
+        address: ReplicaAddress,
+    ) -> Option<Message> {
+        let config = self.record.config.clone()?;
         let (commit_index, complete_index) = disk.get_indexes(self.id);
         let witnessed = config
             .get_members()
@@ -274,15 +315,13 @@ impl Replica {
             tail: disk.storage.get_tail(self.id),
             disk_history: disk.record.history.get_suffix(self.record.boot_number),
             witnessed,
+            elapsed_times: self.lease.get_elapsed_times(context),
         };
         let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));
-        // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
-        if is_fresh {
-            let action = AfterSync::Promise { replica: self.id, to: from, message };
-            self.lease.set_promise_pending(disk.run_after_sync(context, action));
-        } else {
-            disk.run_after_sync(context, AfterSync::Send { to: from, message });
+        if message.estimate_bytes() > MAX_REPEATED_TAIL_BYTES {
+            self.large_promise_count = self.large_promise_count.wrapping_add(1);
         }
+        Some(message)
     }
 
     pub fn handle_config(
@@ -440,7 +479,9 @@ impl Replica {
         if lease.has_progress {
             context.needs_update |= !self.has_controller(context.now);
             self.doubt.clear_contradiction();
-            self.lease.record_progress(context, self.record.promised, lease.is_idle);
+            self.lease.record_progress(context, self.record.promised, &lease);
+        } else if lease.is_recovering {
+            self.lease.renew_grace_period(context, self.record.promised);
         }
         // The controller no longer waits for these.
         disk.writes.drop_entries(self.id, lease.commit_index);
@@ -496,6 +537,7 @@ impl Replica {
             },
             has_corrupt_blocks: self.has_corrupt_blocks(disk),
             rollback_count: self.record.rollback_count,
+            resync_chunk_count: self.resync_history.chunk_count,
         }
     }
 

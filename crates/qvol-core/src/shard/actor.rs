@@ -57,7 +57,8 @@ impl<S: Storage> Shard<S> {
         let set = ReplicaSet::open(&mut context, storage, start_time, &evidence)?;
         let configs = set.replicas.values().filter_map(|replica| replica.record.config.as_ref());
         let peers = configs.flat_map(|config| config.list_nodes()).filter(|peer| *peer != node);
-        let rollback_check = RollbackCheck::new(peers.collect());
+        let rollback_check =
+            RollbackCheck::new(peers.collect(), set.disk.record.history.get_restart(slot));
         let mut shard = Self {
             clock: Clock::new(start_time),
             context,
@@ -146,8 +147,6 @@ impl<S: Storage> Shard<S> {
     pub fn handle_link_down(&mut self, peer: Endpoint, channel: Channel) {
         if channel == Channel::Control {
             self.set.replicas.shorten_leases_of(&self.context, peer.node);
-            self.rollback_check.stop_awaiting(&mut self.context, peer.node);
-            self.release_requests();
         }
     }
 
@@ -288,6 +287,7 @@ impl<S: Storage> Shard<S> {
         let context = &mut self.context;
         context.hosts = update.hosts;
         context.incidents.set_stopped_elsewhere(update.stopped_volumes);
+        let has_commits = !update.commit_ages.is_empty();
         for ages in update.commit_ages {
             let [started_at, completed_at] = ages.map(|age| context.now.saturating_sub(age));
             let kind = LatencyKind::Commit;
@@ -296,6 +296,10 @@ impl<S: Storage> Shard<S> {
         if update.shard_incarnation == Some(context.incarnation) {
             for (node, positions) in update.witnesses {
                 self.set.disk.witnesses.replace(node, positions);
+            }
+            // Only these positions tell an acknowledged write in a tail from an unacknowledged one.
+            if has_commits {
+                self.set.disk.save_witnesses();
             }
         } else {
             (self.publisher, context.needs_update) = (Publisher::default(), true);

@@ -3,11 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    ReplicaSet,
-    context::Context,
-    disk::QueryOwner,
-    resync::{Resync, get_priority},
-    throttle::Direction,
+    ReplicaSet, context::Context, disk::QueryOwner, resync::get_priority, throttle::Direction,
     write_queue::ReceivedChunk,
 };
 use crate::{
@@ -22,6 +18,7 @@ pub(super) struct QueuedScan {
     address: ReplicaAddress,
     token: u64,
     complete_copies: u8,
+    is_learner: bool,
     next_block: u64,
     request: ReplicaRequest,
 }
@@ -46,8 +43,20 @@ impl<S: Storage> ReplicaSet<S> {
             return;
         };
         let next_block = blocks.start;
-        self.scans.push(QueuedScan { from, address, token, complete_copies, next_block, request });
-        self.scans.sort_by_key(|scan| get_priority(scan.complete_copies, scan.next_block));
+        let config = self.replicas.get(&address.replica).and_then(|it| it.record.config.as_ref());
+        let is_learner = config.is_some_and(|it| it.learners.iter().any(|it| from == (*it).into()));
+        self.scans.push(QueuedScan {
+            from,
+            address,
+            token,
+            complete_copies,
+            is_learner,
+            next_block,
+            request,
+        });
+        self.scans.sort_by_key(|scan| {
+            get_priority(scan.complete_copies, scan.is_learner, scan.next_block)
+        });
         if self.scans.len() > self.disk.get_resync_limits(context).concurrency as usize
             && let Some(QueuedScan { from, address, token, .. }) = self.scans.pop()
         {
@@ -142,7 +151,7 @@ impl<S: Storage> ReplicaSet<S> {
             .filter(|replica| replica.has_controller(now))
             .filter(|replica| replica.resync.as_ref().is_some_and(|resync| resync.is_ready(now)))
             .collect();
-        targets.sort_by_key(|replica| replica.resync.as_ref().map(Resync::get_priority));
+        targets.sort_by_key(|replica| replica.get_resync_priority());
         for target in targets.into_iter().take(concurrency.saturating_sub(running_count)) {
             let available_at = self.throttle.get_available_time(Direction::Inbound);
             if available_at > now {

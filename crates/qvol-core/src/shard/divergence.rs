@@ -9,10 +9,13 @@ impl Replica {
         let is_older =
             |own: &&VolumeConfig| own.volume == config.volume && own.version < config.version;
         let Some(own) = self.record.config.as_deref().filter(is_older) else { return false };
+        let commit_index = disk.get_indexes(self.id).0;
+        let is_unverifiable = commit_index > 0 && config.find_epoch(commit_index).is_none();
+        if is_unverifiable && config.rollbacks.is_unarchived(self.id) {
+            return true;
+        }
         // A gap may have taken a later config, and left the commits that followed it.
-        if !disk.storage.has_mutation_gap(self.id)
-            && own.is_diverged_from(config, disk.get_indexes(self.id).0)
-        {
+        if !disk.storage.has_mutation_gap(self.id) && own.is_diverged_from(config, commit_index) {
             return true;
         }
         // A stale replica is otherwise indistinguishable from one that has the lost writes.

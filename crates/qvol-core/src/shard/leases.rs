@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use super::context::Context;
 use crate::{
-    Endpoint, Epoch, ReplicaId, VolumeConfig,
+    Endpoint, Epoch, Lease, ReplicaId, VolumeConfig,
+    protocol::elapsed::ElapsedTimes,
     timing::{LEASE_INTERVAL, ORPHAN_DELAY, from_millis, get_lease_duration},
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
 const RANK_DELAY: Duration = from_millis(150);
 const MAX_ELECTION_JITTER: Duration = from_millis(50);
+/// A candidate that a promise does not reach in this many failure timeouts gives way to the others.
+const PROMISE_TIMEOUT_FACTOR: u32 = 4;
 
 /// Returns when a lease of `epoch` ends if it starts now.
 fn get_lease_end(context: &Context, epoch: Epoch, is_idle: bool) -> Duration {
@@ -35,7 +38,10 @@ pub(super) struct LeaseState {
     election_delay: Duration,
     /// A fresh promise waits for its sync.
     is_promise_pending: bool,
+    promised_at: Duration,
     outage_promise: Option<Epoch>,
+    /// When the last lease with progress arrived, and its times.
+    elapsed_times: Option<(Duration, ElapsedTimes)>,
 }
 
 impl LeaseState {
@@ -110,8 +116,31 @@ impl LeaseState {
         self.contact_expiry = get_lease_end(context, promised, false);
     }
 
-    pub fn record_progress(&mut self, context: &Context, promised: Epoch, is_idle: bool) {
-        (self.has_served, self.expiry) = (true, get_lease_end(context, promised, is_idle));
+    pub fn record_progress(&mut self, context: &Context, promised: Epoch, lease: &Lease) {
+        (self.has_served, self.expiry) = (true, get_lease_end(context, promised, lease.is_idle));
+        self.elapsed_times = Some((context.now, lease.elapsed_times.clone()));
+    }
+
+    /// Returns [`crate::Promise::elapsed_times`]. An old lease says nothing about the present.
+    pub fn get_elapsed_times(&self, context: &Context) -> Option<(Duration, ElapsedTimes)> {
+        let (arrived_at, times) = self.elapsed_times.as_ref()?;
+        let age = context.get_elapsed(*arrived_at);
+        (age < context.settings.replace_delay).then(|| (age, times.clone()))
+    }
+
+    /// The takeover advances, and a rival would only transfer the same entries again.
+    pub fn renew_grace_period(&mut self, context: &Context, promised: Epoch) {
+        if !self.has_served {
+            self.expiry = get_lease_end(context, promised, false);
+        }
+    }
+
+    /// The candidate still waits for a promise with a large tail.
+    pub fn record_promise_in_transit(&mut self, context: &Context, promised: Epoch) {
+        let timeout = context.settings.failure_timeout * PROMISE_TIMEOUT_FACTOR;
+        if context.get_elapsed(self.promised_at) < timeout {
+            self.renew_grace_period(context, promised);
+        }
     }
 
     pub fn start_epoch(&mut self, context: &Context, promised: Epoch) {
@@ -128,6 +157,7 @@ impl LeaseState {
 
     /// The promise is durable, so its grace period starts.
     pub fn finish_promise(&mut self, context: &Context, promised: Epoch) {
+        self.promised_at = context.now;
         (self.is_promise_pending, self.expiry) = (false, get_lease_end(context, promised, false));
     }
 

@@ -38,13 +38,21 @@ pub(super) struct Resync {
     order: ResyncOrder,
     cursor: ResyncCursor,
     chunk: Option<Chunk>,
-    /// Chunks that have timed out. Each moves the resync on to the next complete source.
+    /// Chunks that have timed out or were corrupt. Each moves the resync on to the next complete source.
     timeout_count: usize,
     retry_at: Duration,
     advanced_at: Option<Duration>,
+    copied_bytes: u64,
+}
+
+/// What outlives a [`Resync`], which each takeover or skip ends.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct ResyncHistory {
+    pub chunk_count: u32,
+    /// The last [`Resync::timeout_count`].
+    timeout_count: usize,
     /// Since when the chunk at the cursor has had corrupt blocks.
     corrupt_since: Option<Duration>,
-    copied_bytes: u64,
 }
 
 impl Resync {
@@ -70,10 +78,6 @@ impl Resync {
         self.chunk.as_ref().filter(|chunk| chunk.token == token).map(|chunk| chunk.max_bytes)
     }
 
-    pub fn get_priority(&self) -> impl Ord + use<> {
-        get_priority(self.order.complete_copies, self.cursor.next_block)
-    }
-
     pub fn get_status(&self, now: Duration) -> ResyncStatus {
         ResyncStatus {
             is_running: self.advanced_at.is_some_and(|at| now < at + CHUNK_TIMEOUT),
@@ -88,13 +92,27 @@ impl Resync {
     }
 }
 
-/// Lower goes first: the most endangered volume, then the resync that is furthest along, so that a
-/// few finish soon and not all of them late.
-pub(super) fn get_priority(complete_copies: u8, next_block: u64) -> impl Ord + use<> {
-    (complete_copies, std::cmp::Reverse(next_block))
+/// Lower goes first: the most endangered volume, then a voter, which has less to copy than a learner,
+/// then the resync that is furthest along, so that a few finish soon and not all of them late.
+pub(super) fn get_priority(
+    complete_copies: u8,
+    is_learner: bool,
+    next_block: u64,
+) -> impl Ord + use<> {
+    (complete_copies, is_learner, std::cmp::Reverse(next_block))
 }
 
 impl Replica {
+    pub fn is_learner(&self) -> bool {
+        let mut learners = self.record.config.iter().flat_map(|config| &config.learners);
+        learners.any(|learner| learner.replica == self.id)
+    }
+
+    pub fn get_resync_priority(&self) -> Option<impl Ord + use<>> {
+        let Resync { order, cursor, .. } = self.resync.as_ref()?;
+        Some(get_priority(order.complete_copies, self.is_learner(), cursor.next_block))
+    }
+
     pub fn follow_resync_order(
         &mut self,
         context: &Context,
@@ -125,10 +143,9 @@ impl Replica {
                         order,
                         cursor,
                         chunk: None,
-                        timeout_count: 0,
+                        timeout_count: self.resync_history.timeout_count,
                         retry_at: context.now,
                         advanced_at: None,
-                        corrupt_since: None,
                         copied_bytes: 0,
                     });
                 }
@@ -151,6 +168,7 @@ impl Replica {
         let token = context.allocate_token();
         // The controller may hear a source that this host cannot reach, or whose reads hang.
         resync.timeout_count += usize::from(resync.chunk.is_some());
+        self.resync_history.timeout_count = resync.timeout_count;
         let source_count = resync.get_sources().len() as u64;
         let max_bytes =
             throttle.reserve_chunk(Direction::Inbound, context.now, u32::MAX, source_count);
@@ -193,15 +211,16 @@ impl Replica {
         }
         self.report_corrupt_blocks(context, &runs);
         self.record_corrupt_blocks(disk, &runs);
+        let is_learner = self.is_learner();
         let Some(resync) = &mut self.resync else { return };
         let Some(chunk) = &mut resync.chunk else { return };
         let payload_bytes: usize = runs.iter().map(BlockRun::get_payload_bytes).sum();
-        let is_learner =
-            self.record.config.as_ref().is_some_and(|config| !config.has_voter(self.id));
         let is_repair_pending = |since| context.get_elapsed(since) < REPAIR_WAIT;
+        let history = &mut self.resync_history;
         let needs_repair = is_learner
             && runs.iter().any(BlockRun::is_corrupt)
-            && is_repair_pending(*resync.corrupt_since.get_or_insert(context.now));
+            && is_repair_pending(*history.corrupt_since.get_or_insert(context.now));
+        resync.timeout_count += usize::from(needs_repair);
         if needs_repair
             || !(is_complete || chunk.is_quorum)
             || !runs.iter().all(BlockRun::is_well_formed)
@@ -219,11 +238,14 @@ impl Replica {
         resync.chunk = None;
         resync.advanced_at = Some(context.now);
         // Once a wait has been in vain there is no other, so that the resync ends.
-        resync.corrupt_since.take_if(|since| is_repair_pending(*since));
+        history.corrupt_since.take_if(|since| is_repair_pending(*since));
+        history.chunk_count = history.chunk_count.wrapping_add(1);
         if resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS {
-            self.finish_resync(context, disk);
-        } else if payload_bytes > 0 {
-            self.record.resync_cursor = Some(resync.cursor);
+            return self.finish_resync(context, disk);
+        }
+        // Even without data, or each interruption would repeat a long scan.
+        self.record.resync_cursor = Some(resync.cursor);
+        if payload_bytes > 0 {
             self.save(disk);
             disk.run_after_sync(context, AfterSync::Publish);
         }

@@ -15,15 +15,17 @@ use super::{
     scrub::Scrubber,
 };
 use crate::{
-    DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaCondition, Slot, Storage,
-    WitnessReport,
+    DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaCondition, SearchTarget,
+    Slot, Storage, WitnessReport,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
+    witness::DiskRestart,
 };
 
-/// How long a starting node waits for peers that neither answer nor refuse the connection. The wait
-/// only raises the chance of finding such a rollback early. No guarantee depends on it.
+/// How long a starting node waits for its peers, or for the witnesses that it does not know.
 const STARTUP_WAIT: Duration = from_millis(500);
+/// A peer that is silent for this long may have moved a volume to other hosts, so all are asked.
+const SEARCH_DELAY: Duration = from_millis(100);
 /// Beyond these, a held request is dropped and its sender retries.
 const MAX_HELD_BYTES: usize = 16 << 20;
 const MAX_HOLD_TIME: Duration = Duration::from_secs(1);
@@ -44,13 +46,15 @@ pub(super) struct RollbackCheck {
     requests: Vec<NodeId>,
     /// Peers that the start still waits for. No replica answers until this is empty.
     awaited: BTreeSet<NodeId>,
+    /// What to search witnesses of, until that search has started.
+    restart: Option<DiskRestart>,
     held: Vec<HeldRequest>,
     held_bytes: usize,
 }
 
 impl RollbackCheck {
-    pub fn new(awaited: BTreeSet<NodeId>) -> Self {
-        Self { awaited, ..Self::default() }
+    pub fn new(awaited: BTreeSet<NodeId>, restart: Option<DiskRestart>) -> Self {
+        Self { awaited, restart, ..Self::default() }
     }
 
     pub fn is_starting(&self) -> bool {
@@ -108,16 +112,15 @@ impl RollbackCheck {
         self.unopened_slots.insert(from, report.unopened_slots);
         if self.is_complete(from) {
             self.asking.remove(&from);
-            self.stop_awaiting(context, from);
+            context.needs_update |= self.awaited.remove(&from) && !self.is_starting();
         }
     }
 
-    /// The start need not wait for `node`, because it has answered or is down.
-    pub fn stop_awaiting(&mut self, context: &mut Context, node: NodeId) {
-        context.needs_update |= self.awaited.remove(&node) && !self.is_starting();
-    }
-
     pub fn tick(&mut self, context: &mut Context) {
+        let needs_search = self.is_starting() && context.now >= SEARCH_DELAY;
+        if let Some(restart) = self.restart.take_if(|_| needs_search) {
+            context.send(context.id, Message::StartSearch(vec![SearchTarget::Witnesses(restart)]));
+        }
         if context.now >= STARTUP_WAIT {
             self.awaited.clear();
         }

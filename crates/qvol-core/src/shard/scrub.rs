@@ -16,7 +16,7 @@ use super::{
 use crate::{
     BLOCK_BYTES, BlockRun, Endpoint, IncidentKind, LogIndex, MAX_ENTRY_BLOCKS, Member, Message,
     Query, QueryResult, REPLICA_COUNT, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest,
-    Storage, StorageError, is_valid_range,
+    Storage, StorageError, is_valid_range, timing::HOUSEKEEPING_INTERVAL,
 };
 
 /// No larger than a guest's read, for which a light guest may have to wait too.
@@ -41,6 +41,8 @@ struct ScrubJob {
     /// voter, each pair of three is compared once.
     peer_offset: Option<usize>,
     timeout_count: u8,
+    /// Queries in a row that the storage was too busy for.
+    busy_count: u64,
     /// Comparisons in a row that found outdated blocks.
     retry_count: u64,
     /// The corrupt or outdated blocks that the last scan from `blocks.start` found, if it found any.
@@ -56,6 +58,7 @@ impl ScrubJob {
             is_requested,
             peer_offset,
             timeout_count: 0,
+            busy_count: 0,
             retry_count: 0,
             defect_count: None,
         }
@@ -80,6 +83,7 @@ pub(super) struct Scrubber {
     jobs: VecDeque<ScrubJob>,
     running: Option<(ScrubJob, Step)>,
     budget: ByteBudget,
+    /// The last chunk of a background pass.
     idle_since: Duration,
 }
 
@@ -129,6 +133,16 @@ impl Scrubber {
     fn resume_job(&mut self, job: ScrubJob) {
         let requested_count = self.jobs.iter().take_while(|job| job.is_requested).count();
         self.jobs.insert(if job.is_requested { 0 } else { requested_count }, job);
+    }
+
+    /// Repeats a chunk that the storage was too busy for. A lasting failure lets the other jobs pass.
+    fn retry_job(&mut self, context: &Context, mut job: ScrubJob) {
+        self.budget.postpone(context.now + HOUSEKEEPING_INTERVAL);
+        job.busy_count += 1;
+        if job.busy_count < MAX_RETRY_COUNT {
+            return self.resume_job(job);
+        }
+        tracing::warn!(replica = %job.replica, "the scrub cannot read a replica; the next pass retries");
     }
 
     /// Repeats a chunk whose peer does not answer.
@@ -208,7 +222,9 @@ impl Scrubber {
             }
             return;
         };
-        self.idle_since = context.now;
+        if !job.is_requested {
+            self.idle_since = context.now;
+        }
         let replica = replicas.get(&job.replica).filter(|replica| replica.is_intact());
         let Some(replica) = replica else { return };
         let block_count =
@@ -228,6 +244,8 @@ impl Scrubber {
         ) {
             self.budget.postpone(context.now);
             self.running = Some((job, Step::Reading { copy_count, complete_index }));
+        } else {
+            self.retry_job(context, job);
         }
     }
 
@@ -238,9 +256,14 @@ impl Scrubber {
         replicas: &mut Replicas,
         result: Result<QueryResult, StorageError>,
     ) {
-        let Some((job, Step::Reading { copy_count, complete_index })) = self.running.take() else {
+        let Some((mut job, Step::Reading { copy_count, complete_index })) = self.running.take()
+        else {
             return;
         };
+        if result == Err(StorageError::Busy) {
+            return self.retry_job(context, job);
+        }
+        job.busy_count = 0;
         let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
         let Some(replica) = replicas.get_mut(&job.replica) else { return };
         replica.report_corrupt_blocks(context, &runs);

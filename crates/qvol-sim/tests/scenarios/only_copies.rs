@@ -163,3 +163,79 @@ fn without_a_rollback_an_absent_voter_drops_its_tail_and_is_deleted_once_replace
         });
     }
 }
+
+#[test]
+fn a_write_that_only_a_tail_holds_is_kept_if_its_controller_ran_100_ms_longer() {
+    for delay_millis in (0..1000).step_by(250) {
+        run_divergent_scenario(3, |cluster| {
+            let client = cluster.attach_writer(A);
+            let holder = cluster.get_member(A);
+            cluster.cut_power(C);
+            cluster.run_for(from_millis(3000 + delay_millis));
+            let snapshot = cluster.take_snapshot(B).unwrap();
+            cluster.write(client, X);
+            cluster.run_for(from_millis(100));
+            cluster.cut_power(A);
+            cluster.remove_client(client);
+            cluster.restore_snapshot(snapshot);
+            [B, C].into_iter().for_each(|node| cluster.start_node(node));
+            write_via(cluster, B, Y);
+            assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
+        });
+    }
+}
+
+#[test]
+fn a_start_finds_a_running_witness_that_the_rolled_back_disk_does_not_name() {
+    run_divergent_scenario(20, |cluster| {
+        let client = cluster.attach_writer(A);
+        let rolled_back = cluster.get_member(B);
+        cluster.crash(C);
+        let snapshot = cluster.take_snapshot(B).unwrap();
+        cluster.start_move(C, D);
+        cluster.wait_for_voters(&[A, B, D]);
+        let value = cluster.write(client, X);
+        cluster.remove_client(client);
+        cluster.run_for(from_millis(3000));
+        cluster.crash(A);
+        cluster.restore_snapshot(snapshot);
+        cluster.run_for(from_millis(5000));
+        // D waits to redial, so it only answers.
+        let is_unasked = |message: &Message| !matches!(message, Message::WitnessReport(_));
+        let redials = cluster.intercept(Action::Drop, &[D], &[B, C], is_unasked);
+        cluster.start_node(C);
+        cluster.run_for(from_millis(800));
+        cluster.start_node(B);
+
+        let reader = cluster.add_client(B, VOLUME);
+        let read = cluster.start_read(reader, X);
+        cluster.check_blocked(read, from_millis(3000));
+        assert!(matches!(get_condition(cluster, rolled_back), Some(ReplicaCondition::Lost(_))));
+        cluster.remove_rules(&[redials]);
+        cluster.start_node(A);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn a_replaced_holder_is_kept_after_two_more_absent_voters_were_replaced() {
+    run_divergent_scenario(7, |cluster| {
+        let others = [D, E, 5, 6];
+        let isolation = cluster.partition(&[B], &others);
+        let (holder, blocks) = leave_commits_only_on_a(cluster, 1);
+        write_via(cluster, B, Y);
+        cluster.remove_rules(&isolation);
+        replace_a_with_d(cluster);
+        outlast_evidence_of_a(cluster, 30);
+        for (absent, incoming) in [(D, E), (E, 5)] {
+            cluster.cut_power(absent);
+            cluster.restart(B);
+            write_via(cluster, B, Y);
+            cluster.start_move(absent, incoming);
+            cluster.wait_for_voters(&[B, C, incoming]);
+            cluster.run_for(from_millis(1000));
+        }
+        assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
+        assert_eq!(cluster.inspect_blocks(holder, 3), blocks);
+    });
+}

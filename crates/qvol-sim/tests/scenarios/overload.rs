@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use qvol_core::{Channel, ControllerMessage};
 
-use crate::cluster::*;
+use crate::{cluster::*, guests::Guest};
 
 /// Leaves 5 MB/s, so a frontend's window takes 0.8 s.
 const SLOWDOWN: u32 = 250;
@@ -80,5 +80,41 @@ fn the_limit_on_hedges_does_not_leave_large_reads_on_a_paused_member() {
         transfer_volume(&mut cluster, client, Access::Read, 8);
         let stall = cluster.get_longest_stall();
         assert!(stall < from_millis(100), "n{member}: {stall:?}");
+    }
+}
+
+/// 30 tails of 4 MiB take 2 s at 500 Mbit/s.
+#[test]
+fn large_tails_cause_no_takeover_loop_when_a_majority_returns() {
+    const TAIL_BYTES: u64 = 4 << 20;
+    // A tail is sent as recovered entries, and again when the frontend repeats its writes. A controller
+    // on B must first receive both, and then hands over to A.
+    for (first_candidate, max_factor) in [(A, 2.5), (B, 6.0)] {
+        let options = WorldOptions { host_count: 3, skips_entry_checks: true, ..build_options() };
+        let mut cluster = Cluster::new(options, 4096);
+        let guests = Guest::start_all(&mut cluster, TAIL_BYTES, &[A; 30]);
+        cluster.link_conditions.bytes_per_second = 62_500_000;
+        [B, C].into_iter().for_each(|node| cluster.crash(node));
+        for guest in &guests {
+            cluster.submit(guest.client, Access::Fill, 0..TAIL_BYTES / 512);
+        }
+        cluster.run_for(from_millis(8000));
+
+        let links = [(A, B), (B, A)]
+            .map(|(from, to)| cluster.intercept(Action::Watch, &[from], &[to], |_| true));
+        let other = [A + B - first_candidate];
+        let rule = cluster.intercept(Action::Drop, &other, ANY, match_request!(PreVote { .. }));
+        let is_finished =
+            |world: &World| guests.iter().all(|guest| world.get_pending_count(guest.client) == 0);
+        cluster.start_node(B);
+        cluster.run_for(from_millis(1200));
+        cluster.remove_rules(&[rule]);
+        cluster.run_until(TIMEOUT - from_millis(1200), is_finished);
+        cluster.check_no_request_failed();
+        let envelopes = links.iter().flat_map(|rule| cluster.get_matches(*rule));
+        let sent_bytes: usize = envelopes.map(|envelope| envelope.message.estimate_bytes()).sum();
+        let factor = sent_bytes as f64 / (guests.len() as u64 * TAIL_BYTES) as f64;
+        println!("{factor} at {:?}", cluster.get_time());
+        assert!(factor < max_factor, "n{first_candidate} first: the tails were sent {factor} times");
     }
 }

@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::replication::{Follower, Group};
-use crate::{Member, context::Context, flow::Exchange};
+use crate::{
+    Member, context::Context, flow::Exchange, protocol::elapsed::MemberAbsence,
+    timing::STARTUP_GRACE,
+};
 
 /// A member must be well for this long to end an unhealthy period, or a flapping one is never
 /// replaced. Nothing is replaced sooner, even if that is urgent.
@@ -14,18 +17,29 @@ const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
 struct Period {
     started_at: Duration,
     seen_at: Duration,
+    /// Its length under earlier controllers.
+    inherited_length: Duration,
 }
 
 impl Period {
+    fn new(inherited_length: Duration, seen_at: Duration) -> Self {
+        Self { started_at: seen_at, seen_at, inherited_length }
+    }
+
+    fn get_length(period: Option<Self>) -> Duration {
+        let get_length = |it: Self| it.inherited_length.saturating_add(it.seen_at - it.started_at);
+        period.map(get_length).unwrap_or_default()
+    }
+
     fn update(period: &mut Option<Self>, holds: bool, now: Duration, max_pause: Duration) {
         if holds {
-            period.get_or_insert(Self { started_at: now, seen_at: now }).seen_at = now;
+            period.get_or_insert(Self::new(Duration::ZERO, now)).seen_at = now;
         }
         period.take_if(|period| now > period.seen_at + max_pause);
     }
 
     fn lasts(period: Option<Self>, length: Duration) -> bool {
-        period.is_some_and(|period| period.seen_at - period.started_at >= length)
+        period.is_some() && Self::get_length(period) >= length
     }
 }
 
@@ -38,6 +52,9 @@ struct Absence {
     is_unreachable: bool,
     /// Of answering, and storing entries much later than another member.
     slow_period: Option<Period>,
+    /// Of silence, until the member's first reply to this controller.
+    silent_period: Option<Period>,
+    resync_chunk_count: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -67,19 +84,68 @@ fn has_slow_writes(context: &Context, group: &Group, follower: &Follower) -> boo
 }
 
 impl Absences {
+    pub fn new(inherited: &[MemberAbsence], now: Duration) -> Self {
+        let to_period = |length: Duration, pause| {
+            (!length.is_zero()).then(|| Period::new(length, now.saturating_sub(pause)))
+        };
+        let to_entry = |&MemberAbsence { member, silence, length, pause }: &MemberAbsence| {
+            let (period, silent_period) =
+                (to_period(length, pause), to_period(silence, Duration::ZERO));
+            (member, Absence { period, silent_period, ..Absence::default() })
+        };
+        Self { members: inherited.iter().map(to_entry).collect() }
+    }
+
+    /// Returns the input of a successor's [`Self::new`].
+    pub fn list_elapsed(&self, context: &Context, group: &Group) -> Vec<MemberAbsence> {
+        let to_elapsed = |follower: &Follower| {
+            let Absence { period, silent_period, .. } = self.get_absence(follower);
+            let silence = match follower.get_heard_at() {
+                Some(_) if follower.is_reachable(context) => Duration::ZERO,
+                Some(heard_at) => context.get_elapsed(heard_at),
+                None => Period::get_length(silent_period),
+            };
+            let pause = period.map(|it| context.get_elapsed(it.seen_at)).unwrap_or_default();
+            let (member, length) = (follower.get_member(), Period::get_length(period));
+            (silence.max(length) > Duration::ZERO).then_some(MemberAbsence {
+                member,
+                silence,
+                length,
+                pause,
+            })
+        };
+        group.get_followers().iter().filter_map(to_elapsed).collect()
+    }
+
+    /// Returns the longest absence of a member that is not complete now.
+    pub fn get_max_length(&self, context: &Context, group: &Group) -> Duration {
+        let incomplete = group.get_followers().iter().filter(|it| !it.is_complete(context));
+        incomplete
+            .map(|it| Period::get_length(self.get_absence(it).period))
+            .max()
+            .unwrap_or_default()
+    }
+
     pub fn update(&mut self, context: &Context, group: &Group) {
         let (now, followers) = (context.now, group.get_followers());
         let recovery_time = MAX_RECOVERY_TIME.min(context.settings.replace_delay / 2);
         self.members.retain(|member, _| group.find_index(*member).is_some());
         for follower in followers {
             let absence = self.members.entry(follower.get_member()).or_default();
-            Period::update(
-                &mut absence.period,
-                is_unhealthy(context, follower),
-                now,
-                recovery_time,
-            );
-            // The silence before a new controller's first reply is none.
+            // The wait for each new controller's first reply must not add up to an absence.
+            let is_unheard = follower.get_heard_at().is_none();
+            Period::update(&mut absence.silent_period, is_unheard, now, Duration::ZERO);
+            let is_awaited = is_unheard
+                && !Period::lasts(absence.silent_period, context.settings.failure_timeout);
+            let is_absent = !is_awaited && is_unhealthy(context, follower);
+            Period::update(&mut absence.period, is_absent, now, recovery_time);
+            // A learner whose copy advances is of use, however often it is skipped.
+            if let Some(count) = follower.get_report().map(|report| report.resync_chunk_count)
+                && absence.resync_chunk_count.replace(count).is_some_and(|old| old != count)
+                && !group.get_config().has_voter(follower.get_member().replica)
+            {
+                absence.period = None;
+            }
             let is_unreachable =
                 follower.get_heard_at().is_some() && !follower.is_reachable(context);
             absence.return_count += u32::from(absence.is_unreachable && !is_unreachable);
@@ -113,6 +179,10 @@ impl Absences {
         context: &Context,
         group: &Group,
     ) -> Option<(Member, &'static str)> {
+        // An absence can be older than this process, which cannot tell a mass outage yet.
+        if context.now < STARTUP_GRACE.min(context.settings.replace_delay) / 2 {
+            return None;
+        }
         // Without the missing member, every commit waits for the slow one.
         let is_urgent = group.get_followers().iter().any(|it| {
             !is_unhealthy(context, it)

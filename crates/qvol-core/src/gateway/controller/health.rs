@@ -91,9 +91,16 @@ impl Health {
             .collect();
         let state = compute_state(context, replication);
         let changed_at = if state == self.state { self.changed_at } else { context.now };
+        // A takeover restarts the state, but not the lack of a copy.
+        let absence = match state {
+            VolumeState::Degraded | VolumeState::Rebuilding => {
+                absences.get_max_length(context, group)
+            }
+            _ => Duration::ZERO,
+        };
         Some(VolumeStatus {
             state,
-            state_age: context.get_elapsed(changed_at),
+            state_age: context.get_elapsed(changed_at).max(absence),
             commit_index: replication.get_log().get_commit_index(),
             members,
             frontends: sessions.list_frontends(),

@@ -8,8 +8,14 @@ use super::{
 };
 use crate::{
     CallError, Member, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
-    RetainedReplica, VolumeConfig, choose_host, context::Context, flow::Backoff,
-    protocol::config::has_majority, timing::RETRANSMIT_INTERVAL,
+    RetainedReplica, VolumeConfig, choose_host,
+    context::Context,
+    flow::Backoff,
+    protocol::{
+        config::has_majority,
+        elapsed::{ElapsedTimes, MemberAbsence},
+    },
+    timing::RETRANSMIT_INTERVAL,
 };
 
 /// A host that has not made a pending replica within this time is passed over.
@@ -26,8 +32,8 @@ const MAX_RETAINED_COUNT: usize = 16;
 struct Allocation {
     node: NodeId,
     outgoing_voter: Option<ReplicaId>,
-    /// Ends the description of the event.
-    cause: String,
+    /// Ends the description of the event. `None` for a requested move.
+    cause: Option<String>,
     token: u64,
     started_at: Duration,
     backoff: Backoff,
@@ -49,12 +55,18 @@ pub(super) struct Membership {
 }
 
 impl Membership {
+    pub fn new(context: &Context, inherited: &ElapsedTimes) -> Self {
+        Self { absences: Absences::new(&inherited.absences, context.now), ..Self::default() }
+    }
+
     pub fn get_absences(&self) -> &Absences {
         &self.absences
     }
 
-    pub fn track_absences(&mut self, context: &Context, group: &Group) {
+    /// Returns what a successor continues from.
+    pub fn track_absences(&mut self, context: &Context, group: &Group) -> Vec<MemberAbsence> {
         self.absences.update(context, group);
+        self.absences.list_elapsed(context, group)
     }
 
     /// The joint config has just been committed. For a successor the barrier is its cut.
@@ -239,8 +251,9 @@ impl Membership {
                 },
             );
         }
+        let outgoing_voter = self.choose_outgoing_voter(context, group, learner);
         let mut next_voters = group.get_config().voters.clone();
-        next_voters.retain(|member| Some(member.replica) != group.get_config().outgoing_voter);
+        next_voters.retain(|member| Some(member.replica) != outgoing_voter);
         next_voters.push(learner);
         // While joint the volume needs two majorities, so it enters only when it can leave at once.
         let is_complete = |member: Member| {
@@ -251,9 +264,32 @@ impl Membership {
         if has_config && is_complete(learner) && has_majority(&next_voters, is_complete) {
             replication.propose_config(context, None, |config| {
                 config.learners.clear();
-                config.next_voters = next_voters;
+                (config.next_voters, config.outgoing_voter) = (next_voters, outgoing_voter);
             });
         }
+    }
+
+    /// Reconsiders whom `learner` replaces, so that no working replica is deleted beside a useless one.
+    fn choose_outgoing_voter(
+        &self,
+        context: &Context,
+        group: &Group,
+        learner: Member,
+    ) -> Option<ReplicaId> {
+        let config = group.get_config();
+        let planned = config.outgoing_voter?;
+        let get_rank = |follower: &&Follower| {
+            let Member { node, replica, .. } = follower.get_member();
+            let timeout = match config.is_automatic_replacement {
+                true => context.settings.failure_timeout,
+                false => context.settings.replace_delay,
+            };
+            let is_dead = !follower.is_reachable(context)
+                && self.absences.is_absent(context, follower, timeout);
+            (node == learner.node, follower.is_lost(), is_dead, replica == planned)
+        };
+        let voters = config.voters.iter().filter_map(|voter| group.find_follower(*voter));
+        voters.max_by_key(get_rank).map(|follower| follower.get_member().replica)
     }
 
     fn start_replacement(
@@ -289,7 +325,7 @@ impl Membership {
                     replication,
                     node,
                     outgoing,
-                    cause.unwrap_or_default(),
+                    Some(cause.unwrap_or_default()),
                 )
             }
             None => {
@@ -350,7 +386,7 @@ impl Membership {
         replication: &mut Replication,
         node: NodeId,
         outgoing: Option<Member>,
-        cause: String,
+        cause: Option<String>,
     ) {
         self.allocation = Some(Allocation {
             cause,
@@ -370,12 +406,15 @@ impl Membership {
         let (node, outgoing_voter) = (allocation.node, allocation.outgoing_voter);
         let host = context.directory.get_host_name(node);
         if let Some(member) = allocation.member {
-            let description = format!("added a learner on {host}{}", allocation.cause);
+            let cause = allocation.cause.take();
+            let description =
+                format!("added a learner on {host}{}", cause.as_deref().unwrap_or_default());
             self.allocation = None;
             context.counters.replacements_started += 1;
             replication.propose_config(context, Some(description), |config| {
                 config.learners.push(member);
                 config.outgoing_voter = outgoing_voter;
+                config.is_automatic_replacement = cause.is_some();
             });
         } else if context.get_elapsed(allocation.started_at) > ALLOCATION_TIMEOUT {
             self.allocation = None;
@@ -459,7 +498,7 @@ impl Membership {
                 .map_or("every other host is down, draining or a member", |(_, reason)| reason);
             return Err(CallError::Refused(format!("no host admits the new replica: {reason}")));
         };
-        self.start_allocation(context, replication, node, Some(outgoing), String::new());
+        self.start_allocation(context, replication, node, Some(outgoing), None);
         Ok(false)
     }
 

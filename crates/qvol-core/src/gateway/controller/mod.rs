@@ -43,6 +43,7 @@ use crate::{
     context::{Context, Timer},
     flow::Exchange,
     gateway::candidate::Takeover,
+    protocol::elapsed::ElapsedTimes,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -63,17 +64,20 @@ pub(crate) struct Controller {
 
 impl Controller {
     pub fn new(context: &mut Context, takeover: Takeover) -> Self {
-        let Takeover { config, previous_epoch, commit_index, recovered } = takeover;
+        let Takeover { config, previous_epoch, commit_index, recovered, elapsed_times } = takeover;
+        let (epoch, membership) = (config.version.epoch, Membership::new(context, &elapsed_times));
+        let mut replication = Replication::new(context, config, commit_index, recovered);
+        replication.set_elapsed_times(elapsed_times);
         Self {
-            role: WriterRole::new(config.version.epoch, context.now),
-            replication: Replication::new(context, config, commit_index, recovered),
+            role: WriterRole::new(epoch, context.now),
+            replication,
             limiter: Limiter::default(),
             meter: Meter::default(),
             writes: Writes::default(),
             reads: Reads::default(),
             confirmations: Confirmations::default(),
             sessions: Sessions::new(previous_epoch, context.now),
-            membership: Membership::default(),
+            membership,
             calls: Calls::default(),
             activity: Activity::new(context.now),
             health: Health::new(context.now),
@@ -562,7 +566,8 @@ impl Controller {
         self.meter.take_sample(context.now, throttled_time, self.sessions.has_open());
         self.sessions.remove_expired(context, self.replication.get_group());
         self.check_clients(context);
-        self.membership.track_absences(context, self.replication.get_group());
+        let absences = self.membership.track_absences(context, self.replication.get_group());
+        self.replication.set_elapsed_times(ElapsedTimes { absences });
         self.advance_changes(context);
         if self.is_busy() {
             self.flush(context);

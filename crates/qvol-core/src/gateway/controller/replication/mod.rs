@@ -23,6 +23,7 @@ use crate::{
     context::Context,
     flow::Exchange,
     incident::check_invariant,
+    protocol::elapsed::ElapsedTimes,
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
@@ -59,6 +60,8 @@ pub(super) struct Replication {
     stuck_index: LogIndex,
     /// A member has shown a config of a later epoch.
     is_deposed: bool,
+    /// What the leases pass on to a successor.
+    elapsed_times: ElapsedTimes,
 }
 
 impl Replication {
@@ -77,6 +80,7 @@ impl Replication {
             queued_at: Duration::ZERO,
             stuck_index: 0,
             is_deposed: false,
+            elapsed_times: ElapsedTimes::default(),
         };
         replication.retransmit_config(context);
         recovered.into_iter().for_each(|entry| replication.push_entry(context, entry, None));
@@ -99,6 +103,10 @@ impl Replication {
         self.deferral.get_member()
     }
 
+    pub fn set_elapsed_times(&mut self, elapsed_times: ElapsedTimes) {
+        self.elapsed_times = elapsed_times;
+    }
+
     pub fn is_deposed(&self) -> bool {
         self.is_deposed
     }
@@ -109,10 +117,14 @@ impl Replication {
 
     /// Progress, not mere connectivity, keeps candidates away: a quorum answers, and it commits.
     pub fn has_progress(&self, context: &Context) -> bool {
+        self.is_serving() && self.is_committing(context)
+    }
+
+    fn is_committing(&self, context: &Context) -> bool {
         // A successor's entries would wait in the same queues.
         let delay = (self.log.get_commit_delay(context).min(context.get_elapsed(self.queued_at)))
             .max(self.group.get_config_delay(context));
-        self.is_serving()
+        self.group.get_committed_config().is_some()
             && !context.incidents.is_stopped(self.get_config().volume)
             && self.group.has_quorum(|follower| follower.is_reachable(context))
             && delay < self.group.get_commit_timeout(context, self.log.get_commit_index() + 1)
@@ -393,9 +405,12 @@ impl Replication {
         }
         // A lease can overtake entries, which would then look like holes and start a resync.
         let last_delivered = follower.window.get_first_index().map_or(u64::MAX, |index| index - 1);
+        let is_committing = self.is_committing(context);
         let lease = Lease {
             sent_at: context.now,
-            has_progress: self.has_progress(context),
+            has_progress: is_committing && self.is_serving(),
+            is_recovering: is_committing && !self.is_serving(),
+            elapsed_times: self.elapsed_times.clone(),
             is_idle: follower.is_idle(),
             commit_index: self.log.get_commit_index().min(last_delivered),
             resync: self.group.plan_resync(context, follower).filter(|_| self.is_serving()),

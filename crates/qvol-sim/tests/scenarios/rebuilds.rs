@@ -1,0 +1,151 @@
+//! A volume regains three replicas, however often its controller moves and however busy its guest is.
+
+use std::time::Duration;
+
+use qvol_core::{ResyncLimits, Settings};
+
+use crate::cluster::*;
+
+const MIB: u64 = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+const REPLACE_DELAY: Duration = Duration::from_secs(20);
+
+/// Returns a cluster of four hosts, whose volume has `size_bytes` of data.
+fn start_cluster(size_bytes: u64, resync_rate: u64) -> Cluster {
+    let mut resync = ResyncLimits::default();
+    (resync.min_rate.0, resync.max_rate.0) = (resync_rate, resync_rate);
+    let settings = Settings { replace_delay: REPLACE_DELAY, resync, ..Settings::default() };
+    let options = WorldOptions { settings, host_count: 4, ..build_options() };
+    let mut cluster = Cluster::new(options, size_bytes);
+    let client = cluster.attach_writer(A);
+    for start in (0..size_bytes / 512).step_by(512) {
+        let request = cluster.submit(client, Access::Fill, start..start + 512);
+        cluster.finish_write(request);
+    }
+    cluster.disconnect_client(client);
+    cluster.wait_until_healthy(VOLUME);
+    cluster.run_for(SECOND);
+    cluster
+}
+
+/// Moves the controller between A and B for `duration`, once in each `interval`.
+fn run_alternating_jobs(cluster: &mut Cluster, interval: Duration, duration: Duration) {
+    let end_time = cluster.get_time() + duration;
+    while cluster.get_time() < end_time {
+        let node = if cluster.get_controller(VOLUME) == A { B } else { A };
+        let client = cluster.connect(node);
+        cluster.write(client, Y);
+        cluster.run_until(TIMEOUT * 2, |world| world.get_controller(VOLUME) == node);
+        cluster.disconnect_client(client);
+        cluster.run_for(interval);
+    }
+}
+
+fn count_replacements(cluster: &mut Cluster) -> u64 {
+    [A, B].into_iter().map(|node| cluster.get_counters(node).replacements_started).sum()
+}
+
+fn wait_for_learner(cluster: &mut Cluster) {
+    cluster.run_until(REPLACE_DELAY * 2, |world| !world.get_config(VOLUME).learners.is_empty());
+}
+
+#[test]
+fn an_absence_and_its_reported_age_outlive_the_controller() {
+    for interval in [from_millis(600), SECOND * 5] {
+        let mut cluster = start_cluster(MIB, 16 * MIB);
+        run_alternating_jobs(&mut cluster, interval, REPLACE_DELAY * 2);
+        cluster.cut_power(C);
+        run_alternating_jobs(&mut cluster, interval, SECOND * 15);
+        assert_eq!(count_replacements(&mut cluster), 0);
+        let age = cluster.get_volume_status(A, VOLUME).unwrap().state_age;
+        assert!(age > SECOND * 8, "{age:?}");
+        run_alternating_jobs(&mut cluster, interval, SECOND * 20);
+        assert_eq!(cluster.list_voters(), [A, B, D]);
+    }
+}
+
+#[test]
+fn an_absence_outlives_restarts_of_the_other_members_in_turn() {
+    let mut cluster = start_cluster(MIB, 16 * MIB);
+    cluster.cut_power(C);
+    for node in [A, B].repeat(3) {
+        cluster.run_for(SECOND * 8);
+        cluster.restart(node);
+    }
+    assert_eq!(cluster.list_voters(), [A, B, D]);
+}
+
+#[test]
+fn a_learners_wait_for_a_repair_outlives_the_controller() {
+    let mut cluster = start_cluster(MIB, 16 * MIB);
+    cluster.cut_power(C);
+    for node in [A, B] {
+        let member = cluster.get_member(node);
+        cluster.corrupt_block(member, X);
+    }
+    cluster.start_move(C, D);
+    run_alternating_jobs(&mut cluster, SECOND * 10, SECOND * 80);
+    assert_eq!(cluster.list_voters(), [A, B, D]);
+}
+
+#[test]
+fn a_learner_that_is_often_absent_is_kept_while_its_copy_advances() {
+    let mut cluster = start_cluster(8 * MIB, MIB / 4);
+    cluster.cut_power(C);
+    cluster.start_move(C, D);
+    for _ in 0..10 {
+        for (is_paused, duration) in [(true, SECOND * 4), (false, SECOND * 5)] {
+            cluster.set_paused(D, is_paused);
+            cluster.run_for(duration);
+        }
+    }
+    assert_eq!((cluster.list_voters(), count_replacements(&mut cluster)), (vec![A, B, D], 1));
+}
+
+#[test]
+fn a_learner_leaves_a_source_with_corrupt_blocks() {
+    let mut cluster = start_cluster(8 * MIB, 16 * MIB);
+    cluster.cut_power(C);
+    let source = cluster.get_member(B);
+    (0..8 * MIB / 4096).for_each(|block| cluster.corrupt_block(source, block));
+    cluster.intercept(Action::Drop, ANY, &[B], match_request!(Repair(_)));
+    cluster.start_move(C, D);
+    cluster.wait_for_voters(&[A, B, D]);
+}
+
+#[test]
+fn a_stale_voter_resyncs_ahead_of_a_rebuild_onto_its_host() {
+    let mut cluster = start_cluster(8 * MIB, MIB / 4);
+    let volume = cluster.create_volumes(MIB, &[vec![A, B, D]])[0];
+    let client = cluster.add_client(A, volume);
+    cluster.write(client, X);
+    cluster.start_move(C, D);
+    cluster.cut_power(C);
+    cluster.run_for(SECOND * 5);
+    cluster.write_without(&[D], client, X);
+    cluster.write(client, Y);
+    cluster.run_for(TIMEOUT);
+    let progress = cluster.get_progress(cluster.list_replicas(volume, D)[0]).unwrap();
+    assert_eq!(progress.get_complete_index(), 3);
+    assert_eq!(cluster.list_voters(), [A, B, C]);
+}
+
+#[test]
+fn a_learner_replaces_a_lost_or_dead_voter_instead_of_one_that_has_returned() {
+    for is_wiped in [true, false] {
+        let mut cluster = start_cluster(4 * MIB, MIB / 4);
+        let returned = cluster.get_member(C);
+        cluster.cut_power(C);
+        wait_for_learner(&mut cluster);
+        cluster.start_node(C);
+        cluster.run_for(SECOND * 3);
+        cluster.cut_power(B);
+        if is_wiped {
+            cluster.wipe_disk(B);
+            cluster.start_node(B);
+        }
+        let incoming = cluster.get_member(D);
+        cluster.run_until(SECOND * 30, |world| world.get_config(VOLUME).voters.contains(&incoming));
+        assert!(cluster.get_config(VOLUME).voters.contains(&returned));
+    }
+}

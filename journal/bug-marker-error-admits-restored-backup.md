@@ -14,6 +14,7 @@ was deleted, or `state_directory` had been read-only since the backup, it voted 
   is gone, and the replicas become `Copied`. This needs no new field, and covers data that 63c5d30 wrote. A crash during the first start,
   or during the upgrade, leaves no identity and causes no doubt.
 - While the marker lacks the shard's position, the shard sends nothing but its state to its own gateway. So status still names the cause.
+  The first version also held back `Lost`, so a replica on a failed disk that held the state directory too was not replaced at once.
 
 A disk that is started on the wrong host has no marker there. Its replicas cannot vote there anyway, so they are left alone, and work again on their own host.
 

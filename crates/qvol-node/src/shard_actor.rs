@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{Message, Shard, Storage};
+use qvol_core::{Message, ReplicaReply, Shard, Storage};
 use qvol_transport::{LinkEvent, LinkMetrics, Links};
 
 use crate::{
@@ -85,7 +85,12 @@ impl<S: Storage> ShardActor<S> {
         // A restore would silently lose what is acknowledged beyond the marker.
         let may_answer = self.save_marker();
         while let Some((to, message)) = self.shard.pop_message() {
-            if may_answer || matches!(message, Message::ShardUpdate(_)) {
+            if may_answer
+                || matches!(
+                    message,
+                    Message::ShardUpdate(_) | Message::FromReplica(_, ReplicaReply::Lost)
+                )
+            {
                 links.send_weighted(to, self.shard.get_weight(&message), message);
             }
         }

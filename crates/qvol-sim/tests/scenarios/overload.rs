@@ -115,6 +115,9 @@ fn large_tails_cause_no_takeover_loop_when_a_majority_returns() {
         let sent_bytes: usize = envelopes.map(|envelope| envelope.message.estimate_bytes()).sum();
         let factor = sent_bytes as f64 / (guests.len() as u64 * TAIL_BYTES) as f64;
         println!("{factor} at {:?}", cluster.get_time());
-        assert!(factor < max_factor, "n{first_candidate} first: the tails were sent {factor} times");
+        assert!(
+            factor < max_factor,
+            "n{first_candidate} first: the tails were sent {factor} times"
+        );
     }
 }

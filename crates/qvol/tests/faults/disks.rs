@@ -285,6 +285,10 @@ fn one_full_disk_is_skipped_and_a_full_majority_fails_only_allocating_writes() {
     assert_contains(&String::from_utf8_lossy(&output.unwrap().stdout), "No space left on device");
     let errors = writers.stop(RECOVERY_LIMIT).unwrap().errors;
     assert!(errors.keys().all(|error| *error == ENOSPC), "{errors:?}");
+    // A kill before that commit would leave this process the writer, and so get it fenced below.
+    scenario.wait_for_volumes("the writer has left", |volume| {
+        volume["writing_clients"].as_array().unwrap().is_empty()
+    });
 
     // Takeover, reads and discard need no space.
     scenario.control_nodes("kill", &REPLICA_NODES);

@@ -36,7 +36,14 @@ const FORWARD_INTERVAL: Duration = from_millis(100);
 /// A node's own broadcasts repeat at doubling intervals, which a new target resets.
 const MIN_ROUND_INTERVAL: Duration = from_millis(250);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
-/// A target is dropped unless it is requested again within this time.
+/// Every host decodes each broadcast once for each neighbor, so a fleet that is short of CPU, and
+/// searches for that reason, would have time for nothing else. A host therefore postpones its next round
+/// by its scheduling delay for each broadcast that it has seen lately, and at most by this.
+const MAX_ROUND_POSTPONEMENT: Duration = Duration::from_secs(8);
+/// The intervals of forwarding and widening grow by this many scheduling delays.
+const FORWARD_DELAY_FACTOR: u32 = 8;
+const WIDENING_DELAY_FACTOR: u32 = 64;
+/// A target that has been broadcast is dropped unless it is requested again within this time.
 const TARGET_TIMEOUT: Duration = from_millis(1500);
 /// Peers that restart together learn each other's addresses from the seeds within this time.
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(8);
@@ -92,6 +99,7 @@ pub type BroadcastBatch = Arc<[(Arc<Broadcast>, u8)]>;
 #[derive(Clone, Debug, Default, Hash)]
 struct Request {
     expires_at: Duration,
+    is_sent: bool,
     /// The standalone frontends that this host searches for.
     frontends: BTreeSet<NodeId>,
 }
@@ -160,6 +168,7 @@ impl Searches {
     pub fn start_round(
         &mut self,
         own_host: Option<&HostInfo>,
+        postponement: Duration,
         now: Duration,
     ) -> Option<(Option<HostInfo>, Vec<SearchTarget>)> {
         let version = own_host.map(|host| host.version);
@@ -167,13 +176,14 @@ impl Searches {
             self.announce_until = now + ANNOUNCEMENT_DURATION;
             self.interval = MIN_ROUND_INTERVAL;
         }
-        self.requests.retain(|_, request| now < request.expires_at);
+        self.requests.retain(|_, request| now < request.expires_at || !request.is_sent);
         let host = own_host.filter(|_| now < self.announce_until);
-        let is_early = self.sent_at.is_some_and(|at| now < at + self.interval);
+        let is_early = self.sent_at.is_some_and(|at| now < at + self.interval + postponement);
         if is_early || (host.is_none() && self.requests.is_empty()) {
             return None;
         }
         self.sent_at = Some(now);
+        self.requests.values_mut().for_each(|request| request.is_sent = true);
         self.interval = (self.interval * 2).min(MAX_ROUND_INTERVAL);
         Some((host.cloned(), self.requests.keys().copied().collect()))
     }
@@ -197,9 +207,24 @@ pub(crate) struct Overlay {
     forwarded_at: Option<Duration>,
     /// The last batch, and its receivers. Neighbors that replace them get it too.
     last_batch: Option<(BroadcastBatch, BTreeSet<NodeId>)>,
+    scheduling_delay: Duration,
 }
 
 impl Overlay {
+    pub fn set_scheduling_delay(&mut self, delay: Duration) {
+        self.scheduling_delay = delay;
+    }
+
+    /// See [`MAX_ROUND_POSTPONEMENT`].
+    pub fn get_round_postponement(&self) -> Duration {
+        let seen_count = self.seen.iter().map(BTreeSet::len).sum::<usize>() as u32;
+        (self.scheduling_delay * seen_count).min(MAX_ROUND_POSTPONEMENT)
+    }
+
+    fn get_widening_interval(&self) -> Duration {
+        WIDENING_INTERVAL + self.scheduling_delay * WIDENING_DELAY_FACTOR
+    }
+
     pub fn record_link_change(&mut self, node: NodeId, is_up: bool, now: Duration) {
         if node.is_frontend() {
             return;
@@ -229,7 +254,8 @@ impl Overlay {
 
     /// Counts the receivers of the last batch that have shown since about then that they are up.
     fn count_responsive_neighbors(&self) -> usize {
-        let since = self.forwarded_at.unwrap_or_default().saturating_sub(WIDENING_INTERVAL);
+        let since =
+            self.forwarded_at.unwrap_or_default().saturating_sub(self.get_widening_interval());
         let receivers = self.last_batch.iter().flat_map(|(_, receivers)| receivers);
         receivers.filter(|node| self.heard_at.get(node).is_some_and(|at| *at >= since)).count()
     }
@@ -243,7 +269,7 @@ impl Overlay {
             return false;
         }
         let since = *self.silent_since.get_or_insert(now);
-        let is_due = now >= FIRST_WIDENING_TIME.max(since + WIDENING_INTERVAL);
+        let is_due = now >= FIRST_WIDENING_TIME.max(since + self.get_widening_interval());
         if is_due {
             (self.widening_count, self.silent_since) = (self.widening_count + 1, Some(now));
         }
@@ -277,7 +303,9 @@ impl Overlay {
         if self.last_batch.take_if(|_| age > DUPLICATE_WINDOW).is_some() {
             (self.widening_count, self.silent_since) = (0, None);
         }
-        if self.queue.is_empty() || age < FORWARD_INTERVAL {
+        if self.queue.is_empty()
+            || age < FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR
+        {
             return None;
         }
         let responsive_count = self.count_responsive_neighbors() as u64;
@@ -323,4 +351,32 @@ impl Overlay {
 fn are_neighbors(first: NodeId, second: NodeId, degree: u64, host_count: usize) -> bool {
     let limit = (u64::MAX / host_count.max(1) as u64).saturating_mul(degree);
     first != second && hash_pair(first.0.min(second.0), first.0.max(second.0)) <= limit
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the rounds of 20 s in which 600 other hosts search too. The second target is requested once.
+    fn list_rounds(scheduling_delay: Duration) -> Vec<Vec<SearchTarget>> {
+        let (mut searches, mut overlay) = (Searches::default(), Overlay::default());
+        overlay.set_scheduling_delay(scheduling_delay);
+        for origin in (0..600).map(NodeId) {
+            let broadcast = Broadcast { origin, token: 0, host: None, targets: Vec::new() };
+            overlay.enqueue_broadcast(&broadcast.into(), 0);
+        }
+        let rounds = (0..20_000).step_by(50).map(from_millis).filter_map(|now| {
+            searches.request_target(SearchTarget::Name(u32::from(now == from_millis(100))), now);
+            searches.start_round(None, overlay.get_round_postponement(), now)
+        });
+        rounds.map(|(_, targets)| targets).collect()
+    }
+
+    #[test]
+    fn starved_host_in_a_searching_fleet_broadcasts_seldom_and_drops_no_target() {
+        assert!(list_rounds(Duration::ZERO).len() >= 10);
+        let rounds = list_rounds(from_millis(20));
+        assert_eq!(rounds.len(), 3);
+        assert!(rounds[1].contains(&SearchTarget::Name(1)));
+    }
 }

@@ -15,7 +15,9 @@ impl Gateway {
     pub(super) fn advance_broadcasts(&mut self) {
         let is_host = self.is_host();
         let context = &mut self.context;
-        let round = context.searches.start_round(context.directory.get_own_host(), context.now);
+        let (host, postponement) =
+            (context.directory.get_own_host(), self.overlay.get_round_postponement());
+        let round = context.searches.start_round(host, postponement, context.now);
         match round {
             Some((host, targets)) if is_host => {
                 let token = context.allocate_token();

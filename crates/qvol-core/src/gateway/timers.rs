@@ -9,6 +9,7 @@ use super::{
 use crate::{
     Epoch, Message, VolumeConfig, VolumeId,
     context::Timer,
+    flow::SchedulingDelay,
     gateway::candidate::Candidate,
     gateway::controller::Controller,
     timing::{IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
@@ -22,6 +23,7 @@ pub(super) struct Timers {
     next_tick_at: Duration,
     next_lease_at: Duration,
     lease_round: u64,
+    scheduling_delay: SchedulingDelay,
 }
 
 impl Gateway {
@@ -34,6 +36,7 @@ impl Gateway {
         if now < self.get_next_tick() {
             return;
         }
+        self.timers.scheduling_delay.record_lateness(now - self.get_next_tick());
         self.timers.next_tick_at = now + SLOW_TICK;
         let is_lease_due = now >= self.timers.next_lease_at;
         self.update_shards(false);
@@ -50,6 +53,7 @@ impl Gateway {
         self.frontend.tick(context, is_lease_due);
         self.lookups.is_dirty = true;
         self.recheck_handshakes();
+        self.overlay.set_scheduling_delay(self.timers.scheduling_delay.get_mean());
         self.advance_broadcasts();
         self.advance_calls(None);
         self.run_elections();

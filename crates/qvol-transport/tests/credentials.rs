@@ -23,6 +23,14 @@ fn create_authority() -> (Authority, TempDir) {
 }
 
 fn run_handshake(client: &Credentials, server: Arc<ServerConfig>) -> Result<(), rustls::Error> {
+    accept_connection(client, server).map(drop)
+}
+
+/// Returns the server's side.
+fn accept_connection(
+    client: &Credentials,
+    server: Arc<ServerConfig>,
+) -> Result<Connection, rustls::Error> {
     let client = ClientConnection::new(client.build_client_config(), "any".try_into().unwrap())?;
     let (mut sender, mut receiver) =
         (Connection::from(client), Connection::from(ServerConnection::new(server)?));
@@ -33,7 +41,31 @@ fn run_handshake(client: &Credentials, server: Arc<ServerConfig>) -> Result<(), 
         receiver.process_new_packets()?;
         (sender, receiver) = (receiver, sender);
     }
-    Ok(())
+    Ok(if matches!(sender, Connection::Server(_)) { sender } else { receiver })
+}
+
+#[test]
+fn nbd_server_never_requests_a_key_update() {
+    const RECORD_BYTES: usize = 1 + 22;
+    let (authority, directory) = create_authority();
+    let host = issue(&authority, Role::Host, "host", &directory.path().join("host"));
+    let config = host.build_nbd_server_config();
+    let path = directory.path().join("client");
+    authority.issue(Role::NbdClient, "client", &[], &path).unwrap();
+    for name in ["cert.pem", "key.pem"] {
+        fs::rename(path.join(format!("client-{name}")), path.join(name)).unwrap();
+    }
+    let client = Credentials::load(&path).unwrap();
+    let mut server = accept_connection(&client, config.clone()).unwrap();
+    for index in 0..=1 << 24 {
+        server.writer().write_all(&[0]).unwrap();
+        assert_eq!(server.write_tls(&mut io::sink()).unwrap(), RECORD_BYTES, "record {index}");
+    }
+    let suite = server.negotiated_cipher_suite().unwrap().suite();
+    assert_eq!(suite, rustls::CipherSuite::TLS13_CHACHA20_POLY1305_SHA256);
+    for suite in &config.crypto_provider().cipher_suites {
+        assert_eq!(suite.tls13().unwrap().common.confidentiality_limit, u64::MAX, "{suite:?}");
+    }
 }
 
 #[test]

@@ -4,14 +4,14 @@ use std::sync::{Arc, LazyLock};
 
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, OtherError,
-    ServerConfig, SignatureScheme,
+    ServerConfig, SignatureScheme, SupportedCipherSuite, Tls13CipherSuite,
     client::{
         ResolvesClientCert, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_cert_signed_by_trust_anchor,
     },
     crypto::{
-        CryptoProvider,
+        CipherSuiteCommon, CryptoProvider,
         ring::{cipher_suite, kx_group},
         verify_tls13_signature,
     },
@@ -37,6 +37,23 @@ pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
     let defaults = rustls::crypto::ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..defaults })
+});
+
+/// When a key reaches its limit, rustls asks the peer for a key update. A GnuTLS client whose socket
+/// is full then sends a record twice, which shifts the data of a write. ChaCha20 has no such limit, and
+/// a client that offers only AES-GCM gets it without one. See `journal/bug-tls-key-update.md`.
+static NBD_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let remove_limit = |suite: &Tls13CipherSuite| {
+        let common = CipherSuiteCommon { confidentiality_limit: u64::MAX, ..suite.common };
+        SupportedCipherSuite::Tls13(Box::leak(Box::new(Tls13CipherSuite { common, ..*suite })))
+    };
+    let suites = [
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        cipher_suite::TLS13_AES_128_GCM_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+    ];
+    let cipher_suites = suites.iter().filter_map(|suite| suite.tls13()).map(remove_limit).collect();
+    Arc::new(CryptoProvider { cipher_suites, ..CryptoProvider::clone(&PROVIDER) })
 });
 
 impl Credentials {
@@ -66,7 +83,8 @@ impl Credentials {
 
     pub(crate) fn build_server_config(&self, permission: Permission) -> ServerConfig {
         let policy = Arc::new(Policy { credentials: self.clone(), permission });
-        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        let provider = if permission == Permission::UseNbd { &NBD_PROVIDER } else { &PROVIDER };
+        let mut config = ServerConfig::builder_with_provider(Arc::clone(provider))
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3 suites")
             .with_client_cert_verifier(policy.clone())

@@ -14,18 +14,17 @@ file, passed for the new ones, and the torn copy won by its number.
 - The metadata holds a 64-bit XXH3 of all payloads, seeded with the disk's salt, which no guest knows. A copy that matches it
   outranks one that does not.
 - A block that is cut off or unreadable is damaged whatever its checksum.
-- The stop before an upgrade can tear a checkpoint of the old format, which has no hash. Of two such copies the lower number
-  counts, because a stop tears only the higher one. If the numbers are equal, a block that differs between them is given up,
-  and a peer repairs it.
+- The stop before an upgrade can tear a checkpoint of the old format, which has no hash. If two such copies differ, their entries are
+  compared with the WAL's. The newer copy counts unless that shows it to be torn. A block that only the two copies have, and that
+  differs between them, is given up, and a peer repairs it.
 
 **Rejected.** Writing the metadata last needs two more syncs for each copy, and does nothing for checkpoints that are already
 stored. The new block checksum alone has no key and 32 bits, so a guest could still choose colliding blocks.
 
-**Left.** For the old format only: a power cut can keep data pages of the second copy's write and lose its metadata. If every
-changed block collides, the lower copy is then torn and is used. That state looks exactly like a stop during the first copy.
-Giving up all blocks that both copies share would cover it, but would also discard intact data at an ordinary upgrade.
+**First attempt.** For the old format it took the lower number, because a stop tears only the higher one. But a power cut can keep
+data pages of the second copy's write and lose its metadata, which tears the lower one and looks the same.
 
-**Tests.** `colliding_checksums::stop_in_the_middle_of_a_checkpoint_loses_nothing` on both layouts, and
+**Tests.** The two `stop_in_the_middle` tests in `colliding_checksums.rs` on both layouts, and
 `format::torn_checkpoint_of_a_released_format_is_not_used_although_its_blocks_collide`. The simulated disk now cuts a checkpoint
 off at a kill, and the audit has `stop_during_checkpoint`.
 

@@ -13,10 +13,11 @@ use crate::{
     buffer::Arena,
     format_1,
     frame::{DecodeError, Frame, VerifiedFrame},
-    mutation::{Mutation, Payload, invalidate_block},
+    legacy_checkpoints::{collect_entries, invalidate_differences, read_wal_entries},
+    mutation::{Mutation, Payload},
     replica_log::ReplicaState,
     state::State,
-    wal::WalPoint,
+    wal::{Ring, WalPoint},
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,10 +77,8 @@ impl StoredCheckpoint {
         let Some(mut checkpoint) = copies.pop() else { return read_error.map_or(Ok(None), Err) };
         if let Some(other) = copies.pop_if(|it| it.payload_state == checkpoint.payload_state) {
             checkpoint.has_equal_copy = other.get_frame_bytes() == checkpoint.get_frame_bytes();
-            if other.payload_state == PayloadState::Unverified
-                && other.frame.header == checkpoint.frame.header
-            {
-                checkpoint.invalidate_differences(&other);
+            if other.payload_state == PayloadState::Unverified {
+                checkpoint = checkpoint.choose_unverified(other, disk)?;
             }
         }
         checkpoint.payloads = checkpoint.frame.list_embedded_payloads().cloned().collect();
@@ -117,21 +116,24 @@ impl StoredCheckpoint {
         }))
     }
 
-    /// Gives up the blocks that differ from those of `other`, since either copy may be the torn one.
-    fn invalidate_differences(&mut self, other: &Self) {
-        let payloads = self.frame.mutations.iter_mut().filter_map(Mutation::get_payload_mut);
-        let payloads = payloads.filter(|payload| payload.placement.is_none());
-        for (payload, other) in payloads.zip(other.frame.list_embedded_payloads()) {
-            let mut buffer = Arena::new(0).copy(&payload.bytes);
-            let pairs = buffer.chunks_mut(BLOCK_SIZE).zip(other.bytes.chunks(BLOCK_SIZE));
-            for ((block, other_block), &checksum) in pairs.zip(&payload.checksums) {
-                if block != other_block {
-                    invalidate_block(block, checksum);
-                    payload.is_damaged = true;
-                }
-            }
-            payload.bytes = buffer.freeze();
+    /// Returns this copy if the WAL shows that `newer`, which may also have the same number, is torn.
+    /// Otherwise returns `newer`, without the data that only the two copies have and that differs.
+    fn choose_unverified(self, mut newer: Self, disk: &mut impl Disk) -> Result<Self, OpenError> {
+        if self.has_equal_copy {
+            return Ok(self);
         }
+        let CheckpointHeader { wal_bytes, wal_point, .. } = self.frame.header;
+        let ring = Ring { capacity: wal_bytes, salt: self.salt };
+        let wal_entries = read_wal_entries(disk, ring, wal_point, self.format_version)?;
+        let mut own_entries = collect_entries(&self.frame.mutations);
+        own_entries.retain(|id, _| !wal_entries.contains_key(id));
+        let has_other_copy =
+            |(id, bytes)| wal_entries.get(&id) == Some(&bytes) || own_entries.contains_key(&id);
+        if !collect_entries(&newer.frame.mutations).into_iter().all(has_other_copy) {
+            return Ok(self);
+        }
+        invalidate_differences(&mut newer.frame.mutations, &own_entries);
+        Ok(newer)
     }
 
     fn get_frame_bytes(&self) -> &[u8] {

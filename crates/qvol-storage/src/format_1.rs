@@ -7,11 +7,12 @@ use rangemap::RangeSet;
 use serde::Deserialize;
 
 use crate::{
+    Disk, OpenError,
     buffer::Arena,
     frame::{DecodeError, Frame, VerifiedFrame, is_damaged_within_sector, peek_salt},
     mutation::Mutation,
     replica::Replica,
-    wal::{self, Ring, WalPoint, replay::Replay},
+    wal::{self, Ring, WalPoint, file::read_ring, replay::Replay},
 };
 
 pub const VERSION: u32 = 1;
@@ -55,14 +56,26 @@ impl From<BatchHeader> for wal::BatchHeader {
     }
 }
 
-/// Replays the ring's content `bytes`. A batch is *proven* if a later frame says that it was durable.
-/// Any other may be torn, and may as well be acknowledged.
-pub fn replay_ring(
+/// Returns the content of the ring, and its unreadable byte ranges.
+pub fn read_whole_ring(
+    disk: &mut impl Disk,
+    ring: Ring,
+) -> Result<(Vec<u8>, RangeSet<u64>), OpenError> {
+    let mut bytes = Vec::with_capacity(ring.capacity as usize);
+    let unreadable_ranges = read_ring(disk, ring, 0..ring.capacity, |_, pages| {
+        bytes.extend_from_slice(pages);
+        Ok(true)
+    })?;
+    Ok((bytes, unreadable_ranges))
+}
+
+/// Returns the frames of the ring's content `bytes` by sequence, from `first_sequence` on.
+pub fn decode_frames(
     bytes: &[u8],
     unreadable_ranges: &RangeSet<u64>,
     ring: Ring,
-    replay: &mut Replay<Replica>,
-) -> Result<(), DecodeError> {
+    first_sequence: u64,
+) -> Result<BTreeMap<u64, Frame<wal::BatchHeader>>, DecodeError> {
     let (mut frames, mut arena) = (BTreeMap::new(), Arena::for_wal(ring.capacity));
     for offset in (0..bytes.len()).step_by(BLOCK_SIZE) {
         if peek_salt(&bytes[offset..]) == Some(ring.salt)
@@ -75,12 +88,24 @@ pub fn replay_ring(
                 frame.decode(VERSION, &ranges.collect(), &mut arena)?.map_header(BatchHeader::into);
             frame.header.check_counters()?;
             if frame.header.offset % ring.capacity == offset as u64
-                && frame.header.sequence >= replay.get_head().sequence
+                && frame.header.sequence >= first_sequence
             {
                 frames.insert(frame.header.sequence, frame);
             }
         }
     }
+    Ok(frames)
+}
+
+/// Replays the ring's content `bytes`. A batch is *proven* if a later frame says that it was durable.
+/// Any other may be torn, and may as well be acknowledged.
+pub fn replay_ring(
+    bytes: &[u8],
+    unreadable_ranges: &RangeSet<u64>,
+    ring: Ring,
+    replay: &mut Replay<Replica>,
+) -> Result<(), DecodeError> {
+    let frames = decode_frames(bytes, unreadable_ranges, ring, replay.get_head().sequence)?;
     let proven_sequence = frames.values().map(|frame| frame.header.durable_sequence).max();
     let is_proven = |replay: &Replay<Replica>| Some(replay.get_head().sequence) < proven_sequence;
     let weak_checksums = list_weak_checksums(bytes);

@@ -17,6 +17,7 @@ mod format_1;
 mod frame;
 mod generation;
 mod io;
+mod legacy_checkpoints;
 mod mapped;
 mod memory;
 mod mutation;

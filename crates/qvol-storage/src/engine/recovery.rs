@@ -20,7 +20,7 @@ use crate::{
     state::State,
     wal::{
         Ring,
-        file::{OldWal, check_wal_bytes, prepare_replay, read_ring, replay_wal, write_filler},
+        file::{OldWal, check_wal_bytes, prepare_replay, replay_wal, write_filler},
         replay::Replay,
     },
 };
@@ -182,11 +182,7 @@ fn replay_unstamped_wal(
     ring: Ring,
     replay: &mut Replay<Replica>,
 ) -> Result<(), OpenError> {
-    let mut bytes = Vec::with_capacity(ring.capacity as usize);
-    let unreadable_ranges = read_ring(disk, ring, 0..ring.capacity, |_, pages| {
-        bytes.extend_from_slice(pages);
-        Ok(true)
-    })?;
+    let (bytes, unreadable_ranges) = format_1::read_whole_ring(disk, ring)?;
     format_1::replay_ring(&bytes, &unreadable_ranges, ring, replay)
         .map_err(|error| error.for_file(FileId::Wal))?;
     let mut next_ranges = ring.list_batch_ranges(replay.get_head().offset).into_iter();

@@ -31,6 +31,8 @@ pub const ARCHIVE_ID: ReplicaId = ReplicaId(u64::MAX);
 
 const BUCKET_BITS: u32 = 10;
 const BUCKET_BLOCKS: u64 = MAX_BLOCK_COUNT >> BUCKET_BITS;
+/// Each half of a bucket's range starts with a copy of it.
+const COPY_BLOCKS: u64 = BUCKET_BLOCKS / 2;
 /// Up to this many changed tombstones stay in the checkpoint, which has two copies.
 const MAX_PENDING_COUNT: usize = 64;
 /// Bounds what one checkpoint encodes: about 1 MiB with 120,000 tombstones.
@@ -119,12 +121,17 @@ impl Archive {
                 version,
                 content: BlockContent::Zero,
             };
-            let write =
-                BlockRun { first_block, block_count, version, content: BlockContent::Data(data) };
-            let runs = [discard].into_iter().chain((!tombstones.is_empty()).then_some(write));
+            let writes = [first_block, first_block + COPY_BLOCKS].map(|first_block| BlockRun {
+                first_block,
+                block_count,
+                version,
+                content: BlockContent::Data(data.clone()),
+            });
+            let runs =
+                [discard].into_iter().chain(writes.into_iter().filter(|_| !tombstones.is_empty()));
             split_repairs(runs.collect())
                 .for_each(|change| self.replica.insert_change(&change, generation, 0));
-            total_count += block_count;
+            total_count += 2 * block_count;
         }
         total_count
     }
@@ -149,7 +156,8 @@ impl Archive {
         while let Some(subtree) = subtrees.pop() {
             let Some(id) = subtree.pointer.page else { continue };
             match map
-                .read_page(disk, &subtree, id)?
+                .read_copies(disk, &subtree, id)?
+                .pop()
                 .map(|bytes| Node::decode(subtree.level, &bytes))
             {
                 Some(Node::Leaf(more)) => runs.extend(more),
@@ -174,13 +182,13 @@ impl Archive {
             }
         }
         if !is_intact {
-            tracing::error!("tombstones of deleted volumes are unreadable");
+            tracing::error!("a copy of some tombstones of deleted volumes is unreadable");
         }
         Ok(records)
     }
 }
 
-/// Returns the data of the adjacent `runs`, if they start a bucket and are intact.
+/// Returns the data of the adjacent `runs`, if they start a copy of a bucket and are intact.
 fn read_bucket(disk: &mut impl Disk, runs: &[Run]) -> Result<Option<Vec<u8>>, DiskError> {
     let mut bytes = Vec::new();
     for run in runs {
@@ -200,5 +208,5 @@ fn read_bucket(disk: &mut impl Disk, runs: &[Run]) -> Result<Option<Vec<u8>>, Di
         }
         bytes.extend_from_slice(&data);
     }
-    Ok(runs[0].blocks.start.is_multiple_of(BUCKET_BLOCKS).then_some(bytes))
+    Ok(runs[0].blocks.start.is_multiple_of(COPY_BLOCKS).then_some(bytes))
 }

@@ -92,9 +92,9 @@ impl Census {
         end_block: u64,
     ) -> Result<(), DiskError> {
         let (pointer, Some(id)) = (root.pointer, root.pointer.page) else { return Ok(()) };
-        self.report.page_count += 1;
-        self.mark_used(id.address..id.address + 1, Class::Map);
-        let Some(bytes) = map.read_page(disk, &root, id)? else {
+        self.report.page_count += id.get_copy_count() as u64;
+        self.mark_used(id.get_addresses(), Class::Map);
+        let Some(bytes) = map.read_copies(disk, &root, id)?.pop() else {
             self.report.unreadable_page_count += 1;
             return Ok(());
         };
@@ -228,8 +228,11 @@ pub fn locate_block(
     let Some(replica) = store.state.replicas.get(&id) else { return locations };
     let (mut subtree, mut runs) = (replica.root, Vec::new());
     while let Some(id) = subtree.pointer.page {
-        locations.pages.push(locate(id.address));
-        let Ok(Some(bytes)) = store.map.read_page(disk, &subtree, id) else { break };
+        locations.pages.push(locate(id.get_addresses().start));
+        let Ok(Some(bytes)) = store.map.read_copies(disk, &subtree, id).map(|mut it| it.pop())
+        else {
+            break;
+        };
         if subtree.level == 0 {
             runs.extend(decode_runs(&bytes, blocks.clone()));
             break;

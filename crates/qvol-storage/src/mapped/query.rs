@@ -150,9 +150,10 @@ impl Queries {
     /// Starts reading `page`, unless that is under way.
     pub fn read_page(&mut self, store: &mut Store, page: MissingPage, priority: Priority) {
         self.page_reads.entry(page.id).or_insert_with(|| {
-            self.read_bytes += BLOCK_SIZE;
+            let buffer = store.io_arena.allocate(page.id.get_copy_count() * BLOCK_SIZE);
+            self.read_bytes += buffer.len();
             let io = QueryIo::Page { page, revision: store.map.get_revision() };
-            let request = build_read(page.id.address, store.io_arena.allocate(BLOCK_SIZE));
+            let request = build_read(page.id.get_addresses().start, buffer);
             store.requests.push((Purpose::Query(io, priority), request));
             Vec::new()
         });
@@ -288,17 +289,21 @@ impl Queries {
         revision: u64,
         result: DiskResult,
     ) {
-        self.read_bytes -= BLOCK_SIZE;
+        self.read_bytes -= page.id.get_copy_count() * BLOCK_SIZE;
         let query_keys = self.page_reads.remove(&page.id).unwrap_or_default();
         let Ok(Some((bytes, errors))) = result.map(Response::into_data) else {
             return query_keys
                 .into_iter()
                 .for_each(|key| self.finish(key, Err(StorageError::Busy)));
         };
-        if store.map.verify_page(&page.subtree, page.id, &bytes) {
-            store.map.insert_page(page.subtree.replica, page.id, &bytes);
-        } else if revision == store.map.get_revision() || is_in_tree(store, &page) {
-            store.report_lost_page(page, &errors);
+        let copies = store.map.verify_copies(&page.subtree, page.id, bytes);
+        if copies.len() < page.id.get_copy_count()
+            && (revision == store.map.get_revision() || is_in_tree(store, &page))
+        {
+            store.report_bad_page(page, &errors, copies.is_empty());
+        }
+        if let Some(bytes) = copies.first() {
+            store.map.insert_page(page.subtree.replica, page.id, bytes);
         }
         query_keys.into_iter().for_each(|query_key| self.evaluate(store, query_key));
     }

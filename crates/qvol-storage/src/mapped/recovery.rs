@@ -221,8 +221,8 @@ fn verify_roots(disk: &mut impl Disk, store: &mut Store) -> Result<(), DiskError
         if state.damage.is_some() || state.salvaged_number >= Some(id.number) {
             continue;
         }
-        match store.map.read_page(disk, &state.root, id)? {
-            Some(bytes) => store.map.insert_page(replica, id, &bytes),
+        match store.map.read_copies(disk, &state.root, id)?.get(id.get_copy_count() - 1) {
+            Some(bytes) => store.map.insert_page(replica, id, bytes),
             None => store.defects.push((replica, describe_lost_page(&state.root))),
         }
     }

@@ -81,8 +81,8 @@ impl Store {
         self.state.replicas.values().chain([self.archive.get_replica()])
     }
 
-    /// Handles a page of a replica's current tree that does not verify.
-    pub fn report_lost_page(&mut self, page: MissingPage, errors: &PageErrors) {
+    /// Handles a page of a replica's current tree with a copy that does not verify. If none does, it `is_lost`.
+    pub fn report_bad_page(&mut self, page: MissingPage, errors: &PageErrors, is_lost: bool) {
         let MissingPage { subtree, id, .. } = page;
         let is_unreadable = errors.values().any(DiskError::is_device_failure);
         let mut loss = PageLoss::Final;
@@ -91,10 +91,12 @@ impl Store {
                 self.defects.push((subtree.replica, describe_lost_page(&subtree)));
                 loss = if is_unreadable { PageLoss::Unreadable } else { loss };
             }
-            Some(_) if !is_unreadable => self.salvaged_losses.push(subtree),
+            Some(_) if is_lost && !is_unreadable => self.salvaged_losses.push(subtree),
             _ => {}
         }
-        self.map.mark_lost(id, loss);
+        if is_lost {
+            self.map.mark_lost(id, loss);
+        }
         let replica = self.state.replicas.entry(subtree.replica);
         replica.and_modify(|replica| replica.has_lasting_io_error |= is_unreadable);
     }

@@ -17,6 +17,7 @@ use super::{
         group::{Class, GROUP_BLOCKS},
         split_addresses,
     },
+    archive::ARCHIVE_ID,
     map::{
         Map, MissingPage, PageLoss, Subtree,
         page::{PageId, PageOwner, Pointer},
@@ -30,6 +31,8 @@ use crate::{Buffer, FileId, Request};
 
 /// A small write is *hot* if it replaces another one that is at most this many entries older.
 const HOT_VERSION_COUNT: u64 = 1 << 18;
+/// Bounds the search for two adjacent free blocks to several regions.
+const MAX_SKIPPED_GAP_COUNT: usize = 512;
 
 /// What a write-back changes, once its writes are durable.
 #[derive(Default)]
@@ -204,7 +207,8 @@ impl Writer<'_> {
     fn request_page(&mut self, subtree: &Subtree, id: PageId, is_garbage: bool) {
         self.changes.pages.entry(id).or_insert_with(|| {
             let page = MissingPage { subtree: *subtree, id, end_block: 0 };
-            let request = build_read(id.address, Buffer::new(BLOCK_SIZE));
+            let buffer = Buffer::new(id.get_copy_count() * BLOCK_SIZE);
+            let request = build_read(id.get_addresses().start, buffer);
             self.changes.queue.push_back((CheckpointIo::Page { page, is_garbage }, request));
             None
         });
@@ -223,7 +227,8 @@ impl Writer<'_> {
         };
         let node = if let Some(substitute) = self.map.get_substitute(&pointer) {
             // Its own block stays used too, in case that is what fails.
-            self.changes.outcome.inventory.leaked_block_count += pointer.data_block_count + 1;
+            self.changes.outcome.inventory.leaked_block_count +=
+                pointer.data_block_count + id.get_copy_count() as u64;
             self.changes.outcome.lost_pages.extend((!is_garbage).then_some((*subtree, id)));
             build_uniform(substitute)
         } else {
@@ -237,22 +242,41 @@ impl Writer<'_> {
                     }
                 },
             };
-            self.changes.record_usage(id.address..id.address + 1, false);
+            self.changes.record_usage(id.get_addresses(), false);
             node
         };
         self.changes.pages.remove(&id);
         let outcome = &mut self.changes.outcome;
-        outcome.inventory.page_count = outcome.inventory.page_count.saturating_sub(1);
+        outcome.inventory.page_count =
+            outcome.inventory.page_count.saturating_sub(id.get_copy_count() as u64);
         outcome.old_pages.push((replica, id));
         Some(node)
     }
 
     fn allocate(&mut self, class: Class, max_count: u64) -> Option<Range<Address>> {
         let addresses = self.allocator.allocate_blocks(class, max_count);
+        self.record_allocation(addresses)
+    }
+
+    fn record_allocation(&mut self, addresses: Option<Range<Address>>) -> Option<Range<Address>> {
         self.changes.is_out_of_space |= addresses.is_none();
         push_range(&mut self.changes.holds, addresses.clone()?);
         self.changes.record_usage(addresses.clone()?, true);
         addresses
+    }
+
+    /// Returns two adjacent addresses, or only one if the free space is too fragmented.
+    fn allocate_page_pair(&mut self) -> Option<Range<Address>> {
+        let mut singles = Vec::new();
+        let mut gaps =
+            (0..MAX_SKIPPED_GAP_COUNT).map_while(|_| self.allocator.allocate_blocks(Class::Map, 2));
+        let pair = gaps.find(|gap| {
+            singles.extend((gap.end - gap.start == 1).then(|| gap.clone()));
+            gap.end - gap.start == 2
+        });
+        let addresses = pair.or_else(|| singles.pop());
+        singles.into_iter().for_each(|gap| self.allocator.release(gap));
+        self.record_allocation(addresses)
     }
 
     /// Writes the data of `run` to `address`, and appends the result to `output`.
@@ -331,13 +355,19 @@ impl Transaction for Writer<'_> {
     ) -> Pointer {
         let (mut bytes, number) = (Buffer::new(BLOCK_SIZE), self.changes.number);
         let summary = encode(&mut bytes, self.map.get_owner(replica, level, number));
-        let Some(Range { start: address, .. }) = self.allocate(Class::Map, 1) else {
-            return summary;
+        // The loss of an interior page would leave `qvol volume recover` nothing of a whole subtree,
+        // and no peer repairs the archive.
+        let addresses = if level > 0 || replica == ARCHIVE_ID {
+            self.allocate_page_pair()
+        } else {
+            self.allocate(Class::Map, 1)
         };
-        let id = PageId { address, checksum: compute_checksum(&bytes), number };
+        let Some(addresses) = addresses else { return summary };
+        let id = PageId::new(addresses.clone(), compute_checksum(&bytes), number);
         self.map.insert_page(replica, id, &bytes);
-        self.changes.outcome.inventory.page_count += 1;
-        self.changes.write(Self::PAGE_STREAM, address, bytes.freeze());
+        self.changes.outcome.inventory.page_count += id.get_copy_count() as u64;
+        let bytes = bytes.freeze();
+        addresses.for_each(|address| self.changes.write(Self::PAGE_STREAM, address, bytes.clone()));
         Pointer { page: Some(id), ..summary }
     }
 }

@@ -137,14 +137,14 @@ impl WriteBack {
         is_garbage: bool,
         (bytes, errors): (Buffer, PageErrors),
     ) {
-        let is_intact = store.map.verify_page(&page.subtree, page.id, &bytes);
-        if !is_intact && is_garbage {
+        let mut copies = store.map.verify_copies(&page.subtree, page.id, bytes);
+        if is_garbage && copies.is_empty() {
             tracing::error!("a freed page of a map is unreadable; the next start frees its blocks");
             store.map.mark_lost(page.id, PageLoss::Final);
-        } else if !is_intact {
-            store.report_lost_page(page, &errors);
+        } else if !is_garbage && copies.len() < page.id.get_copy_count() {
+            store.report_bad_page(page, &errors, copies.is_empty());
         }
-        self.changes.finish_page_read(page.id, is_intact.then_some(bytes));
+        self.changes.finish_page_read(page.id, copies.pop());
     }
 
     fn has_garbage_to_free(&self) -> bool {

@@ -153,6 +153,11 @@ impl RingScan {
         Ok(())
     }
 
+    /// Returns the frames since the checkpoint, torn ones included.
+    pub fn into_frames(self) -> Vec<Frame<BatchHeader>> {
+        self.frames.into_values().collect()
+    }
+
     /// Applies each batch that may have been acknowledged, and records those that are lost.
     pub fn replay(&mut self, replay: &mut Replay<impl ReplicaState>) {
         if self.is_older_than_checkpoint() {

@@ -2,11 +2,11 @@
 
 use std::{cell::RefCell, ops::Range};
 
-use qvol_core::{BlockContent, Operation, Storage, compute_checksum};
-use qvol_storage::{EngineOptions, FileId, Request, Side};
+use qvol_core::{BlockContent, Entry, Operation, Storage, compute_checksum};
+use qvol_storage::{EngineOptions, FileId, Request, Side, SimulatedDisk};
 
 use crate::{
-    damage::create_checkpointed,
+    damage::{create_checkpointed, edit_metadata},
     files::{MAY_FORMAT, create_directory, open_harness},
     filtered_disk::FilteredDisk,
     harness::{
@@ -30,8 +30,9 @@ fn list_corrupt_blocks(harness: &mut Harness<impl TestDisk>, blocks: Range<u64>)
         .collect()
 }
 
-#[test]
-fn stop_in_the_middle_of_a_checkpoint_loses_nothing() {
+/// Returns a disk just before a checkpoint's first write, the files in the order of their writes,
+/// the new frame, and the one entry of its tail. The old frame is shorter and has another entry.
+fn create_disk_before_checkpoint() -> (SimulatedDisk, [FileId; 2], Vec<u8>, Entry) {
     let (mut harness, options) = (create_checkpointed(), EngineOptions::for_simulation());
     harness.append_entry(FIRST, build_entry(2, build_legacy_write(0..2, 2))).unwrap();
     harness.checkpoint();
@@ -51,16 +52,48 @@ fn stop_in_the_middle_of_a_checkpoint_loses_nothing() {
     Harness::open(FilteredDisk::new(&mut disk, filter), options)
         .run_until(|_| first_write.borrow().is_some());
     let (first_copy, frame) = first_write.take().unwrap();
-    // The new frame is longer than the old one, so a torn copy has both old and missing blocks.
-    for copy in [first_copy, first_copy ^ 1] {
+    (disk, [first_copy, first_copy ^ 1].map(FileId::Checkpoint), frame, entry)
+}
+
+fn assert_entries(disk: &SimulatedDisk, tail_entry: &Entry) {
+    let mut harness = Harness::open(disk.clone(), EngineOptions::for_simulation());
+    assert!(harness.get_tail(FIRST).iter().eq([tail_entry]), "the tail has other data");
+    harness.assert_data(FIRST, 0..2, COLLIDING_SEED + 6);
+    assert_eq!(harness.damaged, []);
+}
+
+/// Checks the start after each page of both copies' writes, with and without the metadata's page.
+fn check_torn_checkpoints(convert_frame: fn(&mut [u8])) {
+    let (mut disk, files, mut frame, entry) = create_disk_before_checkpoint();
+    let mut old_frame = disk.read_file(files[0]);
+    [&mut frame, &mut old_frame].into_iter().for_each(|frame| convert_frame(frame));
+    files.into_iter().for_each(|file| disk.overwrite_bytes(file, 0, &old_frame));
+    for file in files {
         for length in (4096..=frame.len()).step_by(4096) {
-            disk.overwrite_bytes(FileId::Checkpoint(copy), 0, &frame[..length]);
-            let harness = Harness::open(disk.clone(), options);
-            let tail = harness.get_tail(FIRST);
-            assert!(tail.iter().eq([&entry]), "copy {copy} was written up to byte {length}");
-            assert_eq!(harness.damaged, []);
+            disk.overwrite_bytes(file, 0, &frame[..length]);
+            for metadata in [&old_frame[..4096], &frame[..4096]] {
+                disk.overwrite_bytes(file, 0, metadata);
+                assert_entries(&disk, &entry);
+            }
         }
     }
+}
+
+#[test]
+fn stop_in_the_middle_of_a_checkpoint_loses_nothing() {
+    check_torn_checkpoints(|_| {});
+}
+
+#[test]
+fn stop_in_the_middle_of_the_last_checkpoint_before_an_upgrade_loses_nothing() {
+    // Versions 2 and 3 lack the seventh varint of the header, the hash of the payloads.
+    check_torn_checkpoints(|frame| {
+        let ends = Vec::from_iter((24..).filter(|&index| frame[index] < 0x80).take(7));
+        frame.copy_within(ends[6] + 1..4096, ends[5] + 1);
+        let length = u32::from_le_bytes(frame[12..16].try_into().unwrap());
+        frame[12..16].copy_from_slice(&(length - (ends[6] - ends[5]) as u32).to_le_bytes());
+        edit_metadata(frame, |metadata| metadata[8] -= 2);
+    });
 }
 
 #[test]
@@ -131,8 +164,21 @@ fn new_block_whose_write_the_device_lost_is_corrupt() {
     }
 }
 
+/// An expected failure. See `journal/bug-linear-block-checksum.md`.
+#[test]
+#[should_panic(expected = "the zeroed block is served")]
+fn legacy_block_that_the_device_has_zeroed_is_corrupt() {
+    let mut harness = create_checkpointed();
+    harness.apply(FIRST, build_legacy_write(0..4, 2)).unwrap();
+    harness.checkpoint();
+    let (file, offset) = harness.locate_data(FIRST, 1, Side::A);
+    harness.get_disk_mut().overwrite_bytes(file, offset, &[0; 4096]);
+    assert!(list_corrupt_blocks(&mut harness, 0..4) == [1], "the zeroed block is served");
+}
+
 repeat_on_mapped_layout! {
     stop_in_the_middle_of_a_checkpoint_loses_nothing,
+    stop_in_the_middle_of_the_last_checkpoint_before_an_upgrade_loses_nothing,
     unreadable_block_is_corrupt,
     blocks_that_are_cut_off_a_real_file_are_corrupt,
     unreadable_block_of_a_large_tail_entry_hides_its_data,

@@ -161,25 +161,28 @@ fn entry_in_the_last_batch_of_format_1_is_unconfirmed_only_if_the_ring_has_colli
     }
 }
 
+/// An expected failure. See `journal/bug-migration-trusted-last-batch.md`.
+#[test]
+#[should_panic(expected = "the torn block is served")]
+fn committed_entry_in_a_torn_batch_of_format_1_is_not_served_although_its_block_collides() {
+    let mut disk = load_sample(1, 0);
+    let offset = find_last_payload(&disk);
+    replace_with_colliding_block(&mut disk, FileId::Wal, offset);
+    let run = Harness::open(disk, EngineOptions::for_simulation()).read(FIRST, 0..1).remove(0);
+    let whole = BlockContent::Data(convert_to_legacy(build_data(0..1, 4)));
+    assert!([whole, BlockContent::Corrupt].contains(&run.content), "the torn block is served");
+}
+
 #[test]
 fn torn_checkpoint_of_a_released_format_is_not_used_although_its_blocks_collide() {
     for (version, copy) in (1..=3).flat_map(|version| [(version, 0), (version, 1)]) {
-        for is_first_copy in [false, true] {
-            let (mut disk, file) = (load_sample(version, 0), FileId::Checkpoint(copy));
-            replace_with_colliding_block(&mut disk, file, 4096);
-            if is_first_copy {
-                let mut frame = disk.read_file(file);
-                // The header starts with the checkpoint's number.
-                edit_metadata(&mut frame, |metadata| metadata[24] += 1);
-                disk.overwrite_bytes(file, 0, &frame);
-            }
-            let mut harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});
-            if is_first_copy {
-                assert_sample(&mut harness);
-            } else {
-                assert!(!harness.get_tail(FIRST)[0].operation.is_well_formed());
-            }
-        }
+        let mut disk = load_sample(version, 0);
+        replace_with_colliding_block(&mut disk, FileId::Checkpoint(copy), 4096);
+        assert_sample(&mut Harness::open(disk.clone(), EngineOptions::for_simulation()));
+        // Without the WAL's first batch, nothing shows which copy of the tail entry is torn.
+        disk.overwrite_bytes(FileId::Wal, 0, &[0; 512]);
+        let harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});
+        assert!(!harness.get_tail(FIRST)[0].operation.is_well_formed());
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use qvol_core::{BlockContent, Query, QueryResult, ReplicaId, Storage, StorageError};
+use qvol_core::{
+    BlockContent, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, VolumeId,
+};
 use qvol_storage::{EngineOptions, FileId, Layout, Request, SectorDefect, Side, SimulatedDisk};
 use rangemap::RangeSet;
 
@@ -83,6 +85,46 @@ fn damaged_root_causes_doubt_at_the_start() {
 }
 
 #[test]
+fn replica_with_a_damaged_root_is_recovered_whole() {
+    for defect in SectorDefect::ALL {
+        let mut harness = create_with_two_levels();
+        let (file, offset) = harness.locate_block(FIRST, 0, Side::A).pages[0];
+        harness.write(FIRST, 5..6, 3);
+        let mut harness = harness.restart(|disk| disk.damage_sector(file, offset, defect));
+        assert_eq!(harness.damaged, [FIRST]);
+        harness.clear_damage(FIRST, RECOVERY_INDEX);
+        for _ in 0..2 {
+            harness.assert_data(FIRST, 0..4, 1);
+            harness.assert_data(FIRST, 5..6, 3);
+            harness.assert_data(FIRST, 1000..1001, 2);
+            harness.write(FIRST, 6..7, 3);
+            harness.checkpoint();
+            harness = harness.restart(|_| {});
+        }
+    }
+}
+
+#[test]
+fn one_damaged_page_loses_no_tombstone() {
+    LAYOUT.set(Layout::Mapped);
+    let mut harness = create_checkpointed();
+    (0..100)
+        .for_each(|id| harness.put_record(RecordKey::Tombstone(VolumeId(id)), "tombstone".into()));
+    harness.write(FIRST, 0..1, 2);
+    harness.checkpoint();
+    let data = harness.get_disk().read_file(DATA);
+    assert!(data.windows(9).any(|bytes| bytes == b"tombstone"), "no tombstone is archived");
+    for (page, offset) in data.chunks(4096).zip((0..).step_by(4096)) {
+        if page != [0; 4096] {
+            let mut disk = harness.get_disk().clone();
+            disk.corrupt_byte(DATA, offset + 40);
+            let records = Harness::open(disk, harness.options).list_records();
+            assert!(records == harness.list_records(), "with damage at offset {offset}");
+        }
+    }
+}
+
+#[test]
 fn older_content_of_a_page_causes_doubt() {
     let mut harness = create_with_two_levels();
     let (_, old_offset) = harness.locate_page(FIRST, 0);
@@ -160,7 +202,9 @@ fn damaged_free_space_is_rebuilt_and_costs_no_replica() {
 fn blocks_below_a_lost_page_are_freed_by_the_start_after_its_deletion() {
     let mut harness = create_with_two_levels();
     let (file, offset) = harness.locate_block(FIRST, 0, Side::A).pages[0];
-    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset + 40));
+    let mut harness = harness.restart(|disk| {
+        (0..2).for_each(|copy| disk.corrupt_byte(file, offset + copy * 4096 + 40));
+    });
     harness.delete_replica(FIRST);
     harness.checkpoint();
     assert!(harness.check_space().leaked_block_count > SCATTERED_COUNT);

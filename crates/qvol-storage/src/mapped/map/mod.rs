@@ -88,40 +88,38 @@ impl Map {
         PageOwner { salt: self.salt, replica, level, number }
     }
 
-    /// Whether `bytes` are the page `id` of `subtree`.
-    pub fn verify_page(&self, subtree: &Subtree, id: PageId, bytes: &[u8]) -> bool {
-        bytes.len() == BLOCK_SIZE
-            && page::verify_page(
-                bytes,
-                id,
-                self.get_owner(subtree.replica, subtree.level, id.number),
-            )
+    /// Returns those of the copies in `bytes` that are the page `id` of `subtree`.
+    pub fn verify_copies(&self, subtree: &Subtree, id: PageId, mut bytes: Buffer) -> Vec<Buffer> {
+        let owner = self.get_owner(subtree.replica, subtree.level, id.number);
+        let copies = (0..id.get_copy_count()).map(|_| bytes.split_to(BLOCK_SIZE));
+        copies.filter(|copy| page::verify_page(copy, id, owner)).collect()
     }
 
-    /// Returns the page `id` of `subtree`, unless it does not verify. This blocks.
-    pub fn read_page(
+    /// Returns the copies of the page `id` of `subtree` that verify. This blocks.
+    pub fn read_copies(
         &self,
         disk: &mut impl Disk,
         subtree: &Subtree,
         id: PageId,
-    ) -> Result<Option<Buffer>, DiskError> {
-        let (file, index) = FileId::locate_address(id.address);
-        let (bytes, _) = read_sectors(disk, file, index * BLOCK_BYTES, Buffer::new(BLOCK_SIZE))?;
-        Ok(self.verify_page(subtree, id, &bytes).then_some(bytes))
+    ) -> Result<Vec<Buffer>, DiskError> {
+        let (file, index) = FileId::locate_address(id.get_addresses().start);
+        let buffer = Buffer::new(id.get_copy_count() * BLOCK_SIZE);
+        let (bytes, _) = read_sectors(disk, file, index * BLOCK_BYTES, buffer)?;
+        Ok(self.verify_copies(subtree, id, bytes))
     }
 
     pub fn get_page(&mut self, replica: ReplicaId, id: PageId) -> Option<&[u8]> {
-        self.cache.get((replica, id.address), id)
+        self.cache.get((replica, id.get_addresses().start), id)
     }
 
     /// Caches a page that is verified or new.
     pub fn insert_page(&mut self, replica: ReplicaId, id: PageId, bytes: &[u8]) {
-        self.cache.insert((replica, id.address), id, bytes);
+        self.cache.insert((replica, id.get_addresses().start), id, bytes);
     }
 
     /// Forgets a page that no tree refers to.
     pub fn remove_page(&mut self, replica: ReplicaId, id: PageId) {
-        self.cache.remove((replica, id.address));
+        self.cache.remove((replica, id.get_addresses().start));
         self.lost_pages.remove(&id);
     }
 

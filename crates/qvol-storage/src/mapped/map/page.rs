@@ -32,10 +32,31 @@ const _: () = assert!(MAX_BLOCK_COUNT <= u32::MAX as u64, "block indexes are sto
 /// Names a page by its content, so that an older or a foreign page at its address does not verify.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PageId {
-    pub address: Address,
+    /// It may include [`Self::DUPLICATED`]. See [`Self::get_addresses`].
+    address: Address,
     pub checksum: u32,
     /// The low bits of the number of the checkpoint that first refers to the page.
     pub number: u32,
+}
+
+impl PageId {
+    /// The next address holds a second copy.
+    const DUPLICATED: Address = 1 << 62;
+
+    /// `addresses` are those of one or two copies.
+    pub fn new(addresses: Range<Address>, checksum: u32, number: u32) -> Self {
+        let flag = if addresses.end - addresses.start > 1 { Self::DUPLICATED } else { 0 };
+        Self { address: addresses.start | flag, checksum, number }
+    }
+
+    pub fn get_copy_count(&self) -> usize {
+        1 + usize::from(self.address & Self::DUPLICATED != 0)
+    }
+
+    pub fn get_addresses(&self) -> Range<Address> {
+        let start = self.address & !Self::DUPLICATED;
+        start..start + self.get_copy_count() as u64
+    }
 }
 
 /// Refers to the map of a range of blocks, and summarizes it.

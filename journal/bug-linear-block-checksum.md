@@ -16,10 +16,12 @@ data has 0 there, which means CRC32C, so nothing is converted. The scrub compare
 the XXH3 of what it writes next, and the old block would then pass for the new one.
 
 **Left.** A block that an earlier version wrote keeps its CRC32C until it is overwritten. If the device silently zeroes such a
-block, and it has a zero block's CRC32C, only the scrub's comparison reports it.
+block, and it has a zero block's CRC32C, only the scrub's comparison reports it. The expected failure
+`legacy_block_that_the_device_has_zeroed_is_corrupt` shows that. A scrub could give such blocks new checksums; that is untried.
 
 **Tests.** `colliding_checksums::new_block_whose_write_the_device_lost_is_corrupt` on both layouts,
 `checksum_is_verified_only_by_its_own_algorithm`, and `different_blocks_with_one_legacy_checksum_conflict`. The loads of the
 simulator, the storage crash tests, `qvol check` and the audit now write colliding blocks and zero blocks.
 
-**Cost.** Data directory versions 4 and 5, and wire version 3.
+**Cost.** Data directory versions 4 and 5, and wire version 3. In a release build on a busy machine, three runs took 130 to 370 ns for a
+block's XXH3, and 125 to 148 ns for its CRC32C.

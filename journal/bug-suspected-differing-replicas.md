@@ -20,4 +20,6 @@ or if none counts as complete. Each lagging member knew and reported what it lac
 ## Two loads that read wrong blocks
 
 Two independent model-run loads with colliding CRC32Cs read wrong blocks after power cuts and after kills, which is the symptom of the
-[torn checkpoint](bug-torn-checkpoint.md). RESULT
+[torn checkpoint](bug-torn-checkpoint.md). Neither was traced block by block. With that fix and the new block checksum, the first
+passes with its original seed and duration (115 power cuts, against 225 on the original machine), and the second with 26 kills and
+38 stops on the mapped layout. Each ran once.

@@ -20,7 +20,7 @@ from harness.dev_cluster import DevCluster
 from harness.disks import XFS_DISK
 from harness.nbd_client import WRITE
 from harness.network import limit_egress_rates, restart_with_own_group
-from harness.processes import read_log, start_thread
+from harness.processes import read_log, run_command, start_thread
 from harness.verdicts import BugShown, Skipped, check_promise, register_case, wait_until
 
 
@@ -230,3 +230,26 @@ def crash_in_joint_step():
         outcome == "done",
         f"with two old voters up and complete, a write gave {outcome}",
     )
+
+
+@register_case()
+def voter_that_missed_activation():
+    """node2's disk delays the activation, so that node3 dies with a pending replica."""
+    cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node2"])
+    cluster.create_volume("first")
+    run_command("fsfreeze", "--freeze", cluster.disks["node2"].mount_point)
+    try:
+        create = cluster.start_cli("volume create disk --size 1GiB", log_name="create")
+        time.sleep(0.5)
+        cluster.kill_nodes("node3")
+    finally:
+        run_command("fsfreeze", "--unfreeze", cluster.disks["node2"].mount_point)
+    if not wait_until(lambda: create.poll() == 0, 15):
+        raise Skipped("node3 died before it had created its replica")
+    client = cluster.connect_client("node1", "disk@guest")
+    client.write_block(0)
+    cluster.kill_nodes("node2")
+    time.sleep(8)  # The controller resigns after 5 s without a quorum.
+    cluster.start_nodes("node3")
+    outcome = client.try_write_block(1)
+    check_promise(outcome == "done", f"with two hosts up, a write gave {outcome}")

@@ -127,6 +127,7 @@ impl<S: Storage> Shard<S> {
             Message::Locate(volume) => replicas.shorten_idle_lease(context, volume),
             Message::Location(location) => {
                 replicas.retire_replicas(context, disk, &location);
+                replicas.activate_voter(context, disk, &location.config);
                 replicas.depose_outdated_controller(context, &location);
                 if location.is_committed && location.config.is_deleted {
                     context.incidents.remove_volume(location.config.volume);

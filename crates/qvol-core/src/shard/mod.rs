@@ -101,6 +101,10 @@ impl<S: Storage> ReplicaSet<S> {
     ) {
         if matches!(request, ReplicaRequest::PreVote { .. }) {
             self.replicas.shorten_idle_lease(context, address.volume);
+            if self.replicas.get(&address.replica).is_some_and(|it| it.is_pending(address.volume)) {
+                // It can vote once it has the candidate's config.
+                context.send(from, Message::Locate(address.volume));
+            }
         }
         let is_append = matches!(request, ReplicaRequest::Append { .. });
         let reply = match self.replicas.get_mut(&address.replica) {

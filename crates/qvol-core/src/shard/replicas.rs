@@ -137,12 +137,29 @@ impl Replicas {
         else {
             return Ok(());
         };
-        let replica = self.get_mut(&member.replica).ok_or(CallError::NotFound)?;
-        if replica.is_pending(config.volume) {
-            replica.lease = LeaseState::new(context.now);
-            replica.adopt_config(context, disk, config);
-        }
+        self.get(&member.replica).ok_or(CallError::NotFound)?;
+        self.activate_voter(context, disk, &config);
         Ok(())
+    }
+
+    /// Gives `config` to a pending replica that is one of its voters. That replica has promised nothing,
+    /// so this equals a delayed activation, or a delayed `Configure` from the config's controller.
+    pub fn activate_voter(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        config: &Arc<VolumeConfig>,
+    ) {
+        for voter in config.voters.iter().filter(|_| !config.is_deleted) {
+            if Endpoint::from(*voter) == context.get_endpoint()
+                && let Some(replica) = self.get_mut(&voter.replica)
+                && replica.is_pending(config.volume)
+            {
+                replica.lease = LeaseState::new(context.now);
+                replica.record.promised = config.version.epoch;
+                replica.adopt_config(context, disk, config.clone());
+            }
+        }
     }
 
     pub fn record_volume_deletion(&mut self, disk: &mut Disk<impl Storage>, volume: VolumeId) {

@@ -35,13 +35,23 @@ impl World {
         size_bytes: u64,
         placements: &[Vec<NodeIndex>],
     ) -> Vec<VolumeIndex> {
+        self.create_volumes_with_fault(size_bytes, placements, |_| {})
+    }
+
+    /// As [`Self::create_volumes`]. `inject_fault` runs before each volume's activation.
+    pub fn create_volumes_with_fault(
+        &mut self,
+        size_bytes: u64,
+        placements: &[Vec<NodeIndex>],
+        inject_fault: impl FnMut(&mut Self),
+    ) -> Vec<VolumeIndex> {
         let mut volumes = Vec::new();
         for (hosts, index) in placements.iter().zip(self.volumes.len()..) {
             let (id, name) = (VolumeId(self.rng.u64(..)), format!("volume{index}"));
             let volume = Volume { id, name, size_bytes, regions: Vec::new(), origin: None };
             volumes.push((volume, hosts.as_slice()));
         }
-        let indexes = self.activate_volumes(volumes);
+        let indexes = self.activate_volumes(volumes, inject_fault);
         self.publish_catalog();
         indexes
     }
@@ -54,10 +64,14 @@ impl World {
     ) -> VolumeIndex {
         let id = VolumeId(self.rng.u64(..));
         let volume = Volume { id, origin: None, ..self.volumes[deleted_volume].clone() };
-        self.activate_volumes(vec![(volume, hosts)])[0]
+        self.activate_volumes(vec![(volume, hosts)], |_| {})[0]
     }
 
-    fn activate_volumes(&mut self, volumes: Vec<(Volume, &[NodeIndex])>) -> Vec<VolumeIndex> {
+    fn activate_volumes(
+        &mut self,
+        volumes: Vec<(Volume, &[NodeIndex])>,
+        mut inject_fault: impl FnMut(&mut Self),
+    ) -> Vec<VolumeIndex> {
         let mut creations = Vec::new();
         for (volume, hosts) in &volumes {
             let call = HostCall::CreateReplica { volume: volume.id, required_bytes: 0 };
@@ -77,6 +91,7 @@ impl World {
             let mut config =
                 VolumeConfig::new(volume.id, volume.name.clone(), volume.size_bytes, voters);
             config.limits = self.options.limits;
+            inject_fault(self);
             for host in hosts {
                 let call = HostCall::ActivateVolume(Box::new(config.clone()));
                 self.start_call(*host, Call::Host(self.get_node_id(*host), call));

@@ -411,3 +411,20 @@ fn a_candidate_that_hears_a_stale_voter_first_still_asks_its_own_replica() {
         cluster.run_until(TIMEOUT, |world| world.get_controller(VOLUME) != A);
     });
 }
+
+#[test]
+fn a_voter_that_missed_the_activation_completes_a_majority() {
+    run_scenario(|cluster| {
+        let volume =
+            cluster.create_volumes_with_fault(16 * 4096, &[vec![A, B, C]], |it| it.crash(C))[0];
+        let client = cluster.add_client(A, volume);
+        let value = cluster.write(client, X);
+        cluster.cut_power(B);
+        cluster.run_for(TIMEOUT);
+        cluster.start_node(C);
+        assert!(cluster.time_write(client, Y) < from_millis(5000));
+        assert_eq!(cluster.read(client, X), value);
+        cluster.restore_all();
+        cluster.check_replicas_are_identical(volume);
+    });
+}

@@ -3,13 +3,15 @@
 import os
 import random
 import selectors
+import shlex
 import time
 
 from harness.blocks import BLOCK_SIZE, MIB, build_block
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.nbd_client import READ, WRITE, NbdClient
-from harness.verdicts import check_promise, register_case
+from harness.processes import run_command
+from harness.verdicts import check_promise, log_message, register_case
 
 
 def delay_disks(cluster, microseconds):
@@ -101,6 +103,42 @@ def neighbours_with_highest_weight():
     check_promise(
         outcome == "done",
         f"within 30 s, a write of 8 MiB with the default weight gave {outcome}",
+    )
+
+
+@register_case("all_hosts", "dead_host", core_count=4)
+def lowest_weight_on_saturated_link(variant):
+    """All hosts share 2 Gbit/s. 21 guests of the default weight write 256 KiB at depth 16."""
+    run_command(*shlex.split("ip link set lo mtu 9000"))
+    run_command(
+        *shlex.split("tc qdisc add dev lo root tbf rate 2gbit burst 256k latency 50ms")
+    )
+    cluster = DevCluster(3, {"wal_size": "256MiB"})
+    cluster.create_volume()
+    cluster.run_cli("volume set disk --weight 1")
+    for index in range(21):
+        cluster.create_volume(f"heavy{index}", size="16MiB")
+    hosts = list(cluster.nodes)
+    if variant == "dead_host":
+        cluster.kill_nodes(hosts.pop())
+    guest = cluster.connect_client("node1", "disk@guest")
+    guest.write_block(0)
+    bench = cluster.start_cli(
+        "bench --duration 70s --block-size 256KiB --depth 16 --threads 1 --no-read-back",
+        *(cluster.get_uri(hosts[it % len(hosts)], f"heavy{it}") for it in range(21)),
+        log_name="bench",
+    )
+    time.sleep(3)
+    first_epoch, deadline = cluster.show_volume()["epoch"], time.monotonic() + 15
+    outcome = "done"
+    while outcome == "done" and (start := time.monotonic()) < deadline:
+        outcome = guest.try_request(WRITE, 0, os.urandom(4 * MIB))
+        log_message(f"a write took {time.monotonic() - start:.1f} s")
+    assert bench.poll() is None, "the load has ended"
+    epoch_count = cluster.show_volume()["epoch"] - first_epoch
+    check_promise(
+        outcome == "done" and epoch_count <= 2,
+        f"within 30 s, a write of 4 MiB gave {outcome}, with {epoch_count} new epochs",
     )
 
 

@@ -9,6 +9,15 @@ type VirtualTime = u128;
 
 /// Keeps the rounding error of a cost of 1 at the highest weight below 0.1%.
 const VIRTUAL_TIME_SHIFT: u32 = 24;
+/// No weight counts as less than the backlogged flows' total weight, divided by their number plus this.
+/// So high weights delay a flow about as much as this many more flows of its own weight would.
+const EXTRA_FLOW_COUNT: u64 = 16;
+/// A minimum weight lasts for this many arrivals for each item and flow, since raising it visits them all.
+const MIN_WEIGHT_LIFETIME: u64 = 16;
+
+fn compute_duration(cost: u64, weight: u64) -> VirtualTime {
+    (VirtualTime::from(cost) << VIRTUAL_TIME_SHIFT) / VirtualTime::from(weight)
+}
 
 /// What is queued, for one flow or for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -34,6 +43,37 @@ struct Flow {
     backlog: Backlog,
     /// Of its last item, queued or served.
     finish_time: VirtualTime,
+    /// That of its last item.
+    weight: u64,
+    /// The lowest weight that any of its items' times may be computed from.
+    charged_weight: u64,
+}
+
+/// The flows that have a backlog.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct ActiveFlows {
+    flow_count: u64,
+    total_weight: u64,
+}
+
+impl ActiveFlows {
+    fn add_item(&mut self, flow: &mut Flow, weight: u64, cost: u64) {
+        match flow.backlog.item_count {
+            0 => self.flow_count += 1,
+            _ => self.total_weight -= flow.weight,
+        }
+        self.total_weight += weight;
+        flow.weight = weight;
+        flow.backlog.add_item(cost);
+    }
+
+    fn remove_item(&mut self, flow: &mut Flow, cost: u64) {
+        flow.backlog.remove_item(cost);
+        if flow.backlog.item_count == 0 {
+            self.flow_count -= 1;
+            self.total_weight -= flow.weight;
+        }
+    }
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -45,8 +85,8 @@ struct Queued<K, T> {
 }
 
 /// Orders the items of several flows, such as volumes. Each flow stays in order, and flows with a
-/// backlog get cost in proportion to their weights. A cheap item of an idle flow passes every
-/// expensive item, however many flows have one.
+/// backlog get cost in proportion to their weights, with a minimum share. A cheap item of an idle flow
+/// passes every expensive item, however many flows have one.
 ///
 /// The item that would finish first, if all flows were served at once, goes first. The caller bounds
 /// the queue by [`Self::get_backlog`] and [`Self::get_total_backlog`].
@@ -59,6 +99,11 @@ pub struct Scheduler<K, T> {
     /// The latest start time of a served item.
     now: VirtualTime,
     arrival_count: u64,
+    active_flows: ActiveFlows,
+    /// See [`EXTRA_FLOW_COUNT`].
+    min_weight: u64,
+    /// The `arrival_count` from which `min_weight` may fall.
+    min_weight_expiry: u64,
 }
 
 impl<K, T> Default for Scheduler<K, T> {
@@ -69,21 +114,61 @@ impl<K, T> Default for Scheduler<K, T> {
             total_backlog: Backlog::default(),
             now: 0,
             arrival_count: 0,
+            active_flows: ActiveFlows::default(),
+            min_weight: 0,
+            min_weight_expiry: 0,
         }
     }
 }
 
 impl<K: Copy + Ord, T> Scheduler<K, T> {
     pub fn push(&mut self, key: K, weight: Weight, cost: u64, item: T) {
-        let flow = self.flows.entry(key).or_default();
+        let flow =
+            self.flows.entry(key).or_insert(Flow { charged_weight: u64::MAX, ..Flow::default() });
+        self.active_flows.add_item(flow, weight.get().into(), cost);
+        let charged_weight = flow.weight.max(self.min_weight);
+        flow.charged_weight = flow.charged_weight.min(charged_weight);
         let start_time = flow.finish_time.max(self.now);
-        flow.finish_time = start_time
-            + (VirtualTime::from(cost) << VIRTUAL_TIME_SHIFT) / VirtualTime::from(weight.get());
-        flow.backlog.add_item(cost);
+        flow.finish_time = start_time + compute_duration(cost, charged_weight);
         self.total_backlog.add_item(cost);
         self.arrival_count += 1;
         let queued = Queued { key, item, cost, start_time };
         self.items.insert((flow.finish_time, self.arrival_count), queued);
+        self.update_min_weight();
+    }
+
+    fn update_min_weight(&mut self) {
+        let ActiveFlows { flow_count, total_weight } = self.active_flows;
+        let min_weight = total_weight / (flow_count + EXTRA_FLOW_COUNT);
+        if min_weight > self.min_weight * 5 / 4 || self.arrival_count >= self.min_weight_expiry {
+            let visit_count = (self.items.len() + self.flows.len()) as u64;
+            self.min_weight_expiry = self.arrival_count + MIN_WEIGHT_LIFETIME * visit_count;
+            self.min_weight = min_weight;
+            self.apply_min_weight();
+        }
+    }
+
+    /// Reschedules the flows that were charged under a lower `min_weight`. Their items would otherwise
+    /// wait for the whole ratio of the weights.
+    fn apply_min_weight(&mut self) {
+        let (now, min_weight) = (self.now, self.min_weight);
+        let flows = self.flows.iter_mut().filter(|(_, flow)| flow.charged_weight < min_weight);
+        let mut flows = BTreeMap::from_iter(flows);
+        if flows.is_empty() {
+            return;
+        }
+        for flow in flows.values_mut() {
+            (flow.finish_time, flow.charged_weight) = (now, min_weight);
+        }
+        for ((mut finish_time, arrival), mut queued) in std::mem::take(&mut self.items) {
+            if let Some(flow) = flows.get_mut(&queued.key) {
+                queued.start_time = queued.start_time.min(flow.finish_time);
+                finish_time =
+                    finish_time.min(flow.finish_time + compute_duration(queued.cost, min_weight));
+                flow.finish_time = finish_time;
+            }
+            self.items.insert((finish_time, arrival), queued);
+        }
     }
 
     /// Returns the key, the cost and the item that [`Self::pop`] would remove.
@@ -107,7 +192,7 @@ impl<K: Copy + Ord, T> Scheduler<K, T> {
         self.now = self.now.max(queued.start_time);
         self.total_backlog.remove_item(queued.cost);
         if let Some(flow) = self.flows.get_mut(&queued.key) {
-            flow.backlog.remove_item(queued.cost);
+            self.active_flows.remove_item(flow, queued.cost);
         }
         self.remove_idle_flows();
         (queued.key, queued.item)
@@ -132,7 +217,7 @@ impl<K: Copy + Ord, T> Scheduler<K, T> {
             } else if let Some(flow) = self.flows.get_mut(&queued.key) {
                 *refund += finish_time - queued.start_time;
                 flow.finish_time -= finish_time - queued.start_time;
-                flow.backlog.remove_item(queued.cost);
+                self.active_flows.remove_item(flow, queued.cost);
                 self.total_backlog.remove_item(queued.cost);
             }
         }
@@ -193,6 +278,24 @@ mod tests {
             (25, LARGE_COST, 2),
         ]);
         assert!(served.iter().all(|cost| (cost / served[0] - 1.0).abs() < 0.05), "{served:?}");
+    }
+
+    #[test]
+    fn lowest_weight_gets_a_minimum_share_even_if_its_items_came_first() {
+        let mut scheduler = Scheduler::default();
+        let push = |scheduler: &mut Scheduler<u64, ()>, key| {
+            let weight = Weight::try_from(if key == 0 { 1 } else { 10_000 }).unwrap();
+            scheduler.push(key, weight, LARGE_COST, ());
+        };
+        (0..8).flat_map(|key| [key; 16]).for_each(|key| push(&mut scheduler, key));
+        let mut served_keys = Vec::new();
+        for _ in 0..10_000 {
+            let (key, ()) = scheduler.pop().unwrap();
+            served_keys.push(key);
+            push(&mut scheduler, key);
+        }
+        let gaps = Vec::from_iter(served_keys.split(|key| *key == 0).map(<[_]>::len));
+        assert!(gaps.iter().all(|gap| *gap <= 40) && gaps.len() < 500, "{gaps:?}");
     }
 
     #[test]

@@ -8,7 +8,7 @@ from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.guest import Guest
 from harness.nbd_client import READ, TRIM, WRITE
-from harness.processes import read_log
+from harness.processes import read_log, run_command
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
@@ -121,3 +121,27 @@ def rebuild_after_many_discards():
     cluster.kill_nodes("node3")
     is_replaced = bool(wait_until(lambda: cluster.search_logs("replaced node3"), 18, 1))
     check_promise(is_replaced, f"within six times replace_delay, {is_replaced=}")
+
+
+@register_case()
+def declare_exact_under_running_controller():
+    """A replacement would take over two minutes."""
+    cluster = DevCluster(3, {"resync_min_rate": "1MiB", "resync_max_rate": "1MiB"})
+    cluster.create_volume()
+    cluster.fill_volume("node1", 150)
+    cluster.wait_until_healthy(controller="node1")
+    time.sleep(2)
+    cluster.kill_nodes("node3")
+    directory = cluster.nodes["node3"].data_directory
+    original = directory.rename(directory.with_suffix(".original"))
+    run_command("cp", "-a", original, directory)
+    cluster.start_nodes("node3")
+
+    def list_faults():
+        return [it["fault"] for it in cluster.show_volume()["replicas"] if it["fault"]]
+
+    require_condition(lambda: list_faults() == ["lost"], 20, "the doubt")
+    time.sleep(3)  # The controller learns of it.
+    cluster.run_cli("host declare-exact node3")
+    is_readmitted = wait_until(lambda: not list_faults(), 30, 1)
+    check_promise(is_readmitted, f"within 30 s of the declaration, {is_readmitted=}")

@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use qvol_core::{
     CommandOutcome, HostCall, ReplicaAction, ReplicaCommand, ReplicaCondition, Reply, VolumeId,
+    VolumeState,
 };
 use qvol_sim::Damage;
 
@@ -204,5 +205,51 @@ fn a_copy_that_was_declared_exact_keeps_its_vote_through_a_power_loss() {
         }
         [B, C].into_iter().for_each(|node| cluster.start_node(node));
         assert_eq!(cluster.read_via(B, X), value);
+    });
+}
+
+#[test]
+fn a_voter_that_was_rolled_back_to_pending_has_no_vote() {
+    run_scenario(|cluster| {
+        let mut snapshot = None;
+        let take_snapshot = |world: &mut World| snapshot = world.take_snapshot(C);
+        let volume =
+            cluster.create_volumes_with_fault(16 * 4096, &[vec![A, B, C]], take_snapshot)[0];
+        let client = cluster.add_client(D, volume);
+        cluster.write(client, Y);
+        cluster.run_for(from_millis(2500));
+        cluster.block_resync(&[B]);
+        let value = cluster.write_without(&[B], client, X);
+        cluster.run_for(from_millis(2500));
+        cluster.cut_power(A);
+        cluster.restore_data_disk(snapshot.unwrap());
+        cluster.run_for(TIMEOUT);
+        cluster.start_node(C);
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, TIMEOUT);
+        cluster.start_node(A);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn a_running_controller_readmits_a_copy_that_was_declared_exact() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        // So that it stays a member.
+        cluster.intercept(Action::Drop, ANY, ANY, |message| {
+            matches!(message, Message::ReplicaAllocated { .. })
+        });
+        cluster.copy_directory(C);
+        cluster.start_node(C);
+        cluster.run_for(TIMEOUT);
+        cluster.write(client, X);
+        let (status, epoch_count) = (cluster.get_host_status(C), cluster.count_epochs(VOLUME));
+        assert!(status.replicas.iter().any(|it| it.condition == ReplicaCondition::Copied));
+        let call = HostCall::DeclareCopyExact { boot_number: status.boot_number };
+        assert_eq!(cluster.call_host(C, call), Ok(Reply::Done));
+        cluster.run_for(TIMEOUT);
+        assert_eq!(cluster.get_volume_status(A, VOLUME).unwrap().state, VolumeState::Healthy);
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
     });
 }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use qvol_core::HostCall;
+use qvol_core::{CommandAction, CommandOutcome, HostCall, LimitsChange, Reply};
 use qvol_sim::from_micros;
 use qvol_storage::{DeviceCosts, EngineOptions};
 
@@ -268,4 +268,59 @@ fn a_slow_majority_serves_45_volumes_at_depth_16_within_10_s_across_a_restart() 
 #[test]
 fn a_slow_majority_serves_45_volumes_at_depth_128_within_30_s() {
     assert!(measure_slow_majority(128, false) < 30 * SECOND);
+}
+
+/// B falls behind and is not slow enough to be skipped. Then the quorum needs it.
+#[test]
+fn a_light_write_does_not_wait_for_the_committed_backlog_of_a_needed_member() {
+    let mut cluster = start_cluster(3, EngineOptions::default().wal_bytes);
+    let mut guests = Guest::start_all(&mut cluster, 32 * MIB, &[A; 11]);
+    let light_writes = Load { interval: from_millis(5), ..Load::random(Access::Fill, 4 * KIB, 1) };
+    let large_writes = Load { interval: from_millis(50), ..LARGE_WRITES };
+    for (index, guest) in guests.iter_mut().enumerate() {
+        guest.load = Some(if index < 5 { light_writes } else { large_writes });
+    }
+    let (sync_delay, operation_time) = (from_millis(5), from_millis(3));
+    for node in [A, C] {
+        cluster.set_disk_conditions(node, DiskConditions { sync_delay, ..Default::default() });
+    }
+    run_guests(&mut cluster, &mut guests, SECOND);
+    cluster.set_disk_conditions(B, DiskConditions { operation_time, ..Default::default() });
+    run_guests(&mut cluster, &mut guests, 8 * SECOND);
+    cluster.crash(C);
+    let period = run_guests(&mut cluster, &mut guests, 10 * SECOND);
+    let longest_wait = find_longest_wait(&cluster, &guests[..5], &period);
+    assert!(longest_wait < 3 * SECOND, "{longest_wait:?}");
+}
+
+/// Returns the longest wait of a guest of weight 1 beside 7 of weight 10,000.
+fn measure_lowest_weight(saturate: impl Fn(&mut Cluster)) -> Duration {
+    let mut cluster = start_cluster(3, 32 * MIB);
+    let mut guests = Guest::start_all(&mut cluster, VOLUME_BYTES, &[A; 8]);
+    for (index, guest) in guests.iter_mut().enumerate() {
+        let (weight, queue_depth) = if index == 0 { (Some(1), 4) } else { (Some(10_000), 8) };
+        let change = LimitsChange { requests_per_second: None, bytes_per_second: None, weight };
+        let command = cluster.build_command(guest.volume, CommandAction::SetLimits(change));
+        let token = cluster.start_call(A, command);
+        assert_eq!(cluster.wait_for_call(token), Ok(Reply::Outcome(CommandOutcome::Done)));
+        guest.load = Some(Load { queue_depth, ..LARGE_WRITES });
+    }
+    saturate(&mut cluster);
+    let reaction_counts = count_reactions(&mut cluster);
+    let period = run_guests(&mut cluster, &mut guests, 8 * SECOND);
+    assert_eq!(count_reactions(&mut cluster), reaction_counts);
+    find_longest_wait(&cluster, &guests[..1], &period)
+}
+
+#[test]
+fn the_lowest_weight_keeps_a_share_of_a_saturated_link() {
+    let longest_wait = measure_lowest_weight(|it| it.link_conditions.bytes_per_second = 100 * MIB);
+    assert!(longest_wait < 5 * SECOND, "{longest_wait:?}");
+}
+
+#[test]
+fn the_lowest_weight_keeps_a_share_of_a_saturated_disk() {
+    let costs = DeviceCosts { mebibyte_time: from_millis(16), ..DEVICE };
+    let longest_wait = measure_lowest_weight(|cluster| set_costs(cluster, &[A, B, C], costs));
+    assert!(longest_wait < 5 * SECOND, "{longest_wait:?}");
 }

@@ -36,10 +36,6 @@ pub(super) struct Confirmations {
     /// How long the rounds in flight may make no progress before every member is asked.
     hedge_delay: Duration,
     backoff: Backoff,
-    /// When the oldest round in flight became the oldest.
-    awaited_since: Duration,
-    /// See [`Self::record_intact_reply`].
-    needs_lost_member: bool,
 }
 
 impl Confirmations {
@@ -70,18 +66,6 @@ impl Confirmations {
         context.latencies.record_reply(member, Exchange::Confirm, latency, context.now);
     }
 
-    /// A member that this epoch counts as lost has answered a round as an intact replica does: the
-    /// report of its loss came from another machine under its name, or its doubt has ended.
-    pub fn record_intact_reply(&mut self, context: &Context) {
-        self.needs_lost_member |= self.confirmed_round < self.sent_round
-            && context.get_elapsed(self.awaited_since) > context.settings.failure_timeout;
-    }
-
-    /// Whether a round is overdue that a lost member could confirm in a new epoch.
-    pub fn needs_lost_member(&self) -> bool {
-        self.needs_lost_member
-    }
-
     pub fn remove_former_members(&mut self, group: &Group) {
         self.members.retain(|member, _| group.find_index(*member).is_some());
     }
@@ -97,7 +81,6 @@ impl Confirmations {
             .rfind(|round| group.has_quorum(|it| self.has_confirmed(it.get_member(), *round)))
         {
             self.confirmed_round = round;
-            (self.awaited_since, self.needs_lost_member) = (context.now, false);
             self.backoff = Backoff::after(context.now, self.hedge_delay);
         }
         if self.requested_round > self.sent_round
@@ -128,7 +111,6 @@ impl Confirmations {
         let delays = self.asked.iter().map(|it| get_latency(*it).get_hedge_delay(&alternative));
         self.hedge_delay = delays.max().unwrap_or(LEASE_INTERVAL);
         if self.confirmed_round + 1 == self.sent_round {
-            self.awaited_since = context.now;
             self.backoff = Backoff::after(context.now, self.hedge_delay);
         }
     }

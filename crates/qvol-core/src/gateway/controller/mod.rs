@@ -157,7 +157,7 @@ impl Controller {
     pub fn needs_new_epoch(&self, context: &Context) -> bool {
         let mut refusals = self.get_followers().iter().filter_map(Follower::get_refused_since);
         refusals.any(|since| context.get_elapsed(since) > context.settings.failure_timeout)
-            || self.confirmations.needs_lost_member()
+            || self.get_followers().iter().any(|follower| follower.is_intact_again(context))
     }
 
     /// Returns the nodes that could take over from this one, the best first.
@@ -212,12 +212,8 @@ impl Controller {
         member: Member,
         reply: ReplicaReply,
     ) {
+        self.replication.handle_lost_reply(member, &reply, context.now);
         match reply {
-            ReplicaReply::Confirmed { .. } | ReplicaReply::NeedsConfig
-                if self.get_config().has_voter(member.replica) =>
-            {
-                self.confirmations.record_intact_reply(context)
-            }
             _ if !Reads::is_repair_source(self.replication.get_group(), member) => {}
             ReplicaReply::NoCopy => self.membership.record_missing_copy(member.replica),
             ReplicaReply::QueryResult { token, result: QueryResult::Blocks(runs), .. } => {

@@ -6,7 +6,7 @@ use rangemap::RangeSet;
 
 use super::send_window::SendWindow;
 use crate::{
-    ConfigVersion, LogIndex, Member, MemberState, ReplicaReport,
+    ConfigVersion, LogIndex, Member, MemberState, ReplicaReply, ReplicaReport,
     context::Context,
     flow::{Backoff, Exchange},
     timing::{
@@ -29,6 +29,8 @@ pub(crate) struct Follower {
     is_idle: bool,
     pub(super) report: Option<ReplicaReport>,
     is_lost: bool,
+    /// From the first to the last intact answer to a lease, since the member last reported its loss.
+    intact_period: Option<Range<Duration>>,
     /// Since when the member has refused this epoch for a higher promise.
     pub(super) refused_since: Option<Duration>,
     /// Uncommitted indexes that are durable on the member.
@@ -50,6 +52,7 @@ impl Follower {
             is_idle: false,
             report: None,
             is_lost: false,
+            intact_period: None,
             refused_since: None,
             acknowledged: RangeSet::new(),
             skipped_until: None,
@@ -103,6 +106,23 @@ impl Follower {
         self.rewind(commit_index);
         self.acknowledged.clear();
         (self.is_lost, self.config_version) = (true, ConfigVersion::default());
+    }
+
+    pub(super) fn record_lost_reply(&mut self, reply: &ReplicaReply, now: Duration) {
+        match reply {
+            ReplicaReply::Lost => self.intact_period = None,
+            ReplicaReply::Report(_) | ReplicaReply::NeedsConfig | ReplicaReply::Refused { .. } => {
+                self.intact_period.get_or_insert(now..now).end = now;
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether this epoch counts the member as lost although it is intact: its doubt has ended, or the
+    /// report came from another machine under its name. One reply may only have been delayed.
+    pub fn is_intact_again(&self, context: &Context) -> bool {
+        (self.intact_period.as_ref())
+            .is_some_and(|period| period.end - period.start > context.settings.failure_timeout)
     }
 
     /// Takes a reply that accepts this epoch.

@@ -281,6 +281,13 @@ impl Replication {
         None
     }
 
+    /// Takes a reply of `member`, which is lost or is no follower.
+    pub fn handle_lost_reply(&mut self, member: Member, reply: &ReplicaReply, now: Duration) {
+        if let Some(index) = self.group.find_index(member) {
+            self.group.get_followers_mut()[index].record_lost_reply(reply, now);
+        }
+    }
+
     fn handle_ack(
         &mut self,
         context: &mut Context,
@@ -378,12 +385,25 @@ impl Replication {
         self.send_lease(context, follower_index);
     }
 
+    fn is_dispensable(&self, context: &Context, follower_index: usize) -> bool {
+        let member = self.group.get_followers()[follower_index].get_member();
+        self.group.has_quorum(|other| {
+            other.get_member() != member && other.is_following() && other.is_reachable(context)
+        })
+    }
+
+    /// Whether a late commit needs the member, and waits there behind entries that are committed.
+    fn is_backlog_blocking(&self, context: &Context, follower_index: usize) -> bool {
+        let follower = &self.group.get_followers()[follower_index];
+        self.log.get_commit_delay(context) >= SKIP_DURATION
+            && follower.is_behind(self.log.get_commit_index())
+            && follower.is_reachable(context)
+            && !self.is_dispensable(context, follower_index)
+    }
+
     /// Stops sending to the member, unless the quorum cannot do without it.
     fn skip_follower(&mut self, context: &mut Context, follower_index: usize) {
-        let member = self.group.get_followers()[follower_index].get_member();
-        let is_dispensable = self.group.has_quorum(|other| {
-            other.get_member() != member && other.is_following() && other.is_reachable(context)
-        });
+        let is_dispensable = self.is_dispensable(context, follower_index);
         let follower = &mut self.group.get_followers_mut()[follower_index];
         if is_dispensable {
             follower.skip(context, self.log.get_commit_index());
@@ -400,9 +420,6 @@ impl Replication {
     /// Sends the controller's repeated state: whether it makes progress, and who resyncs from whom.
     pub fn send_lease(&self, context: &mut Context, follower_index: usize) {
         let follower = &self.group.get_followers()[follower_index];
-        if follower.is_lost() {
-            return;
-        }
         // A lease can overtake entries, which would then look like holes and start a resync.
         let last_delivered = follower.window.get_first_index().map_or(u64::MAX, |index| index - 1);
         let is_committing = self.is_committing(context);
@@ -559,6 +576,11 @@ impl Replication {
     pub fn tick(&mut self, context: &mut Context) {
         let is_stuck = self.log.get_commit_delay(context) >= MAX_COMMIT_DELAY;
         for index in 0..self.group.get_followers().len() {
+            if self.is_backlog_blocking(context, index) {
+                self.skip_follower(context, index);
+                // The lease drops the entries that are in the shard's queue.
+                self.send_lease(context, index);
+            }
             let must_skip = self.update_lag(context, index);
             let follower = &mut self.group.get_followers_mut()[index];
             if must_skip {

@@ -1,0 +1,13 @@
+# Large writes wait over 10 s for a slow disk in the only majority (open)
+
+**Found by** the audit on separate machines. An independent model-run test of the documented limits repeated it.
+
+**Symptom.** On a disk of 100 operations a second, writes of 1 MiB at depth 16 wait 19 s with two such volumes, and up to 38 s with six.
+
+**Cause.** The volumes get about 2 MiB/s together, although the device takes 15 to 27 MiB/s in bursts. By reading: the write-back of other guests' scattered blocks takes
+such a disk about a minute, and `WalCredit` spreads the WAL's free space over that time. A staged payload counts in full, although it takes no space in the WAL.
+
+**Left to try.** Leave staged payloads out of the credit. That also changes the bounds on the write-back and on memory, and does not help a block that is overwritten again
+before a side is free.
+
+**Test.** The case `stalls.slow_disk_in_only_majority.all_writers`, an expected failure.

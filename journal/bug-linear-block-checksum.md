@@ -15,9 +15,10 @@ data has 0 there, which means CRC32C, so nothing is converted. The scrub compare
 **Rejected.** Accepting a block if either algorithm matches needs no new field. But a guest can give a block any CRC32C, including
 the XXH3 of what it writes next, and the old block would then pass for the new one.
 
-**Left.** A block that an earlier version wrote keeps its CRC32C until it is overwritten. If the device silently zeroes such a
-block, and it has a zero block's CRC32C, only the scrub's comparison reports it. The expected failure
-`legacy_block_that_the_device_has_zeroed_is_corrupt` shows that. A scrub could give such blocks new checksums; that is untried.
+A block that an earlier version wrote keeps its CRC32C until it is overwritten. If that is a zero block's, a scrub replaces it.
+
+**Left.** If the device silently zeroes such a block before its first scrub, it looks exactly like a block that the guest zeroed, and only the
+scrub's comparison reports it. The expected failure `legacy_block_that_the_device_zeroes_before_a_scrub_is_corrupt` shows that.
 
 **Tests.** `colliding_checksums::new_block_whose_write_the_device_lost_is_corrupt` on both layouts,
 `checksum_is_verified_only_by_its_own_algorithm`, and `different_blocks_with_one_legacy_checksum_conflict`. The loads of the

@@ -189,6 +189,20 @@ impl BlockRun {
         if let BlockContent::Data(data) = &self.content { data.bytes.len() } else { 0 }
     }
 
+    /// Returns the run with new checksums, if zeroes would pass the legacy checksum of a block that
+    /// has other data.
+    pub fn renew_weak_checksums(&self) -> Option<Self> {
+        const ZERO_BLOCK: &[u8] = &[0; BLOCK_SIZE];
+        let BlockContent::Data(data) = &self.content else { return None };
+        let is_weak = |(checksum, block): (&BlockChecksum, &[u8])| {
+            checksum.is_legacy() && block != ZERO_BLOCK && checksum.is_matched_by(ZERO_BLOCK)
+        };
+        data.checksums.iter().zip(data.bytes.chunks(BLOCK_SIZE)).any(is_weak).then(|| Self {
+            content: BlockContent::Data(BlockData::new(data.bytes.clone())),
+            ..*self
+        })
+    }
+
     pub fn is_corrupt(&self) -> bool {
         matches!(self.content, BlockContent::Corrupt)
     }

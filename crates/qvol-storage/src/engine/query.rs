@@ -444,7 +444,11 @@ fn concatenate_data(pieces: &[Piece]) -> Bytes {
 
 /// Appends the consecutive `pieces` to `runs`, joining those of equal version and kind.
 fn append_runs(runs: &mut Vec<BlockRun>, pieces: &[Piece], get_data: impl Fn(&[Piece]) -> Bytes) {
-    let get_key = |piece: &Piece| (piece.block.version, mem::discriminant(&piece.block.content));
+    // A map of the mapped layout stores one kind of checksum for each run.
+    let get_key = |Piece { block, .. }: &Piece| {
+        let is_legacy = get_checksum(block).map(BlockChecksum::is_legacy);
+        (block.version, mem::discriminant(&block.content), is_legacy)
+    };
     for run in pieces.chunk_by(|left, right| get_key(left) == get_key(right)) {
         let content = match run[0].block.content {
             Content::Zero => BlockContent::Zero,

@@ -164,10 +164,24 @@ fn new_block_whose_write_the_device_lost_is_corrupt() {
     }
 }
 
+#[test]
+fn legacy_block_with_a_renewed_checksum_is_corrupt_once_the_device_zeroes_it() {
+    let mut harness = create_checkpointed();
+    harness.apply(FIRST, build_legacy_write(0..4, 2)).unwrap();
+    let renewed_run = harness.read(FIRST, 0..2)[0].renew_weak_checksums().unwrap();
+    harness.repair_blocks(FIRST, vec![renewed_run.clone()]).unwrap();
+    harness.checkpoint();
+    assert_eq!(harness.read(FIRST, 0..4)[0], renewed_run);
+    assert_eq!(renewed_run.renew_weak_checksums(), None);
+    let (file, offset) = harness.locate_data(FIRST, 1, Side::A);
+    let mut harness = harness.restart(|disk| disk.overwrite_bytes(file, offset, &[0; 4096]));
+    assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [1]);
+}
+
 /// An expected failure. See `journal/bug-linear-block-checksum.md`.
 #[test]
 #[should_panic(expected = "the zeroed block is served")]
-fn legacy_block_that_the_device_has_zeroed_is_corrupt() {
+fn legacy_block_that_the_device_zeroes_before_a_scrub_is_corrupt() {
     let mut harness = create_checkpointed();
     harness.apply(FIRST, build_legacy_write(0..4, 2)).unwrap();
     harness.checkpoint();
@@ -180,6 +194,7 @@ repeat_on_mapped_layout! {
     stop_in_the_middle_of_a_checkpoint_loses_nothing,
     stop_in_the_middle_of_the_last_checkpoint_before_an_upgrade_loses_nothing,
     unreadable_block_is_corrupt,
+    legacy_block_with_a_renewed_checksum_is_corrupt_once_the_device_zeroes_it,
     blocks_that_are_cut_off_a_real_file_are_corrupt,
     unreadable_block_of_a_large_tail_entry_hides_its_data,
     blocks_in_unreadable_pages_of_the_wal_are_corrupt,

@@ -93,6 +93,16 @@ impl Patch {
 }
 
 impl Write {
+    /// Whether it is a discard, or a patch of zeroes such as the edge of an unaligned discard.
+    pub(crate) fn is_zeroing(&self) -> bool {
+        match self {
+            Self::Blocks(operation) => matches!(operation, Operation::Zero { .. }),
+            Self::Patch(patch) => {
+                patch.parts.iter().flat_map(|part| &part.bytes).all(|it| *it == 0)
+            }
+        }
+    }
+
     /// Returns one write with the effect of `self` followed by `later`, if there is one.
     pub(crate) fn merge(&self, later: &Self) -> Option<Self> {
         match (self, later) {

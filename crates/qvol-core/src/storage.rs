@@ -132,7 +132,7 @@ pub enum StorageEvent {
 pub struct DiskSpace {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
-    /// Only the reserve is left. Controllers stop sending new data; entries that they still send,
+    /// Only the reserve is left. Controllers stop filling holes; entries that they still send,
     /// discards, records and deletions are accepted out of the reserve.
     pub is_full: bool,
 }
@@ -227,6 +227,7 @@ pub trait Storage {
     /// block of a higher version. Called for most messages, so it is cheap when nothing changes.
     fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex);
     /// Stores each block of `runs` over a lower version, and, unless it is corrupt, over an equal one.
+    /// A full disk refuses `runs` if they put data in a hole.
     fn repair_blocks(
         &mut self,
         replica: ReplicaId,
@@ -242,6 +243,11 @@ pub trait Storage {
     /// Returns an estimate of the disk space that the replica's blocks take.
     fn get_allocated_bytes(&self, replica: ReplicaId) -> u64;
     fn get_space(&self) -> DiskSpace;
+    /// Whether a full disk keeps taking writes to blocks that hold data. False while even the
+    /// write-back lacks space.
+    fn accepts_overwrites(&self) -> bool {
+        true
+    }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query);
 

@@ -102,6 +102,7 @@ impl<D: Disk> Storage for AnyEngine<D> {
         fn get_tail_epoch(self: &Self, replica: ReplicaId, index: LogIndex) -> Option<Epoch>;
         fn get_allocated_bytes(self: &Self, replica: ReplicaId) -> u64;
         fn get_space(self: &Self) -> DiskSpace;
+        fn accepts_overwrites(self: &Self) -> bool;
         fn start_query(self: &mut Self, token: u64, replica: ReplicaId, query: Query);
         fn request_sync(self: &mut Self) -> WalPosition;
         fn get_durable_position(self: &Self) -> WalPosition;

@@ -50,6 +50,13 @@ impl OpenGeneration {
         wal.appended_weight - self.start_weight >= get_max_weight(wal)
     }
 
+    /// Whether a record of `record_bytes` has to start the next generation. With the gap that it can
+    /// leave at the ring's end, it would otherwise wait for the checkpoint of its own generation.
+    pub fn must_close_before(&self, wal: &Wal, record_bytes: usize) -> bool {
+        let weight = wal.appended_weight - self.start_weight;
+        weight > 0 && weight + 2 * record_bytes as u64 > 2 * get_max_weight(wal)
+    }
+
     /// Whether it should be closed although it is not full.
     pub fn is_due(&self, now: Duration, wal: &Wal, is_disk_full: impl FnOnce() -> bool) -> bool {
         let Some((first_time, last_time)) = self.change_times else { return false };

@@ -1,7 +1,9 @@
 """A full disk refuses only writes that need new space."""
 
 import contextlib
+import errno
 import multiprocessing
+import os
 import shlex
 import signal
 import time
@@ -9,7 +11,12 @@ import time
 from harness.blocks import BLOCK_SIZE, GIB, KIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import READ, TRIM, WRITE
-from harness.processes import start_process
+from harness.processes import (
+    cleanup_stack,
+    create_directory,
+    run_command,
+    start_process,
+)
 from harness.verdicts import (
     BugShown,
     check_promise,
@@ -21,8 +28,8 @@ from harness.verdicts import (
 WRITE_SIZE, TIMEOUT = 60 * KIB, 35
 
 
-def fill_disks(client):
-    offset = failure_count = 0
+def fill_disks(client, offset=0):
+    failure_count = 0
     while failure_count < 6:
         if (outcome := client.try_request(WRITE, offset, b"f" * MIB)) == "done":
             offset, failure_count = offset + MIB, 0
@@ -63,6 +70,112 @@ def overwrites(layout):
     check_promise(
         outcomes == {"done"}, f"overwrites of allocated blocks gave {outcomes}"
     )
+
+
+SMALL_DISKS = {"wal_size": "8MiB", "capacity": "96MiB"}
+
+
+@register_case()
+def move_off_full_disks():
+    """The volume's three hosts are full, and three others are empty."""
+    settings = {f"node{number}.capacity": "64MiB" for number in (1, 2, 3)}
+    cluster = DevCluster(6, {"wal_size": "8MiB", **settings})
+    cluster.create_volume("disk", ["node1", "node2", "node3"])
+    fill_disks(cluster.connect_client())
+    for source, target in [("node3", "node4"), ("node2", "node5")]:
+        cluster.retry_cli(f"volume move disk --from {source} --to {target} --no-wait")
+        check_promise(
+            wait_until(
+                lambda source=source: source not in cluster.list_replica_hosts(), 60, 1
+            ),
+            f"the move from {source} did not end in 60 s",
+        )
+
+
+@register_case("discard", "discard_and_write")
+def member_that_missed(requests):
+    """node3 is down while the guest trims high offsets, and writes low ones."""
+    cluster = DevCluster(3, SMALL_DISKS | {"node3.capacity": "64MiB"})
+    cluster.create_volume()
+    client = cluster.connect_client()
+    fill_disks(client, 16 * MIB)
+    cluster.stop_nodes("node3")
+    client.complete_requests([(TRIM, 16 * MIB, 128 * MIB)])
+    if requests == "discard_and_write":
+        require_condition(
+            lambda: client.try_request(WRITE, 0, b"w" * 12 * MIB) == "done", 30, "space"
+        )
+    cluster.start_nodes("node3")
+    check_promise(
+        wait_until(lambda: cluster.show_volume()["state"] == "healthy", 60, 1),
+        "node3 is still full or stale 60 s after a trim of all its data",
+    )
+
+
+@register_case()
+def trim_behind_blocked_writes():
+    """node3 is full and node2 is dead, so the writes before the TRIM have no majority with room."""
+    cluster = DevCluster(3, {"wal_size": "8MiB", "node3.capacity": "64MiB"})
+    cluster.create_volume()
+    client = cluster.connect_client(timeout=TIMEOUT)
+    client.complete_requests([(WRITE, it * MIB, b"f" * MIB) for it in range(80)], 1)
+    cluster.kill_nodes("node2")
+    time.sleep(5)
+    writes = [(WRITE, it * MIB, b"w" * MIB) for it in range(100, 112)]
+    try:
+        replies = client.run_requests([*writes, (TRIM, 70 * MIB, MIB)])
+    except TimeoutError:
+        raise BugShown(f"requests got no answer in {TIMEOUT} s") from None
+    errors = sorted(reply.errno for reply in replies)
+    assert errors == [0] + [errno.ENOSPC] * len(writes), errors
+
+
+@register_case("sparse", "mapped", core_count=2)
+def discards_of_holes(layout):
+    """Each would take a table page, and all together more than the reserve."""
+    cluster = DevCluster(
+        3, {"wal_size": "4MiB", "storage_layout": layout}, disk={"size": 64 * MIB}
+    )
+    cluster.create_volume(size="64GiB")
+    client = cluster.connect_client(timeout=TIMEOUT)
+    fill_disks(client)
+    requests = [(TRIM, GIB + index * MIB, 512 * KIB) for index in range(30_000)]
+    try:
+        client.complete_requests([*requests, (TRIM, 0, GIB)])
+    except TimeoutError:
+        raise BugShown(f"a discard got no answer in {TIMEOUT} s") from None
+    check_promise(
+        wait_until(lambda: client.try_write_block(0) == "done", 30),
+        "writes fail after a discard of all data",
+    )
+
+
+@register_case(core_count=2)
+def exhausted_inodes():
+    """Another program takes all inodes of two hosts, so a new volume's files cannot be created."""
+    settings, mount_points = (
+        {"wal_size": "8MiB"},
+        [create_directory() for _ in range(2)],
+    )
+    for name, path in zip(["node2", "node3"], mount_points, strict=True):
+        run_command("mount", "-t", "tmpfs", "-o", "nr_inodes=200", "tmpfs", path)
+        cleanup_stack.callback(run_command, "umount", "--lazy", path)
+        settings[f"{name}.data_directory"] = str(path / "data")
+    cluster = DevCluster(3, settings)
+    for name in ("disk", "new"):
+        cluster.create_volume(name)
+    client = cluster.connect_client(timeout=TIMEOUT)
+    client.write(0, b"a" * WRITE_SIZE)
+    time.sleep(5)
+    for path in mount_points:
+        for index in range(os.statvfs(path).f_favail):
+            (path / str(index)).touch()
+        assert os.statvfs(path).f_favail == 0
+    time.sleep(5)
+    cluster.try_write_block("node1", "new")
+    for index in range(400):
+        outcome = client.try_request(WRITE, 0, b"b" * WRITE_SIZE)
+        check_promise(outcome == "done", f"overwrite {index} gave {outcome}")
 
 
 def write_until_stopped(cluster, index, is_stopping):

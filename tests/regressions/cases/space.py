@@ -97,6 +97,23 @@ def scattered_discards_beside_large_writes():
     )
 
 
+@register_case(core_count=3, needs_disk=True)
+def short_lived_volumes():
+    """Each volume gets 16 MiB and 400 scattered blocks, and is deleted. A light guest paces the freeing."""
+    cluster = DevCluster(3, {"wal_size": "16MiB", "capacity": "192MiB"})
+    cluster.create_volume(size="4MiB")
+    guest = Guest(cluster.nodes["node2"].nbd_socket, interval=0.1)
+    requests = [(WRITE, index * MIB, b"x" * MIB) for index in range(16)]
+    requests += [(WRITE, index * 120 * MIB, b"y" * 4 * KIB) for index in range(1, 401)]
+    for index in range(30):
+        cluster.create_volume(f"job{index}", size="50GiB")
+        with cluster.connect_client("node1", f"job{index}") as client:
+            errors = {reply.errno for reply in client.run_requests(requests, 16)}
+        check_promise(errors == {0}, f"writes to volume {index} gave {errors=}")
+        cluster.retry_cli(f"volume delete job{index} --force")
+    guest.check_service(0, 30)
+
+
 def start_overwriting_guest(cluster, node, volume):
     """Returns a list that receives the outcome of each write of one allocated block."""
     client, results = cluster.connect_client(node, f"{volume}@guest", 10), []

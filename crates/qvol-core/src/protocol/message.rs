@@ -345,6 +345,8 @@ pub struct ReplicaReport {
     pub durable_complete_index: LogIndex,
     pub allocated_bytes: u64,
     pub is_full: bool,
+    /// See [`crate::Storage::accepts_overwrites`].
+    pub accepts_overwrites: bool,
     /// The disk is not keeping up, or has just refused an entry.
     pub is_stalled: bool,
     /// The highest index that waits for its turn at the disk, or 0.
@@ -613,10 +615,5 @@ impl Write {
             Self::Blocks(operation) => operation.get_payload_bytes(),
             Self::Patch(patch) => patch.get_payload_bytes(),
         }
-    }
-
-    /// Whether the write needs disk space, which a discard does not.
-    pub fn is_allocating(&self) -> bool {
-        self.get_payload_bytes() > 0
     }
 }

@@ -526,6 +526,7 @@ impl Replica {
             durable_complete_index: self.durable_complete_index,
             allocated_bytes: disk.storage.get_allocated_bytes(self.id),
             is_full: disk.storage.get_space().is_full,
+            accepts_overwrites: disk.storage.accepts_overwrites(),
             is_stalled: disk.is_stalled(context),
             queued_index: disk
                 .writes

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     BLOCK_BYTES, BlockRun, Lease, Member, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
-    ResyncOrder, ResyncStatus, Storage, timing::from_millis,
+    ResyncOrder, ResyncStatus, Storage, StorageError, timing::from_millis,
 };
 
 /// A chunk can wait behind others at a source that is throttled to its minimum rate.
@@ -21,6 +21,8 @@ const RETRY_DELAY: Duration = from_millis(100);
 /// How long a learner waits for its source's corrupt blocks to be repaired. The voter that it
 /// replaces may hold their only intact copy, and once that is replaced, reads stop waiting for it.
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
+/// The pause between the passes of a replica that has no space for the data that it lacks.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Hash)]
 struct Chunk {
@@ -43,6 +45,9 @@ pub(super) struct Resync {
     retry_at: Duration,
     advanced_at: Option<Duration>,
     copied_bytes: u64,
+    /// The start of the first chunk whose data found no space. The pass goes on for its discards,
+    /// which may free that space, and then returns here.
+    refused_block: Option<u64>,
 }
 
 /// What outlives a [`Resync`], which each takeover or skip ends.
@@ -147,6 +152,7 @@ impl Replica {
                         retry_at: context.now,
                         advanced_at: None,
                         copied_bytes: 0,
+                        refused_block: None,
                     });
                 }
             }
@@ -224,11 +230,22 @@ impl Replica {
         if needs_repair
             || !(is_complete || chunk.is_quorum)
             || !runs.iter().all(BlockRun::is_well_formed)
-            || (!runs.is_empty() && disk.storage.repair_blocks(self.id, runs).is_err())
         {
             return resync.postpone(context);
         }
-        resync.copied_bytes += payload_bytes as u64;
+        let discards =
+            Vec::from_iter(runs.iter().filter(|run| run.get_payload_bytes() == 0).cloned());
+        let mut store_runs = |runs: Vec<BlockRun>| match runs.is_empty() {
+            true => Ok(()),
+            false => disk.storage.repair_blocks(self.id, runs),
+        };
+        match store_runs(runs) {
+            Ok(()) => resync.copied_bytes += payload_bytes as u64,
+            Err(StorageError::NoSpace) if !is_learner && store_runs(discards).is_ok() => {
+                resync.refused_block.get_or_insert(resync.cursor.next_block);
+            }
+            Err(_) => return resync.postpone(context),
+        }
         chunk.next_block = chunk.next_block.min(next_block);
         chunk.unanswered.retain(|replica| *replica != source);
         if !chunk.unanswered.is_empty() {
@@ -240,7 +257,16 @@ impl Replica {
         // Once a wait has been in vain there is no other, so that the resync ends.
         history.corrupt_since.take_if(|since| is_repair_pending(*since));
         history.chunk_count = history.chunk_count.wrapping_add(1);
-        if resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS {
+        let is_at_end = resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS;
+        if let Some(block) = resync.refused_block {
+            let is_full = disk.storage.get_space().is_full;
+            if is_at_end || !is_full {
+                (resync.cursor.next_block, resync.refused_block) = (block, None);
+                resync.retry_at = context.now + FULL_DISK_DELAY * u32::from(is_full);
+            }
+            return;
+        }
+        if is_at_end {
             return self.finish_resync(context, disk);
         }
         // Even without data, or each interruption would repeat a long scan.

@@ -250,6 +250,10 @@ impl Storage for ObservedStorage {
         self.backend.get_space()
     }
 
+    fn accepts_overwrites(&self) -> bool {
+        self.backend.accepts_overwrites()
+    }
+
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
         self.backend.start_query(token, replica, query);
     }

@@ -357,7 +357,7 @@ fn writes_fail_only_while_a_majority_is_full() {
 
         cluster.set_disk_conditions(C, full);
         cluster.run_for(from_millis(3000));
-        let write = cluster.start_write(client, X);
+        let write = cluster.start_write(client, Y);
         assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NoSpace));
         cluster.restart(A);
         assert_eq!(cluster.read(client, X), value);
@@ -365,6 +365,6 @@ fn writes_fail_only_while_a_majority_is_full() {
 
         cluster.restore_node(C);
         cluster.run_for(from_millis(3000));
-        cluster.write(client, X);
+        cluster.write(client, Y);
     });
 }

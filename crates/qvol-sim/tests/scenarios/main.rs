@@ -12,6 +12,7 @@ mod divergence;
 mod doubt;
 mod durability;
 mod flow_faults;
+mod full_disks;
 mod guests;
 mod hung_shards;
 mod idle;

@@ -15,16 +15,8 @@ use crate::{
 const MIN_UNCACHED_BYTES: usize = 32 << 10;
 
 impl<D: Disk> Engine<D> {
-    /// Checks that the replica can take changes with `payload_bytes` of data.
-    pub(super) fn admit_changes(
-        &self,
-        replica: ReplicaId,
-        payload_bytes: usize,
-    ) -> Result<(), StorageError> {
+    pub(super) fn admit_changes(&self, replica: ReplicaId) -> Result<(), StorageError> {
         self.state.get_healthy_replica(replica).ok_or(StorageError::Unavailable)?;
-        if payload_bytes > 0 && !self.has_space_for(payload_bytes as u64) {
-            return Err(StorageError::NoSpace);
-        }
         if self.wal.is_backlog_full(self.checkpointer.checkpointed_weight) {
             return Err(StorageError::Busy);
         }

@@ -70,7 +70,7 @@ pub struct EngineOptions {
     /// The layout that [`crate::AnyEngine`] gives a new data directory. An existing one keeps its own.
     pub layout: Layout,
     /// Also bounds the memory of dirty writes, and the work of a restart. A change takes effect
-    /// at the first start at which the WAL holds no dirty write.
+    /// at the first start that has the free space for it.
     pub wal_bytes: u64,
     /// Each byte describes 256 bytes of a volume.
     pub table_cache_bytes: u64,
@@ -346,6 +346,9 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn put_record(&mut self, key: RecordKey, value: Bytes) {
+        if self.checkpointer.open.must_close_before(&self.wal, value.len()) {
+            self.close_generation();
+        }
         self.log_mutation(Mutation::PutRecord(key, value));
     }
 
@@ -401,11 +404,17 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn stage_data(&mut self, replica: ReplicaId, first_block: u64, data: &BlockData) -> bool {
-        self.stage_parts(replica, first_block, data)
+        let blocks = first_block..first_block.saturating_add(data.get_block_count());
+        let is_reading_table = self.estimate_space().is_full
+            && self.check_overwrite(replica, blocks) == Err(StorageError::Busy);
+        self.stage_parts(replica, first_block, data) && !is_reading_table
     }
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
-        self.admit_changes(replica, entry.operation.get_payload_bytes())?;
+        let payload_bytes = entry.operation.get_payload_bytes() as u64;
+        if payload_bytes > 0 && !self.has_space_for(payload_bytes) {
+            self.check_overwrite(replica, entry.operation.get_blocks())?;
+        }
         self.append_recovered_entry(replica, entry)
     }
 
@@ -414,7 +423,7 @@ impl<D: Disk> Storage for Engine<D> {
         replica: ReplicaId,
         entry: Entry,
     ) -> Result<(), StorageError> {
-        self.admit_changes(replica, 0)?;
+        self.admit_changes(replica)?;
         let epoch = entry.epoch;
         self.log_change(replica, entry.into(), |change| ReplicaMutation::Append(epoch, change));
         Ok(())
@@ -441,8 +450,12 @@ impl<D: Disk> Storage for Engine<D> {
         replica: ReplicaId,
         runs: Vec<BlockRun>,
     ) -> Result<(), StorageError> {
-        let payload_bytes = runs.iter().map(BlockRun::get_payload_bytes).sum();
-        self.admit_changes(replica, payload_bytes)?;
+        self.admit_changes(replica)?;
+        if self.estimate_space().is_full {
+            for run in runs.iter().filter(|run| run.get_payload_bytes() > 0) {
+                self.check_overwrite(replica, run.get_blocks())?;
+            }
+        }
         // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.
         if self.io.get_device_state() != DeviceState::Healthy
             && self.get_capacity(Priority::Background) == 0
@@ -482,6 +495,10 @@ impl<D: Disk> Storage for Engine<D> {
 
     fn get_space(&self) -> DiskSpace {
         self.estimate_space()
+    }
+
+    fn accepts_overwrites(&self) -> bool {
+        !(self.space.is_exhausted && self.checkpointer.has_closed_generation())
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

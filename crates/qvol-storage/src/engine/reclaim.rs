@@ -84,6 +84,7 @@ impl<D: Disk> Engine<D> {
     /// Follows a checkpoint.
     pub(super) fn resume_reclaim(&mut self) {
         self.reclaimer.is_waiting_for_checkpoint = false;
+        self.space.is_exhausted = false;
         let replicas = self.reclaimer.replicas.iter().filter_map(|&id| self.state.get_replica(id));
         let ranges = replicas
             .flat_map(|replica| replica.unused_blocks.iter().chain([&replica.unexamined_blocks]))

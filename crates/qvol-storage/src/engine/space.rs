@@ -3,12 +3,14 @@
 //! The disk reports itself full while a reserve is still free. If another program takes that
 //! space, removing the reserve file lets the write-back empty the WAL, so that votes and discards work.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use qvol_core::DiskSpace;
+use qvol_core::{DiskSpace, ReplicaId, StorageError};
 
 use super::{Engine, Purpose};
-use crate::{Disk, DiskError, DiskResult, FileId, Request, Response};
+use crate::{
+    Disk, DiskError, DiskResult, FileId, Request, Response, overlay::Content, replica::MissingPage,
+};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -31,6 +33,8 @@ pub struct Space {
     next_measurement_time: Duration,
     is_measuring: bool,
     reserve_file: ReserveFile,
+    /// Since the last checkpoint, a request has lacked space although the reserve file was released.
+    pub is_exhausted: bool,
 }
 
 impl Space {
@@ -64,6 +68,24 @@ impl<D: Disk> Engine<D> {
             && self.estimate_space().free_bytes >= payload_bytes
     }
 
+    /// Checks that all of `blocks` hold data, which the write-back replaces in place. Returns
+    /// [`StorageError::Busy`] until their table pages are read.
+    pub(super) fn check_overwrite(
+        &mut self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+    ) -> Result<(), StorageError> {
+        let replica = self.state.get_healthy_replica(id).ok_or(StorageError::Unavailable)?;
+        match replica.resolve_blocks(blocks, &mut self.table_cache) {
+            Ok(blocks) if blocks.iter().all(|block| block.content != Content::Zero) => Ok(()),
+            Ok(_) => Err(StorageError::NoSpace),
+            Err(MissingPage(page)) => {
+                self.prefetch_table(id, page);
+                Err(StorageError::Busy)
+            }
+        }
+    }
+
     pub(super) fn get_reserve_file_bytes(&self) -> u64 {
         self.wal.get_capacity()
     }
@@ -76,6 +98,7 @@ impl<D: Disk> Engine<D> {
     /// Reacts to `ENOSPC`.
     pub(super) fn release_reserve_file(&mut self) {
         self.space.measured_free_bytes = 0;
+        self.space.is_exhausted |= self.space.reserve_file == ReserveFile::Missing;
         if self.space.reserve_file == ReserveFile::Present {
             tracing::warn!("the file system is full; releasing the reserve file");
             self.space.reserve_file = ReserveFile::Removing;

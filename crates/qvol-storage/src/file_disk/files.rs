@@ -33,6 +33,8 @@ pub const MAX_IOVEC_COUNT: usize = 1024;
 const MAX_WRITE_ATTEMPT_COUNT: u32 = 100;
 /// Below this much free space, `ENOSPC` is final.
 const MIN_RETRY_FREE_BYTES: u64 = 64 << 20;
+/// With fewer free inodes a file system counts as full. Writes on their way may need the rest.
+const MIN_FREE_INODE_COUNT: u64 = 16;
 
 /// No holder of these locks leaves its data inconsistent, so poisoning is ignored.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -318,7 +320,9 @@ impl Files {
 /// On some kernels the free block count of a full XFS underflows.
 fn compute_free_bytes(statistics: &StatVfs) -> u64 {
     let is_underflow = statistics.f_bavail > statistics.f_blocks;
-    if is_underflow { 0 } else { statistics.f_bavail * statistics.f_frsize }
+    // A file system without a limit on inodes reports a total of zero.
+    let lacks_inodes = statistics.f_files > 0 && statistics.f_favail < MIN_FREE_INODE_COUNT;
+    if is_underflow || lacks_inodes { 0 } else { statistics.f_bavail * statistics.f_frsize }
 }
 
 /// Repeats `write` while it reports `ENOSPC` although the file system has room.
@@ -372,6 +376,17 @@ mod tests {
         (statistics.f_blocks, statistics.f_frsize) = (100, 4096);
         for (block_count, expected_bytes) in [(100, 409_600), (u64::MAX - 3, 0)] {
             statistics.f_bavail = block_count;
+            assert_eq!(compute_free_bytes(&statistics), expected_bytes);
+        }
+    }
+
+    #[test]
+    fn file_system_without_free_inodes_counts_as_full() {
+        let mut statistics = rustix::fs::statvfs("/").unwrap();
+        (statistics.f_blocks, statistics.f_bavail, statistics.f_frsize) = (100, 1, 4096);
+        for (inode_count, free_count, expected_bytes) in [(99, 0, 0), (99, 50, 4096), (0, 0, 4096)]
+        {
+            (statistics.f_files, statistics.f_favail) = (inode_count, free_count);
             assert_eq!(compute_free_bytes(&statistics), expected_bytes);
         }
     }

@@ -255,13 +255,14 @@ fn count_stored_blocks(
     Ok(data_runs.map(|run| run.get_block_count()).sum())
 }
 
-/// Whether the disk has room for data in each of `writes`. Blocks that hold data need none.
+/// Whether the disk has room for data in each of `writes`. Blocks that hold data need none, and the
+/// others may take `free_count` blocks.
 pub fn has_room_for_writes(
     store: &mut Store,
     id: ReplicaId,
     writes: impl Iterator<Item = Range<u64>> + Clone,
+    free_count: u64,
 ) -> Result<bool, MissingPage> {
-    let free_count = store.space.get_free_block_count(&store.allocator);
     let mut new_count: u64 = writes.clone().map(|blocks| blocks.end - blocks.start).sum();
     if new_count > free_count && !store.space.is_exhausted(&store.allocator) {
         for blocks in writes {

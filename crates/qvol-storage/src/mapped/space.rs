@@ -38,6 +38,11 @@ pub fn locate_regions(regions: Range<u64>) -> (FileId, Range<u64>) {
     (file, start..start + (regions.end - regions.start) * REGION_BYTES)
 }
 
+/// Overwrites and discards split the map's runs, which can add 1/64 to the data.
+fn get_map_reserve_count(allocator: &Allocator) -> u64 {
+    (allocator.get_backed_block_count() - allocator.get_total().block_count) / 64
+}
+
 /// Regions are punched only once a checkpoint says that they are not backed.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum PunchStage {
@@ -71,6 +76,10 @@ pub struct Space {
     surplus_count: u64,
     punches: RangeSet<u64>,
     punch_stage: PunchStage,
+    /// A checkpoint has outgrown its file, and the file system is full.
+    is_checkpoint_blocked: bool,
+    /// A checkpoint covers what the start has replayed.
+    has_checkpoint: bool,
 }
 
 impl Space {
@@ -113,12 +122,10 @@ impl Space {
         }
     }
 
-    /// Returns how many more blocks of new data fit. Overwrites and discards split the map's runs,
-    /// which can add 1/64 to the data, so that much is kept for them.
-    pub fn get_free_block_count(&self, allocator: &Allocator) -> u64 {
-        let used_count = allocator.get_backed_block_count() - allocator.get_total().block_count;
+    /// Returns how many more blocks of new data fit.
+    fn get_free_block_count(&self, allocator: &Allocator) -> u64 {
         self.get_unallocated_count(allocator)
-            .saturating_sub(self.get_required_count() + used_count / 64)
+            .saturating_sub(self.get_required_count() + get_map_reserve_count(allocator))
     }
 
     /// Whether the map has grown into half of its reserve, so that only changes that free space are safe.
@@ -128,8 +135,8 @@ impl Space {
 
     /// Whether the map has taken half of what is kept for it. The rest is left to overwrites.
     pub fn is_map_space_short(&self, allocator: &Allocator) -> bool {
-        let used_count = allocator.get_backed_block_count() - allocator.get_total().block_count;
-        self.get_unallocated_count(allocator) < self.page_reserve_count / 2 + used_count / 128
+        self.get_unallocated_count(allocator)
+            < (self.page_reserve_count + get_map_reserve_count(allocator)) / 2
     }
 
     /// Whether `block_count` blocks can be allocated without taking what the write-back needs.
@@ -155,8 +162,13 @@ impl Space {
         }
     }
 
+    pub fn record_blocked_checkpoint(&mut self) {
+        self.is_checkpoint_blocked = true;
+    }
+
     /// Follows the checkpoint's last write.
     pub fn finish_recording(&mut self) {
+        (self.has_checkpoint, self.is_checkpoint_blocked) = (true, false);
         if self.punch_stage == PunchStage::Recording {
             self.punch_stage = PunchStage::Recorded;
         }
@@ -210,11 +222,18 @@ impl Space {
         // Partly used regions are filled once they hold enough, so the files stay within 1.5 times the data.
         let lacks_regions = total.empty_region_count < target.empty_region_count
             && total.block_count < target.block_count + used_count / 2;
-        let growable_count = self.get_growable_region_count().min(self.get_step_region_count());
+        // The start has punched the regions that were allocated for the replayed writes.
+        let growable_count =
+            match !self.has_checkpoint && total.block_count < self.get_required_count() {
+                true => self.file_system_free_bytes / REGION_BYTES,
+                false => self.get_growable_region_count(),
+            };
+        let growable_count = growable_count.min(self.get_step_region_count());
         let (io, request) = if now >= self.measurement_time {
             (self.measurement_time, self.is_failing) = (now + MEASUREMENT_INTERVAL, false);
             (SpaceIo::Measure, Request::MeasureSpace)
-        } else if (total.block_count < target.block_count || lacks_regions)
+        } else if (total.block_count < target.block_count + get_map_reserve_count(allocator)
+            || lacks_regions)
             && growable_count > 0
             && !self.is_failing
         {
@@ -325,8 +344,13 @@ impl Space {
         allocator: &mut Allocator,
         requests: &mut Requests,
     ) {
-        let kept_count =
-            self.get_target().block_count / REGION_BLOCKS + 2 * self.get_step_region_count();
+        let map_count = get_map_reserve_count(allocator);
+        let kept_count = if self.is_checkpoint_blocked {
+            (self.get_required_count() + map_count).div_ceil(REGION_BLOCKS)
+        } else {
+            (self.get_target().block_count + map_count) / REGION_BLOCKS
+                + 2 * self.get_step_region_count()
+        };
         let spare_count = allocator.get_total().empty_region_count.saturating_sub(kept_count);
         let (start_time, min_count) = &mut self.recent_spare_count;
         *min_count = spare_count.min(*min_count);
@@ -335,6 +359,11 @@ impl Space {
             self.recent_spare_count = (now, spare_count);
         }
         self.surplus_count = self.surplus_count.min(spare_count);
+        if self.is_checkpoint_blocked {
+            // No checkpoint can record the punches first. After a crash, those regions count as
+            // backed, and only their first write depends on the file system's free space.
+            (self.surplus_count, self.punch_stage) = (spare_count, PunchStage::Recorded);
+        }
         if !self.punches.is_empty() || self.punch_stage != PunchStage::Recorded {
             return;
         }

@@ -63,17 +63,15 @@ impl OldWal {
     ) -> Result<(Wal, bool), OpenError> {
         let ring = self.ring;
         let is_usable = ring.capacity > 0 && self.is_current_format && !replayed.has_loss;
-        let capacity = if is_usable && self.has_dirty_changes {
-            ring.capacity
-        } else {
-            let old_bytes = if is_usable { ring.capacity } else { self.file_length };
-            choose_wal_bytes(disk, configured_bytes, old_bytes)?
-        };
+        let old_bytes = if is_usable { ring.capacity } else { self.file_length };
+        // The write-back comes before the WAL shrinks, and can add a table page for each block.
+        let write_back_bytes = if is_usable && self.has_dirty_changes { 3 * old_bytes } else { 0 };
+        let capacity = choose_wal_bytes(disk, configured_bytes, old_bytes, write_back_bytes)?;
         if capacity != configured_bytes {
             tracing::warn!(
                 capacity,
                 configured_bytes,
-                "the WAL keeps its size until a later start"
+                "the disk has no room to resize the WAL; free some space and restart the node"
             );
         }
         let start_id = disk.generate_salt()?.max(1);
@@ -92,12 +90,13 @@ fn choose_wal_bytes(
     disk: &mut impl Disk,
     configured_bytes: u64,
     old_bytes: u64,
+    write_back_bytes: u64,
 ) -> Result<u64, OpenError> {
     if configured_bytes == old_bytes {
         return Ok(old_bytes);
     }
     // The WAL, the reserve file and the reserve.
-    let required_bytes = 3 * configured_bytes;
+    let required_bytes = 3 * configured_bytes + write_back_bytes;
     let free_bytes = match run_with_retries(disk, || Request::MeasureSpace)? {
         Response::Space { free_bytes, .. } => free_bytes + old_bytes,
         _ => 0,

@@ -302,6 +302,59 @@ fn discards_of_unwritten_ranges_do_not_stop_a_full_disk() {
 }
 
 #[test]
+fn discard_of_a_hole_fits_after_another_program_fills_the_file_system() {
+    let mut harness = create_harness(MIB);
+    for index in 0..2560 {
+        harness.run_until(Harness::has_credit);
+        harness.write(FIRST, index * 64..(index + 1) * 64, 1);
+    }
+    harness.checkpoint();
+    harness.get_disk_mut().set_capacity(0);
+    harness.run_for(Duration::from_secs(3));
+    assert_eq!(harness.apply(SECOND, build_zero(0..256)), Ok(()));
+}
+
+#[test]
+fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
+    let options = EngineOptions { min_bypass_blocks: u64::MAX, ..EngineOptions::for_simulation() };
+    LAYOUT.set(Layout::Mapped);
+    let mut harness = Harness::create(options);
+    harness.get_disk_mut().set_capacity(48 * MIB);
+    harness.run_for(Duration::from_secs(3));
+    let block_count = fill_disk(&mut harness);
+    harness.apply(FIRST, build_zero(0..block_count)).unwrap();
+    harness.checkpoint();
+    let tail = Vec::from_iter((1..=8).map(|index| build_entry(index, build_write(0..64, index))));
+    tail.iter().for_each(|entry| harness.append_entry(SECOND, entry.clone()).unwrap());
+    harness.request_sync();
+    harness.run_for(Duration::from_secs(5));
+    assert_eq!(harness.get_backlog_bytes(), 0);
+    assert_eq!(harness.restart(|_| {}).get_tail(SECOND), tail);
+}
+
+#[test]
+fn start_on_a_full_file_system_writes_back_a_long_wal() {
+    let (wal_bytes, min_bypass_blocks) = (32 * MIB, u64::MAX);
+    LAYOUT.set(Layout::Mapped);
+    let mut harness = Harness::create(EngineOptions {
+        wal_bytes,
+        min_bypass_blocks,
+        ..EngineOptions::for_simulation()
+    });
+    // The WAL's writes overlap, so they end before the first checkpoint.
+    for index in 1..=112 {
+        let entry = build_entry(index, build_write(index * 64..(index + 1) * 64, 1));
+        harness.append_entry(FIRST, entry).unwrap();
+        harness.commit_entries(FIRST, index);
+    }
+    harness.sync();
+    let mut harness = harness.restart(|disk| disk.set_capacity(disk.get_used_bytes()));
+    harness.run_for(Duration::from_secs(10));
+    assert_eq!(harness.get_backlog_bytes(), 0);
+    harness.assert_data(FIRST, 112 * 64..113 * 64, 1);
+}
+
+#[test]
 fn space_of_deleted_volumes_is_reused_and_shows_none_of_their_data() {
     let mut harness = create_harness(4 * MIB);
     harness.get_disk_mut().set_capacity(64 * MIB);

@@ -6,7 +6,7 @@ use qvol_core::{
     BlockContent, BlockRun, Extent, Priority, Query, QueryResult, RecordKey, ReplicaId, Storage,
     StorageError,
 };
-use qvol_storage::{EngineOptions, OpenError, SimulatedDisk, SimulatedDiskOptions};
+use qvol_storage::{Disk, EngineOptions, FileId, OpenError, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::RangeSet;
 
 use crate::harness::{
@@ -219,19 +219,61 @@ fn two_thousand_replicas_are_created_without_files_and_all_work() {
 }
 
 #[test]
-fn wal_is_resized_only_when_it_holds_no_dirty_write() {
+fn wal_with_dirty_writes_is_resized_at_the_first_start_that_has_room() {
     let mut harness = create_harness();
-    harness.write(FIRST, 0..4, 1);
-    let position = harness.get_durable_position();
-    harness.options.wal_bytes = 4 * MIB;
-    let mut harness = harness.restart(|_| {});
-    assert!(harness.get_disk().get_used_bytes() < 3 * MIB);
+    let steps = [(4 * MIB, 12 * MIB, MIB), (4 * MIB, 99 * MIB, 4 * MIB), (MIB, 99 * MIB, MIB)];
+    for (index, (wal_bytes, capacity_bytes, expected_bytes)) in (0..).zip(steps) {
+        harness.write(FIRST, index * 4..index * 4 + 4, 1);
+        let position = harness.get_durable_position();
+        harness.options.wal_bytes = wal_bytes;
+        harness = harness.restart(|disk| disk.set_capacity(capacity_bytes));
+        let files = harness.get_disk_mut().list_files().unwrap();
+        assert!(files.contains(&(FileId::Wal, expected_bytes)), "{files:?}");
+        assert_eq!(harness.get_durable_position(), position);
+        harness.assert_data(FIRST, 0..index * 4 + 4, 1);
+    }
+    harness.write(FIRST, 12..16, 1);
+    harness.restart(|_| {}).assert_data(FIRST, 0..16, 1);
+}
+
+#[test]
+fn records_of_almost_half_the_wal_do_not_block_it() {
+    let mut harness = create_harness();
+    for length in (300_000..480_000).step_by(3000) {
+        harness.put_record(RecordKey::Replica(FIRST), vec![1; length].into());
+        let position = harness.request_sync();
+        harness.run_for(Duration::from_millis(200));
+        assert!(harness.get_durable_position() >= position, "a record of {length} bytes blocks");
+    }
+}
+
+#[test]
+fn full_disk_takes_overwrites_as_entries_and_as_repairs() {
+    let mut harness = create_harness();
+    (0..16).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
     harness.checkpoint();
-    let mut harness = harness.restart(|_| {});
-    assert!(harness.get_disk().get_used_bytes() > 8 * MIB);
-    assert_eq!(harness.get_durable_position(), position);
-    harness.write(FIRST, 4..8, 1);
-    harness.restart(|_| {}).assert_data(FIRST, 0..8, 1);
+    let mut harness = harness.restart(|disk| disk.set_capacity(disk.get_used_bytes()));
+    let hole =
+        (0..).find(|&it| harness.apply(SECOND, build_write(it..it + 1, 1)).is_err()).unwrap();
+    // Several times the size of the WAL.
+    for seed in 0..64 {
+        let blocks = seed % 16 * 64..seed % 16 * 64 + [1, 64, 64][seed as usize % 3];
+        while !harness.stage_data(FIRST, blocks.start, &build_data(blocks.clone(), seed)) {
+            harness.run_step();
+        }
+        harness.write(FIRST, blocks.clone(), seed);
+        harness.assert_data(FIRST, blocks, seed);
+    }
+    harness.checkpoint();
+    assert!(harness.get_space().is_full && harness.accepts_overwrites());
+    for (replica, first_block, expected) in
+        [(FIRST, 0, Ok(())), (SECOND, hole, Err(StorageError::NoSpace))]
+    {
+        harness.read(replica, first_block..first_block + 1);
+        let content = BlockContent::Data(build_data(first_block..first_block + 1, 2));
+        let run = BlockRun { first_block, block_count: 1, version: 10_000, content };
+        assert_eq!(harness.repair_blocks(replica, vec![run]), expected);
+    }
 }
 
 #[test]
@@ -301,6 +343,7 @@ fn write_back_that_runs_out_of_space_is_repeated_once_space_is_freed() {
     harness.run_for(Duration::from_secs(10));
     assert!(harness.get_space().is_full && harness.get_backlog_bytes() > 0);
     assert_eq!(harness.apply(FIRST, build_write(1..2, 0)), Err(StorageError::NoSpace));
+    assert!(!harness.accepts_overwrites());
 
     harness.get_disk_mut().set_capacity(64 * MIB);
     harness.checkpoint();
@@ -503,6 +546,9 @@ repeat_on_mapped_layout! {
     writers_that_outrun_the_write_back_are_slowed_without_a_stall,
     disk_reports_full_before_it_refuses_and_a_discard_frees_it,
     disk_filled_by_another_program_keeps_records_restarts_and_deletes,
+    wal_with_dirty_writes_is_resized_at_the_first_start_that_has_room,
+    records_of_almost_half_the_wal_do_not_block_it,
+    full_disk_takes_overwrites_as_entries_and_as_repairs,
     too_small_a_disk_or_wal_is_refused,
     memory_of_a_burst_shrinks_under_light_load_and_is_freed_when_idle,
     large_writes_leave_memory_before_they_are_written_back,

@@ -256,12 +256,13 @@ impl Membership {
         next_voters.retain(|member| Some(member.replica) != outgoing_voter);
         next_voters.push(learner);
         // While joint the volume needs two majorities, so it enters only when it can leave at once.
-        let is_complete = |member: Member| {
-            group.find_follower(member).is_some_and(|follower| follower.is_complete(context))
+        let has_all_writes = |member: Member| {
+            group.find_follower(member).is_some_and(|follower| follower.has_all_writes(context))
         };
         // Without a durable config the learner would have no vote after a power loss.
         let has_config = follower.get_config_version().epoch == group.get_epoch();
-        if has_config && is_complete(learner) && has_majority(&next_voters, is_complete) {
+        if has_config && follower.is_complete(context) && has_majority(&next_voters, has_all_writes)
+        {
             replication.propose_config(context, None, |config| {
                 config.learners.clear();
                 (config.next_voters, config.outgoing_voter) = (next_voters, outgoing_voter);

@@ -17,6 +17,7 @@ mod ranking;
 mod reads;
 mod replication;
 mod sessions;
+mod space_checks;
 mod writer_role;
 mod writes;
 
@@ -188,6 +189,12 @@ impl Controller {
                 self.confirmations.record_confirmation(context, member, round);
             }
             Some(ReplicaReply::QueryResult { token, is_complete, result }) => {
+                let checks = &mut self.writes.space_checks;
+                if let QueryResult::Extents(extents) = &result
+                    && checks.handle_extents(context, member, token, is_complete, extents)
+                {
+                    return;
+                }
                 reads.handle_result(context, replication, member, token, is_complete, result);
                 self.finish_patches(context);
             }
@@ -452,7 +459,12 @@ impl Controller {
         {
             self.start_request(context, request, false);
         }
-        self.writes.admit_writes(context, &mut self.replication, &mut self.reads);
+        self.writes.admit_writes(
+            context,
+            &mut self.replication,
+            &mut self.reads,
+            &mut self.confirmations,
+        );
         self.confirmations.flush(context, &self.replication);
         let read_deadline = self.reads.retry_late_reads(context, &self.replication, &self.sessions);
         self.finish_patches(context);

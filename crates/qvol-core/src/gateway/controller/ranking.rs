@@ -16,7 +16,7 @@ pub(super) fn choose_member(
         let member = follower.get_member();
         let latency = context.latencies.get(member, exchange);
         (
-            exchange == Exchange::Read && !follower.is_complete(context),
+            exchange == Exchange::Read && !follower.has_all_writes(context),
             !follower.is_reachable(context),
             context.latencies.get(member, Exchange::Confirm).is_late(context.now),
             latency.is_late(context.now),

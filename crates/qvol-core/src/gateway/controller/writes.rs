@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{
+    confirmations::Confirmations,
     meter::Receipt,
     reads::{FinishedPatch, Reads},
-    replication::{Follower, Group, Replication},
+    replication::{Group, Replication},
+    space_checks::{SpaceChecks, SpaceVerdict},
 };
 use crate::{
     AttachmentId, IoError, IoReply, Operation, SessionAddress, VolumeConfig, Write,
@@ -30,6 +32,7 @@ pub(super) struct Writes {
     queued: VecDeque<(u64, Write)>,
     /// Only a request's first reply has its receipt.
     replies: VecDeque<(u64, WriteResult, Option<Receipt>)>,
+    pub space_checks: SpaceChecks,
 }
 
 /// Returns the attachment whose writes are admitted, and the `writer_generation` from which they
@@ -126,16 +129,13 @@ impl Writes {
         context: &mut Context,
         replication: &mut Replication,
         reads: &mut Reads,
+        confirmations: &mut Confirmations,
     ) {
         let group = replication.get_group();
+        self.space_checks.remove_obsolete(context, group, self.watermark);
         if !self.has_queued() || !replication.is_serving() || get_admitted_writer(group).is_none() {
             return;
         }
-        let is_any_full = group.get_followers().iter().any(Follower::is_full);
-        let is_out_of_space = is_any_full && !group.has_quorum(|follower| !follower.is_full());
-        // The member with room may come back, so this blocks and is no error.
-        let must_wait_for_space = is_any_full
-            && !group.has_quorum(|follower| !follower.is_full() && follower.is_reachable(context));
         let mut waiting = Vec::new();
         while replication.can_append(context)
             && let Some((number, write)) = self.queued.pop_front()
@@ -145,17 +145,31 @@ impl Writes {
                 context.counters.stale_requests_rejected += 1;
             } else if !is_valid_write(config, &write) {
                 self.finish_write(number, Err(IoError::OutOfRange));
-            } else if write.is_allocating() && is_out_of_space {
-                self.finish_write(number, Err(IoError::NoSpace));
-            } else if write.is_allocating() && must_wait_for_space {
-                waiting.push((number, write));
             } else {
+                let size_bytes = config.size_bytes;
+                let verdict = self.space_checks.check_write(
+                    context,
+                    replication,
+                    confirmations,
+                    number,
+                    &write,
+                );
                 let operation = match write {
+                    _ if verdict == SpaceVerdict::Wait => {
+                        waiting.push((number, write));
+                        continue;
+                    }
+                    _ if verdict == SpaceVerdict::Refuse => {
+                        self.finish_write(number, Err(IoError::NoSpace));
+                        continue;
+                    }
+                    _ if verdict == SpaceVerdict::Redundant => {
+                        self.finish_write(number, Ok(IoReply::Written));
+                        continue;
+                    }
                     Write::Blocks(operation) => operation,
                     // Otherwise a short last block could never be overwritten once it is corrupt.
-                    Write::Patch(patch) if patch.covers_block(config.size_bytes) => {
-                        patch.apply_to(None)
-                    }
+                    Write::Patch(patch) if patch.covers_block(size_bytes) => patch.apply_to(None),
                     // The base of a patch is read from the committed blocks, so none may be pending.
                     patch if replication.get_log().has_write_to(&patch.get_blocks()) => {
                         waiting.push((number, patch));

@@ -1,6 +1,6 @@
 //! The engine: logs and applies mutations, and runs the requests of the other parts.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
@@ -182,6 +182,20 @@ impl<D: Disk> MappedEngine<D> {
         } else {
             Ok(())
         }
+    }
+
+    /// On a full disk, only an entry `may_use_reserve`: its controller has not learned of that yet.
+    fn check_writes(
+        &mut self,
+        replica: ReplicaId,
+        writes: impl Iterator<Item = Range<u64>> + Clone,
+        may_use_reserve: bool,
+    ) -> Result<(), StorageError> {
+        let space = self.get_space();
+        let free_bytes = if may_use_reserve || !space.is_full { space.free_bytes } else { 0 };
+        let answer =
+            placer::has_room_for_writes(&mut self.store, replica, writes, free_bytes / BLOCK_BYTES);
+        self.require_room(answer)
     }
 
     /// Converts the answer of [`placer::has_room_for_writes`] or [`placer::has_room_for_discard`].
@@ -368,7 +382,12 @@ impl<D: Disk> MappedEngine<D> {
                     self.handle_placement_result(result);
                 }
                 Purpose::Query(io, _) => self.queries.finish_io(&mut self.store, io, result),
-                Purpose::Checkpoint(io) => self.checkpointer.finish_io(&mut self.store, io, result),
+                Purpose::Checkpoint(io) => {
+                    if matches!(result, Err(DiskError::NoSpace)) {
+                        self.store.space.record_blocked_checkpoint();
+                    }
+                    self.checkpointer.finish_io(&mut self.store, io, result);
+                }
                 Purpose::Space(io) => {
                     self.store.space.finish_io(io, result, &mut self.store.allocator)
                 }
@@ -416,6 +435,9 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn put_record(&mut self, key: RecordKey, value: Bytes) {
+        if self.open_generation.must_close_before(&self.wal, value.len()) {
+            self.close_generation();
+        }
         self.store.archive.record_change(key);
         self.log_mutation(Mutation::PutRecord(key, value), false);
     }
@@ -483,8 +505,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
         }
         // Whether a disk without space can take the data is known only once its map is read.
         let blocks = first_block..first_block.saturating_add(data.get_block_count());
-        let answer = placer::has_room_for_writes(&mut self.store, replica, [blocks].into_iter());
-        if self.require_room(answer) == Err(StorageError::Busy) {
+        if self.check_writes(replica, [blocks].into_iter(), false) == Err(StorageError::Busy) {
             return false;
         }
         let is_ready =
@@ -498,11 +519,12 @@ impl<D: Disk> Storage for MappedEngine<D> {
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         self.admit_changes(replica)?;
         let blocks = entry.operation.get_blocks();
-        let answer = match entry.operation.get_payload_bytes() {
-            0 => placer::has_room_for_discard(&mut self.store, replica, blocks),
-            _ => placer::has_room_for_writes(&mut self.store, replica, [blocks].into_iter()),
-        };
-        self.require_room(answer)?;
+        if entry.operation.get_payload_bytes() == 0 {
+            let answer = placer::has_room_for_discard(&mut self.store, replica, blocks);
+            self.require_room(answer)?;
+        } else {
+            self.check_writes(replica, [blocks].into_iter(), true)?;
+        }
         self.append_recovered_entry(replica, entry)
     }
 
@@ -540,9 +562,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
     ) -> Result<(), StorageError> {
         self.admit_changes(replica)?;
         let writes = runs.iter().filter(|run| run.get_payload_bytes() > 0);
-        let answer =
-            placer::has_room_for_writes(&mut self.store, replica, writes.map(BlockRun::get_blocks));
-        self.require_room(answer)?;
+        self.check_writes(replica, writes.map(BlockRun::get_blocks), false)?;
         // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.
         if self.io.get_device_state() != DeviceState::Healthy
             && self.get_capacity(Priority::Background) == 0
@@ -581,6 +601,10 @@ impl<D: Disk> Storage for MappedEngine<D> {
 
     fn get_space(&self) -> DiskSpace {
         self.store.space.get_disk_space(&self.store.allocator)
+    }
+
+    fn accepts_overwrites(&self) -> bool {
+        !self.store.space.is_exhausted(&self.store.allocator)
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, ops::Range};
 
-use qvol_core::BLOCK_BYTES;
+use qvol_core::{BLOCK_BYTES, MAX_ENTRY_BLOCKS};
 
 use super::MappedEngine;
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
         file::{check_wal_bytes, write_filler},
     },
 };
+
+/// Holds the largest entry, and some metadata.
+const MIN_CHECKPOINT_BYTES: u64 = (MAX_ENTRY_BLOCKS + 16) * BLOCK_BYTES;
 
 impl<D: Disk> MappedEngine<D> {
     /// Opens `disk`, initializing it if it is empty. This blocks.
@@ -89,7 +92,9 @@ impl<D: Disk> MappedEngine<D> {
             (!ranges.is_empty()).then_some(Request::Punch { file, ranges })
         });
         // A checkpoint then needs no space on a file system that another program has filled.
-        let bytes = 0..(self.wal.get_capacity() / 4).next_multiple_of(BLOCK_BYTES);
+        let bytes = 0..(self.wal.get_capacity() / 4)
+            .max(MIN_CHECKPOINT_BYTES)
+            .next_multiple_of(BLOCK_BYTES);
         let reservations = [0, 1].map(FileId::Checkpoint).map(|file| Request::Preallocate {
             file,
             bytes: bytes.clone(),

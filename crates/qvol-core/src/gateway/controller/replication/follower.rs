@@ -97,6 +97,18 @@ impl Follower {
         self.get_state(context) == MemberState::Complete
     }
 
+    /// As [`Self::is_complete`], even if the member is full.
+    pub fn has_all_writes(&self, context: &Context) -> bool {
+        self.is_reachable(context) && !self.is_stale()
+    }
+
+    pub(super) fn is_stale(&self) -> bool {
+        self.report.is_none()
+            || !self.is_following()
+            || self.has_hole()
+            || self.get_complete_index() < self.missed_index
+    }
+
     pub(super) fn has_acknowledged(&self, index: LogIndex) -> bool {
         self.acknowledged.contains(&index)
     }
@@ -174,11 +186,7 @@ impl Follower {
             MemberState::Unreachable
         } else if self.is_full() {
             MemberState::Full
-        } else if self.report.is_none()
-            || !self.is_following()
-            || self.has_hole()
-            || self.get_complete_index() < self.missed_index
-        {
+        } else if self.is_stale() {
             MemberState::Stale
         } else {
             MemberState::Complete

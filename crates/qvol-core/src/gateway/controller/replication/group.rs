@@ -3,10 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use super::follower::Follower;
-use crate::{
-    Epoch, LogIndex, Member, MemberState, ReplicaRequest, ResyncOrder, VolumeConfig,
-    context::Context,
-};
+use crate::{Epoch, LogIndex, Member, ReplicaRequest, ResyncOrder, VolumeConfig, context::Context};
 
 /// A bit for each index in [`Group::get_followers`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -123,6 +120,12 @@ impl Group {
         self.is_quorum(self.select_followers(predicate))
     }
 
+    /// Whether a commit needs a member that is full.
+    pub fn is_space_short(&self, context: &Context) -> bool {
+        self.followers.iter().any(Follower::is_full)
+            && !self.has_quorum(|follower| !follower.is_full() && follower.is_reachable(context))
+    }
+
     /// Checks [`Self::is_quorum`] against the config itself. Successive commits mostly have the same
     /// `set`, and then need no search.
     pub(super) fn verify_quorum(&mut self, set: FollowerSet) -> bool {
@@ -176,7 +179,13 @@ impl Group {
 
     /// Returns the sources from which `target` is to resync, if it is stale and there are enough.
     pub(super) fn plan_resync(&self, context: &Context, target: &Follower) -> Option<ResyncOrder> {
-        if !target.is_following() || target.get_state(context) != MemberState::Stale {
+        // A full voter needs the discards that it has missed.
+        let is_useful = !target.is_full() || self.config.has_voter(target.get_member().replica);
+        if !(is_useful
+            && target.is_following()
+            && target.is_reachable(context)
+            && target.is_stale())
+        {
             return None;
         }
         let target = target.get_member();
@@ -184,7 +193,7 @@ impl Group {
             let followers = self.followers.iter();
             followers.filter(|other| other.get_member() != target && other.is_reachable(context))
         };
-        let complete = others().filter(|other| other.is_complete(context));
+        let complete = others().filter(|other| other.has_all_writes(context));
         let mut sources = Vec::from_iter(complete.map(Follower::get_member));
         let complete_copies = sources.len() as u8;
         if !sources.is_empty() {

@@ -149,10 +149,11 @@ impl Replication {
 
     fn push_entry(&mut self, context: &mut Context, entry: Entry, number: Option<u64>) {
         self.deferral.plan_entry(context, &self.group, &self.log);
-        let is_allocating = entry.operation.get_payload_bytes() > 0;
+        let skips_full =
+            entry.operation.get_payload_bytes() > 0 && !self.group.is_space_short(context);
         for index in 0..self.group.get_followers().len() {
             let follower = &mut self.group.get_followers_mut()[index];
-            if follower.is_following() && !(is_allocating && follower.is_full()) {
+            if follower.is_following() && !(skips_full && follower.is_full()) {
                 self.send_entry(context, index, entry.clone());
             } else {
                 follower.missed_index = entry.index;

@@ -1,0 +1,204 @@
+//! Decides which writes get an index while members are full. An entry that no quorum stores would
+//! block all later ones, so the members are asked first. See `docs/storage.md`, "Full disks".
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use super::{
+    confirmations::Confirmations,
+    replication::{Follower, Group, Replication},
+};
+use crate::{
+    BLOCK_BYTES, Extent, Member, Query, ReplicaRequest, Write, context::Context,
+    timing::RETRANSMIT_INTERVAL,
+};
+
+/// How long a shortage blocks writes before they fail. An error pauses a guest until an operator
+/// resumes it, while a checkpoint, a punch or a member's restart may end the shortage.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SpaceVerdict {
+    Admit,
+    Wait,
+    Refuse,
+    /// It zeroes only holes. An entry would take space for their versions, and change no byte.
+    Redundant,
+}
+
+/// Asks one member whether all of `blocks` are holes, or whether none is.
+#[derive(Clone, Debug, Hash)]
+struct AllocationQuery {
+    token: u64,
+    /// Those that no reply has covered yet.
+    blocks: Range<u64>,
+    expects_holes: bool,
+    retry_at: Duration,
+    result: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Check {
+    queries: BTreeMap<Member, AllocationQuery>,
+    /// A redundant write is answered as a read is, once a quorum has confirmed the epoch.
+    round: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct SpaceChecks {
+    /// By the number of a queued write.
+    checks: BTreeMap<u64, Check>,
+    /// When the current shortage first blocked a write.
+    blocked_since: Option<Duration>,
+}
+
+impl Check {
+    /// Returns the member's answer, or sends the query if that is due.
+    fn poll_member(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        member: Member,
+        write: &Write,
+    ) -> Option<bool> {
+        let query = self.queries.entry(member).or_insert_with(|| AllocationQuery {
+            token: context.allocate_token(),
+            blocks: write.get_blocks(),
+            expects_holes: write.is_zeroing(),
+            retry_at: context.now,
+            result: None,
+        });
+        if query.result.is_none() && context.now >= query.retry_at {
+            query.retry_at = context.now + RETRANSMIT_INTERVAL;
+            let request = ReplicaRequest::Query {
+                token: query.token,
+                commit_index: replication.get_log().get_commit_index(),
+                query: Query::Extents(query.blocks.clone()),
+            };
+            replication.get_group().send_request(context, member, request);
+        }
+        query.result
+    }
+
+    /// The first answer of a complete member decides.
+    fn check_zeroing(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        confirmations: &mut Confirmations,
+        write: &Write,
+    ) -> SpaceVerdict {
+        let mut verdict = SpaceVerdict::Admit;
+        if replication.get_log().has_write_to(&write.get_blocks()) {
+            return verdict;
+        }
+        for follower in replication.get_group().get_followers() {
+            if !follower.has_all_writes(context) {
+                continue;
+            }
+            verdict = SpaceVerdict::Wait;
+            match self.poll_member(context, replication, follower.get_member(), write) {
+                None => {}
+                Some(false) => return SpaceVerdict::Admit,
+                Some(true) => _ = self.round.get_or_insert_with(|| confirmations.request_round()),
+            }
+        }
+        let is_confirmed = self.round.is_some_and(|round| confirmations.is_confirmed(round));
+        if is_confirmed { SpaceVerdict::Redundant } else { verdict }
+    }
+
+    /// Each full member answers for itself, because a stale one lacks blocks that the others have.
+    fn check_data(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        write: &Write,
+    ) -> SpaceVerdict {
+        let group = replication.get_group();
+        let mut results = BTreeMap::new();
+        for follower in group.get_followers() {
+            let result = match follower.get_report() {
+                _ if !follower.is_reachable(context) => Some(false),
+                Some(report) if report.is_full && report.accepts_overwrites => {
+                    self.poll_member(context, replication, follower.get_member(), write)
+                }
+                _ => Some(!follower.is_full()),
+            };
+            results.insert(follower.get_member(), result);
+        }
+        if group.has_quorum(|it| results[&it.get_member()] == Some(true)) {
+            SpaceVerdict::Admit
+        } else if group.has_quorum(|it| results[&it.get_member()] != Some(false))
+            || !group.has_quorum(|it| it.is_reachable(context))
+        {
+            SpaceVerdict::Wait
+        } else {
+            SpaceVerdict::Refuse
+        }
+    }
+}
+
+impl SpaceChecks {
+    /// Drops what has ended: the shortage, and the checks of writes below `watermark`.
+    pub fn remove_obsolete(&mut self, context: &Context, group: &Group, watermark: u64) {
+        self.blocked_since.take_if(|_| !group.is_space_short(context));
+        self.checks.retain(|number, _| *number >= watermark);
+    }
+
+    /// Starts or continues the check of the queued write `number`.
+    pub fn check_write(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        confirmations: &mut Confirmations,
+        number: u64,
+        write: &Write,
+    ) -> SpaceVerdict {
+        let group = replication.get_group();
+        let mut check = self.checks.remove(&number).unwrap_or_default();
+        let mut verdict = if !group.get_followers().iter().any(Follower::is_full) {
+            SpaceVerdict::Admit
+        } else if write.is_zeroing() {
+            check.check_zeroing(context, replication, confirmations, write)
+        } else if group.is_space_short(context) {
+            check.check_data(context, replication, write)
+        } else {
+            SpaceVerdict::Admit
+        };
+        if verdict == SpaceVerdict::Refuse
+            && context.get_elapsed(*self.blocked_since.get_or_insert(context.now)) < SPACE_TIMEOUT
+        {
+            verdict = SpaceVerdict::Wait;
+        }
+        if verdict == SpaceVerdict::Wait {
+            self.checks.insert(number, check);
+        }
+        verdict
+    }
+
+    /// Returns whether `token` belongs to a check.
+    pub fn handle_extents(
+        &mut self,
+        context: &mut Context,
+        member: Member,
+        token: u64,
+        is_complete: bool,
+        extents: &[Extent],
+    ) -> bool {
+        let mut queries = self.checks.values_mut().filter_map(|it| it.queries.get_mut(&member));
+        let Some(query) = queries.find(|query| query.token == token) else { return false };
+        // A stale replica cannot tell a hole from a write that it missed.
+        let is_expected = (is_complete || !query.expects_holes)
+            && extents.iter().all(|extent| extent.is_zero == query.expects_holes);
+        let block_count =
+            extents.iter().fold(0, |count, it| u64::saturating_add(count, it.length / BLOCK_BYTES));
+        if !is_expected || block_count == 0 {
+            query.result = Some(false);
+        } else if block_count >= query.blocks.end - query.blocks.start {
+            query.result = Some(true);
+        } else {
+            query.blocks.start += block_count;
+        }
+        (query.token, query.retry_at) = (context.allocate_token(), context.now);
+        true
+    }
+}

@@ -1,0 +1,117 @@
+//! A full disk refuses only writes that need new space.
+
+use qvol_sim::SECTORS_PER_BLOCK;
+
+use crate::cluster::*;
+
+fn fill_disks(cluster: &mut Cluster, nodes: &[NodeIndex]) {
+    for &node in nodes {
+        cluster.set_disk_conditions(node, DiskConditions { is_full: true, ..Default::default() });
+    }
+    cluster.run_for(from_millis(5000));
+}
+
+#[track_caller]
+fn check_no_space(cluster: &mut Cluster, write: RequestIndex) {
+    assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NoSpace));
+}
+
+#[test]
+fn full_disks_take_whole_and_partial_overwrites() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        fill_disks(cluster, &[A, B, C]);
+        cluster.check_success(client, Access::Write, 1..3);
+        let write = cluster.submit(client, Access::Write, 0..2 * SECTORS_PER_BLOCK);
+        check_no_space(cluster, write);
+        let value = cluster.write(client, X);
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn an_overwrite_fails_if_a_needed_full_member_lacks_the_block() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        cluster.block_resync(&[C]);
+        fill_disks(cluster, &[C]);
+        cluster.write(client, Y);
+        cluster.cut_power(B);
+        cluster.run_for(from_millis(5000));
+        let write = cluster.start_write(client, Y);
+        cluster.write(client, X);
+        check_no_space(cluster, write);
+    });
+}
+
+#[test]
+fn full_disks_take_unaligned_discards_and_log_none_of_holes() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        cluster.write(client, Y);
+        fill_disks(cluster, &[A, B, C]);
+        cluster.check_success(client, Access::Zero, 3..get_sectors(Z).end - 3);
+        cluster.check_success(client, Access::Read, 0..get_sectors(Z).end);
+        cluster.run_for(from_millis(1000));
+        let index = cluster.get_complete_index(A);
+        cluster.check_success(
+            client,
+            Access::Zero,
+            get_sectors(Z).start + 1..get_sectors(9).end - 1,
+        );
+        cluster.run_for(from_millis(1000));
+        assert_eq!(cluster.get_complete_index(A), index);
+    });
+}
+
+#[test]
+fn a_discard_of_holes_on_full_disks_waits_for_a_quorum() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        fill_disks(cluster, &[A, B, C]);
+        cluster.partition(&[A], ANY);
+        let discard = cluster.submit(client, Access::Zero, get_sectors(X));
+        cluster.check_blocked(discard, from_millis(2000));
+    });
+}
+
+#[test]
+fn a_short_shortage_fails_no_write() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        fill_disks(cluster, &[A, B, C]);
+        let write = cluster.start_write(client, X);
+        cluster.check_blocked(write, from_millis(2000));
+        cluster.restore_all();
+        cluster.finish_write(write);
+    });
+}
+
+#[test]
+fn a_volume_moves_off_full_disks() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        fill_disks(cluster, &[A, B, C]);
+        cluster.start_move(C, D);
+        cluster.wait_for_voters(&[A, B, D]);
+        cluster.start_move(B, E);
+        cluster.wait_for_voters(&[A, D, E]);
+        cluster.write(client, Y);
+    });
+}
+
+#[test]
+fn a_full_member_gets_the_discards_that_it_missed() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        fill_disks(cluster, &[C]);
+        cluster.run_without(&[C], client, Access::Zero, X);
+        cluster.run_for(TIMEOUT);
+        assert!(!cluster.is_stale(C));
+    });
+}

@@ -1,0 +1,14 @@
+# A large record deadlocked a WAL of 1 MiB
+
+**Found by** an independent model-run test of liveness.
+
+**Symptom.** At about 770 fences on one volume, the WALs of its hosts blocked, with all their volumes, until a restart.
+
+**Cause.** A generation closed only after the record that filled it. With the gap at the ring's end, that record did not fit, and only
+the checkpoint of its own generation would have freed space.
+
+**Fix.** Both engines close the generation before a record that, with its gap, could take it past 3/4 of the WAL.
+
+**Tests.** `resources::records_of_almost_half_the_wal_do_not_block_it`, and the regression case `full_disks.large_record_in_smallest_wal`.
+
+**Cost.** None. A record must still be under half the WAL.

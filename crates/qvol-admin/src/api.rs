@@ -172,7 +172,7 @@ struct IdQuery {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct SurvivorQuery {
-    /// The host whose copy becomes the new volume. By default, the most complete copy's.
+    /// The host or the replica id of the copy that becomes the new volume. By default, the most complete.
     from: Option<String>,
     /// Plan even if the store, which may be the only one to know of a deletion, does not answer.
     without_store: Option<bool>,

@@ -29,6 +29,10 @@ impl CommandTarget for Service {
             has_writer: false,
             writer_generation: 0,
             is_attached: false,
+            tail: copies
+                .iter()
+                .map(|(_, it)| (it.version.config_version.epoch.number, it.version.last_index))
+                .max(),
             commit_index: copies.iter().map(|(_, copy)| copy.commit_index).max().unwrap_or(0),
         };
         let call = Call::Volume(volume.location, VolumeCall::GetStatus);
@@ -55,7 +59,7 @@ impl CommandTarget for Service {
             if !matches!(action, RequestedAction::ForceDelete) {
                 return Err(ApiError::invalid("only `force_delete` takes a null `version`"));
             }
-            return self.queue_delete(name, location, expected.commit_index).await;
+            return self.queue_delete(name, location, expected).await;
         };
         let action = match action {
             RequestedAction::Delete => CommandAction::Delete(DeleteCondition::Unused),
@@ -113,9 +117,14 @@ impl Service {
         &self,
         name: &str,
         location: VolumeLocation,
-        last_index: u64,
+        expected: &VolumeVersion,
     ) -> ApiResult<CommandReport> {
-        let operation = Operation::QueueDelete { name: name.into(), location, last_index };
+        let operation = Operation::QueueDelete {
+            name: name.into(),
+            location,
+            last_index: expected.commit_index,
+            tail: expected.tail,
+        };
         match self.execute_operation(operation).await {
             Ok(_) => Ok(CommandOutcome::Done.into()),
             Err(IntentError::Refused(cause)) => Ok(CommandOutcome::Refused(cause).into()),

@@ -35,6 +35,9 @@ pub struct VolumeVersion {
     pub is_attached: bool,
     /// The highest index that a host which answered knows to be committed.
     pub commit_index: u64,
+    /// The epoch and index of the newest write that an answering replica holds, committed or not.
+    #[serde(default)]
+    pub tail: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

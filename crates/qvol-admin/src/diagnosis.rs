@@ -153,6 +153,16 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
             };
             (ProblemKind::VolumeDegraded, "degraded", action)
         }
+        VolumeState::Unavailable
+            if volume.controller.is_some()
+                && list_nodes(|it| it.role == ReplicaRole::Voter).len() == 1 =>
+        {
+            (
+                ProblemKind::VolumeUnavailable,
+                "recovered with one replica, so writes block until it has two",
+                "wait for the copy, which needs another host with free space".into(),
+            )
+        }
         VolumeState::Unavailable => {
             let action = if !unreachable.is_empty() {
                 format!("start {}; if gone for good, run {recover}", unreachable.join(" or "))

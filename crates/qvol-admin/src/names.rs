@@ -1,6 +1,6 @@
 //! Says which of several volumes has their name, as a handshake decides it, and what the others are.
 
-use qvol_core::VolumeState;
+use qvol_core::{VolumeConfig, VolumeState};
 
 use crate::{survey::Survey, surveyed_volume::SurveyedVolume, *};
 
@@ -13,7 +13,12 @@ pub struct NameGroup<'a> {
 impl SurveyedVolume {
     /// Whether the volume has a controller, or a member that hears one.
     pub fn is_serving(&self) -> bool {
-        self.config.is_some() && self.report.state != VolumeState::Unavailable
+        // A recovered volume whose writes wait for a second voter serves reads.
+        let is_sole_voter =
+            |it: &VolumeConfig| it.voters.len() == 1 && self.report.controller.is_some();
+        self.config
+            .as_deref()
+            .is_some_and(|it| self.report.state != VolumeState::Unavailable || is_sole_voter(it))
     }
 
     /// Whether only the catalog mentions the volume, and one of its hosts has not answered.
@@ -117,6 +122,22 @@ impl NameGroup<'_> {
                     descriptions.join("; ")
                 ),
                 format!("back up the one that is not needed, and run {}", commands.join(" or ")),
+            ));
+        } else if let [volume] = contenders[..]
+            && volume.is_serving()
+            && self.survey.catalog.abandoned_volumes.contains_key(&volume.location.volume)
+        {
+            problems.push(Problem::new(
+                ProblemKind::LeftoverVolume,
+                format!("volume {}", volume.report.name),
+                format!(
+                    "it was deleted without a majority, and serves again: {}",
+                    describe_volume(volume)
+                ),
+                format!(
+                    "copy what is needed to a new volume, and run {}",
+                    format_delete_command(volume)
+                ),
             ));
         }
         problems

@@ -64,6 +64,10 @@ pub struct RecoveryPlan {
     pub size_bytes: u64,
     /// The host with a newer config than the survivor's, which supplies the writer, fences and limits.
     pub config_node: Option<String>,
+    /// The only field that a caller may change. If set, the new volume acknowledges writes while it has
+    /// one voter. Otherwise they wait for a second.
+    #[serde(default)]
+    pub allows_single_copy: bool,
     /// Members that do not answer.
     pub lost_nodes: Vec<String>,
 }
@@ -89,7 +93,7 @@ pub struct AbandonmentPlan {
 }
 
 impl Service {
-    /// `from` names the survivor's host.
+    /// `from` is the survivor's host, or its replica id.
     pub async fn plan_recovery(
         &self,
         selector: &VolumeSelector,
@@ -107,9 +111,16 @@ impl Service {
             std::cmp::Reverse((copy.complete_index, copy.version.last_index, is_intact(copy)))
         });
         if let Some(from) = from {
-            let node = find_host(&survey.catalog, from)?;
-            let index = copies.iter().position(|(holder, _)| *holder == node);
-            let index = index.ok_or_else(|| refuse(format!("{from} reports no replica of it")))?;
+            let is_replica = |copy: &ReplicaStatus| copy.replica.to_string() == from;
+            let index = match copies.iter().position(|(_, copy)| is_replica(copy)) {
+                Some(index) => index,
+                None => {
+                    let has_majority = check_no_majority(&survey, &volume).is_err();
+                    let node = find_host(&survey.catalog, from)?;
+                    choose_copy(&copies, node, has_majority)
+                        .map_err(|it| refuse(format!("{from} {it}")))?
+                }
+            };
             copies[..=index].rotate_right(1);
         }
         let Some(&(survivor_node, survivor)) = copies.first() else {
@@ -137,6 +148,7 @@ impl Service {
                 fastrand::u32(1..),
             ),
             size_bytes: hints.min_size_bytes,
+            allows_single_copy: false,
             config_node: hints.config_host.map(|node| survey.get_name(node)),
             copies: describe_copies(&survey, &copies),
             needs_choice,
@@ -175,7 +187,7 @@ impl Service {
             _ => 0,
         };
         let min_size_bytes = listed_size.max(newest.map_or(0, |config| config.size_bytes));
-        RecoveryHints { config_host, min_size_bytes }
+        RecoveryHints { config_host, min_size_bytes, allows_single_copy: false }
     }
 
     /// A host that missed a deletion keeps its replica and its catalog entry. So the store is asked,
@@ -253,7 +265,11 @@ impl Service {
         let catalog = self.cluster.get_catalog().await?;
         let config_host =
             plan.config_node.as_ref().map(|it| find_host(&catalog, it)).transpose()?;
-        let hints = RecoveryHints { config_host, min_size_bytes: plan.size_bytes };
+        let hints = RecoveryHints {
+            config_host,
+            min_size_bytes: plan.size_bytes,
+            allows_single_copy: plan.allows_single_copy,
+        };
         let action = ReplicaAction::Recover { new_volume: plan.new_volume_id, hints };
         self.command_copy(survivor, action, is_cancelled).await?;
         let new_volume_id = plan.new_volume_id.to_string();
@@ -409,6 +425,33 @@ fn plan_origin_abandonment(survey: &Survey, selector: &VolumeSelector) -> Option
     let config = configs.find(|config| config.recovered_from == Some(volume_id))?;
     let lost_nodes = list_lost_nodes(survey, config.former_members.iter().map(|old| old.node));
     Some(AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes })
+}
+
+/// Returns the index in `copies` of the one on `node` that a recovery means. The error follows the
+/// host's name. A replacement can share a host with the copy that it replaces.
+fn choose_copy(
+    copies: &[(NodeId, &ReplicaStatus)],
+    node: NodeId,
+    has_majority: bool,
+) -> Result<usize, String> {
+    let mut indexes = Vec::from_iter((0..copies.len()).filter(|index| copies[*index].0 == node));
+    let is_diverged = |index: &usize| copies[*index].1.condition == ReplicaCondition::Diverged;
+    // No other copy can be recovered beside a majority.
+    if has_majority && indexes.iter().any(is_diverged) {
+        indexes.retain(is_diverged);
+    }
+    let (&first, others) = indexes.split_first().ok_or("reports no replica of it")?;
+    if !others.iter().any(|index| may_have_other_writes(copies[*index].1, copies[first].1)) {
+        return Ok(first);
+    }
+    let descriptions = indexes.iter().map(|index| {
+        let copy = copies[*index].1;
+        format!("{} ({})", copy.replica, describe_damage(copy).as_deref().unwrap_or("intact"))
+    });
+    Err(format!(
+        "has the replicas {}; pass one of these ids to --from",
+        Vec::from_iter(descriptions).join(" and ")
+    ))
 }
 
 fn is_intact(copy: &ReplicaStatus) -> bool {

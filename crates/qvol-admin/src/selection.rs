@@ -103,7 +103,17 @@ impl Cluster {
                     && volume.get_origin().is_none()
                     && survey.list_candidates(&selector.name).len() == 1;
                 let id = match selector.id {
-                    None if volume.is_serving() => self.resolve_name(&selector.name).await?,
+                    None if volume.is_serving() => match self.resolve_name(&selector.name).await {
+                        Ok(id) => id,
+                        // The survey's own refusal lists the ids.
+                        Err(error) => {
+                            return self
+                                .survey_all()
+                                .await?
+                                .select_volume(selector)
+                                .and(Err(error));
+                        }
+                    },
                     id => id,
                 };
                 if (is_sole || selector.id.is_some())

@@ -205,6 +205,9 @@ impl Survey {
         match status.state {
             VolumeState::Unavailable => (status.state, Some(status.state_age)),
             _ if !has_quorum => (VolumeState::Unknown, None),
+            _ if status.config.voters.len() < status.config.min_write_voter_count.into() => {
+                (VolumeState::Unavailable, None)
+            }
             VolumeState::Healthy if replicas.iter().any(is_incomplete) => {
                 (VolumeState::Degraded, None)
             }

@@ -29,8 +29,14 @@ pub enum Operation {
     /// Sends one step of a delete, if the store is up, and records a deletion there. It is no intent.
     /// Returns [`OperationReply::Outcome`], which is done if the volume is deleted by any command.
     SendDeleteCommand { name: String, location: VolumeLocation, command: Command },
-    /// Deletes the volume once it has a majority, unless it has a write past `last_index`.
-    QueueDelete { name: String, location: VolumeLocation, last_index: LogIndex },
+    /// Deletes the volume once it has a majority, unless it has a write past both `last_index` and
+    /// `tail`, which is the epoch number and index of the newest entry that a replica holds.
+    QueueDelete {
+        name: String,
+        location: VolumeLocation,
+        last_index: LogIndex,
+        tail: Option<(u64, LogIndex)>,
+    },
     /// Frees the name of a volume that has no majority. It deletes no replica, now or later.
     AbandonVolume { name: String, volume: VolumeId },
     /// Returns [`OperationReply::IsDeleted`]: whether the store has a record of the deletion.

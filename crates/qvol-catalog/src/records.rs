@@ -253,6 +253,10 @@ pub enum Action {
         /// A write with a higher index may be newer than the request, and cancels it.
         #[serde(default)]
         last_index: LogIndex,
+        /// The epoch number and index of a replica's newest entry. A write at or below both is older
+        /// than the request too.
+        #[serde(default)]
+        tail: Option<(u64, LogIndex)>,
     },
     /// `is_acknowledged` is set once the host has stored its flag, which then rules.
     Drain {

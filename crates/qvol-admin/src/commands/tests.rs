@@ -42,6 +42,7 @@ impl CommandTarget for ScriptedTarget {
             has_writer,
             writer_generation,
             is_attached: false,
+            tail: None,
             commit_index: 0,
         })
     }

@@ -68,7 +68,8 @@ fn recovery_shows_every_copy_and_changes_only_the_chosen_one() {
     assert_eq!(server.lock_fleet().list_changes(), []);
 
     server.client.recover_volume("vm", &plan).unwrap();
-    let hints = RecoveryHints { config_host: None, min_size_bytes: 200 << 30 };
+    let hints =
+        RecoveryHints { config_host: None, min_size_bytes: 200 << 30, allows_single_copy: false };
     let action = ReplicaAction::Recover { new_volume: plan.new_volume_id, hints };
     let call = HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false });
     assert_eq!(server.lock_fleet().list_changes(), [(get_node_id(2), call)]);
@@ -142,4 +143,26 @@ fn recovery_plan_names_the_host_with_the_newest_config() {
     let plan =
         TestServer::start(fleet).client.plan_recovery(&"vm".into(), Some("host2"), true).unwrap();
     assert_eq!((plan.config_node.as_deref(), plan.size_bytes), (Some("host1"), 300 << 30));
+}
+
+#[test]
+fn diverged_copy_is_chosen_beside_its_replacement_on_the_same_host() {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("vm", [3, 1, 2]);
+    let mut diverged = fleet.get_replica(1, "vm").clone();
+    (diverged.replica, diverged.version.replica) = (ReplicaId(7), ReplicaId(7));
+    (diverged.condition, diverged.complete_index) = (ReplicaCondition::Diverged, 5);
+    fleet.get_host(1).replicas.push(diverged);
+    let server = TestServer::start(fleet);
+    let choose_source = |from: &str| {
+        let plan = server.client.plan_recovery(&"vm".into(), Some(from), true);
+        plan.map(|plan| plan.copies[0].version.replica)
+    };
+    assert_eq!(choose_source("host1").unwrap(), ReplicaId(7));
+
+    server.lock_fleet().remove_controller("vm");
+    (2..4).for_each(|index| server.lock_fleet().get_host(index).replicas.clear());
+    let id = ReplicaId(7).to_string();
+    assert_contains(&choose_source("host1").unwrap_err().message, &id);
+    assert_eq!(choose_source(&id).unwrap(), ReplicaId(7));
 }

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
-use futures::{StreamExt, channel::oneshot, stream};
+use futures::{StreamExt, channel::oneshot, future::join_all, stream};
 use qvol_core::{
     CallError, Command, CommandAction, CommandOutcome, NodeId, REPLICA_COUNT, VolumeId,
     VolumeLocation, flow::Backoff, validate_name, validate_size,
@@ -65,8 +65,8 @@ pub(super) async fn run_operation(
         Operation::SendDeleteCommand { name, location, command } => {
             request.send_delete_command(name, location, command).await?
         }
-        Operation::QueueDelete { name, location, last_index } => {
-            request.run_intent(Action::Delete { name, location, last_index }).await?
+        Operation::QueueDelete { name, location, last_index, tail } => {
+            request.run_intent(Action::Delete { name, location, last_index, tail }).await?
         }
         Operation::AbandonVolume { name, volume } => {
             request.write_tombstone(volume, Tombstone::Abandoned { name }).await?
@@ -93,6 +93,12 @@ pub(super) async fn run_operation(
     };
     io.run_until(io.get_time() + FINAL_SYNC_TIMEOUT, context.syncer.refresh()).await;
     Ok(reply)
+}
+
+/// Whether a volume that was deleted without a majority has regained one, and still has `name`.
+async fn is_abandoned_volume_serving(context: &Context, name: &str) -> bool {
+    let locations = context.surveyor.state.borrow().volumes.list_released(|it| it == name);
+    join_all(locations.iter().map(|location| context.io.is_serving(location))).await.contains(&true)
 }
 
 async fn describe_intents(context: &Context) -> Result<Vec<PendingIntent>, Failure> {
@@ -279,6 +285,9 @@ impl Request<'_> {
             if self.retry(async || find_existing_volume(context, &name).await).await?.is_some() {
                 return Err(build_exists_error(&name));
             }
+        }
+        if is_abandoned_volume_serving(context, &name).await {
+            return Err(build_exists_error(&name));
         }
         self.wait_for_hosts(&spec, placement_deadline).await?;
 

@@ -39,9 +39,15 @@ pub(super) async fn run_queued_delete(
     name: &str,
     location: &VolumeLocation,
     last_index: LogIndex,
+    tail: Option<(u64, LogIndex)>,
 ) -> Result<Option<Intent>, Failure> {
     let delete = async {
         let status = context.io.call_volume(location, VolumeCall::GetStatus).await?;
+        let epoch = status.config.find_epoch(status.commit_index);
+        let is_in_tail = tail.zip(epoch).is_some_and(|((epoch_number, index), epoch)| {
+            epoch.number <= epoch_number && status.commit_index <= index
+        });
+        let last_index = if is_in_tail { status.commit_index } else { last_index };
         let command = Command {
             id: CommandId(context.io.generate_id()),
             expected_version: status.config.version,

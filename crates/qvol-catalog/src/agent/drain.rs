@@ -160,15 +160,19 @@ async fn set_flag(
     Ok(result.is_ok())
 }
 
-/// Returns the volumes that the catalog lists on `node`, those that do not own their name included.
+/// Returns the volumes that the catalog lists on `node`, and those that serve without owning a name.
 async fn list_cached_locations(
     context: &Context,
     node: NodeId,
 ) -> Result<BTreeMap<VolumeId, VolumeLocation>, Failure> {
     let catalog = context.io.get_local_catalog().await?;
-    let locations = catalog.volumes.values().chain(catalog.rivals.values().flatten());
-    let held = locations.filter(|location| location.nodes.contains(&node));
-    Ok(held.map(|location| (location.volume, location.clone())).collect())
+    let is_held = |location: &&VolumeLocation| location.nodes.contains(&node);
+    let released = context.surveyor.state.borrow().volumes.list_released(|_| true);
+    let unnamed = catalog.rivals.values().flatten().chain(&released).filter(is_held);
+    let serving =
+        join_all(unnamed.map(async |it| context.io.is_serving(it).await.then_some(it))).await;
+    let locations = catalog.volumes.values().filter(is_held).chain(serving.into_iter().flatten());
+    Ok(locations.map(|location| (location.volume, location.clone())).collect())
 }
 
 /// Returns the volumes that have a member on the host.

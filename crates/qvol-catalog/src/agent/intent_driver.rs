@@ -110,8 +110,8 @@ async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Inten
         Action::Resize { name, location, size_bytes } => {
             volume::resize_volume(context, intent, name, location, *size_bytes).await
         }
-        Action::Delete { name, location, last_index } => {
-            deletion::run_queued_delete(context, intent, name, location, *last_index).await
+        Action::Delete { name, location, last_index, tail } => {
+            deletion::run_queued_delete(context, intent, name, location, *last_index, *tail).await
         }
         Action::Drain { host, is_acknowledged } => {
             drain::drain_host(context, intent, host, *is_acknowledged).await

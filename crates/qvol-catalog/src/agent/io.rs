@@ -9,9 +9,11 @@ use std::{
 };
 
 use futures::{
+    StreamExt,
     channel::oneshot,
     executor::LocalSpawner,
     future::{Either, select},
+    stream::FuturesUnordered,
     task::LocalSpawnExt,
 };
 use qvol_core::{
@@ -250,6 +252,19 @@ impl Io {
             Reply::Host(_) => Err(CallError::Busy("a disk of the host is not open".to_owned())),
             _ => Err(build_reply_error()),
         }
+    }
+
+    /// Whether one of the hosts in `location` hears the volume's controller. Starts no search.
+    pub async fn is_serving(&self, location: &VolumeLocation) -> bool {
+        const TIMEOUT: Duration = Duration::from_secs(1);
+        let hears_controller = async |node: &NodeId| {
+            let reply =
+                self.call(Call::Host(*node, HostCall::ListCopies(location.volume)), TIMEOUT).await;
+            matches!(reply, Ok(Reply::Copies(it)) if it.location.as_ref().is_some_and(|it| it.has_controller))
+        };
+        FuturesUnordered::from_iter(location.nodes.iter().map(hears_controller))
+            .any(async |it| it)
+            .await
     }
 
     pub async fn call_volume(

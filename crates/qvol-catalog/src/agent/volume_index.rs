@@ -5,7 +5,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use qvol_core::{NodeId, VolumeId};
+use qvol_core::{NodeId, VolumeId, VolumeLocation};
 
 use crate::records::{HostReport, Tombstone, VolumeRecord};
 
@@ -75,14 +75,26 @@ impl VolumeIndex {
         records.into_iter()
     }
 
+    /// Returns the reported volumes that have only lost their name, and whose name matches.
+    pub fn list_released(&self, predicate: impl Fn(&str) -> bool) -> Vec<VolumeLocation> {
+        if self.released.is_empty() {
+            return Vec::new();
+        }
+        let records =
+            self.by_name.iter().flat_map(|(name, all)| all.iter().map(move |it| (name, it)));
+        let released =
+            records.filter(|(name, it)| self.released.contains(&it.volume) && predicate(name));
+        released.map(|(_, record)| record.get_location()).collect()
+    }
+
     pub fn list_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
         let record = self.by_name.values().flatten().find(|record| record.volume == volume);
         record.map(|record| record.nodes.clone()).unwrap_or_default()
     }
 
     pub fn insert_if_absent(&mut self, name: &str, record: VolumeRecord) {
-        if !self.by_name.contains_key(name) {
-            self.by_name.insert(name.into(), vec![record]);
+        if self.find_volumes(name).next().is_none() && !self.is_deleted(record.volume) {
+            self.by_name.entry(name.into()).or_default().push(record);
             self.version += 1;
         }
     }
@@ -93,7 +105,9 @@ impl VolumeIndex {
 
     pub fn prune_deleted(&mut self) {
         self.by_name.retain(|_, records| {
-            records.retain(|record| !self.deleted.contains(&record.volume));
+            records.retain(|it| {
+                !self.deleted.contains(&it.volume) || self.released.contains(&it.volume)
+            });
             !records.is_empty()
         });
     }

@@ -30,7 +30,8 @@ fn queued_delete_is_dropped_if_the_guest_writes_after_it() {
         cluster.kill_hosts(4..6);
         let last_index = cluster.get_host_status(6).replicas[0].commit_index;
         assert!(last_index > 0);
-        let delete = Operation::QueueDelete { name: "disk".into(), location, last_index };
+        let delete =
+            Operation::QueueDelete { name: "disk".into(), location, last_index, tail: None };
         assert!(matches!(cluster.run_operation(0, delete), Err(IntentError::Pending(_))));
         if has_later_write {
             cluster.write_block(1);
@@ -200,4 +201,41 @@ fn recovery_ends_a_create_that_has_lost_its_majority() {
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_intents(), []);
     assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
+}
+
+#[test]
+fn recovered_volume_commits_no_write_while_it_has_one_voter() {
+    let mut cluster = Cluster::new(3);
+    cluster.create_volume(0, "disk", &[]).unwrap();
+    (1..3).for_each(|index| cluster.wipe_host(index));
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(0, VolumeId(7));
+    cluster.run_for(from_secs(30));
+    let get_commit_index = |it: &mut Cluster| it.get_host_status(0).replicas[0].commit_index;
+    let recovery_index = get_commit_index(&mut cluster);
+    cluster.attach_volume(0, "disk");
+    cluster.write_block(0);
+    cluster.run_for(from_secs(10));
+    assert_eq!(get_commit_index(&mut cluster), recovery_index);
+    cluster.start_host(1);
+    cluster.run_for(from_secs(60));
+    assert_eq!(get_commit_index(&mut cluster), recovery_index + 1);
+}
+
+#[test]
+fn queued_delete_is_not_dropped_for_a_write_in_the_tail_of_an_answering_replica() {
+    for is_same_epoch in [true, false] {
+        let (mut cluster, location) = start_cluster();
+        let volume = location.volume;
+        let version = cluster.get_host_status(6).replicas[0].version;
+        cluster.kill_hosts([1, 4, 5]);
+        // With an older epoch, the index has since been reused for a later write.
+        let epoch_number = if is_same_epoch { version.config_version.epoch.number } else { 0 };
+        let tail = Some((epoch_number, version.last_index));
+        let delete = Operation::QueueDelete { name: "disk".into(), location, last_index: 0, tail };
+        cluster.run_operation(0, delete).unwrap_err();
+        cluster.start_hosts(4..6);
+        cluster.run_for(CONVERGENCE_TIME);
+        assert_eq!(count_replicas(&mut cluster, volume), if is_same_epoch { 0 } else { 3 });
+    }
 }

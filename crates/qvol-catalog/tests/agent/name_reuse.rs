@@ -121,3 +121,44 @@ fn restore_does_not_undo_an_abandonment() {
     assert!(cluster.list_volumes().is_empty());
     cluster.create_volume(0, "disk", &[]).unwrap();
 }
+
+#[test]
+fn abandoned_volume_that_serves_again_keeps_its_name_and_is_drained() {
+    let mut cluster = Cluster::new(5);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(OLD_HOSTS);
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(from_secs(30));
+    let result = cluster.create_volume(0, "disk", &[]);
+    assert!(matches!(result, Err(IntentError::AlreadyExists(_))), "{result:?}");
+
+    cluster.kill_host(3);
+    cluster.run_operation(0, Operation::DrainHost(get_host_name(3))).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    let config = cluster.get_host_status(1).replicas[0].config.clone().unwrap();
+    assert!(config.get_members().all(|member| member.node != get_node_id(3)));
+}
+
+fn restart_in_sequence(cluster: &mut Cluster, indexes: [usize; 3]) {
+    for index in indexes {
+        cluster.kill_host(index);
+        cluster.run_for(from_secs(4));
+        cluster.start_host(index);
+        cluster.run_for(from_secs(4));
+    }
+}
+
+#[test]
+fn members_remember_their_outage_across_a_rolling_restart() {
+    let (mut cluster, _) = reuse_name();
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_host(0);
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(from_secs(10));
+    restart_in_sequence(&mut cluster, OLD_HOSTS);
+    cluster.start_hosts(0..7);
+    cluster.run_for(from_secs(10));
+    OLD_HOSTS.into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
+}

@@ -62,7 +62,7 @@ impl Cluster {
         let (name, call) = (name.into(), Call::Volume(location.clone(), VolumeCall::GetStatus));
         let status = match self.run_call(index, call) {
             Ok(Reply::Volume(status)) => status,
-            _ => return Operation::QueueDelete { name, location, last_index: 0 },
+            _ => return Operation::QueueDelete { name, location, last_index: 0, tail: None },
         };
         let condition = if force { DeleteCondition::NoWriter } else { DeleteCondition::Unused };
         let command = Command {

@@ -69,6 +69,10 @@ impl ShardView {
             was_election_due =
                 old.summary.is_election_due && old.summary.status.volume == summary.status.volume;
             old_outage_promise = old.summary.outage_promise;
+        } else if summary.outage_promise.is_some() {
+            // The outage preceded this start. Each handshake searches for itself.
+            (old_outage_promise, name_search_deadline) =
+                (summary.outage_promise, Some(context.now));
         }
         if summary.outage_promise > old_outage_promise
             && let Some(config) = &summary.status.config

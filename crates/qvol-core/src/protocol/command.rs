@@ -144,17 +144,26 @@ pub enum ReplicaAction {
     Discard,
 }
 
-/// What the caller of a recovery knows of config changes that the surviving members have missed.
+/// What the caller adds to a recovery, such as config changes that the surviving members have missed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryHints {
     /// The host with the newest config, such as that of the last writer. It need not be a member.
     pub config_host: Option<NodeId>,
     pub min_size_bytes: u64,
+    /// The operator accepts writes that are acknowledged by one replica.
+    pub allows_single_copy: bool,
 }
 
 impl ReplicaAction {
     /// Returns a recovery that relies on the members' configs alone.
     pub const fn recover_as(new_volume: VolumeId) -> Self {
-        Self::Recover { new_volume, hints: RecoveryHints { config_host: None, min_size_bytes: 0 } }
+        Self::Recover {
+            new_volume,
+            hints: RecoveryHints {
+                config_host: None,
+                min_size_bytes: 0,
+                allows_single_copy: false,
+            },
+        }
     }
 }

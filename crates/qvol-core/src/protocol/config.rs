@@ -113,6 +113,9 @@ pub struct VolumeConfig {
     /// The other members of `recovered_from`. They keep their data, and may regain a majority.
     #[serde(default)]
     pub former_members: Vec<Member>,
+    /// Writes wait while there are fewer voters. A recovered volume starts with one.
+    #[serde(default)]
+    pub min_write_voter_count: u8,
     #[serde(default)]
     pub last_command: Option<crate::CommandRecord>,
 }

@@ -51,7 +51,7 @@ impl EpochArchive {
 
 impl VolumeConfig {
     /// As [`EpochHistory::get_epoch`], but also from the archives.
-    pub(crate) fn find_epoch(&self, index: LogIndex) -> Option<Epoch> {
+    pub fn find_epoch(&self, index: LogIndex) -> Option<Epoch> {
         let mut archived = self.epoch_archives.iter().flat_map(|archive| &archive.epochs);
         let find_archived = || Some(archived.find(|(_, indexes)| indexes.contains(&index))?.0);
         self.epoch_history.get_epoch(index).or_else(find_archived)

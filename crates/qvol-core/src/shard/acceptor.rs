@@ -268,7 +268,9 @@ impl Replica {
             let promised = self.record.promised;
             let has_restarted =
                 self.doubt.is_recovered_promise(promised) && promised.node != context.id;
-            self.lease.record_outage(context, address.epoch, has_restarted);
+            if self.lease.may_follow_outage(context, has_restarted) {
+                self.record.outage_promise = Some(address.epoch);
+            }
             self.raise_promise(context, disk, address.epoch);
             self.save(disk);
         } else if self.lease.is_promise_pending() {

@@ -135,6 +135,7 @@ fn recover_replica(
     let mut config = VolumeConfig::new(new_volume, old.name.clone(), size_bytes, voters);
     config.recovered_from = Some(old.volume);
     config.limits = old.limits;
+    config.min_write_voter_count = if hints.allows_single_copy { 1 } else { 2 };
     config.former_members = old.get_members().filter(|member| member.replica != id).collect();
     config.inherit_fences(old);
     config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));

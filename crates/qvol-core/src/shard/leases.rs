@@ -39,7 +39,6 @@ pub(super) struct LeaseState {
     /// A fresh promise waits for its sync.
     is_promise_pending: bool,
     promised_at: Duration,
-    outage_promise: Option<Epoch>,
     /// When the last lease with progress arrived, and its times.
     elapsed_times: Option<(Duration, ElapsedTimes)>,
 }
@@ -177,16 +176,9 @@ impl LeaseState {
         self.expiry < old_expiry
     }
 
-    /// Precedes a fresh promise to `epoch`. `has_restarted` says that the replica has, since its last
-    /// promise to a controller on another host.
-    pub fn record_outage(&mut self, context: &Context, epoch: Epoch, has_restarted: bool) {
-        if (has_restarted && !self.has_served) || context.get_elapsed(self.expiry) > ORPHAN_DELAY {
-            self.outage_promise = Some(epoch);
-        }
-    }
-
-    /// Returns the latest promise that followed a time in which the volume may have had no majority.
-    pub fn get_outage_promise(&self) -> Option<Epoch> {
-        self.outage_promise
+    /// Whether the volume may have had no majority before a fresh promise. `has_restarted` says that
+    /// the replica has restarted since its last promise to a controller on another host.
+    pub fn may_follow_outage(&self, context: &Context, has_restarted: bool) -> bool {
+        (has_restarted && !self.has_served) || context.get_elapsed(self.expiry) > ORPHAN_DELAY
     }
 }

@@ -161,6 +161,6 @@ pub(super) fn summarize_replica(
             && foreign_node.is_none()
             && replica.lease.is_election_due(context.now)
             && !replica.is_deferring_votes(context, disk),
-        outage_promise: replica.lease.get_outage_promise(),
+        outage_promise: replica.record.outage_promise,
     }
 }

@@ -47,6 +47,10 @@ pub(super) struct ReplicaRecord {
     /// What the last command that the replica refused, or was recovered by, had expected.
     #[serde(default)]
     pub last_decided: Option<ReplicaVersion>,
+    /// The latest promise that followed a time in which the volume may have had no majority, and so
+    /// may have lost its name.
+    #[serde(default)]
+    pub outage_promise: Option<Epoch>,
 }
 
 impl ReplicaRecord {
@@ -64,6 +68,7 @@ impl ReplicaRecord {
             corrupt_blocks: RangeSet::new(),
             recovery_index: 0,
             last_decided: None,
+            outage_promise: None,
         }
     }
 }

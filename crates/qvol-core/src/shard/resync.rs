@@ -218,12 +218,15 @@ impl Replica {
         self.report_corrupt_blocks(context, &runs);
         self.record_corrupt_blocks(disk, &runs);
         let is_learner = self.is_learner();
+        // No other replica could repair the sole voter of a recovered volume, whose writes wait.
+        let may_await_repair =
+            is_learner && self.record.config.as_ref().is_some_and(|it| it.voters.len() > 1);
         let Some(resync) = &mut self.resync else { return };
         let Some(chunk) = &mut resync.chunk else { return };
         let payload_bytes: usize = runs.iter().map(BlockRun::get_payload_bytes).sum();
         let is_repair_pending = |since| context.get_elapsed(since) < REPAIR_WAIT;
         let history = &mut self.resync_history;
-        let needs_repair = is_learner
+        let needs_repair = may_await_repair
             && runs.iter().any(BlockRun::is_corrupt)
             && is_repair_pending(*history.corrupt_since.get_or_insert(context.now));
         resync.timeout_count += usize::from(needs_repair);

@@ -50,10 +50,14 @@ impl Run {
                 Some(_) if self.world.get_config(volume).is_deleted => break,
                 Some(_) => self.world.remove_client(client),
                 None => {
+                    let config = self.world.get_config(volume);
+                    let awaits_second_voter =
+                        config.voters.len() < config.min_write_voter_count.into();
                     let is_trusted = |member| self.damage.is_trusted(&self.world, member);
                     break assert!(
                         !self.has_majority(volume, is_trusted)
                             || self.world.get_config(volume).is_deleted
+                            || awaits_second_voter
                             || self.may_wait_for_intact_copy(volume),
                         "volume{volume} has a majority, and is not writable"
                     );

@@ -428,7 +428,11 @@ fn a_recovery_fences_a_writer_that_only_a_frontend_knows() {
     cluster.start_node(C);
     cluster.run_for(TIMEOUT);
     let config_host = Some(cluster.get_node_id(E));
-    let hints = qvol_core::RecoveryHints { config_host, min_size_bytes: 32 * 4096 };
+    let hints = qvol_core::RecoveryHints {
+        config_host,
+        min_size_bytes: 32 * 4096,
+        allows_single_copy: false,
+    };
     let action = ReplicaAction::Recover { new_volume: NEW_VOLUME, hints };
     let command = plan_replica_command(&mut cluster, C, action);
     assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);

@@ -6,24 +6,27 @@ use std::{
 };
 
 use anyhow::{anyhow, ensure};
-use qvol_admin::{ApiError, Client, Outcome, RecoveryPlan};
-use qvol_core::{VolumeSelector, VolumeState};
+use qvol_admin::{ApiError, Client, HostReport, HostState, Outcome, RecoveryPlan, ReplicaRole};
+use qvol_core::{REPLICA_COUNT, VolumeSelector};
 
 use super::SelectorArgs;
 use crate::commands::admin::*;
 
-const WRITABLE_TIMEOUT: Duration = Duration::from_secs(60);
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct RecoverArgs {
     #[command(flatten)]
     volume: SelectorArgs,
-    /// The host whose copy becomes the new volume [default: the most complete copy]
+    /// The host, or the replica id, of the copy that becomes the new volume [default: the most complete copy]
     #[arg(long, value_name = "HOST")]
     from: Option<String>,
     /// Recover although the store does not answer. That can revive a deleted volume
     #[arg(long)]
     without_store: bool,
+    /// Acknowledge writes while the new volume has one replica. Losing that one then loses them
+    #[arg(long)]
+    allow_single_copy: bool,
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
@@ -35,11 +38,12 @@ pub struct RecoverArgs {
 impl RecoverArgs {
     pub fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let name = &self.volume.name;
-        let plan = client.plan_recovery(
+        let mut plan = client.plan_recovery(
             &self.volume.to_selector(),
             self.from.as_deref(),
             self.without_store,
         )?;
+        plan.allows_single_copy = self.allow_single_copy;
         if self.dry_run {
             return output.print_report(&plan, |plan| format_plan(name, plan));
         }
@@ -51,25 +55,57 @@ impl RecoverArgs {
         let report =
             client.recover_volume(name, &plan).map_err(|error| describe_failure(name, &error))?;
         let selector = VolumeSelector { name: name.clone(), id: Some(plan.new_volume_id) };
-        let start = Instant::now();
-        poll_until(|| {
-            ensure!(
-                start.elapsed() < WRITABLE_TIMEOUT,
-                "{name} was recovered, but is not writable yet; see `qvol volume show {name}`"
-            );
-            let state = client.get_selected_volume(&selector).map(|volume| volume.state);
-            Ok(state.is_ok_and(|state| state < VolumeState::Unavailable).then_some(()))
-        })?;
+        let next_step = match wait_for_voters(client, &selector, self.allow_single_copy)? {
+            REPLICA_COUNT.. => "It has three replicas.\nStart",
+            1 if !self.allow_single_copy => {
+                "Its writes block until another host takes a replica.\nWhen it is healthy, start"
+            }
+            _ => {
+                "It is writable, but one more failure stops it until it has three replicas.\nStart"
+            }
+        };
         output.print_report(&report, |_| {
             format!(
-                "recovered {name} from {} as volume {}. It is writable, and regains its replicas by \
-                 itself.\nStart its guest with new options from `qvol volume uri`, and check its \
+                "recovered {name} from {} as volume {}. {next_step} its guest with new options from \
+                 `qvol volume uri`, and check its \
                  file system.\nThe old volume's other copies stay until `qvol volume delete {name} \
                  --id {} --without-majority`.",
                 plan.survivor, plan.new_volume_id, plan.volume_id
             )
         })
     }
+}
+
+/// Waits until the recovered volume serves and, unless `allows_single_copy`, until it has three voters
+/// or no host is left that could take one. Returns the number of voters.
+fn wait_for_voters(
+    client: &Client,
+    selector: &VolumeSelector,
+    allows_single_copy: bool,
+) -> anyhow::Result<usize> {
+    let name = &selector.name;
+    eprintln!("Copying {name} to other hosts. Interrupting this command does not end that.");
+    let mut served_at = Instant::now();
+    poll_until(|| {
+        let volume = client.get_selected_volume(selector).ok();
+        let Some(volume) = volume.filter(|volume| volume.controller.is_some()) else {
+            ensure!(
+                served_at.elapsed() < CONTROLLER_TIMEOUT,
+                "{name} was recovered, but does not serve; see `qvol volume show {name}`"
+            );
+            return Ok(None);
+        };
+        served_at = Instant::now();
+        let voter_count = volume.replicas.iter().filter(|it| it.role == ReplicaRole::Voter).count();
+        let is_candidate = |host: &HostReport| {
+            host.state == HostState::Up && volume.replicas.iter().all(|it| it.node != host.name)
+        };
+        let is_final = allows_single_copy
+            || (!volume.is_moving
+                && (voter_count >= REPLICA_COUNT
+                    || !client.list_hosts()?.iter().any(is_candidate)));
+        Ok(is_final.then_some(voter_count))
+    })
 }
 
 fn describe_failure(name: &str, error: &ApiError) -> anyhow::Error {

@@ -42,7 +42,7 @@ class AdminConnection:
         """`volume` is NAME:VOLUME_ID."""
         name, volume_id = volume.split(":")
         self.path = f"/v1/volumes/{name}/recovery"
-        self.body = self.get_json(f"{self.path}?id={volume_id}")
+        self.body = self.get_json(f"{self.path}?without_store=true&id={volume_id}")
 
     def send_request(self) -> None:
         """Sends what was prepared, and does not wait for the reply."""

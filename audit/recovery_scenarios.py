@@ -36,7 +36,9 @@ def kill_majority(nemesis: Nemesis, volume: str, nodes: list[str]) -> None:
         raise CommandError(f"{stale} may have been replaced before {last} was killed")
     nemesis.recorder.append_event("no_majority", [volume])
     # It is refused until the controller has noticed the loss.
-    nemesis.run_until_success("volume", "recover", *split_selector(volume), "--dry-run")
+    nemesis.run_until_success(
+        "volume", "recover", *split_selector(volume), "--dry-run", "--without-store"
+    )
 
 
 def pause_recovery(
@@ -103,7 +105,13 @@ def recover_twice(nemesis: Nemesis, old_volume: str) -> str:
     def run_recovery(_: int) -> str | None:
         try:
             report = cluster.run_command(
-                "volume", "recover", *split_selector(old_volume), "--yes", "--json"
+                "volume",
+                "recover",
+                *split_selector(old_volume),
+                "--yes",
+                "--allow-single-copy",
+                "--without-store",
+                "--json",
             )
         except CommandError as error:
             nemesis.log_note(f"  {str(error).splitlines()[-1]}")

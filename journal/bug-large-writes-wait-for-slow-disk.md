@@ -7,6 +7,9 @@
 **Cause.** The volumes get about 2 MiB/s together, although the device takes 15 to 27 MiB/s in bursts. By reading: the write-back of other guests' scattered blocks takes
 such a disk about a minute, and `WalCredit` spreads the WAL's free space over that time. A staged payload counts in full, although it takes no space in the WAL.
 
+**Tried.** Larger steps of credit (`STEP_DIVISOR` 96, `FREE_STEP_DIVISOR` 24) cut the wait from 19 s to 12 s in a run of 40 s, but only to 15 s in one of 150 s.
+They spend the WAL's free space sooner and still miss 10 s, so they were not kept.
+
 **Left to try.** Leave staged payloads out of the credit. That also changes the bounds on the write-back and on memory, and does not help a block that is overwritten again
 before a side is free.
 

@@ -11,7 +11,7 @@ type VirtualTime = u128;
 const VIRTUAL_TIME_SHIFT: u32 = 24;
 /// No weight counts as less than the backlogged flows' total weight, divided by their number plus this.
 /// So high weights delay a flow about as much as this many more flows of its own weight would.
-const EXTRA_FLOW_COUNT: u64 = 16;
+const EXTRA_FLOW_COUNT: u64 = 20;
 /// A minimum weight lasts for this many arrivals for each item and flow, since raising it visits them all.
 const MIN_WEIGHT_LIFETIME: u64 = 16;
 

@@ -13,13 +13,13 @@ pub struct CertificateReport {
     /// The name of the CA that signed the node's certificate.
     pub authority: String,
     pub trusted_authorities: Vec<String>,
-    /// The NBD clients and frontends that are connected with a certificate of their own.
+    /// The NBD clients and frontends that are connected.
     pub clients: BTreeSet<ConnectedClient>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct ConnectedClient {
-    /// `nbd-client` or `frontend`.
+    /// `nbd-client`, `frontend`, or `host` for a frontend with a host's certificate.
     pub role: String,
     /// The name in its certificate.
     pub name: String,
@@ -29,19 +29,25 @@ pub struct ConnectedClient {
     pub volume: Option<String>,
     /// The name of the CA that signed its certificate.
     pub authority: String,
+    /// The names of the CAs that it trusts, if its role is `host`.
+    #[serde(default)]
+    pub trusted_authorities: Vec<String>,
 }
 
 impl From<&Credentials> for CertificateReport {
     fn from(credentials: &Credentials) -> Self {
         let peers = credentials.list_connected_peers().into_iter();
-        let clients =
-            peers.filter(|peer| matches!(peer.identity.role, Role::NbdClient | Role::Frontend));
+        let clients = peers.filter(|peer| {
+            matches!(peer.identity.role, Role::NbdClient | Role::Frontend)
+                || !peer.trusted_authorities.is_empty()
+        });
         let clients = clients.map(|peer| ConnectedClient {
             role: peer.identity.role.to_string(),
             name: peer.identity.name,
             address: peer.address.to_string(),
             volume: peer.volume,
             authority: peer.authority,
+            trusted_authorities: peer.trusted_authorities,
         });
         Self {
             name: credentials.get_identity().name,

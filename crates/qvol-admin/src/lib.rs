@@ -22,6 +22,7 @@ mod metrics;
 mod names;
 mod page;
 mod paths;
+mod quota;
 mod recovery;
 mod report;
 mod selection;

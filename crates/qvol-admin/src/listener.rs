@@ -20,7 +20,10 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::authorization::authorize_request;
+use crate::{
+    authorization::authorize_request,
+    quota::{Quotas, admit_request},
+};
 
 /// For admins and for the other roles separately, so that a reader cannot lock out an admin.
 const MAX_AUTHENTICATED_CONNECTIONS: usize = 128;
@@ -46,6 +49,7 @@ pub async fn serve_tls(
         router,
         admin_permits: Semaphore::new(MAX_AUTHENTICATED_CONNECTIONS),
         reader_permits: Semaphore::new(MAX_AUTHENTICATED_CONNECTIONS),
+        reader_quotas: Quotas::default(),
     });
     accept_connections(listener, |stream, slot| server.clone().serve_connection(stream, slot)).await
 }
@@ -104,6 +108,7 @@ struct TlsServer {
     router: Router,
     admin_permits: Semaphore,
     reader_permits: Semaphore,
+    reader_quotas: Quotas,
 }
 
 impl TlsServer {
@@ -120,12 +125,21 @@ impl TlsServer {
                 self.credentials.track_peer(chain, address, None).map_err(io::Error::other)?;
             let is_admin = certificate.get_role().has_permission(Permission::Administer);
             let permits = if is_admin { &self.admin_permits } else { &self.reader_permits };
-            Ok((stream, certificate, permits.acquire().await.map_err(io::Error::other)?))
+            let quota = (!is_admin).then(|| self.reader_quotas.get_or_insert_quota(chain));
+            let own_permit = match &quota {
+                Some(quota) => quota.connection_permits.clone().acquire_owned().await.ok(),
+                None => None,
+            };
+            let permit = permits.acquire().await.map_err(io::Error::other)?;
+            Ok((stream, certificate, quota, (own_permit, permit)))
         };
-        let (stream, certificate, _permit) = slot.run(admit_client).await?;
+        let (stream, certificate, quota, _permits) = slot.run(admit_client).await?;
         let authorization = from_fn_with_state(certificate.get_role(), authorize_request);
         // Nesting keeps the layer from being applied to each route for each connection.
-        let router = Router::new().fallback_service(self.router.clone()).layer(authorization);
+        let router = Router::new()
+            .fallback_service(self.router.clone())
+            .layer(from_fn_with_state(quota, admit_request))
+            .layer(authorization);
         tokio::select! {
             biased;
             error = wait_until_invalid(certificate) => Err(io::Error::other(error)),

@@ -178,6 +178,7 @@ impl GatewayActor {
             self.gateway.set_duplicate_peers(router.list_duplicate_peers(instant));
         }
         self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
+        self.handle.0.set_duplicate(router.is_refused_as_duplicate(instant));
         if let Some(fallback) = self.fallback.take_if(|_| router.was_refused_as_duplicate()) {
             self.clients.stop_serving(&mut self.gateway);
             fallback.start(self.gateway.get_catalog().clone());

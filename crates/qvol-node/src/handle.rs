@@ -6,7 +6,7 @@ use std::{
     net::TcpListener,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -63,6 +63,7 @@ struct Shared {
     waker: Waker,
     mailbox: Mutex<Mailbox>,
     iteration_count: AtomicU64,
+    is_duplicate: AtomicBool,
 }
 
 /// Reaches the gateway of a [`crate::Host`] from any thread. No method waits for the loop.
@@ -72,7 +73,13 @@ pub struct Handle(Arc<Shared>);
 impl Handle {
     pub(crate) fn new(node_id: NodeId, waker: Waker) -> Self {
         let iteration_count = AtomicU64::new(0);
-        Self(Arc::new(Shared { node_id, waker, mailbox: Mutex::default(), iteration_count }))
+        Self(Arc::new(Shared {
+            node_id,
+            waker,
+            mailbox: Mutex::default(),
+            iteration_count,
+            is_duplicate: AtomicBool::new(false),
+        }))
     }
 
     /// Returns a snapshot that a running loop refreshes about every 100 ms.
@@ -111,6 +118,10 @@ impl Handle {
 
     pub(crate) fn count_iteration(&self) {
         self.0.iteration_count.store(self.get_iteration_count() + 1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn set_duplicate(&self, is_duplicate: bool) {
+        self.0.is_duplicate.store(is_duplicate, Ordering::Relaxed);
     }
 
     pub(crate) fn publish_metrics(&self, metrics: LoopMetrics) {
@@ -166,6 +177,29 @@ impl NodeClient for Handle {
                 self.wake_loop();
             }
         }
+    }
+}
+
+/// For the catalog's agent. Its calls fail while the peers refuse this process as a duplicate, or it would
+/// publish this address, and a restarted peer would dial the wrong process.
+pub struct CatalogHandle(pub Handle);
+
+impl NodeClient for CatalogHandle {
+    fn get_node_id(&self) -> NodeId {
+        self.0.get_node_id()
+    }
+
+    fn start_call(
+        &self,
+        call: Call,
+        timeout: Duration,
+        on_result: Box<dyn FnOnce(CallResult) + Send>,
+    ) {
+        let Self(handle) = self;
+        if handle.0.is_duplicate.load(Ordering::Relaxed) {
+            return on_result(Err(CallError::Busy("a newer process has this node's name".into())));
+        }
+        handle.start_call(call, timeout, on_result);
     }
 }
 

@@ -18,8 +18,8 @@ mod options;
 mod shard_actor;
 mod shards;
 
-pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE};
-pub use handle::Handle;
+pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog};
+pub use handle::{CatalogHandle, Handle};
 pub use host::Host;
 pub use options::{MarkerOptions, NbdOptions, Options};
 pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards};

@@ -33,7 +33,10 @@ pub struct Hello {
     pub start_time: std::time::Duration,
     /// Present for a standalone frontend.
     pub instance: Option<String>,
-    /// The acceptor closes the connection, because a newer process has the dialer's id.
+    /// From a frontend with a host's certificate, the names of the CAs that it trusts.
+    pub trusted_authorities: Vec<String>,
+    /// The acceptor closes the connection, because a newer process has the dialer's id. From the dialer:
+    /// it has been refused lately, and only asks whether that still holds.
     pub is_refusal: bool,
     pub purpose: Purpose,
     /// From the dialer, the route of this connection. From the acceptor, the newest that it knows.

@@ -126,7 +126,15 @@ impl Gateway {
             context.directory.merge_host(from, host);
         }
         for disk in &heartbeat.disks {
-            if !disk.is_checked {
+            // A copy of the disk has run since. Unreported, that would disqualify the replicas at the next
+            // start, when a majority may need them.
+            let has_later_boot = disk.position.is_some_and(|own| {
+                self.witnesses
+                    .get(from)
+                    .iter()
+                    .any(|it| it.disk == own.disk && it.boot_number > own.boot_number)
+            });
+            if !disk.is_checked || has_later_boot {
                 let report = WitnessReport {
                     incarnation: Some(disk.incarnation),
                     positions: self.witnesses.get(from).to_vec(),

@@ -67,7 +67,7 @@ impl CredentialsError {
 /// The contents of a credentials directory at one time.
 #[derive(Debug)]
 struct Snapshot {
-    /// The number of reloads that have loaded a certificate of another CA.
+    /// The number of reloads that have loaded a new CA, or a certificate of another CA.
     rotation_count: u64,
     /// The number of reloads that have removed a CA.
     withdrawal_count: u64,
@@ -112,7 +112,9 @@ impl Snapshot {
             CredentialsError::invalid_file(&key_path, reason)
         })?;
         let rotation_count = previous.map_or(0, |previous| {
-            previous.rotation_count + u64::from(previous.leaf.authority != leaf.authority)
+            let has_new_root = roots.roots.iter().any(|root| !previous.roots.roots.contains(root));
+            previous.rotation_count
+                + u64::from(has_new_root || previous.leaf.authority != leaf.authority)
         });
         let withdrawal_count = previous.map_or(0, |previous| {
             let has_kept_all = previous.roots.roots.iter().all(|root| roots.roots.contains(root));
@@ -128,6 +130,17 @@ impl Snapshot {
             client_verifier,
         })
     }
+}
+
+/// Returns the Unix time at which the newest CA in `directory` expires. All CAs have the same lifetime,
+/// so it orders two bundles by age.
+pub fn read_authority_expiry(directory: &Path) -> Result<i64, CredentialsError> {
+    let path = directory.join(CA_CERTIFICATE_FILE);
+    files::read_certificates(&path)?.iter().try_fold(0, |expiry, der| {
+        let (_, certificate) = x509_parser::parse_x509_certificate(der)
+            .map_err(|error| CredentialsError::invalid_file(&path, error))?;
+        Ok(certificate.validity().not_after.timestamp().max(expiry))
+    })
 }
 
 /// One process's certificate, key and trusted CAs. Clones, and every TLS config built from them,

@@ -18,6 +18,8 @@ pub struct ConnectedPeer {
     pub address: IpAddr,
     /// The volume that an NBD client has open.
     pub volume: Option<String>,
+    /// The names of the CAs that a frontend with a host's certificate trusts. Empty for any other peer.
+    pub trusted_authorities: Vec<String>,
 }
 
 #[derive(Debug, Default)]
@@ -53,7 +55,13 @@ impl Credentials {
         let Leaf { identity, authority, expiry } =
             identity::parse_certificate(leaf).map_err(rustls::Error::General)?;
         let role = identity.role;
-        let peer = ConnectedPeer { identity, authority, address, volume: volume.map(Into::into) };
+        let peer = ConnectedPeer {
+            identity,
+            authority,
+            address,
+            volume: volume.map(Into::into),
+            trusted_authorities: Vec::new(),
+        };
         Ok(PeerCertificate {
             credentials: self.clone(),
             table_key: self.peers.lock().insert(peer),
@@ -73,6 +81,13 @@ impl Credentials {
 impl PeerCertificate {
     pub fn get_role(&self) -> Role {
         self.role
+    }
+
+    /// Ignores `names` unless the certificate is a host's.
+    pub(crate) fn record_trusted_authorities(&self, names: &[String]) {
+        if self.role == Role::Host {
+            self.credentials.peers.lock()[self.table_key].trusted_authorities = names.to_vec();
+        }
     }
 
     /// Fails if the certificate's CA is no longer trusted, whether or not the certificate has

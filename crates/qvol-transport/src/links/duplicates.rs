@@ -75,6 +75,23 @@ impl PeerProcesses {
         Some(admission.clone())
     }
 
+    /// For a process that another host has refused. Returns whether a newer one is connected here.
+    pub fn confirm_refusal(
+        &mut self,
+        node: NodeId,
+        incarnation: Incarnation,
+        rank: Rank,
+        now: Instant,
+    ) -> bool {
+        let is_outranked = (self.successions.get(&node)).is_some_and(|it| {
+            Some((rank, incarnation)) < it.current && it.admission.is_connected()
+        });
+        if is_outranked {
+            self.refused_at.insert(node, now);
+        }
+        is_outranked
+    }
+
     pub fn is_current(&self, node: NodeId, incarnation: Incarnation) -> bool {
         let current = self.successions.get(&node).and_then(|succession| succession.current);
         current.is_some_and(|(_, known)| known == incarnation)

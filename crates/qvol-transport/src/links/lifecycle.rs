@@ -175,15 +175,21 @@ impl Links {
         if id.is_frontend() && [hello.from, hello.to] != [Part::Gateway; 2] {
             return Err(ConnectionError::Protocol("a frontend's hello names a shard"));
         }
+        if let Some(certificate) = &connection.certificate {
+            certificate.record_trusted_authorities(&hello.trusted_authorities);
+        }
         connection.stream.disable_keepalive()?;
         // Only an answer counts, since only a host is dialed.
         if is_dialed && hello.is_refusal {
-            self.router.record_own_refusal();
+            self.router.record_own_refusal(self.now);
+            return Err(ConnectionError::Duplicate);
+        }
+        if self.router.is_refused_as_duplicate(self.now) {
             return Err(ConnectionError::Duplicate);
         }
         let is_restart = !self.router.is_known_process(id, &hello);
         let admission = self.router.admit_process(id, &hello, self.now);
-        if !is_dialed && admission.is_err() {
+        if !is_dialed && matches!(admission, Err(ConnectionError::Duplicate)) {
             let hello = self.router.build_hello(hello.to, hello.from, hello.channel);
             self.connections[index].stream.write_hello(&Hello { is_refusal: true, ..hello })?;
         }
@@ -271,7 +277,8 @@ impl Links {
             true => connection.route,
             false => self.router.get_route(key.peer.node),
         };
-        connection.stream.write_hello(&Hello { route, ..hello })
+        let is_refusal = connection.is_dialed && self.router.is_refused_as_duplicate(self.now);
+        connection.stream.write_hello(&Hello { route, is_refusal, ..hello })
     }
 
     /// Closes the connections to earlier processes of `node`, although no FIN or RST has arrived.

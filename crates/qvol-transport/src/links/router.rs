@@ -19,11 +19,15 @@ use super::{
     routing::Mail,
 };
 use crate::{
-    credentials::Credentials,
+    credentials::{Credentials, Role},
     error::ConnectionError,
     frame::{Hello, Purpose, WIRE_VERSION},
     mailbox::Mailbox,
 };
+
+/// A refused process redials every second, and joins no link until this long after the last refusal.
+/// A host that has just restarted would admit it.
+const REFUSAL_DURATION: Duration = Duration::from_secs(5);
 
 /// A process's identity, what it knows of its peers, and the mailbox of each of its threads.
 pub struct Router {
@@ -47,7 +51,8 @@ struct State {
     routes: HashMap<NodeId, PeerRoute>,
     resolver: Resolver,
     processes: PeerProcesses,
-    was_refused_as_duplicate: bool,
+    /// When a host last refused this process as a duplicate.
+    refused_at: Option<Instant>,
 }
 
 impl Router {
@@ -91,7 +96,12 @@ impl Router {
 
     /// Whether a host has ever refused this process, in favor of a newer one with its id.
     pub fn was_refused_as_duplicate(&self) -> bool {
-        self.lock_state().was_refused_as_duplicate
+        self.lock_state().refused_at.is_some()
+    }
+
+    /// Whether that newer process probably still runs.
+    pub fn is_refused_as_duplicate(&self, now: Instant) -> bool {
+        self.lock_state().refused_at.is_some_and(|at| now < at + REFUSAL_DURATION)
     }
 
     pub(super) fn get_credentials(&self) -> &Credentials {
@@ -99,6 +109,10 @@ impl Router {
     }
 
     pub(super) fn build_hello(&self, from: Part, to: Part, channel: Channel) -> Hello {
+        let mut trusted_authorities = Vec::new();
+        if self.instance.is_some() && self.credentials.get_identity().role == Role::Host {
+            trusted_authorities = self.credentials.list_trusted_authority_names();
+        }
         Hello {
             version: WIRE_VERSION,
             from,
@@ -108,6 +122,7 @@ impl Router {
             birth_time: self.lock_state().birth_time.unwrap_or_default(),
             start_time: self.start_time,
             instance: self.instance.clone(),
+            trusted_authorities,
             is_refusal: false,
             purpose: Purpose::Link,
             route: PeerRoute::default(),
@@ -121,13 +136,17 @@ impl Router {
         hello: &Hello,
         now: Instant,
     ) -> Result<Admission, ConnectionError> {
+        let rank = [hello.birth_time, hello.start_time];
         let processes = &mut self.lock_state().processes;
-        let admission = processes.record_hello(
-            node,
-            hello.incarnation,
-            [hello.birth_time, hello.start_time],
-            now,
-        );
+        if hello.is_refusal {
+            let is_duplicate = processes.confirm_refusal(node, hello.incarnation, rank, now);
+            return Err(if is_duplicate {
+                ConnectionError::Duplicate
+            } else {
+                ConnectionError::Closed
+            });
+        }
+        let admission = processes.record_hello(node, hello.incarnation, rank, now);
         admission.ok_or(ConnectionError::Duplicate)
     }
 
@@ -136,8 +155,8 @@ impl Router {
         self.lock_state().processes.is_current(node, hello.incarnation)
     }
 
-    pub(super) fn record_own_refusal(&self) {
-        self.lock_state().was_refused_as_duplicate = true;
+    pub(super) fn record_own_refusal(&self, now: Instant) {
+        self.lock_state().refused_at = Some(now);
     }
 
     pub(super) fn get_address(&self, node: NodeId) -> Option<String> {

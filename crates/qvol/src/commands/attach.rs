@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use qvol_core::{Call, MachineId, NodeClient, NodeId, Reply};
-use qvol_node::{Handle, Host, NbdOptions, Options};
+use qvol_node::{CATALOG_FILE, Handle, Host, NbdOptions, Options, load_catalog};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Role},
@@ -12,7 +12,9 @@ use qvol_transport::{
 
 use crate::{
     config::Config,
-    runtime::{self, Supervisor, listeners::NbdListeners, logging},
+    runtime::{
+        self, Supervisor, cache_directory::get_cache_directory, listeners::NbdListeners, logging,
+    },
 };
 
 #[derive(clap::Args)]
@@ -59,7 +61,7 @@ impl AttachArgs {
             credentials.get_identity().get_node_id(Some(&instance)).map_err(anyhow::Error::msg)?;
         let preferred_controller = self.node.as_deref().map(NodeId::from_name);
         let role = qvol_core::Role::Frontend { id, preferred_controller };
-        let options = Options {
+        let mut options = Options {
             gateway: runtime::build_gateway_options(role, MachineId::default(), &config.node),
             links: LinkOptions {
                 credentials: credentials.clone(),
@@ -76,6 +78,7 @@ impl AttachArgs {
             },
             cache_directory: None,
         };
+        add_known_hosts(&mut options, config, self.node.as_deref());
         let host = Host::new(options)?;
         let node = host.get_handle();
         let check = warn_if_host_is_unknown(node.clone(), self.node);
@@ -84,6 +87,24 @@ impl AttachArgs {
         runtime::notify_ready();
         host.run()?;
         Ok(())
+    }
+}
+
+/// Lets the frontend start while every seed is down: through `node` and this machine's own node, and
+/// the hosts in a catalog that either has cached here.
+fn add_known_hosts(options: &mut Options, config: &Config, node: Option<&str>) {
+    let identity = options.links.credentials.get_identity();
+    let own_node = (identity.role == Role::Host).then_some(identity.name.as_str());
+    for name in node.into_iter().chain(own_node) {
+        let host = config.get_node(name);
+        let address = host.get_peer_address(name);
+        if !options.links.seeds.contains(&address) {
+            options.links.seeds.push(address);
+        }
+        let path = get_cache_directory(host, name, identity.cluster).join(CATALOG_FILE);
+        if let Some(catalog) = path.exists().then(|| load_catalog(&path)).flatten() {
+            options.gateway.catalog.hosts = catalog.hosts;
+        }
     }
 }
 

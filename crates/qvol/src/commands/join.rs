@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use qvol_transport::credentials::{
-    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role,
+    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role, read_authority_expiry,
 };
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, Table, value};
@@ -134,15 +134,34 @@ impl JoinArgs {
                  change that, drain the node, then delete {} and empty its data directory",
                 host_directory.display()
             );
+            let expiry = read_authority_expiry(staging_directory.path())?;
+            ensure!(
+                read_authority_expiry(&host_directory).ok() <= Some(expiry),
+                "the invitation predates this host's newest CA, and would cut the host off; invite it \
+                 from the current credentials/ca, or delete {} to return to the older CA",
+                host_directory.join(CA_CERTIFICATE_FILE).display()
+            );
         } else {
             let host = config.get_node(&identity.name);
             self.format.check_first_mount(&host.data_directory)?;
             disk::format_if_empty(host, &identity)?;
         }
 
+        let config_directory = config.path.parent().unwrap_or(&config.path);
         for (path, pem) in
             config.store.list_tls_files().into_iter().zip(&invitation.store_tls_files)
         {
+            // Other programs may use it, as they do the system's CA bundle.
+            let is_outside =
+                !path.strip_prefix(config_directory).is_ok_and(|it| !it.starts_with(".."));
+            if is_outside && path.try_exists()? {
+                eprintln!(
+                    "Keeping {}, which is outside {}.",
+                    path.display(),
+                    config_directory.display()
+                );
+                continue;
+            }
             files::write_atomically(path, pem, PRIVATE_MODE)?;
             files::chown_to_service_user(path)?;
         }

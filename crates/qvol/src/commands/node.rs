@@ -6,7 +6,7 @@ use anyhow::Context;
 use qvol_admin::ServerOptions;
 use qvol_catalog::Catalog;
 use qvol_core::{HostInfo, Slot};
-use qvol_node::{Handle, Host, MarkerOptions, NbdOptions, Options, ShardError};
+use qvol_node::{CatalogHandle, Handle, Host, MarkerOptions, NbdOptions, Options, ShardError};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Identity, Role},
@@ -100,8 +100,12 @@ impl NodeArgs {
         let client = Arc::new(node.clone());
         let store = config.store.to_catalog_config();
         let server = ServerOptions {
-            catalog: Catalog::start(&store, identity.cluster, client.clone())
-                .context("invalid [store] in the config")?,
+            catalog: Catalog::start(
+                &store,
+                identity.cluster,
+                Arc::new(CatalogHandle(node.clone())),
+            )
+            .context("invalid [store] in the config")?,
             node: client.clone(),
             listener: bind_optional_tcp(host.admin_listen, "admin_listen", &node),
             credentials: credentials.clone(),

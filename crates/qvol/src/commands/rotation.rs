@@ -1,10 +1,11 @@
 //! Replaces the CA in steps, each of which waits for the hosts and clients that it would lock out.
 
-use std::{fs, path::PathBuf};
+use std::{cell::LazyCell, fs, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use qvol_admin::{CertificateReport, Client, HostReport, HostState};
+use qvol_catalog::IntentKind;
 use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Role};
 
 use super::{admin::poll_until, print_text};
@@ -49,7 +50,7 @@ impl RotationArgs {
     fn activate_successor(&self, config: &Config) -> anyhow::Result<&'static str> {
         let successor = open_successor(config)?
             .context("no new CA is prepared; run `qvol cert rotate-ca prepare` first")?;
-        self.wait_for_cluster(config, &successor, |report| is_trusted(report, &successor))?;
+        self.wait_for_cluster(config, &successor, |_, trusted| is_trusted(trusted, &successor))?;
         let (directory, next_directory) = (config.get_ca_directory(), get_next_directory(config));
         fs::rename(next_directory.join(CA_KEY_FILE), directory.join(CA_KEY_FILE))?;
         fs::File::open(&directory)?.sync_all()?;
@@ -67,9 +68,7 @@ impl RotationArgs {
             !get_next_directory(config).join(CA_KEY_FILE).exists(),
             "the new CA is unused; run `qvol cert rotate-ca activate` first"
         );
-        self.wait_for_cluster(config, authority, |report| {
-            report.authority == authority.get_name()
-        })?;
+        self.wait_for_cluster(config, authority, |issuer, _| issuer == authority.get_name())?;
         let bundle_path = config.get_ca_directory().join(CA_CERTIFICATE_FILE);
         let bundle = files::read_text(&bundle_path)?;
         let newest = bundle.split(END_OF_CERTIFICATE).next().unwrap_or_default();
@@ -78,15 +77,17 @@ impl RotationArgs {
             &format!("{newest}{END_OF_CERTIFICATE}\n"),
             PUBLIC_MODE,
         )?;
-        Ok("Then copy ca-cert.pem to the clients, so that they too stop trusting the old CA.")
+        Ok("Then copy ca-cert.pem to the clients, so that they too stop trusting the old CA, and \
+            back up credentials/ca again.")
     }
 
     /// Waits until every host `is_host_ready`, and every connected client is of `new_authority`.
+    /// `is_host_ready` gets the CA of a host's certificate, and the CAs that its process trusts.
     fn wait_for_cluster(
         &self,
         config: &Config,
         new_authority: &Authority,
-        is_host_ready: impl Fn(&CertificateReport) -> bool,
+        is_host_ready: impl Fn(&str, &[String]) -> bool,
     ) -> anyhow::Result<()> {
         if self.force {
             return Ok(());
@@ -100,12 +101,19 @@ impl RotationArgs {
                     blockers.push(format!("host {host} does not answer: start it"));
                     continue;
                 };
-                if !is_host_ready(&report) {
+                if !is_host_ready(&report.authority, &report.trusted_authorities) {
                     blockers.push(describe_outdated_host(&host));
                 }
                 let clients = report.clients.into_iter();
                 for client in clients.filter(|client| client.authority != new_authority.get_name())
                 {
+                    if client.role == Role::Host.as_str() {
+                        if !is_host_ready(&client.authority, &client.trusted_authorities) {
+                            let advice = describe_outdated_host(&client.name);
+                            blockers.push(format!("`qvol attach` on {advice}"));
+                        }
+                        continue;
+                    }
                     let usage = match &client.volume {
                         Some(volume) => format!(
                             "has {volume} open on {host}: reissue its certificate, then restart or \
@@ -119,6 +127,8 @@ impl RotationArgs {
                     ));
                 }
             }
+            blockers.sort();
+            blockers.dedup();
             Ok(blockers)
         })
     }
@@ -144,7 +154,9 @@ pub fn open_client_authority(config: &Config) -> anyhow::Result<Authority> {
         // A host that is down refuses nobody, and `activate` waits for it.
         let reports = collect_reports(config).unwrap_or_default().into_iter();
         let outdated = reports.filter(|(_, report)| {
-            report.as_ref().is_some_and(|report| !is_trusted(report, &successor))
+            report
+                .as_ref()
+                .is_some_and(|report| !is_trusted(&report.trusted_authorities, &successor))
         });
         Ok(outdated.map(|(host, _)| describe_outdated_host(&host)).collect())
     })?;
@@ -164,8 +176,8 @@ fn open_successor(config: &Config) -> anyhow::Result<Option<Authority>> {
     Ok(is_prepared.then(|| Authority::open(&directory)).transpose()?)
 }
 
-fn is_trusted(report: &CertificateReport, authority: &Authority) -> bool {
-    report.trusted_authorities.iter().any(|name| name == authority.get_name())
+fn is_trusted(trusted_names: &[String], authority: &Authority) -> bool {
+    trusted_names.iter().any(|name| name == authority.get_name())
 }
 
 fn describe_outdated_host(host: &str) -> String {
@@ -181,10 +193,17 @@ fn collect_reports(config: &Config) -> anyhow::Result<Vec<(String, Option<Certif
         client.get_certificates().ok().filter(|report| report.name == host.name)
     };
     let mut reports = Vec::new();
-    for host in connect_client(config)?.list_hosts()? {
+    let client = connect_client(config)?;
+    // A host that was drained in its absence has not set its own flag.
+    let intents = LazyCell::new(|| client.list_intents().unwrap_or_default());
+    let is_drained = |host: &HostReport| {
+        host.is_draining
+            || intents.iter().any(|it| it.kind == IntentKind::Drain && it.name == host.name)
+    };
+    for host in client.list_hosts()? {
         if host.state != HostState::Unreachable {
             reports.push((host.name.clone(), fetch_report(&host)));
-        } else if !host.is_draining || host.replica_count > 0 {
+        } else if host.replica_count > 0 || !is_drained(&host) {
             reports.push((host.name, None));
         }
     }

@@ -21,10 +21,14 @@ const MACHINE_ID_FILE: &str = "machine-id";
 /// Keeps a hung disk from stopping the first start. The seeds then supply the catalog.
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A state directory outlives the disks, so the host may have been in another cluster.
+pub fn get_cache_directory(config: &NodeConfig, name: &str, cluster: ClusterId) -> PathBuf {
+    config.state_directory.join(name).join(cluster.to_string())
+}
+
 /// Returns a directory in the state directory or, if that is not writable, a formatted data directory.
 pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> Option<PathBuf> {
-    // A state directory outlives the disks, so the host may have been in another cluster.
-    let directory = config.state_directory.join(&identity.name).join(identity.cluster.to_string());
+    let directory = get_cache_directory(config, &identity.name, identity.cluster);
     let result = durable_files::create_directory(&directory, 0o700);
     if let Err(error) = result.and_then(|()| Ok(access(&directory, Access::WRITE_OK)?)) {
         tracing::warn!(

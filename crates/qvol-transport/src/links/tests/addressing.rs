@@ -118,6 +118,34 @@ fn restarted_peer_replaces_its_silent_connections() {
 }
 
 #[test]
+fn refused_process_joins_no_other_host_until_the_newer_one_has_stopped() {
+    let cluster = Cluster::new();
+    let [mut a, mut restarted, mut old, mut new] =
+        ["a", "c", "b", "b"].map(|it| cluster.start_host(it));
+    new.learn_address(&a);
+    old.learn_address(&a);
+    old.learn_address(&restarted);
+    deliver(&mut old, &mut a, 1);
+    deliver(&mut new, &mut a, 2);
+    run_until([&mut a, &mut old], |[a, old]| {
+        old.links.send(a.id, build_control_message(3));
+        old.links.get_router().was_refused_as_duplicate()
+    });
+    old.links.send(restarted.id, build_control_message(4));
+    run_until([&mut restarted, &mut old], |[restarted, old]| {
+        assert!(!restarted.has_link_up(old.id));
+        old.has_link_down(restarted.id)
+    });
+
+    drop(new);
+    run_until([&mut a, &mut old], |[a, old]| {
+        old.clock_offset += Duration::from_millis(5);
+        old.links.send(a.id, build_control_message(5));
+        a.has_message(old.id, 5)
+    });
+}
+
+#[test]
 fn host_names_are_resolved_and_a_bad_address_is_a_link_down() {
     let cluster = Cluster::new();
     let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));

@@ -45,6 +45,7 @@ fn build_hello(version: u32, instance: Option<&str>) -> Hello {
         birth_time: Duration::ZERO,
         start_time: Duration::ZERO,
         instance,
+        trusted_authorities: Vec::new(),
         is_refusal: false,
         purpose: Purpose::Link,
         route: PeerRoute::default(),

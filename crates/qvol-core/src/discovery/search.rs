@@ -41,7 +41,8 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 /// by its scheduling delay for each broadcast that it has seen lately, and at most by this.
 const MAX_ROUND_POSTPONEMENT: Duration = Duration::from_secs(8);
 /// The intervals of forwarding and widening grow by this many scheduling delays.
-const FORWARD_DELAY_FACTOR: u32 = 8;
+const FORWARD_DELAY_FACTOR: u32 = 32;
+const MAX_FORWARD_INTERVAL: Duration = Duration::from_secs(1);
 const WIDENING_DELAY_FACTOR: u32 = 64;
 /// A target that has been broadcast is dropped unless it is requested again within this time.
 const TARGET_TIMEOUT: Duration = from_millis(1500);
@@ -304,7 +305,9 @@ impl Overlay {
             (self.widening_count, self.silent_since) = (0, None);
         }
         if self.queue.is_empty()
-            || age < FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR
+            || age
+                < (FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR)
+                    .min(MAX_FORWARD_INTERVAL)
         {
             return None;
         }

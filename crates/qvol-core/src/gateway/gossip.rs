@@ -1,6 +1,6 @@
 //! Heartbeats between hosts, and the exchange of catalogs that they trigger.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use super::Gateway;
 use crate::{
@@ -29,12 +29,12 @@ pub(super) struct Gossip {
 }
 
 /// Spreads the peers over `round_count` rounds. Messages of one round to one peer share a packet.
-pub(super) fn is_turn_of(node: NodeId, round: u64, round_count: u32) -> bool {
-    node.0 % u64::from(round_count) == round % u64::from(round_count)
+pub(super) fn is_turn_of(node: NodeId, rounds: &RangeInclusive<u64>, round_count: u32) -> bool {
+    rounds.clone().any(|round| node.0 % u64::from(round_count) == round % u64::from(round_count))
 }
 
 impl Gateway {
-    pub(super) fn send_heartbeats(&mut self, round: u64) {
+    pub(super) fn send_heartbeats(&mut self, rounds: &RangeInclusive<u64>, is_saving_cpu: bool) {
         let host_count = self.context.directory.get_catalog().hosts.len() as u32;
         let random_host_interval = RANDOM_HOST_INTERVAL
             .max(RANDOM_HOST_INTERVAL_PER_HOST * if self.is_host() { host_count } else { 0 });
@@ -53,8 +53,9 @@ impl Gateway {
             (self.gossip.state, self.gossip.state_changed_at) = (state, context.now);
         }
         let has_changed = context.get_elapsed(self.gossip.state_changed_at) < IDLE_LEASE_INTERVAL;
-        let round_count = if has_changed { HEARTBEAT_ROUNDS } else { IDLE_LEASE_ROUNDS };
-        for node in peers.iter().filter(|node| is_turn_of(**node, round, round_count)) {
+        let round_count =
+            if has_changed && !is_saving_cpu { HEARTBEAT_ROUNDS } else { IDLE_LEASE_ROUNDS };
+        for node in peers.iter().filter(|node| is_turn_of(**node, rounds, round_count)) {
             self.send_heartbeat(*node);
         }
         let context = &mut self.context;

@@ -17,6 +17,11 @@ use crate::{
 
 /// Invitations come from frontends, so their number needs a bound.
 const MAX_CANDIDATE_COUNT: usize = 1 << 16;
+/// In a mass outage and for this long afterwards, a node with at least this scheduling delay sends two
+/// rounds of leases and heartbeats as one. They and their answers are most of the packets, and the hosts
+/// that return need the CPU. At other times a starved controller needs every lease to keep its volumes.
+const RECOVERY_DURATION: Duration = Duration::from_secs(20);
+const MIN_STARVED_DELAY: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Timers {
@@ -24,6 +29,8 @@ pub(super) struct Timers {
     next_lease_at: Duration,
     lease_round: u64,
     scheduling_delay: SchedulingDelay,
+    /// The leases and heartbeats of the next round have been sent with the last.
+    is_next_round_sent: bool,
 }
 
 impl Gateway {
@@ -81,11 +88,18 @@ impl Gateway {
     }
 
     fn run_lease_round(&mut self, round: u64) {
-        for controller in self.controllers.values_mut() {
-            controller
-                .renew_leases(&mut self.context, |node| is_turn_of(node, round, IDLE_LEASE_ROUNDS));
+        if !std::mem::take(&mut self.timers.is_next_round_sent) {
+            let is_saving_cpu = self.timers.scheduling_delay.get_mean() >= MIN_STARVED_DELAY
+                && self.context.peers.is_replacement_suspended(self.context.now, RECOVERY_DURATION);
+            self.timers.is_next_round_sent = is_saving_cpu;
+            let rounds = round..=round + u64::from(is_saving_cpu);
+            for controller in self.controllers.values_mut() {
+                controller.renew_leases(&mut self.context, |node| {
+                    is_turn_of(node, &rounds, IDLE_LEASE_ROUNDS)
+                });
+            }
+            self.send_heartbeats(&rounds, is_saving_cpu);
         }
-        self.send_heartbeats(round);
         if round.is_multiple_of(HEARTBEAT_ROUNDS.into()) {
             self.update_shards(true);
             self.shard_calls.remove_abandoned(&self.context);

@@ -5,10 +5,6 @@ use std::task::Poll;
 use super::*;
 
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Dials to the hosts that are down can take a large share of a thread that is short of CPU. So its
-/// backoff grows by this many scheduling delays, up to a limit. A host that returns dials this one.
-const BACKOFF_DELAY_FACTOR: u32 = 128;
-const MAX_BACKOFF_EXTENSION: Duration = Duration::from_secs(2);
 /// Added to the backoff of a seed that was never reached, while other hosts are. It is still
 /// retried, because it may be in a part of the cluster that started behind a partition.
 const CONNECTED_SEED_DELAY: Duration = Duration::from_secs(10);
@@ -56,12 +52,7 @@ impl Links {
             return false;
         };
         let mut backoff = mem::take(&mut self.peers.get_or_insert_link(key).backoff);
-        let mut extension = Duration::ZERO;
-        if backoff.get_attempt_count() > 1 && !self.id.is_frontend() {
-            extension = (self.paths.get_scheduling_delay() * BACKOFF_DELAY_FACTOR)
-                .min(MAX_BACKOFF_EXTENSION);
-        }
-        let result = self.dial_when_due(&address, &mut backoff, extension);
+        let result = self.dial_when_due(&address, &mut backoff, Duration::ZERO);
         let link = self.peers.get_or_insert_link(key);
         link.backoff = backoff;
         match result {

@@ -15,7 +15,7 @@ use crate::frame::Envelope;
 
 /// A request is repeated only after this many scheduling delays, or after [`MAX_INTERVAL`].
 const DELAY_FACTOR: u32 = 32;
-const MAX_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_REQUEST_COUNT: usize = 16;
 
 /// The requests that were lately queued for one connection, oldest first.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskHistory, DiskPosition, ReplicaCondition};
+use crate::{DiskHistory, DiskPosition};
 
 /// A durable state of a data directory, kept outside it so that a restore does not roll it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,7 +50,15 @@ pub struct DiskEvidence {
 
 impl DiskEvidence {
     pub(crate) fn find_marker(&self, history: &DiskHistory) -> Option<&DiskMarker> {
-        self.markers.iter().find(|marker| marker.position.disk == history.get_disk())
+        self.markers.iter().find(|marker| marker.position.disk == history.get_published_disk())
+    }
+
+    /// Returns the markers of all ids of the disk.
+    pub(crate) fn list_positions(
+        &self,
+        history: &DiskHistory,
+    ) -> impl Iterator<Item = DiskPosition> {
+        self.markers.iter().map(|marker| marker.position).filter(|it| history.has_id(it.disk))
     }
 
     /// Whether the latest start in `history` ended with a clean stop. That of an earlier start says
@@ -77,20 +85,16 @@ impl DiskEvidence {
             && birth_time.is_some_and(|at| at.as_millis() > history.get_boot_number().into())
     }
 
-    /// Returns the condition of the directory's replicas, if they are in doubt. `history` includes
-    /// the current start, and `recorded_identity` is that of the last WAL known to be exact.
-    pub(crate) fn find_doubt(
-        &self,
-        history: &DiskHistory,
-        recorded_identity: Option<WalIdentity>,
-    ) -> Option<ReplicaCondition> {
-        let marker = self.find_marker(history);
-        if marker.is_some_and(|marker| history.is_contradicted_by(&marker.position)) {
-            let reason = "the data directory is older than the marker in the state directory";
-            return Some(ReplicaCondition::Lost(reason.to_owned()));
-        }
-        let is_copy = !recorded_identity?.is_same_file(&self.wal_identity?);
-        is_copy.then_some(ReplicaCondition::Copied)
+    /// Returns the latest start of which a marker has a state that the directory lacks. `history`
+    /// includes the current start.
+    pub(crate) fn find_lost_boot_number(&self, history: &DiskHistory) -> Option<u64> {
+        let lost = self.list_positions(history).filter(|it| history.is_contradicted_by(it));
+        lost.map(|position| position.boot_number).max()
+    }
+
+    /// `recorded_identity` is that of the last WAL known to be exact.
+    pub(crate) fn is_copy(&self, recorded_identity: Option<WalIdentity>) -> bool {
+        recorded_identity.zip(self.wal_identity).is_some_and(|(old, new)| !old.is_same_file(&new))
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Incarnation, NodeId, Slot, WalPosition};
+use crate::{DiskId, Incarnation, NodeId, Slot, WalPosition, protocol::rollbacks::push_bounded};
 
 /// A durable state that a node has told others about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,11 +49,18 @@ pub struct DiskHistory {
     /// A position of an earlier boot contradicts nothing.
     first_boot_number: u64,
     boots: Vec<Boot>,
+    /// Further ids of this disk, one for each start that took it for a copy, oldest first.
+    #[serde(default)]
+    aliases: Vec<DiskId>,
+    /// Positions carry the last alias, so that they do not contradict the original's history.
+    #[serde(default)]
+    is_aliased: bool,
 }
 
 impl DiskHistory {
     /// A witness that was away for more starts than this can no longer be checked.
     const MAX_BOOT_COUNT: usize = 64;
+    const MAX_ALIAS_COUNT: usize = 8;
 
     pub(crate) fn new(disk: DiskId) -> Self {
         Self { disk, ..Self::default() }
@@ -61,6 +68,27 @@ impl DiskHistory {
 
     pub(crate) fn get_disk(&self) -> DiskId {
         self.disk
+    }
+
+    /// Returns the id that this disk's positions carry.
+    pub(crate) fn get_published_disk(&self) -> DiskId {
+        self.aliases.last().copied().filter(|_| self.is_aliased).unwrap_or(self.disk)
+    }
+
+    pub(crate) fn has_id(&self, disk: DiskId) -> bool {
+        disk == self.disk || self.aliases.contains(&disk)
+    }
+
+    /// No replica of this disk may be intact, since the original's replicas can vote again.
+    pub(crate) fn start_alias(&mut self, alias: DiskId) {
+        push_bounded(&mut self.aliases, alias, Self::MAX_ALIAS_COUNT);
+        self.is_aliased = true;
+    }
+
+    /// Lets the next position disqualify the original and every other copy of it. Returns whether
+    /// that is a change.
+    pub(crate) fn end_alias(&mut self) -> bool {
+        std::mem::take(&mut self.is_aliased)
     }
 
     pub(crate) fn get_boot_number(&self) -> u64 {
@@ -84,21 +112,32 @@ impl DiskHistory {
     /// Returns `position` in the latest boot.
     pub(crate) fn get_position(&self, position: WalPosition) -> Option<DiskPosition> {
         let Boot { number, incarnation, .. } = *self.boots.last()?;
-        Some(DiskPosition { disk: self.disk, boot_number: number, incarnation, position })
+        Some(DiskPosition {
+            disk: self.get_published_disk(),
+            boot_number: number,
+            incarnation,
+            position,
+        })
     }
 
     /// Returns `None` at the first start.
     pub(crate) fn get_restart(&self, slot: Slot) -> Option<DiskRestart> {
         let [previous, latest] = self.boots.last_chunk()?;
         let recovered = (previous.number, latest.recovered);
-        Some(DiskRestart { slot, disk: self.disk, boot_number: latest.number, recovered })
+        Some(DiskRestart {
+            slot,
+            disk: self.get_published_disk(),
+            boot_number: latest.number,
+            recovered,
+        })
     }
 
     /// Returns the history of a replica that the boot `boot_number` created. Boot numbers grow along
     /// a lost history too, so a lost state with a lower number never included that replica.
     pub(crate) fn get_suffix(&self, boot_number: u64) -> Self {
         let boots = self.boots.iter().filter(|boot| boot.number >= boot_number).copied().collect();
-        Self { disk: self.disk, first_boot_number: self.first_boot_number.max(boot_number), boots }
+        let first_boot_number = self.first_boot_number.max(boot_number);
+        Self { first_boot_number, boots, aliases: self.aliases.clone(), ..*self }
     }
 
     /// Returns the last `boot_count` boots, unless there is only one, which no rollback precedes.
@@ -110,7 +149,7 @@ impl DiskHistory {
 
     /// Whether this disk once reached `witnessed`, and has lost it.
     pub(crate) fn is_contradicted_by(&self, witnessed: &DiskPosition) -> bool {
-        if witnessed.disk != self.disk || witnessed.boot_number < self.first_boot_number {
+        if !self.has_id(witnessed.disk) || witnessed.boot_number < self.first_boot_number {
             return false;
         }
         let mut boots = self.boots.iter().skip_while(|boot| boot.number != witnessed.boot_number);

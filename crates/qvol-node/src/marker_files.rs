@@ -144,7 +144,9 @@ impl MarkerWriter {
         bytes.resize(MARKER_BYTES - 1, b' ');
         bytes.push(b'\n');
         let file = match self.saved.take() {
-            Some((saved, file)) if saved.boot_number == position.boot_number => {
+            Some((saved, file))
+                if (saved.disk, saved.boot_number) == (position.disk, position.boot_number) =>
+            {
                 file.handle.write_all_at(&bytes, 0)?;
                 // A sync that is still queued covers this write too.
                 _ = self.sync_sender.try_send(file.clone());

@@ -12,8 +12,9 @@ use std::{
 
 use bytes::Bytes;
 use common::*;
-use qvol_core::{RecordKey, Storage};
+use qvol_core::{DiskMarker, RecordKey, Storage};
 use qvol_storage::{Engine, EngineOptions, FileDisk, FileDiskOptions};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 const NODES: [&str; 3] = ["node1", "node2", "node3"];
 const VOLUME: &str = "vm";
@@ -159,6 +160,43 @@ fn directories_copied_after_a_crash_wait_until_they_are_declared_exact() {
     wait_until("node2's replica is replaced", || list_problem_kinds(&cluster).is_empty());
 }
 
+/// Exchanges the data directory of the stopped node1 with `other`, and starts that node.
+fn start_on_other_directory(cluster: &TestCluster, other: &Path) {
+    let directory = cluster.get_node("node1").data_dir;
+    renameat_with(CWD, directory, CWD, other, RenameFlags::EXCHANGE).unwrap();
+    cluster.control_nodes("start", &["node1"]);
+}
+
+#[test]
+fn start_on_a_copy_disqualifies_the_original_only_if_the_copy_is_declared_exact() {
+    let cluster = start_cluster();
+    let directory = cluster.get_node("node1").data_dir;
+    let [old_copy, crash_copy] = ["old", "crash"].map(|name| cluster.get_directory().join(name));
+    cluster.control_nodes("stop", &["node1"]);
+    copy_files(&directory, &old_copy);
+    cluster.control_nodes("start", &["node1"]);
+    cluster.wait_until_healthy(VOLUME);
+    // node3 is a witness of every start, and no majority replaces a replica.
+    cluster.control_nodes("kill", &["node1", "node2"]);
+    copy_files(&directory, &crash_copy);
+    for copy in [&crash_copy, &old_copy] {
+        start_on_other_directory(&cluster, copy);
+        assert_eq!(list_lost_nodes(&cluster), ["node1"]);
+        cluster.control_nodes("stop", &["node1"]);
+        start_on_other_directory(&cluster, copy);
+        assert_eq!(list_lost_nodes(&cluster), [""; 0]);
+        run_qemu_io(&cluster.get_uri("node3", VOLUME), &["read -P 1 0 64k"]);
+        cluster.control_nodes("kill", &["node1"]);
+    }
+
+    copy_files(&directory, &crash_copy);
+    start_on_other_directory(&cluster, &crash_copy);
+    cluster.run(&["host", "declare-exact", "node1"]);
+    cluster.control_nodes("kill", &["node1", "node3"]);
+    start_on_other_directory(&cluster, &crash_copy);
+    assert_eq!(list_lost_nodes(&cluster), ["node1"]);
+}
+
 fn find_marker_path(cluster: &TestCluster, node: &str) -> PathBuf {
     let entries = fs::read_dir(cluster.get_directory().join("state").join(node)).unwrap();
     let mut paths = entries.map(|entry| entry.unwrap().path());
@@ -286,4 +324,29 @@ fn undecodable_record_stops_the_node_and_changes_nothing() {
     }
     cluster.control_nodes("start", &NODES);
     assert_serves_without_doubt(&cluster);
+}
+
+#[test]
+fn second_upgrade_after_an_undone_one_can_be_declared_exact() {
+    let cluster = start_cluster();
+    cluster.control_nodes("stop", &NODES);
+    // Version 0.1.0 has made the last start, and the marker is of an earlier one that was undone.
+    let (directory, is_node) = (cluster.get_node("node1").data_dir, |key| key == RecordKey::Node);
+    let record = replace_record(&directory, is_node, Bytes::new());
+    let mut record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+    record["wal_identity"].take();
+    replace_record(&directory, is_node, record.to_string().into());
+    let path = find_marker_path(&cluster, "node1");
+    let mut marker: DiskMarker = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    marker.position.boot_number -= 1;
+    fs::write(path, serde_json::to_vec(&marker).unwrap()).unwrap();
+
+    for action in ["start", "kill", "start"] {
+        cluster.control_nodes(action, &["node1"]);
+    }
+    assert_eq!(list_lost_nodes(&cluster), ["node1"]);
+    cluster.run(&["host", "declare-exact", "node1"]);
+    cluster.control_nodes("kill", &["node1"]);
+    cluster.control_nodes("start", &["node1", "node2"]);
+    run_qemu_io(&cluster.get_uri("node2", VOLUME), &["read -P 1 0 64k"]);
 }

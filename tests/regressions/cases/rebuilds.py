@@ -185,3 +185,29 @@ def obsolete_replacement():
     cluster.kill_nodes("node1")
     outcome = cluster.try_write_block("node4")
     check_promise(outcome == "done", f"a write gave {outcome} after {lines}")
+
+
+@register_case()
+def voter_reboots_during_rebuild():
+    """node3 is away until node4, in its rack, is a learner. node2 is down when that copy ends."""
+    racks = {"node1": "a", "node2": "b", "node3": "c", "node4": "c"}
+    settings = {f"{name}.rack": rack for name, rack in racks.items()}
+    rates = {"resync_max_rate": "8MiB", "resync_min_rate": "8MiB"}
+    cluster = DevCluster(4, {**settings, **rates, "replace_delay": "40s"})
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 64)
+    cluster.connect_at_controller().disconnect()
+    cluster.kill_nodes("node3")
+    require_condition(
+        lambda: "node4" in cluster.list_replica_hosts(), 90, "the learner"
+    )
+    cluster.start_nodes("node3")
+    time.sleep(2)
+    cluster.stop_nodes("node2")
+    time.sleep(20)
+    cluster.start_nodes("node2")
+    cluster.wait_until_healthy()
+    hosts = cluster.list_replica_hosts()
+    check_promise(
+        len({racks[host] for host in hosts}) == 3, f"the replicas are on {hosts}"
+    )

@@ -87,7 +87,13 @@ impl Candidate {
                         || (self.handover_from.is_some()
                             && elapsed < context.settings.failure_timeout)
                 }
-                Phase::Prepare { .. } => elapsed < PREPARE_TIMEOUT,
+                // A quorum that lacks an unreadable entry would lack it under a new epoch too, and
+                // each new promise fails a `qvol volume recover` that is being confirmed.
+                Phase::Prepare { .. } => {
+                    elapsed < PREPARE_TIMEOUT
+                        || (is_election_due
+                            && self.config.has_quorum(|it| self.get_promise(it).is_some()))
+                }
             }
     }
 

@@ -98,7 +98,7 @@ impl RollbackEvidence {
     }
 }
 
-fn push_bounded<T>(items: &mut Vec<T>, item: T, max_count: usize) {
+pub(crate) fn push_bounded<T>(items: &mut Vec<T>, item: T, max_count: usize) {
     items.push(item);
     items.drain(..items.len().saturating_sub(max_count));
 }

@@ -80,6 +80,9 @@ impl Replicas {
         }
         for replica in self.values_mut() {
             if replica.record.condition == ReplicaCondition::Copied {
+                if disk.record.history.end_alias() {
+                    disk.save_node_record();
+                }
                 replica.record.condition = ReplicaCondition::Intact;
                 replica.save(disk);
             }

@@ -7,7 +7,7 @@ use super::{
     context::Context,
     disk::{AfterSync, Disk},
     records::ResyncCursor,
-    throttle::{Direction, Throttle},
+    throttle::{Direction, MIN_CHUNK_BYTES, Throttle, get_transfer_time},
     write_queue::ReceivedChunk,
 };
 use crate::{
@@ -40,7 +40,7 @@ pub(super) struct Resync {
     order: ResyncOrder,
     cursor: ResyncCursor,
     chunk: Option<Chunk>,
-    /// Chunks that have timed out or were corrupt. Each moves the resync on to the next complete source.
+    /// Counts timeouts, corrupt chunks and slow sources. Each moves the resync on to the next complete source.
     timeout_count: usize,
     retry_at: Duration,
     advanced_at: Option<Duration>,
@@ -56,6 +56,10 @@ pub(super) struct ResyncHistory {
     pub chunk_count: u32,
     /// The last [`Resync::timeout_count`].
     timeout_count: usize,
+    /// By how much the present source has fallen behind the minimum rate.
+    source_delay: Duration,
+    /// A timeout halves it, and a prompt answer raises it.
+    max_chunk_bytes: Option<u32>,
     /// Since when the chunk at the cursor has had corrupt blocks.
     corrupt_since: Option<Duration>,
 }
@@ -171,13 +175,23 @@ impl Replica {
         };
         // The scan ignores the size in this replica's config, which may predate a resize.
         let blocks = resync.cursor.next_block..crate::MAX_VOLUME_BLOCKS;
-        let token = context.allocate_token();
-        // The controller may hear a source that this host cannot reach, or whose reads hang.
-        resync.timeout_count += usize::from(resync.chunk.is_some());
-        self.resync_history.timeout_count = resync.timeout_count;
+        let history = &mut self.resync_history;
+        if let Some(late) = &resync.chunk {
+            history.max_chunk_bytes = Some((late.max_bytes / 2).max(MIN_CHUNK_BYTES as u32));
+        }
+        // The controller may hear a source that this host cannot reach, or whose reads are slow.
+        if resync.chunk.is_some() || history.source_delay >= CHUNK_TIMEOUT {
+            (resync.timeout_count, history.source_delay) =
+                (resync.timeout_count + 1, Duration::ZERO);
+        }
+        history.timeout_count = resync.timeout_count;
+        // Any complete source's answer to an earlier request at this cursor is as good as the next.
+        let late = resync.chunk.as_ref().filter(|late| !late.is_quorum && !resync.order.is_quorum);
+        let token = late.map_or_else(|| context.allocate_token(), |late| late.token);
         let source_count = resync.get_sources().len() as u64;
+        let limit_bytes = history.max_chunk_bytes.unwrap_or(u32::MAX);
         let max_bytes =
-            throttle.reserve_chunk(Direction::Inbound, context.now, u32::MAX, source_count);
+            throttle.reserve_chunk(Direction::Inbound, context.now, limit_bytes, source_count);
         resync.chunk = Some(Chunk {
             token,
             started_at: context.now,
@@ -251,8 +265,16 @@ impl Replica {
         }
         chunk.next_block = chunk.next_block.min(next_block);
         chunk.unanswered.retain(|replica| *replica != source);
-        if !chunk.unanswered.is_empty() {
+        if chunk.is_quorum && !chunk.unanswered.is_empty() {
             return;
+        }
+        let (duration, min_rate) =
+            (context.get_elapsed(chunk.started_at), disk.get_resync_limits(context).min_rate);
+        let expected_duration = get_transfer_time(payload_bytes as u64, min_rate.as_u64());
+        history.source_delay = (history.source_delay + duration).saturating_sub(expected_duration);
+        if duration < CHUNK_TIMEOUT / 4 {
+            history.max_chunk_bytes =
+                history.max_chunk_bytes.and_then(|bytes| bytes.checked_add(BLOCK_BYTES as u32));
         }
         resync.cursor.next_block = chunk.next_block;
         resync.chunk = None;

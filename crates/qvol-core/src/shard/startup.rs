@@ -74,7 +74,9 @@ fn record_start(
         disk.record.wal_identity = evidence.wal_identity;
     }
     // Before this start's record, which hides that the WAL is newer than the last one.
-    if evidence.is_incomplete(&disk.record.history, disk.record.wal_identity) {
+    let is_incomplete = disk.record.history.get_boot_number() > 0
+        && evidence.is_incomplete(&disk.record.history, disk.record.wal_identity);
+    if is_incomplete {
         for replica in replicas.values_mut() {
             // The marker of a swapped disk is on its own host, which will check it.
             if replica.get_foreign_node(context).is_none() {
@@ -84,13 +86,32 @@ fn record_start(
     }
     // With a correct clock, a boot after a rollback has a higher number than every lost boot.
     // A wrong clock only makes late evidence disqualify replicas that it could have spared.
-    let marker = evidence.find_marker(&disk.record.history);
-    let marked_number = marker.map_or(0, |marker| marker.position.boot_number);
-    disk.record_boot(context, (start_time.as_millis() as u64).max(marked_number + 1));
-    if let Some(condition) = evidence.find_doubt(&disk.record.history, disk.record.wal_identity) {
-        for replica in replicas.values_mut() {
-            replica.set_condition(context, disk, condition.clone());
+    let previous_boot_number = disk.record.history.get_boot_number();
+    let marked_numbers = evidence.list_positions(&disk.record.history).map(|it| it.boot_number + 1);
+    disk.record_boot(context, marked_numbers.fold(start_time.as_millis() as u64, u64::max));
+    let history = &disk.record.history;
+    let is_restored =
+        evidence.find_marker(history).is_some_and(|it| history.is_contradicted_by(&it.position));
+    // The marker of a former id says nothing of the replicas that were created since.
+    let lost_boot_number = evidence.find_lost_boot_number(history);
+    let is_copy = evidence.is_copy(disk.record.wal_identity);
+    // Version 0.1.0 has run on the restored directory, so the operator may have undone a whole upgrade.
+    let is_downgraded = disk.record.wal_identity.is_none()
+        && lost_boot_number.is_some_and(|number| number < previous_boot_number);
+    for replica in replicas.values_mut() {
+        if is_downgraded {
+            replica.set_condition(context, disk, ReplicaCondition::Copied);
+            replica.record.boot_number = previous_boot_number;
+            replica.save(disk);
+        } else if is_restored || Some(replica.record.boot_number) <= lost_boot_number {
+            let reason = "the data directory is older than the marker in the state directory";
+            replica.set_condition(context, disk, ReplicaCondition::Lost(reason.to_owned()));
+        } else if is_copy {
+            replica.set_condition(context, disk, ReplicaCondition::Copied);
         }
+    }
+    if (is_incomplete || is_restored || is_copy) && !replicas.values().any(Replica::is_intact) {
+        disk.record.history.start_alias(DiskId(context.rng.u64(..)));
     }
     // The new identity and the next marker erase the evidence, so they follow the doubt.
     match disk.record.wal_identity {

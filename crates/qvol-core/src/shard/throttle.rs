@@ -8,7 +8,7 @@ use crate::{BLOCK_BYTES, ResyncLimits, timing::from_millis};
 /// A chunk holds what the rate allows in this time, which bounds a guest's wait behind it on any link
 /// or disk that carries the rate (`journal/herd.md`).
 const CHUNK_TIME: Duration = Duration::from_micros(250);
-const MIN_CHUNK_BYTES: u64 = 16 << 10;
+pub(super) const MIN_CHUNK_BYTES: u64 = 16 << 10;
 const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// A chunk that makes up for a late start grows to at most this size.
 const MAX_LATE_CHUNK_BYTES: u64 = 256 << 10;
@@ -30,7 +30,7 @@ const IDLE_TIME: Duration = from_millis(1000);
 /// Rises below this are noise on a fast disk.
 const LATENCY_TOLERANCE: Duration = Duration::from_micros(100);
 
-fn get_transfer_time(bytes: u64, bytes_per_second: u64) -> Duration {
+pub(super) fn get_transfer_time(bytes: u64, bytes_per_second: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
 }
 

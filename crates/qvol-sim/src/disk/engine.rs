@@ -132,8 +132,9 @@ impl Backend for AnyEngine<SimulatedDisk> {
     }
 
     fn set_conditions(&mut self, conditions: DiskConditions) {
-        let DiskConditions { latency, sync_delay, operation_time, costs, is_stalled, is_full } =
-            conditions;
+        let DiskConditions {
+            latency, sync_delay, operation_time, costs, is_stalled, is_full, ..
+        } = conditions;
         let disk = self.get_disk_mut();
         disk.set_latency(latency, latency * 2);
         disk.set_sync_delay(sync_delay);

@@ -42,6 +42,10 @@ pub struct DiskConditions {
     /// No operation completes.
     pub is_stalled: bool,
     pub is_full: bool,
+    /// For blocks, with a reserve of 1 MiB. Only [`StorageKind::Model`] has this limit.
+    pub capacity_bytes: u64,
+    /// Queries fail as busy. Only on [`StorageKind::Model`].
+    pub refuses_queries: bool,
 }
 
 impl Default for DiskConditions {
@@ -53,6 +57,8 @@ impl Default for DiskConditions {
             costs: DeviceCosts::default(),
             is_stalled: false,
             is_full: false,
+            capacity_bytes: 1 << 50,
+            refuses_queries: false,
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::random::Draw;
 
 /// Rot in the WAL loses at most this many durable mutations.
 const MAX_RECENT_COUNT: usize = 8;
+const RESERVE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
 enum Mutation {
@@ -192,6 +193,9 @@ impl ModelStorage {
         replica: ReplicaId,
         query: Query,
     ) -> Option<StorageEvent> {
+        if self.conditions.refuses_queries {
+            return Some(StorageEvent::QueryCompleted { token, result: Err(StorageError::Busy) });
+        }
         self.live.start_query(token, replica, query);
         self.live.pop_event()
     }
@@ -319,12 +323,11 @@ impl Storage for ModelStorage {
     }
 
     fn get_space(&self) -> DiskSpace {
-        let space = self.live.get_space();
-        if self.conditions.is_full {
-            DiskSpace { free_bytes: 0, is_full: true, ..space }
-        } else {
-            space
-        }
+        let DiskConditions { capacity_bytes, is_full, .. } = self.conditions;
+        let replicas = self.live.list_replicas().into_iter();
+        let used_bytes = replicas.map(|replica| self.get_allocated_bytes(replica)).sum();
+        let free_bytes = if is_full { 0 } else { capacity_bytes.saturating_sub(used_bytes) };
+        DiskSpace { capacity_bytes, free_bytes, is_full: free_bytes < RESERVE_BYTES }
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

@@ -239,3 +239,28 @@ fn a_replaced_holder_is_kept_after_two_more_absent_voters_were_replaced() {
         assert_eq!(cluster.inspect_blocks(holder, 3), blocks);
     });
 }
+
+/// `qvol volume recover` compares the promise that the operator saw.
+#[test]
+fn a_majority_that_lacks_an_unreadable_entry_keeps_its_promise_until_the_holder_returns() {
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let mut cluster = Cluster::new(options, 64 * 4096);
+    let client = cluster.attach_remote_writer();
+    cluster.run_for(from_millis(4000));
+    cluster.cut_power(B);
+    // The write is large enough to bypass the WAL.
+    let request = cluster.submit(client, Access::Write, 0..get_sectors(63).end);
+    let value = cluster.finish_write(request);
+    let member = cluster.get_member(C);
+    cluster.corrupt_block(member, X);
+    [A, C, E].into_iter().for_each(|node| cluster.crash(node));
+    [B, C].into_iter().for_each(|node| cluster.start_node(node));
+    let promises = [0, 1].map(|_| {
+        cluster.run_for(TIMEOUT * 2);
+        cluster.get_host_status(C).replicas[0].version.promised
+    });
+    assert!(!cluster.get_tail(member)[0].operation.is_well_formed());
+    assert_eq!(promises[0], promises[1]);
+    cluster.start_node(A);
+    assert_eq!(cluster.read(client, X), value);
+}

@@ -149,3 +149,23 @@ fn a_learner_replaces_a_lost_or_dead_voter_instead_of_one_that_has_returned() {
         assert!(cluster.get_config(VOLUME).voters.contains(&returned));
     }
 }
+
+#[test]
+fn a_rebuild_advances_although_each_chunk_arrives_after_its_timeout() {
+    let mut cluster = start_cluster(MIB / 4, 16 * MIB);
+    cluster.cut_power(C);
+    cluster.link_conditions.latency[qvol_core::Channel::Resync as usize] = SECOND * 2;
+    cluster.start_move(C, D);
+    cluster.run_for(SECOND * 120);
+    assert_eq!(cluster.list_voters(), [A, B, D]);
+}
+
+#[test]
+fn a_rebuild_leaves_a_source_that_is_below_the_minimum_rate() {
+    let mut cluster = start_cluster(8 * MIB, 16 * MIB);
+    cluster.cut_power(C);
+    cluster
+        .set_disk_conditions(B, DiskConditions { latency: from_millis(100), ..Default::default() });
+    cluster.start_move(C, D);
+    cluster.wait_for_voters(&[A, B, D]);
+}

@@ -27,3 +27,16 @@ fn requested_scrubs_of_another_volume_do_not_postpone_the_background_pass() {
     }
     assert_eq!(cluster.get_counters(B).blocks_repaired, 1);
 }
+
+#[test]
+fn a_requested_scrub_continues_after_the_storage_was_busy() {
+    let mut cluster = start_cluster_with_corrupt_block();
+    cluster.set_disk_conditions(B, DiskConditions { refuses_queries: true, ..Default::default() });
+    let id = cluster.get_volume(VOLUME).id;
+    cluster.call_host(B, HostCall::StartScrub(id)).unwrap();
+    cluster.run_for(from_millis(2000));
+    assert_eq!(cluster.get_counters(B).blocks_repaired, 0);
+    cluster.restore_node(B);
+    cluster.run_for(from_millis(3000));
+    assert_eq!(cluster.get_counters(B).blocks_repaired, 1);
+}

@@ -1,6 +1,6 @@
 //! Changes the voters, one at a time: add a learner, resync it, go joint, leave joint.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{
     absences::Absences,
@@ -252,6 +252,9 @@ impl Membership {
             );
         }
         let outgoing_voter = self.choose_outgoing_voter(context, group, learner);
+        if self.must_await_return(context, group, learner, outgoing_voter) {
+            return;
+        }
         let mut next_voters = group.get_config().voters.clone();
         next_voters.retain(|member| Some(member.replica) != outgoing_voter);
         next_voters.push(learner);
@@ -291,6 +294,32 @@ impl Membership {
         };
         let voters = config.voters.iter().filter_map(|voter| group.find_follower(*voter));
         voters.max_by_key(get_rank).map(|follower| follower.get_member().replica)
+    }
+
+    /// Whether the unplanned `outgoing_voter` may only be restarting, and its removal would cost a rack.
+    fn must_await_return(
+        &self,
+        context: &Context,
+        group: &Group,
+        learner: Member,
+        outgoing_voter: Option<ReplicaId>,
+    ) -> bool {
+        let (config, hosts) = (group.get_config(), &context.directory.get_catalog().hosts);
+        let count_racks = |outgoing: Option<ReplicaId>| {
+            let staying = config.voters.iter().filter(|it| Some(it.replica) != outgoing);
+            let racks = staying.chain([&learner]).filter_map(|it| Some(&hosts.get(&it.node)?.rack));
+            BTreeSet::from_iter(racks).len()
+        };
+        let is_replaceable = |follower: &Follower| {
+            follower.is_lost()
+                || (self.absences.is_absent(context, follower, context.settings.replace_delay)
+                    && !context.is_replacement_suspended())
+        };
+        let mut followers = group.get_followers().iter();
+        outgoing_voter != config.outgoing_voter
+            && count_racks(outgoing_voter) < count_racks(config.outgoing_voter)
+            && followers
+                .any(|it| Some(it.get_member().replica) == outgoing_voter && !is_replaceable(it))
     }
 
     fn start_replacement(

@@ -14,5 +14,6 @@ A checkpoint's file also reserves at least 320 KiB, which holds the largest entr
 
 **Cost.** After a crash before the following checkpoint, those regions count as allocated, and their first write depends on the file system's free space.
 
-**Left.** If no region is spare, the file system is full, and the tails exceed `wal_size / 4`, the checkpoint waits for free space.
-Storing long tails in the data files would end that.
+**Left.** A full disk has no spare region. So it takes overwrites only if a checkpoint has room for 4 MiB of tail for each replica, and else
+they get ENOSPC as before (the expected failure `full_disks.mapped_overwrite_beside_many_replicas`). The checkpoint still waits for free space if
+another program fills the file system while the tails exceed `wal_size / 4` and the spare regions. Storing long tails in the data files would end both.

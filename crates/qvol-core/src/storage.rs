@@ -243,8 +243,8 @@ pub trait Storage {
     /// Returns an estimate of the disk space that the replica's blocks take.
     fn get_allocated_bytes(&self, replica: ReplicaId) -> u64;
     fn get_space(&self) -> DiskSpace;
-    /// Whether a full disk keeps taking writes to blocks that hold data. False while even the
-    /// write-back lacks space.
+    /// Whether a full disk keeps taking writes to blocks that hold data. False if their write-back
+    /// or their checkpoint could lack space.
     fn accepts_overwrites(&self) -> bool {
         true
     }

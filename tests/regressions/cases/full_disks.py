@@ -14,6 +14,7 @@ from harness.nbd_client import READ, TRIM, WRITE
 from harness.processes import (
     cleanup_stack,
     create_directory,
+    get_program,
     run_command,
     start_process,
 )
@@ -331,3 +332,34 @@ def large_record_in_smallest_wal():
         f"after {fence_count} fences, a write to another volume gave {outcome}",
     )
     assert fence_count == 1024, fence_count
+
+
+@register_case()
+def mapped_overwrite_beside_many_replicas():
+    """Their longest tails would not fit in a checkpoint."""
+    cluster = DevCluster(3, SMALL_DISKS | {"storage_layout": "mapped"})
+    for name in ["disk", *(f"idle{index}" for index in range(8))]:
+        cluster.create_volume(name)
+    client = cluster.connect_client()
+    fill_disks(client)
+    outcome = client.try_write_block(0)
+    check_promise(outcome == "done", f"an overwrite gave {outcome}")
+
+
+@register_case()
+def migration_without_ballast():
+    """Another program has taken all space, and that of the ballast, before the upgrade from 0.1.0."""
+    cluster = DevCluster(
+        3, {"wal_size": "8MiB"}, program="QVOL_OLD", disk={"size": 96 * MIB}
+    )
+    cluster.create_volume()
+    cluster.write_block("node1")
+    cluster.kill_nodes(*cluster.nodes)
+    for name, disk in cluster.disks.items():
+        (cluster.nodes[name].data_directory / "ballast").unlink()
+        disk.fill_free_space()
+    cluster.program = get_program()
+    cluster.start_nodes(*cluster.nodes, wait=False)
+    time.sleep(3)
+    label = cluster.try_read_label("node1", timeout=20)
+    check_promise(label == "data", f"a read gave {label}")

@@ -1,17 +1,23 @@
 """A node does not fill its own disk."""
 
 import collections
+import contextlib
 import errno
+import functools
 import itertools
+import os
+import resource
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness.blocks import KIB, MIB
+from harness.blocks import GIB, KIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.guest import Guest
 from harness.nbd_client import TRIM, WRITE
-from harness.processes import start_thread
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.processes import run_command, start_thread
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
 def get_allocated_mib(cluster, name):
@@ -176,3 +182,138 @@ def drain_onto_nearly_full_hosts():
     time.sleep(4)
     cluster.run_cli("host drain node4 --no-wait")
     check_outcomes([outcomes], 65)
+
+
+@register_case(core_count=2)
+def descriptors_of_many_replicas():
+    """Under the smallest limit on open files, replicas must leave most descriptors to connections."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+    cluster = DevCluster(3)
+
+    def write_volume(index):
+        cluster.create_volume(f"disk{index}", size="1MiB")
+        return cluster.try_write_block(f"node{1 + index % 3}", f"disk{index}")
+
+    with ThreadPoolExecutor(8) as executor:
+        assert set(executor.map(write_volume, range(600))) == {"done"}
+    node = cluster.nodes["node1"]
+    require_condition(
+        lambda: len(list(node.data_directory.iterdir())) > 1200, 60, "the write-back"
+    )
+    count = 0
+    for path in Path(f"/proc/{node.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            count += path.readlink().parent == node.data_directory
+    check_promise(count < 1100, f"600 replicas hold {count} of 4,096 descriptors")
+    for index in range(600):
+        assert cluster.try_read_label("node1", f"disk{index}") == "data"
+
+
+@register_case()
+def sparse_ballast():
+    """A copy of the data directory has turned the ballast into a hole."""
+    cluster = DevCluster(3)
+    cluster.stop_nodes("node1")
+    path = cluster.nodes["node1"].data_directory / "ballast"
+    size = path.stat().st_size
+    os.truncate(path, 0)
+    os.truncate(path, size)
+    cluster.start_nodes("node1")
+    check_promise(
+        wait_until(lambda: path.stat().st_blocks * 512 >= size, 30),
+        "the ballast holds no space",
+    )
+
+
+@register_case()
+def records_of_deleted_volumes():
+    """Every host is up, and so has learned of each deletion."""
+    cluster = DevCluster(3)
+    cluster.create_volume()
+    path = cluster.nodes["node1"].data_directory / "checkpoint-0"
+
+    def create_and_delete(index):
+        cluster.create_volume(f"job{index}")
+        cluster.retry_cli(f"volume delete job{index}")
+
+    sizes = []
+    for first_index in range(0, 120, 40):
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(create_and_delete, range(first_index, first_index + 40)))
+        cluster.write_block("node1")
+        time.sleep(6)
+        sizes.append(path.stat().st_size)
+    check_promise(
+        not sizes[0] < sizes[1] < sizes[2],
+        f"each 40 deletions enlarge the checkpoint: {sizes=}",
+    )
+
+
+@register_case(core_count=2, needs_disk=True)
+def crashes_during_large_writes():
+    """All nodes are killed during each stream of writes. Then the whole volume is discarded."""
+    cluster = DevCluster(3)
+    cluster.create_volume(size="64GiB")
+
+    def write_until_killed(client, offsets):
+        with contextlib.suppress(OSError, EOFError):
+            write_sequentially(client, offsets, 16)
+
+    for index in range(4):
+        offsets = range(index * 16 * GIB, (index + 1) * 16 * GIB, 64 * MIB)
+        old_mib = get_allocated_mib(cluster, "node1")
+        thread = start_thread(
+            functools.partial(
+                write_until_killed,
+                cluster.connect_client("node1", "disk@guest"),
+                offsets,
+            )
+        )
+        require_condition(
+            lambda old=old_mib: get_allocated_mib(cluster, "node1") > old + 8,
+            30,
+            "writes",
+            0.005,
+        )
+        cluster.kill_nodes(*cluster.nodes)
+        thread.join()
+        cluster.start_nodes(*cluster.nodes)
+        cluster.wait_until_healthy()
+    cluster.connect_client("node1", "disk@guest").complete_requests(
+        [(TRIM, index * GIB, GIB) for index in range(64)]
+    )
+
+    def count_bytes():
+        return sum(
+            path.stat().st_blocks * 512
+            for name in cluster.nodes
+            for path in cluster.list_block_files(name)
+        )
+
+    wait_until(lambda: count_bytes() < 128 * KIB, 20)
+    check_promise(
+        count_bytes() < 128 * KIB,
+        f"{count_bytes()} bytes of an empty volume are allocated",
+    )
+
+
+@register_case(core_count=2)
+def wal_pinned_by_failing_replica():
+    """Writes to one volume's files fail on two hosts, while another volume fills their WALs."""
+    cluster = DevCluster(
+        3, {"wal_size": "4MiB"}, disk={"size": 96 * MIB}, disk_nodes=["node2", "node3"]
+    )
+    for name in ("failing", "disk"):
+        cluster.create_volume(name)
+    cluster.write_block("node1", export="failing")
+    time.sleep(6)
+    for name in cluster.disks:
+        run_command("chattr", "+i", *cluster.list_block_files(name))
+    cluster.write_block("node1", export="failing")
+    client = cluster.connect_client(timeout=10)
+    for index in range(300):
+        outcome = client.try_request(WRITE, 0, b"w" * 60 * KIB)
+        check_promise(
+            outcome == "done", f"write {index} of another volume gave {outcome}"
+        )
+    assert cluster.search_logs("replica is damaged")

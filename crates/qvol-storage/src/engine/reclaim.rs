@@ -2,7 +2,11 @@
 //!
 //! That is slow and locks the file, so no checkpoint waits for it.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use qvol_core::{BLOCK_BYTES, ReplicaId};
 use rangemap::RangeSet;
@@ -11,11 +15,12 @@ use super::{Engine, Purpose};
 use crate::{
     Disk, DiskError, DiskResult, FileId, Request, Response, Side,
     flow::{FreePacing, FreeStep},
+    io::FailureStreak,
 };
 
 /// Large writes count as a stream until none has come for this long.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
-/// Keeps a punch that finds no space or no descriptor from being repeated in a busy loop.
+/// Keeps a punch that fails from being repeated in a busy loop.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Below this many reserves of free space, a guest's `ENOSPC` is a greater risk than its latency.
 const MIN_PACED_RESERVE_COUNT: u64 = 4;
@@ -38,6 +43,7 @@ pub struct Reclaimer {
     last_replica: ReplicaId,
     is_removal_next: bool,
     retry_time: Duration,
+    punch_failures: BTreeMap<ReplicaId, FailureStreak>,
     /// A failed punch has made the write-back start over, and another must not do that again.
     is_waiting_for_checkpoint: bool,
     /// Punches may be deferred until this time.
@@ -167,6 +173,7 @@ impl<D: Disk> Engine<D> {
             });
             let Some((side, unused)) = unused else {
                 self.reclaimer.replicas.remove(&id);
+                self.reclaimer.punch_failures.remove(&id);
                 if replica.is_some_and(|replica| replica.has_blocks_to_examine()) {
                     self.checkpointer.open.request_write_back(self.now);
                 }
@@ -187,7 +194,21 @@ impl<D: Disk> Engine<D> {
 
     pub(super) fn finish_punch(&mut self, result: DiskResult) {
         let Some(punch) = self.reclaimer.running_punch.take() else { return };
-        if let Err(DiskError::NoSpace | DiskError::Exhausted(_)) = result {
+        let must_retry = match result {
+            Ok(_) => {
+                self.reclaimer.punch_failures.remove(&punch.replica);
+                false
+            }
+            Err(DiskError::NoSpace | DiskError::Exhausted(_)) => true,
+            // The blocks are unused, so a punch that fails for good costs only their space.
+            Err(_) => !self
+                .reclaimer
+                .punch_failures
+                .entry(punch.replica)
+                .or_default()
+                .record_failure(self.now),
+        };
+        if must_retry {
             self.reclaimer.retry_time = self.now + RETRY_DELAY;
         } else if let Some(replica) = self.state.replicas.get_mut(&punch.replica) {
             for bytes in punch.byte_ranges {
@@ -200,7 +221,6 @@ impl<D: Disk> Engine<D> {
                 self.space.request_measurement();
             }
         }
-        // The blocks are unused, so a punch that fails costs only their space.
         if let Err(error) = result {
             if matches!(error, DiskError::Failed(_)) && self.checkpointer.running.is_some() {
                 // The error of its sync may belong to an unsynced write of the write-back.

@@ -129,16 +129,18 @@ impl<D: Disk> Engine<D> {
 
     /// Measures the space and allocates the reserve file while the engine is being opened.
     pub(super) fn initialize_space(&mut self, reserve_file_bytes: u64) {
-        if reserve_file_bytes == self.get_reserve_file_bytes() {
-            self.space.reserve_file = ReserveFile::Present;
-        } else {
+        let has_length = reserve_file_bytes == self.get_reserve_file_bytes();
+        if !has_length {
             _ = self.io.disk.run_blocking(Request::Remove { file: FileId::Reserve });
         }
         self.measure_space_blocking();
+        // Also if it exists, because a copy of the directory may have made it sparse.
         if self.can_allocate_reserve_file() {
             let request = self.build_reserve_file_request();
             let result = self.io.disk.run_blocking(request);
             self.space.finish_reserve_file_allocation(result.is_ok());
+        } else if has_length {
+            self.space.reserve_file = ReserveFile::Present;
         }
     }
 

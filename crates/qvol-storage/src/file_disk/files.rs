@@ -19,6 +19,7 @@ use qvol_core::BLOCK_SIZE;
 use rustix::{
     fs::{FallocateFlags, StatVfs, fallocate, fstatfs, fstatvfs},
     io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
+    process::{Resource, getrlimit},
 };
 
 use super::{
@@ -45,6 +46,8 @@ pub struct OpenFile {
     pub handle: File,
     length: AtomicU64,
     growth_lock: Mutex<()>,
+    /// The value of [`Files::use_count`] at its last use.
+    last_use: AtomicU64,
 }
 
 impl OpenFile {
@@ -56,6 +59,8 @@ impl OpenFile {
     fn grow(&self, length: u64) -> io::Result<()> {
         let _guard = lock(&self.growth_lock);
         if length > self.get_length() {
+            // Another handle may have grown the file while this one was being opened.
+            let length = length.max(self.handle.metadata()?.len());
             self.handle.set_len(length)?;
             self.length.store(length, Ordering::Release);
         }
@@ -113,21 +118,42 @@ impl OpenFile {
     }
 }
 
-/// Files stay open until they are removed, so that no writeback error can go unreported.
+/// Files stay open until they are removed, or until `max_open_count` others were used later. Direct
+/// writes report their own errors, so closing a file loses none.
 pub struct Files {
     directory: Directory,
     capacity_limit: Option<u64>,
     /// The event loop takes this lock too, so it is never held during a system call.
     open_files: Mutex<HashMap<FileId, Arc<OpenFile>>>,
+    max_open_count: usize,
+    use_count: AtomicU64,
 }
 
 impl Files {
     pub fn new(directory: Directory, capacity_limit: Option<u64>) -> Self {
-        Self { directory, capacity_limit, open_files: Mutex::default() }
+        // The rest is left to connections.
+        let max_open_count =
+            getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 4);
+        let (open_files, use_count) = Default::default();
+        Self { directory, capacity_limit, open_files, max_open_count, use_count }
     }
 
     pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
-        lock(&self.open_files).get(&file).cloned()
+        lock(&self.open_files).get(&file).cloned().inspect(|open| self.record_use(open))
+    }
+
+    fn record_use(&self, open_file: &OpenFile) {
+        open_file.last_use.store(self.use_count.fetch_add(1, Ordering::Relaxed), Ordering::Relaxed);
+    }
+
+    /// Returns the least recently used idle file of a replica, if too many files are open.
+    fn take_surplus_file(&self) -> Option<Arc<OpenFile>> {
+        let mut open_files =
+            Some(lock(&self.open_files)).filter(|it| it.len() > self.max_open_count)?;
+        let (&file, _) = (open_files.iter())
+            .filter(|(file, open)| file.get_replica().is_some() && Arc::strong_count(open) == 1)
+            .min_by_key(|(_, open)| open.last_use.load(Ordering::Relaxed))?;
+        open_files.remove(&file)
     }
 
     pub fn read_format(&self) -> Option<u32> {
@@ -230,9 +256,13 @@ impl Files {
             // This or a concurrent call created the file. No write may precede its durable name.
             self.directory.handle.sync_all()?;
         }
-        let open_file = OpenFile { handle, length: length.into(), growth_lock: Mutex::new(()) };
-        let open_file = Arc::new(open_file);
-        Ok(lock(&self.open_files).entry(file).or_insert_with(|| open_file.clone()).clone())
+        let (growth_lock, last_use) = Default::default();
+        let new_file = Arc::new(OpenFile { handle, length: length.into(), growth_lock, last_use });
+        let open_file =
+            lock(&self.open_files).entry(file).or_insert_with(|| new_file.clone()).clone();
+        self.record_use(&open_file);
+        while self.take_surplus_file().is_some() {}
+        Ok(open_file)
     }
 
     fn run_if_present(

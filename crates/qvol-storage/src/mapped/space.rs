@@ -28,6 +28,8 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 const SPARE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the space that the start after a crash has to punch.
 const MAX_PUNCHED_REGION_COUNT: u64 = 1024;
+/// Of one replica that is in step with its controller.
+const MAX_TAIL_BYTES: u64 = 4 << 20;
 const MAX_GROUP_READ_COUNT: usize = 32;
 const EVICTION_STEP_COUNT: usize = 8;
 
@@ -131,6 +133,13 @@ impl Space {
     /// Whether the map has grown into half of its reserve, so that only changes that free space are safe.
     pub fn is_exhausted(&self, allocator: &Allocator) -> bool {
         self.get_unallocated_count(allocator) < self.page_reserve_count / 2
+    }
+
+    /// Whether both copies of a checkpoint could hold the longest tails of `replica_count` replicas.
+    /// A full disk has no spare region to give up for them.
+    pub fn has_room_for_tails(&self, replica_count: usize) -> bool {
+        replica_count as u64 * MAX_TAIL_BYTES
+            <= self.wal_bytes / 4 + self.file_system_free_bytes / 2
     }
 
     /// Whether the map has taken half of what is kept for it. The rest is left to overwrites.

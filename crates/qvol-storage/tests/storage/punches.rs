@@ -41,6 +41,22 @@ fn discard_frees_a_full_disk_although_one_punch_fails() {
     list_blocks().for_each(|blocks| harness.assert_data(SECOND, blocks, 2));
 }
 
+#[test]
+fn punches_that_fail_briefly_leak_no_space() {
+    let mut harness = Harness::create(EngineOptions::for_simulation());
+    harness.write(FIRST, 0..64, 1);
+    harness.checkpoint();
+    let (mut disk, mut failures) = (harness.engine.into_disk(), 0..3);
+    let filter = |request: &Request| {
+        fail_if(matches!(request, Request::Punch { .. }) && failures.next().is_some())
+    };
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), harness.options);
+    harness.apply(FIRST, build_zero(0..64)).unwrap();
+    harness.checkpoint();
+    drop(harness);
+    assert_eq!(count_pages(&disk, |file| matches!(file, FileId::Blocks(..))), 0);
+}
+
 /// Writes 64 blocks at each end of 64 extents, and discards every other one in `round_count`
 /// generations, while no punch succeeds. Returns the disk.
 fn discard_without_punching(round_count: u64) -> SimulatedDisk {

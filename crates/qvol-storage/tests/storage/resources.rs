@@ -6,7 +6,9 @@ use qvol_core::{
     BlockContent, BlockRun, Extent, Priority, Query, QueryResult, RecordKey, ReplicaId, Storage,
     StorageError,
 };
-use qvol_storage::{Disk, EngineOptions, FileId, OpenError, SimulatedDisk, SimulatedDiskOptions};
+use qvol_storage::{
+    Disk, EngineOptions, FileId, Layout, OpenError, SimulatedDisk, SimulatedDiskOptions,
+};
 use rangemap::RangeSet;
 
 use crate::harness::{
@@ -265,7 +267,9 @@ fn full_disk_takes_overwrites_as_entries_and_as_repairs() {
         harness.assert_data(FIRST, blocks, seed);
     }
     harness.checkpoint();
-    assert!(harness.get_space().is_full && harness.accepts_overwrites());
+    assert!(harness.get_space().is_full);
+    // Longer tails than these would outgrow the mapped layout's checkpoint.
+    assert_eq!(harness.accepts_overwrites(), harness.get_layout() == Layout::Sparse);
     for (replica, first_block, expected) in
         [(FIRST, 0, Ok(())), (SECOND, hole, Err(StorageError::NoSpace))]
     {

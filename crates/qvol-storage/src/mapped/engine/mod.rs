@@ -604,7 +604,8 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn accepts_overwrites(&self) -> bool {
-        !self.store.space.is_exhausted(&self.store.allocator)
+        let Store { space, allocator, state, .. } = &self.store;
+        !space.is_exhausted(allocator) && space.has_room_for_tails(state.replicas.len())
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

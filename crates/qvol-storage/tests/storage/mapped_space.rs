@@ -8,11 +8,12 @@ use qvol_core::{
     BLOCK_BYTES, BlockContent, BlockRun, Extent, Operation, Query, QueryResult, RecordKey,
     ReplicaId, Storage, StorageError, VolumeId,
 };
-use qvol_storage::{EngineOptions, Layout};
+use qvol_storage::{DiskError, EngineOptions, FileId, Layout, Request};
 use rangemap::RangeSet;
 
 use crate::{
     crash::run_seeds,
+    filtered_disk::FilteredDisk,
     harness::{FIRST, Harness, LAYOUT, SECOND, build_data, build_entry, build_write, build_zero},
 };
 
@@ -311,6 +312,7 @@ fn discard_of_a_hole_fits_after_another_program_fills_the_file_system() {
     harness.checkpoint();
     harness.get_disk_mut().set_capacity(0);
     harness.run_for(Duration::from_secs(3));
+    assert!(harness.get_space().free_bytes > 0, "the reserve of the maps is not allocated");
     assert_eq!(harness.apply(SECOND, build_zero(0..256)), Ok(()));
 }
 
@@ -335,20 +337,23 @@ fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
 #[test]
 fn start_on_a_full_file_system_writes_back_a_long_wal() {
     let (wal_bytes, min_bypass_blocks) = (32 * MIB, u64::MAX);
+    let options = EngineOptions { wal_bytes, min_bypass_blocks, ..EngineOptions::for_simulation() };
     LAYOUT.set(Layout::Mapped);
-    let mut harness = Harness::create(EngineOptions {
-        wal_bytes,
-        min_bypass_blocks,
-        ..EngineOptions::for_simulation()
-    });
-    // The WAL's writes overlap, so they end before the first checkpoint.
-    for index in 1..=112 {
-        let entry = build_entry(index, build_write(index * 64..(index + 1) * 64, 1));
-        harness.append_entry(FIRST, entry).unwrap();
-        harness.commit_entries(FIRST, index);
-    }
-    harness.sync();
-    let mut harness = harness.restart(|disk| disk.set_capacity(disk.get_used_bytes()));
+    let mut disk = Harness::create(options).engine.into_disk();
+    let block_checkpoints = |request: &Request| match request {
+        Request::Sync { file: FileId::Data(_) } => Err(DiskError::Exhausted("injected".into())),
+        _ => Ok(()),
+    };
+    let is_open = std::cell::Cell::new(false);
+    let filter =
+        |request: &Request| if is_open.get() { block_checkpoints(request) } else { Ok(()) };
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    is_open.set(true);
+    (1..=112).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
+    drop(harness);
+    disk.lose_power();
+    disk.set_capacity(disk.get_used_bytes());
+    let mut harness = Harness::open(disk, options);
     harness.run_for(Duration::from_secs(10));
     assert_eq!(harness.get_backlog_bytes(), 0);
     harness.assert_data(FIRST, 112 * 64..113 * 64, 1);

@@ -9,7 +9,7 @@ copied another volume's blocks to all replicas. A batch with one flipped bit was
 torn and whole, and damage was not considered.
 
 **Fix.** One disk cannot decide this, so the takeover does.
-- An entry of such a batch is *unconfirmed* if a block fails its CRC32C, or if that value is a zero block's or is shared by
+- An entry of such a batch is *unconfirmed* if a block fails its CRC32C, or if that value is shared by
   different pages of the ring. The mark is a kind of checksum, so it survives restarts and reaches the candidate.
 - An unconfirmed copy counts only beside an equal or a confirmed one, and the recovered entry replaces it.
 - Once all voters have answered, the only readable copy of several counts too. The first version of the fix dropped it, and lost an
@@ -19,10 +19,15 @@ torn and whole, and damage was not considered.
 **Rejected.** Treating every doubtful block as corrupt loses data at an ordinary upgrade, since all three replicas then have the
 same unproven last batch. Keeping a failed entry as plainly unreadable blocks a volume for good after a power cut that tore it on two nodes.
 
+The first version also doubted every block with a zero block's CRC32C, since a new ring holds zeroes. An independent model-run test showed
+that a plain write of zeroes then blocked a volume whose third host was dead, after a clean stop. Now that value is doubted only if
+a page of the ring with other data has it. So a tear goes unnoticed if it left zeroes in place of all such pages.
+
 **Left.** If the other two replicas committed the entry, the holder of a torn copy whose blocks all collide may apply it before any
 copy arrives. It then compares itself with the other voters, which reports the difference but cannot repair it. A torn copy is also accepted if the
 same power cut tore the only other one visibly. Damage that destroys the last batch's first sector still looks like a batch that was never written.
 
-**Tests.** The three `last_batch_of_format_1` tests in `format.rs`, and `unconfirmed_copy_is_intact_only_if_a_quorum_may_have_had_it`.
+**Tests.** The `last_batch_of_format_1` tests in `format.rs`, and `unconfirmed_copy_is_intact_only_if_a_quorum_may_have_had_it`.
 
 **Cost.** At the upgrade from 0.1.0 with a host down, a volume waits for that host if only one of the other two has an unconfirmed entry.
+If the host is gone for good, that volume needs `recover`.

@@ -133,15 +133,15 @@ pub fn replay_ring(
     Ok(())
 }
 
-/// Returns the CRC32Cs with which the ring's earlier content is likely to pass for a new block: a zero
-/// block's, and those that different pages of `bytes` share.
+/// Returns the CRC32Cs with which the ring's earlier content is likely to pass for a new block: those
+/// that different pages of `bytes` share.
 fn list_weak_checksums(bytes: &[u8]) -> HashSet<BlockChecksum> {
     let mut first_pages = HashMap::new();
     let shared_checksums = bytes.chunks(BLOCK_SIZE).filter_map(|page| {
         let checksum = BlockChecksum::compute_legacy(page);
         (*first_pages.entry(checksum).or_insert(page) != page).then_some(checksum)
     });
-    shared_checksums.chain([BlockChecksum::compute_legacy(&[0; BLOCK_SIZE])]).collect()
+    shared_checksums.collect()
 }
 
 /// Leaves it to a takeover to decide whether the doubtful payloads of an unproven batch are torn.

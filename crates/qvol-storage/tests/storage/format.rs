@@ -161,6 +161,25 @@ fn entry_in_the_last_batch_of_format_1_is_unconfirmed_only_if_the_ring_has_colli
     }
 }
 
+#[test]
+fn zero_block_in_the_last_batch_of_format_1_needs_no_confirmation() {
+    let mut disk = load_sample(1, 0);
+    let offset = find_last_payload(&disk) - 4096;
+    let mut frame = disk.read_file(FileId::Wal)[offset as usize..][..8192].to_vec();
+    let [old_checksum, zero_checksum] = [&frame[4096..], &[0; 4096]]
+        .map(|block| postcard::to_stdvec(&qvol_core::compute_checksum(block)).unwrap());
+    frame[4096..].fill(0);
+    edit_metadata(&mut frame, |metadata| {
+        let index = metadata.windows(old_checksum.len()).position(|bytes| bytes == old_checksum);
+        metadata[index.unwrap()..][..old_checksum.len()].copy_from_slice(&zero_checksum);
+        // The batch ends with the commit of its entry.
+        *metadata.last_mut().unwrap() -= 1;
+    });
+    disk.overwrite_bytes(FileId::Wal, offset, &frame);
+    let entry = Harness::open(disk, EngineOptions::for_simulation()).get_tail(FIRST).remove(0);
+    assert_eq!((entry.index, entry.operation.is_unconfirmed()), (4, false));
+}
+
 /// An expected failure. See `journal/bug-migration-trusted-last-batch.md`.
 #[test]
 #[should_panic(expected = "the torn block is served")]

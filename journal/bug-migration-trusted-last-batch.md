@@ -23,6 +23,9 @@ The first version also doubted every block with a zero block's CRC32C, since a n
 that a plain write of zeroes then blocked a volume whose third host was dead, after a clean stop. Now that value is doubted only if
 a page of the ring with other data has it. So a tear goes unnoticed if it left zeroes in place of all such pages.
 
+It also kept the blocks of a visibly torn batch that passed their CRC32Cs. The same test cut the power under 0.1.0, and read another block's
+data once the other replicas had committed such an entry. Now one failed block invalidates all data in its unproven batch, and peers repair it.
+
 **Left.** If the other two replicas committed the entry, the holder of a torn copy whose blocks all collide may apply it before any
 copy arrives. It then compares itself with the other voters, which reports the difference but cannot repair it. A torn copy is also accepted if the
 same power cut tore the only other one visibly. Damage that destroys the last batch's first sector still looks like a batch that was never written.

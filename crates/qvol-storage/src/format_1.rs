@@ -10,7 +10,7 @@ use crate::{
     Disk, OpenError,
     buffer::Arena,
     frame::{DecodeError, Frame, VerifiedFrame, is_damaged_within_sector, peek_salt},
-    mutation::Mutation,
+    mutation::{Mutation, invalidate_block},
     replica::Replica,
     wal::{self, Ring, WalPoint, file::read_ring, replay::Replay},
 };
@@ -122,7 +122,7 @@ pub fn replay_ring(
                 // The caller records the loss.
                 break;
             }
-            mark_unconfirmed_payloads(&mut frame.mutations, &weak_checksums);
+            mark_unconfirmed_payloads(&mut frame, &weak_checksums);
         }
         replay.apply_batch(frame, length);
     }
@@ -145,12 +145,50 @@ fn list_weak_checksums(bytes: &[u8]) -> HashSet<BlockChecksum> {
 }
 
 /// Leaves it to a takeover to decide whether the doubtful payloads of an unproven batch are torn.
-fn mark_unconfirmed_payloads(mutations: &mut [Mutation], weak_checksums: &HashSet<BlockChecksum>) {
-    for payload in mutations.iter_mut().filter_map(Mutation::get_payload_mut) {
-        let is_weak = payload.checksums.iter().any(|checksum| weak_checksums.contains(checksum));
-        // A placed payload was durable before its batch was written.
-        if payload.placement.is_none() && (payload.is_damaged || is_weak) {
+fn mark_unconfirmed_payloads(
+    frame: &mut Frame<wal::BatchHeader>,
+    weak_checksums: &HashSet<BlockChecksum>,
+) {
+    let has_defect = frame.has_damaged_payload();
+    let payloads = frame.mutations.iter_mut().filter_map(Mutation::get_payload_mut);
+    // A placed payload was durable before its batch was written.
+    for payload in payloads.filter(|payload| payload.placement.is_none()) {
+        if has_defect {
+            // The batch is probably torn, so a block that passes may be the ring's earlier content.
+            let mut buffer = Arena::new(0).copy(&payload.bytes);
+            let blocks = buffer.chunks_mut(BLOCK_SIZE).zip(&payload.checksums);
+            blocks.for_each(|(block, checksum)| invalidate_block(block, *checksum));
+            (payload.bytes, payload.is_damaged) = (buffer.freeze(), true);
+        }
+        if has_defect || payload.checksums.iter().any(|checksum| weak_checksums.contains(checksum))
+        {
             payload.checksums.iter_mut().for_each(|checksum| *checksum = checksum.to_unconfirmed());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qvol_core::{BlockData, Epoch};
+
+    use super::*;
+    use crate::mutation::{Change, ReplicaMutation};
+
+    #[test]
+    fn no_block_of_an_unproven_batch_with_a_damaged_payload_passes() {
+        let mutations = [true, false].map(|is_damaged| {
+            let checksums = vec![BlockChecksum::compute_legacy(&[0; BLOCK_SIZE])].into();
+            let data =
+                BlockData { bytes: vec![u8::from(is_damaged); BLOCK_SIZE].into(), checksums };
+            let mut change = Change { first_block: 0, version: 1, content: data.into() };
+            change.get_payload_mut().unwrap().is_damaged = is_damaged;
+            Mutation::Replica(ReplicaId(1), ReplicaMutation::Append(Epoch::default(), change))
+        });
+        let header = postcard::from_bytes::<BatchHeader>(&[0; 5]).unwrap().into();
+        let mut frame = Frame { header, mutations: mutations.into(), length: 0 };
+        mark_unconfirmed_payloads(&mut frame, &HashSet::new());
+        let lost_payloads =
+            frame.list_embedded_payloads().filter(|it| it.is_damaged && !it.is_intact());
+        assert_eq!(lost_payloads.count(), 2);
     }
 }

@@ -17,7 +17,10 @@ a stopping host.
 ## Fix
 
 Each remaining host of an affected volume must sync a record within 3 s. A silent host is approved only with a current
-catalog. Volumes whose relay stops are checked too.
+catalog, or if all other hosts answered. Volumes whose relay stops are checked too.
+
+The first version lacked that exception, and `stop_does_not_count_on_an_idle_member_that_can_receive_no_block` failed once on a busy machine. By reading,
+the host on the failing path had missed the survey while the store was down. `stop_of_the_only_silent_host_needs_no_current_catalog` covers that.
 
 ## Test
 

@@ -8,6 +8,6 @@
   one record; it was not traced.
 - **Fix.** The NBD listener never requests a key update. It prefers ChaCha20-Poly1305, which needs none. A client that offers only AES-GCM, as in FIPS mode, gets it without the limit.
 - **Rejected.** Refusing AES-GCM locks those clients out. The peer links' record layer updates only its own key, but supports one cipher and would have replaced most of the NBD stream's code.
-- **Test.** `nbd_server_never_requests_a_key_update` in `qvol-transport` sends 2^24 + 1 records. Without the fix, record 16,777,215 comes with a KeyUpdate. The original script reads 256 GiB, so it is no regression case.
+- **Test.** `nbd_server_never_requests_a_key_update` in `qvol-transport` sends 2^24 + 1 records. Without the fix, record 16,777,215 comes with a KeyUpdate. The original script reads 256 GiB, so it is no regression case. It passed its one run after the fix.
 - **Cost.** ChaCha20 takes more CPU than AES-GCM on processors with AES instructions; that was not measured. An AES-only connection exceeds the 2^24.5 records for which RFC 8446 states
   a margin of 2^-57. That margin shrinks with the square of the data, to about 2^-34 after 1 PiB of replies on one connection.

@@ -42,8 +42,11 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     if nodes.is_empty() {
         return Err(ApiError::invalid("name at least one host, or a rack"));
     }
-    // Only the catalog shows a volume whose hosts are all silent.
-    if let Some(silent) = nodes.iter().find(|node| !survey.answers.contains_key(node)) {
+    // Only the catalog shows a volume whose hosts are all silent, and a majority takes two of them.
+    let is_silent = |node: &&NodeId| !survey.answers.contains_key(node);
+    if let Some(silent) = nodes.iter().find(is_silent)
+        && survey.catalog.hosts.keys().filter(is_silent).count() >= 2
+    {
         if service.query_store(Operation::ListIntents).await.is_none()
             || service.catalog.get_health().is_repairing
         {

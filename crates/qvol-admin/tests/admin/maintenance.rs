@@ -164,6 +164,14 @@ fn stop_of_silent_hosts_is_refused_without_a_current_catalog() {
 }
 
 #[test]
+fn stop_of_the_only_silent_host_needs_no_current_catalog() {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("vm", [1, 2, 3]);
+    fleet.silence_host(3);
+    assert!(list_blockers(&TestServer::start(fleet), &["host3"], None).is_empty());
+}
+
+#[test]
 fn stop_needs_that_the_remaining_disks_complete_a_write() {
     let mut fleet = Fleet::new(3);
     fleet.add_volume("vm", [0, 1, 2]);

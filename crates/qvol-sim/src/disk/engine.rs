@@ -43,6 +43,16 @@ fn draw_page(disk: &SimulatedDisk, rng: &mut fastrand::Rng) -> Option<(FileId, u
     rng.choice(pages)
 }
 
+/// Whether the checkpoint `file` has an unreadable sector, or metadata that fails its checksum.
+fn is_checkpoint_unusable(disk: &SimulatedDisk, file: FileId) -> bool {
+    let frame = disk.read_file(file);
+    let verify_metadata = || {
+        let length = u32::from_le_bytes(*frame.get(12..)?.first_chunk()?) as usize;
+        Some(frame[..4] == qvol_core::compute_checksum(frame.get(4..length)?).to_le_bytes())
+    };
+    disk.has_unreadable_sector(file) || verify_metadata() != Some(true)
+}
+
 impl Image for SimulatedDisk {
     fn lose_power(&mut self) {
         SimulatedDisk::lose_power(self);
@@ -113,6 +123,7 @@ impl Image for SimulatedDisk {
         // It also refuses while no checkpoint is readable, until the operator gives them up.
         let checkpoints = [0, 1].map(FileId::Checkpoint);
         if checkpoints.into_iter().any(|file| self.has_unreadable_sector(file))
+            && checkpoints.into_iter().all(|file| is_checkpoint_unusable(&self, file))
             && AnyEngine::open(Self::clone(&self), options).is_err()
         {
             checkpoints.into_iter().for_each(|file| self.remove_file(file));

@@ -37,13 +37,15 @@ fn load_sample(version: u32, seed: u64) -> SimulatedDisk {
     disk
 }
 
-fn assert_sample(harness: &mut Harness<impl TestDisk>) {
+fn assert_sample(harness: &mut Harness<impl TestDisk>, version: u32) {
     assert_eq!(harness.list_records(), [(RecordKey::Replica(FIRST), "promise".into())]);
     assert_eq!(harness.get_progress(FIRST).unwrap().get_complete_index(), 4);
-    let (tail, data) = (harness.get_tail(FIRST), build_data(20..21, 9));
-    let expected_tails = [convert_to_legacy(data.clone()), data]
-        .map(|data| vec![build_entry(9, Operation::Write { first_block: 20, data })]);
-    assert!(expected_tails.contains(&tail), "{tail:?}");
+    let data = build_data(20..21, 9);
+    let data = if version < FORMAT_VERSION { convert_to_legacy(data) } else { data };
+    assert_eq!(
+        harness.get_tail(FIRST),
+        [build_entry(9, Operation::Write { first_block: 20, data })]
+    );
     harness.assert_data(FIRST, 0..1, 4);
     harness.assert_data(FIRST, 1..2, 1);
     harness.assert_data(FIRST, 2..10, 2);
@@ -63,7 +65,7 @@ fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
         }
         let wal_file = fs::File::open(directory.path().join("wal")).unwrap();
         for _ in 0..2 {
-            assert_sample(&mut open_harness(directory.path(), FileDiskOptions::default()));
+            assert_sample(&mut open_harness(directory.path(), FileDiskOptions::default()), version);
         }
         assert_eq!(wal_file.metadata().unwrap().nlink(), 1);
         let text = fs::read_to_string(directory.path().join("format")).unwrap();
@@ -98,7 +100,7 @@ fn migration_survives_a_crash_at_each_request() {
             }
             let mut harness = Harness::open(disk, options);
             assert_eq!(harness.get_durable_position(), expected_position);
-            assert_sample(&mut harness);
+            assert_sample(&mut harness, 1);
             harness.write(FIRST, 30..31, 5);
             let mut harness = harness.restart(|_| {});
             harness.assert_data(FIRST, 30..31, 5);
@@ -197,7 +199,7 @@ fn torn_checkpoint_of_a_released_format_is_not_used_although_its_blocks_collide(
     for (version, copy) in (1..=3).flat_map(|version| [(version, 0), (version, 1)]) {
         let mut disk = load_sample(version, 0);
         replace_with_colliding_block(&mut disk, FileId::Checkpoint(copy), 4096);
-        assert_sample(&mut Harness::open(disk.clone(), EngineOptions::for_simulation()));
+        assert_sample(&mut Harness::open(disk.clone(), EngineOptions::for_simulation()), version);
         // Without the WAL's first batch, nothing shows which copy of the tail entry is torn.
         disk.overwrite_bytes(FileId::Wal, 0, &[0; 512]);
         let harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});
@@ -226,7 +228,7 @@ fn migration_on_a_full_disk_uses_the_reserve_file() {
     disk.run_blocking(Request::Sync { file }).unwrap();
     disk.run_blocking(Request::Allocate { file: FileId::Reserve, length: 1 << 20 }).unwrap();
     disk.set_capacity(disk.get_used_bytes() + (64 << 10));
-    assert_sample(&mut Harness::open(disk, EngineOptions::for_simulation()));
+    assert_sample(&mut Harness::open(disk, EngineOptions::for_simulation()), 1);
 }
 
 #[test]

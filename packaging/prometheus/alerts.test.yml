@@ -205,3 +205,20 @@ tests:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations:
               summary: The certificate of a expires within 30 days.
+
+  - interval: 15s
+    input_series:
+      - { series: 'qvol_volume_without_voters{instance="a",volume="vm"}', values: 1x20 }
+      - { series: 'qvol_disk_unavailable{instance="a"}', values: 1x20 }
+      - { series: 'qvol_disk_unavailable{instance="b"}', values: 0x20 }
+    alert_rule_test:
+      - alertname: QvolVolumeWithoutVoters
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, volume: vm }
+            exp_annotations: { summary: No intact voter of volume vm answers. }
+      - alertname: QvolDiskUnavailable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: The disk of a hangs or is not open. }

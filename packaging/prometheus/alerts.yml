@@ -8,6 +8,13 @@ groups:
         annotations:
           summary: Volume {{ $labels.volume }} has no majority, so its requests block.
 
+      - alert: QvolVolumeWithoutVoters
+        expr: max by (volume) (qvol_volume_without_voters) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: No intact voter of volume {{ $labels.volume }} answers.
+
       - alert: QvolRequestStalled
         expr: qvol_volume_stall_seconds > 10
         labels: { severity: critical }
@@ -65,6 +72,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The disk of {{ $labels.instance }} is full, so its replicas miss writes.
+
+      - alert: QvolDiskUnavailable
+        expr: qvol_disk_unavailable == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of {{ $labels.instance }} hangs or is not open.
 
       - alert: QvolDiskSpaceLow
         expr: qvol_disk_free_bytes / qvol_disk_capacity_bytes < 0.15

@@ -116,7 +116,8 @@ function renderSummary({ hosts, volumes, store }) {
 }
 
 function getVerdict({ volumes, problems }) {
-  if (volumes.unavailable) return ["critical", `${formatNoun(volumes.unavailable, "volume")} unavailable`];
+  const unknown = volumes.unknown ? `, ${formatCount(volumes.unknown)} in an unknown state` : "";
+  if (volumes.unavailable) return ["critical", `${formatNoun(volumes.unavailable, "volume")} unavailable${unknown}`];
   if (volumes.unknown) return ["critical", `${formatNoun(volumes.unknown, "volume")} in an unknown state`];
   if (problems.length === 0) return ["healthy", "Healthy"];
   const { severity } = problems[0];

@@ -27,6 +27,9 @@ use crate::{
 /// Long enough for a takeover, after which the new controller answers.
 const VOLUME_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// Within the 10 s that Prometheus gives a scrape by default.
+const SCRAPE_SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
+
 type Shared = State<Arc<Service>>;
 type JsonResult<T> = ApiResult<Json<T>>;
 
@@ -72,7 +75,12 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
     add_error_responses(&mut document);
     let full =
         full.route_layer(from_fn_with_state(Arc::new(document.paths.clone()), check_query_keys));
-    let full = full.route("/openapi.json", get(Json(document)));
+    let full = full
+        .route("/openapi.json", get(Json(document)))
+        .fallback(async || ApiError::not_found("no such path; see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            ApiError::invalid("the path does not take this method; see /openapi.json")
+        });
     (full.with_state(service.clone()), Router::from(read_only).with_state(service.clone()))
 }
 
@@ -153,8 +161,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Selected {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
-        let path = Path::from_request_parts(parts, state).await;
-        let Path(Name { name }) = path.map_err(|error| ApiError::invalid(error.body_text()))?;
+        let Name { name } = Name::from_request_parts(parts, state).await?;
         qvol_core::validate_name(&name).map_err(ApiError::invalid)?;
         let Options(IdQuery { id }) = Options::from_request_parts(parts, state).await?;
         Ok(Self(VolumeSelector { name, id }))
@@ -190,6 +197,15 @@ struct Name {
     name: String,
 }
 
+impl<S: Send + Sync> FromRequestParts<S> for Name {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let result = Path::from_request_parts(parts, state).await;
+        result.map(|Path(name)| name).map_err(|error| ApiError::invalid(error.body_text()))
+    }
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct DeleteQuery {
@@ -220,15 +236,28 @@ impl Service {
     async fn build_status(&self) -> ApiResult<StatusReport> {
         let survey = self.cluster.survey_all().await?;
         let node = survey.get_name(self.cluster.node.get_node_id());
-        Ok(diagnosis::build_status(&survey, node, self.catalog.get_health().into()))
+        Ok(diagnosis::build_status(
+            &survey,
+            node,
+            self.catalog.get_health().into(),
+            self.credentials.get_expiry(),
+        ))
     }
 }
 
 /// This node's metrics, in the OpenMetrics text format. Also on the read-only listener.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, description = "Success", body = String)))]
 async fn get_metrics(State(service): Shared) -> impl IntoResponse {
+    let cluster = &service.cluster;
+    let (host, catalog, volumes_without_voters) = tokio::join!(
+        cluster.get_host_status(cluster.node.get_node_id()),
+        cluster.get_catalog(),
+        tokio::time::timeout(SCRAPE_SURVEY_TIMEOUT, metrics::list_volumes_without_voters(cluster))
+    );
     let snapshot = metrics::Snapshot {
-        host: service.cluster.get_host_status(service.cluster.node.get_node_id()).await,
+        host,
+        catalog: catalog.unwrap_or_default(),
+        volumes_without_voters: volumes_without_voters.into_iter().flatten().flatten().collect(),
         event_loop: (service.get_loop_metrics)(),
         store: service.catalog.get_health(),
         certificate_expiry: service.credentials.get_expiry(),
@@ -375,9 +404,14 @@ async fn start_move(
     let from = find_host(&survey.catalog, &request.from)?;
     let to = request.to.map(|to| find_host(&survey.catalog, &to)).transpose()?;
     // The controller would report success, which hides a mistyped host.
-    if !volume.location.nodes.contains(&from) {
+    if !volume
+        .report
+        .replicas
+        .iter()
+        .any(|it| it.node == request.from && it.role == ReplicaRole::Voter)
+    {
         return Err(ApiError::refused(format!(
-            "{} holds no replica of {name}; see `qvol volume show {name}`",
+            "{} holds no replica of {name} that votes; see `qvol volume show {name}`",
             request.from
         )));
     }
@@ -460,7 +494,7 @@ async fn recover_volume(
 
 /// Cancels a create that has no replicas yet. Needs the store.
 #[utoipa::path(delete, path = "/v1/intents/create/{name}", params(Name), responses((status = OK, description = "Success")))]
-async fn cancel_create(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
+async fn cancel_create(State(service): Shared, path: Name) -> ApiResult<()> {
     service.cancel_create(&path.name).await
 }
 
@@ -479,10 +513,7 @@ async fn list_hosts(State(service): Shared) -> JsonResult<Vec<HostReport>> {
 
 /// Where one host serves NBD, from this node's cached host list.
 #[utoipa::path(get, path = "/v1/hosts/{name}/nbd", params(Name), responses((status = OK, description = "Success", body = NbdListeners)))]
-async fn get_nbd_listeners(
-    State(service): Shared,
-    Path(path): Path<Name>,
-) -> JsonResult<NbdListeners> {
+async fn get_nbd_listeners(State(service): Shared, path: Name) -> JsonResult<NbdListeners> {
     let catalog = service.cluster.get_catalog().await?;
     let host = &catalog.hosts[&find_host(&catalog, &path.name)?];
     Ok(Json(NbdListeners { socket: host.nbd_socket.clone(), address: host.nbd_address.clone() }))
@@ -490,13 +521,13 @@ async fn get_nbd_listeners(
 
 /// Starts to move every replica off a host, until its `replica_count` is 0. Needs the store.
 #[utoipa::path(put, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK, description = "Success")))]
-async fn start_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
+async fn start_drain(State(service): Shared, path: Name) -> ApiResult<()> {
     service.execute_intent(Operation::DrainHost(path.name)).await
 }
 
 /// Ends a drain, so that the host admits replicas again. Needs the store.
 #[utoipa::path(delete, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK, description = "Success")))]
-async fn cancel_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResult<()> {
+async fn cancel_drain(State(service): Shared, path: Name) -> ApiResult<()> {
     service.execute_intent(Operation::CancelDrain(path.name)).await
 }
 
@@ -504,7 +535,7 @@ async fn cancel_drain(State(service): Shared, Path(path): Path<Name>) -> ApiResu
 #[utoipa::path(post, path = "/v1/hosts/{name}/exact-copy", params(Name), request_body = ExactCopyRequest, responses((status = OK, description = "Success")))]
 async fn declare_copy_exact(
     State(service): Shared,
-    Path(path): Path<Name>,
+    path: Name,
     Body(request): Body<ExactCopyRequest>,
 ) -> ApiResult<()> {
     disk_copies::declare_copy_exact(&service.cluster, &path.name, request).await

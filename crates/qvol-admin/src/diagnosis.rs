@@ -3,7 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use qvol_core::{
@@ -16,7 +16,12 @@ use crate::{paths::PathFaults, survey::Survey, *};
 /// Well below the 30 s after which a guest remounts its disk read-only.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 
-pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> StatusReport {
+pub fn build_status(
+    survey: &Survey,
+    node: String,
+    store: StoreReport,
+    certificate_expiry: SystemTime,
+) -> StatusReport {
     let volumes = survey.list_volumes();
     let hosts = survey.list_hosts(&volumes);
     let mut problems = diagnose_hosts(&hosts);
@@ -52,9 +57,31 @@ pub fn build_status(survey: &Survey, node: String, store: StoreReport) -> Status
     problems.extend(diagnose_duplicates(survey));
     problems.extend(diagnose_suspension(survey));
     problems.extend(diagnose_store(&store));
+    problems.extend(hosts.iter().filter_map(risks::diagnose_space));
+    problems.extend(risks::diagnose_racks(current.iter().map(|volume| &volume.report), &hosts));
+    problems.extend(risks::diagnose_isolation(&node, &hosts));
+    problems.extend(risks::diagnose_certificate(&node, certificate_expiry));
+    qualify_actions(&mut problems);
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
     resyncs.sort_by_key(|resync| !resync.progress.is_running);
     StatusReport { node, store, hosts, volumes: counts, resyncs, problems }
+}
+
+/// Marks the advice that another of `problems` keeps from working.
+fn qualify_actions(problems: &mut [Problem]) {
+    for (obstacle, advice, remark) in [
+        (ProblemKind::StoreUnavailable, "qvol host drain", " (a drain needs the store)"),
+        (
+            ProblemKind::ReplacementSuspended,
+            "wait for replace_delay",
+            " (replacement is suspended)",
+        ),
+    ] {
+        if problems.iter().any(|problem| problem.kind == obstacle) {
+            let affected = problems.iter_mut().filter(|problem| problem.action.contains(advice));
+            affected.for_each(|problem| problem.action += remark);
+        }
+    }
 }
 
 impl Problem {
@@ -62,11 +89,14 @@ impl Problem {
         use ProblemKind::*;
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
-            | StateLost | InvariantViolated | NameConflict | DuplicateNode => Severity::Critical,
+            | VolumeFull | StateLost | InvariantViolated | NameConflict | DuplicateNode => {
+                Severity::Critical
+            }
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | LeftoverVolume
-            | VolumeDegraded => Severity::Warning,
+            | VolumeDegraded | NodeIsolated | DiskSpaceLow | CertificateExpiring
+            | MajorityInOneRack => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
@@ -127,9 +157,23 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
     let unreachable = list_nodes(|r| r.state == ReplicaState::Unreachable && r.fault.is_none());
     let full = list_nodes(|replica| replica.fault == Some(ReplicaFault::Full));
     let lost = list_nodes(|replica| replica.fault == Some(ReplicaFault::Lost));
-    let recover = format!("`qvol volume recover {name}`");
+    let recover = format!("`qvol volume recover {name}`, which can lose writes");
+    let misplaced = list_nodes(|replica| replica.fault == Some(ReplicaFault::Misplaced));
     Some(match volume.state {
         VolumeState::Healthy => return None,
+        VolumeState::Degraded | VolumeState::Rebuilding
+            if 2 * list_nodes(|it| {
+                it.role == ReplicaRole::Voter && it.fault == Some(ReplicaFault::Full)
+            })
+            .len()
+                >= list_nodes(|it| it.role == ReplicaRole::Voter).len() =>
+        {
+            (
+                ProblemKind::VolumeFull,
+                "writes that need space fail with ENOSPC",
+                format!("free space on {}, and resume its guest", full.join(" or ")),
+            )
+        }
         VolumeState::Rebuilding => (
             ProblemKind::VolumeRebuilding,
             "rebuilding",
@@ -164,7 +208,9 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
             )
         }
         VolumeState::Unavailable => {
-            let action = if !unreachable.is_empty() {
+            let action = if !misplaced.is_empty() {
+                format!("return the data directory of {} to that host", misplaced.join(" or "))
+            } else if !unreachable.is_empty() {
                 format!("start {}; if gone for good, run {recover}", unreachable.join(" or "))
             } else if !full.is_empty() {
                 format!("free space on {}", full.join(" or "))
@@ -196,6 +242,7 @@ pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
         (Some(ReplicaFault::Full), ..) => "is full",
         (Some(ReplicaFault::Lost), ..) => "lost its replica",
         (Some(ReplicaFault::Diverged), ..) => "has diverged",
+        (Some(ReplicaFault::Misplaced), ..) => "has its data directory on another host",
         (None, ReplicaState::Unreachable | ReplicaState::Stale, _) if replica.is_slow => {
             "is slow, not dead"
         }
@@ -278,6 +325,12 @@ pub fn diagnose_drain(host: &HostReport, hosts: &[HostReport]) -> Option<Problem
             format!("{cause}, which have diverged and hold writes that their volumes lack"),
             "keep its disk until they are recovered or deleted (runbook: QvolReplicaDiverged)"
                 .into(),
+        )
+    } else if member_count > 0 && member_count == host.leftover_replica_count {
+        (
+            ProblemKind::DrainBlocked,
+            format!("{cause}, of leftover volumes that have no majority to move them"),
+            "delete those volumes as `qvol status` says, if nothing in them is needed".into(),
         )
     } else if member_count == 0 && host.state == HostState::Unreachable {
         (
@@ -410,7 +463,11 @@ fn diagnose_suspension(survey: &Survey) -> Option<Problem> {
                 "{host_count} hosts replace no absent replica, because too many of their peers are \
                  down, or were within replace_delay"
             ),
-            "start any host that is down, or replace replicas with `qvol volume move`".into(),
+            match survey.answers.len() < survey.catalog.hosts.len() {
+                true => "start any host that is down, or replace replicas with `qvol volume move`",
+                false => "wait; all hosts are up, so this ends within replace_delay",
+            }
+            .into(),
         )
     })
 }

@@ -25,6 +25,7 @@ mod paths;
 mod quota;
 mod recovery;
 mod report;
+mod risks;
 mod selection;
 mod server;
 mod service;

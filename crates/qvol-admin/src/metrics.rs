@@ -13,13 +13,46 @@ use prometheus_client::{
 };
 use qvol_catalog::{StoreHealth, StoreState};
 use qvol_core::{
-    HostStatus, LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, ReplicaCondition, VolumeState,
+    CatalogCopy, HostStatus, LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, MemberState,
+    REPLICA_COUNT, ReplicaCondition, VolumeState,
 };
+
+use crate::{ApiResult, ReplicaFault, ReplicaReport, ReplicaRole, ReplicaState, cluster::Cluster};
+
+/// Returns the names of the volumes that have no intact voter left to report their outage. Only the
+/// hosts with the lowest ids survey the cluster for that: one more than a volume has voters.
+pub async fn list_volumes_without_voters(cluster: &Cluster) -> ApiResult<Vec<String>> {
+    let catalog = cluster.get_catalog().await?;
+    let mut reporters =
+        catalog.hosts.iter().filter(|(_, it)| !it.is_draining).take(REPLICA_COUNT + 1);
+    if !reporters.any(|(node, _)| *node == cluster.node.get_node_id()) {
+        return Ok(Vec::new());
+    }
+    let survey = cluster.survey_all().await?;
+    // A node that reaches no other host is probably the one that is cut off.
+    let volumes = if survey.answers.len() > 1 { survey.list_volumes() } else { Vec::new() };
+    let can_vote = |it: &ReplicaReport| {
+        it.role == ReplicaRole::Voter
+            && it.state != ReplicaState::Unreachable
+            && matches!(it.fault, None | Some(ReplicaFault::Full))
+    };
+    let mut names = Vec::new();
+    for group in survey.group_by_name(&volumes) {
+        let current = group.volumes.iter().filter(|it| {
+            !group.is_leftover(it) && !catalog.has_lost_name(&it.report.name, it.location.volume)
+        });
+        let reports = current.map(|it| &it.report).filter(|it| !it.replicas.iter().any(can_vote));
+        names.extend(reports.map(|report| report.name.clone()));
+    }
+    Ok(names)
+}
 
 #[derive(Debug)]
 pub struct Snapshot {
     /// `None` if the event loop did not answer.
     pub host: Option<HostStatus>,
+    pub catalog: CatalogCopy,
+    pub volumes_without_voters: Vec<String>,
     pub event_loop: LoopMetrics,
     pub store: StoreHealth,
     pub certificate_expiry: SystemTime,
@@ -57,7 +90,13 @@ impl Collector for Snapshot {
         write_connections(&mut writer, &self.event_loop)?;
         if let Some(host) = &self.host {
             write_host(&mut writer, host)?;
-            write_volumes(&mut writer, host)?;
+            write_volumes(&mut writer, host, &self.catalog)?;
+            writer.write_gauges(
+                "volume_without_voters",
+                "1 while no intact voter of the volume answers this node.",
+                "volume",
+                self.volumes_without_voters.iter().map(|name| (name.as_str(), 1.0)),
+            )?;
             write_usage(&mut writer, host)?;
             write_counters(&mut writer, host)?;
         }
@@ -198,6 +237,7 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
         ("disk_capacity_bytes", "Size of the data directory's file system.", host.space.capacity_bytes),
         ("disk_free_bytes", "Free space for replicas.", host.space.free_bytes),
         ("disk_full", "1 if only the reserve is left.", host.space.is_full.into()),
+        ("disk_unavailable", "1 if a disk is not open or hangs.", (!host.has_all_disks()).into()),
         ("draining", "1 if the host admits no new replica.", host.host.is_draining.into()),
         ("replacement_suspended", "1 if so many peers are down that absence starts no replacement.", host.is_replacement_suspended.into()),
         ("incidents", "Violated invariants and losses of state that this node has found since its start.", host.incidents.len() as u64),
@@ -207,7 +247,11 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
     gauges.into_iter().try_for_each(|(name, help, value)| writer.write_gauge(name, help, value))
 }
 
-fn write_volumes(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+fn write_volumes(
+    writer: &mut MetricWriter<'_>,
+    host: &HostStatus,
+    catalog: &CatalogCopy,
+) -> fmt::Result {
     let list_volumes = |state| host.volumes.iter().filter(move |volume| volume.state == state);
     let states = [
         ("healthy", VolumeState::Healthy),
@@ -224,7 +268,11 @@ fn write_volumes(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Resul
     let absences = host.replicas.iter().filter_map(|replica| {
         let config = replica.config.as_ref().filter(|config| config.has_voter(replica.replica))?;
         let absence = replica.controller_absence?.as_secs_f64();
-        (replica.condition == ReplicaCondition::Intact).then_some((&*config.name, absence))
+        // The label is the name, which a leftover shares with the volume that has it now.
+        let is_leftover = catalog.has_lost_name(&config.name, config.volume)
+            || catalog.successors.contains_key(&config.volume);
+        (replica.condition == ReplicaCondition::Intact && !is_leftover)
+            .then_some((&*config.name, absence))
     });
     writer.write_gauges(
         "volume_unavailable_seconds",
@@ -232,11 +280,15 @@ fn write_volumes(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Resul
         "volume",
         list_ages(VolumeState::Unavailable).chain(absences),
     )?;
+    let incomplete = list_volumes(VolumeState::Rebuilding).filter(|volume| {
+        volume.members.iter().any(|it| it.is_voter && it.state != MemberState::Complete)
+    });
     writer.write_gauges(
         "volume_degraded_seconds",
-        "How long a volume controlled here has been degraded.",
+        "How long a volume controlled here has been degraded, or rebuilding a voter.",
         "volume",
-        list_ages(VolumeState::Degraded),
+        list_ages(VolumeState::Degraded)
+            .chain(incomplete.map(|it| (&*it.config.name, it.state_age.as_secs_f64()))),
     )?;
     let corrupt_volumes = host.volumes.iter().filter(|volume| volume.failed_read_count > 0);
     writer.write_gauges(

@@ -84,7 +84,7 @@ pub struct HostReport {
     pub admin_address: String,
     pub nbd_socket: Option<String>,
     pub nbd_address: Option<String>,
-    /// The members on this host, whether or not it answered, plus the two counts below.
+    /// The members on this host, whether or not it answered, plus its retained and diverged replicas.
     pub replica_count: usize,
     /// Former members that may hold the only intact copy of a block.
     #[serde(default)]
@@ -92,6 +92,9 @@ pub struct HostReport {
     /// Former members with writes that their volume lacks. 0 if the host did not answer.
     #[serde(default)]
     pub diverged_replica_count: usize,
+    /// The members that belong to a `leftover_volume` without a majority, which no drain can move.
+    #[serde(default)]
+    pub leftover_replica_count: usize,
     pub controller_count: usize,
     /// This and the following fields are null if the host did not answer.
     pub uptime_seconds: Option<u64>,
@@ -208,6 +211,8 @@ pub enum ReplicaFault {
     Lost,
     /// It holds commits that the volume's history lacks.
     Diverged,
+    /// Its data directory is on another host, where it does not vote.
+    Misplaced,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -266,6 +271,7 @@ pub enum Severity {
 pub enum ProblemKind {
     VolumeUnavailable,
     VolumeUnknown,
+    VolumeFull,
     DataCorrupt,
     RequestStalled,
     ReplicaDiverged,
@@ -273,22 +279,26 @@ pub enum ProblemKind {
     InvariantViolated,
     NameConflict,
     DuplicateNode,
+    NodeIsolated,
     HostUnreachable,
     PathFailing,
     HostSlow,
     HostFull,
+    DiskSpaceLow,
     DiskUnavailable,
     DiskCopied,
     MarkerUnwritable,
     ListenerClosed,
     ReplacementSuspended,
     StoreUnavailable,
+    CertificateExpiring,
     WriterDisplaced,
     TooManyFences,
     ReplicaRetained,
     DrainBlocked,
     LeftoverVolume,
     VolumeDegraded,
+    MajorityInOneRack,
     VolumeRebuilding,
     HostDraining,
     EmptyHostUnreachable,

@@ -26,14 +26,18 @@ struct Evidence<'a> {
     catalog_entry: Option<(&'a String, &'a VolumeLocation)>,
     controller: Option<&'a VolumeStatus>,
     replicas: Vec<&'a ReplicaStatus>,
+    /// The replicas that are on another host than their config says.
+    misplaced: Vec<&'a ReplicaStatus>,
 }
 
-/// The replicas on one host. None is counted twice.
+/// The replicas on one host.
 #[derive(Clone, Copy, Default)]
 struct ReplicaCounts {
     member_count: usize,
     retained_count: usize,
     diverged_count: usize,
+    /// These are among the members.
+    leftover_count: usize,
 }
 
 impl Survey {
@@ -103,7 +107,7 @@ impl Survey {
         for (name, location) in self.catalog.volumes.iter().filter(|(name, _)| is_selected(name)) {
             evidence.entry(location.volume).or_default().catalog_entry = Some((name, location));
         }
-        for host in self.answers.values() {
+        for (node, host) in &self.answers {
             deleted_volumes.extend(host.deleted_volumes.iter().copied());
             for status in host.volumes.iter().filter(|status| is_selected(&status.config.name)) {
                 deleted_volumes.extend(status.config.is_deleted.then_some(status.config.volume));
@@ -114,7 +118,12 @@ impl Survey {
             }
             for replica in &host.replicas {
                 if replica.config.as_ref().is_some_and(|config| is_selected(&config.name)) {
-                    evidence.entry(replica.volume).or_default().replicas.push(replica);
+                    let evidence = evidence.entry(replica.volume).or_default();
+                    let mut members = replica.config.iter().flat_map(|config| config.get_members());
+                    match members.any(|it| it.replica == replica.replica && it.node != *node) {
+                        true => evidence.misplaced.push(replica),
+                        false => evidence.replicas.push(replica),
+                    }
                 }
             }
         }
@@ -138,7 +147,11 @@ impl Survey {
     }
 
     fn merge_volume(&self, evidence: &Evidence<'_>) -> Option<SurveyedVolume> {
-        let replica_configs = evidence.replicas.iter().filter_map(|status| status.config.as_ref());
+        let replica_configs = evidence
+            .replicas
+            .iter()
+            .chain(&evidence.misplaced)
+            .filter_map(|status| status.config.as_ref());
         let replica_config = replica_configs.max_by_key(|config| config.version);
         // A controller below a replica's epoch has been deposed, whatever it believes.
         let controller = evidence.controller.filter(|status| {
@@ -149,7 +162,7 @@ impl Survey {
         };
         let replicas: Vec<ReplicaReport> = config
             .get_members()
-            .map(|member| self.describe_replica(config, member, controller, &evidence.replicas))
+            .map(|member| self.describe_replica(config, member, controller, evidence))
             .collect();
         let (state, state_age) = match controller {
             Some(status) => self.qualify_state(status, &replicas),
@@ -211,6 +224,13 @@ impl Survey {
             VolumeState::Healthy if replicas.iter().any(is_incomplete) => {
                 (VolumeState::Degraded, None)
             }
+            // A controller takes a member on a hung disk for stale, although nothing resyncs it.
+            VolumeState::Rebuilding
+                if status.config.outgoing_voter.is_none()
+                    && replicas.iter().any(|it| it.state == ReplicaState::Unreachable) =>
+            {
+                (VolumeState::Degraded, Some(status.state_age))
+            }
             state => (state, Some(status.state_age)),
         }
     }
@@ -220,7 +240,7 @@ impl Survey {
         config: &VolumeConfig,
         member: Member,
         controller: Option<&VolumeStatus>,
-        replicas: &[&ReplicaStatus],
+        Evidence { replicas, misplaced, .. }: &Evidence<'_>,
     ) -> ReplicaReport {
         let own_status = replicas.iter().find(|status| status.replica == member.replica);
         let member_status = controller
@@ -230,6 +250,9 @@ impl Survey {
         let is_voter = config.has_voter(member.replica);
         let fault = match (own_status.map(|status| &status.condition), controller_view) {
             _ if !has_answered => None,
+            (None, _) if misplaced.iter().any(|it| it.replica == member.replica) => {
+                Some(ReplicaFault::Misplaced)
+            }
             (Some(ReplicaCondition::Diverged), _) => Some(ReplicaFault::Diverged),
             (Some(ReplicaCondition::Lost(_) | ReplicaCondition::Copied), _)
             | (_, Some(MemberState::Lost)) => Some(ReplicaFault::Lost),
@@ -303,8 +326,14 @@ impl Survey {
     /// Returns every known host, sorted by rack and name.
     pub fn list_hosts(&self, volumes: &[SurveyedVolume]) -> Vec<HostReport> {
         let mut replica_counts: HashMap<NodeId, ReplicaCounts> = HashMap::new();
-        for node in volumes.iter().flat_map(|volume| &volume.location.nodes) {
-            replica_counts.entry(*node).or_default().member_count += 1;
+        for group in self.group_by_name(volumes) {
+            for volume in group.volumes {
+                for node in &volume.location.nodes {
+                    let counts = replica_counts.entry(*node).or_default();
+                    counts.member_count += 1;
+                    counts.leftover_count += usize::from(group.is_leftover(volume));
+                }
+            }
         }
         let configs = volumes.iter().filter_map(|volume| volume.config.as_ref());
         for retained in configs.clone().flat_map(|config| &config.retained) {
@@ -377,6 +406,7 @@ fn describe_host(
         replica_count: counts.member_count + counts.retained_count + counts.diverged_count,
         retained_replica_count: counts.retained_count,
         diverged_replica_count: counts.diverged_count,
+        leftover_replica_count: counts.leftover_count,
         controller_count: status.map_or(0, |status| status.volumes.len()),
         uptime_seconds: status.map(|status| status.uptime.as_secs()),
         capacity_bytes: status.map(|status| status.space.capacity_bytes),

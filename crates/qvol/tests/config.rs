@@ -46,6 +46,7 @@ fn errors_name_the_key() {
         (format!("{MINIMAL}[hosts.other]\nrak = \"r\"\n"), "rak"),
         (format!("{MINIMAL}[node]\nreplace_delay = 5\n"), "replace_delay"),
         (format!("{MINIMAL}[node]\nfailure_timeout = \"0s\"\n"), "failure_timeout"),
+        (format!("{MINIMAL}[node]\nfailure_timeout = \"200ms\"\n"), "at least 500ms"),
         (format!("{MINIMAL}[node]\nthird_copy_delay = \"1s\"\n"), "third_copy_delay"),
         (format!("{MINIMAL}[node]\nwal_size = \"large\"\n"), "wal_size"),
         (format!("{MINIMAL}[node]\nresync_max_rate = \"1MiB\"\n"), "resync_max_rate"),

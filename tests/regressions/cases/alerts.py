@@ -14,6 +14,7 @@ from harness.verdicts import check_promise, register_case, wait_until
 
 CRITICAL_THRESHOLDS = {
     "qvol_volume_unavailable_seconds": 10,
+    "qvol_volume_without_voters": 0,
     "qvol_volume_stall_seconds": 10,
     "qvol_volume_failed_reads": 0,
     'qvol_replicas{condition="diverged"}': 0,

@@ -5,6 +5,7 @@ mod fleet;
 mod maintenance;
 mod metrics;
 mod page;
+mod problems;
 mod recovery;
 mod selection;
 mod server;

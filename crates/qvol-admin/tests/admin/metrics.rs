@@ -18,6 +18,11 @@ fn scrape_node_with_every_fault() -> String {
     fleet.add_volume("blocked", [0, 1, 2]);
     fleet.get_controller("blocked").state = VolumeState::Unavailable;
     fleet.get_replica(0, "blocked").controller_absence = Some(Duration::from_secs(7));
+    fleet.add_volume("doubted", [0, 1, 2]);
+    fleet.remove_controller("doubted");
+    for index in 0..3 {
+        fleet.get_replica(index, "doubted").condition = qvol_core::ReplicaCondition::Copied;
+    }
     fleet.add_volume("fine", [0, 1, 2]);
     fleet.add_volume("busy", [0, 1, 2]);
     fleet.get_controller("busy").usage = Some(build_usage(20, 4096));
@@ -49,6 +54,7 @@ fn only_volumes_in_use_or_with_a_fault_have_series() {
         r#"qvol_volume_failed_reads{volume="degraded"} 2.0"#,
         r#"qvol_volume_stall_seconds{volume="degraded"} 12.0"#,
         r#"qvol_volume_writer_displaced{volume="degraded"} 1.0"#,
+        r#"qvol_volume_without_voters{volume="doubted"} 1.0"#,
     ];
     assert_eq!(volume_series, expected);
     assert_contains(&text, r#"qvol_nbd_latency_seconds_bucket{le="0.001",operation="write"} 0"#);

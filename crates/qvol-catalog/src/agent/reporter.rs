@@ -68,8 +68,12 @@ impl Reporter {
         let guards = vec![Guard::Equals(status_key.clone(), stored_value)];
         let mut transaction = Transaction { guards, writes: Vec::new() };
         let stored_report = stored.status.as_ref().and_then(decode::<HostReport>);
-        if stored_report
-            .is_none_or(|it| !it.is_equivalent(&report) || corrects_listing(&report, &it, &catalog))
+        // Only a write shows that a store which refused one, such as a full etcd, works again.
+        let has_failed_write = io.health.borrow().consecutive_write_failure_count > 0;
+        if has_failed_write
+            || stored_report.is_none_or(|it| {
+                !it.is_equivalent(&report) || corrects_listing(&report, &it, &catalog)
+            })
         {
             transaction.writes.push((status_key, Some(encode(&report))));
         }

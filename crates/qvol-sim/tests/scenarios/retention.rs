@@ -252,3 +252,23 @@ fn a_scrub_repeats_a_repair_that_was_not_stored() {
         assert!(!cluster.inspect_blocks(member, X + 1)[X as usize].is_corrupt());
     });
 }
+
+#[test]
+fn no_replaced_voter_is_dropped_because_too_many_are_retained() {
+    run_after_replacement(from_millis(500), |cluster, client, _| {
+        for _ in 0..16 {
+            let node = cluster.list_voters()[2];
+            let outgoing = cluster.get_config(VOLUME).voters[2].replica;
+            cluster.start_move(node, if node == D { E } else { D });
+            cluster.try_run_until(REPAIR_TIMEOUT, |it| !it.get_config(VOLUME).has_member(outgoing));
+            cluster.run_for(from_millis(1000));
+            let config = cluster.get_config(VOLUME);
+            assert!(config.has_voter(outgoing) || config.get_retained(outgoing).is_some());
+        }
+        assert_eq!(cluster.get_config(VOLUME).retained.len(), 16);
+        cluster.write(client, X);
+        cluster
+            .run_until(REPAIR_TIMEOUT, |world| world.get_config(VOLUME).outgoing_voter.is_none());
+        wait_for_release(cluster);
+    });
+}

@@ -160,6 +160,12 @@ impl NodeConfig {
                 "`{key}` is {value:?}; it must be between 100ms and 3650days"
             );
         }
+        // Leases are renewed every 250 ms, and one may be late.
+        ensure!(
+            self.failure_timeout >= Duration::from_millis(500),
+            "`failure_timeout` is {:?}; it must be at least 500ms",
+            self.failure_timeout
+        );
         // A member whose entries wait for `failure_timeout` is skipped.
         let max_delay = (self.failure_timeout / 2).min(Duration::from_millis(100));
         ensure!(

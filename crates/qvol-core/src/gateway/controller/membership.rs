@@ -24,7 +24,7 @@ const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A learner holds no vote, so it is given up sooner than a voter.
 const MAX_LEARNER_ABSENCE: Duration = Duration::from_secs(60);
-/// Keeps a config small.
+/// Keeps a config small. A change that would have to retain one more waits.
 const MAX_RETAINED_COUNT: usize = 16;
 
 /// A request to a host for a pending replica.
@@ -160,9 +160,17 @@ impl Membership {
         outgoing: Member,
         incoming: Member,
     ) -> Option<RetainedReplica> {
-        let is_needed = group.find_follower(incoming)?.get_report()?.has_corrupt_blocks
-            && group.get_config().retained.len() < MAX_RETAINED_COUNT;
+        let is_needed = group.find_follower(incoming)?.get_report()?.has_corrupt_blocks;
         is_needed.then_some(RetainedReplica { member: outgoing, commit_index: self.barrier })
+    }
+
+    /// Whether the voter that `incoming` replaces would have to be retained, and the config has no room.
+    fn lacks_retention_room(group: &Group, incoming: Member) -> bool {
+        let (config, report) =
+            (group.get_config(), group.find_follower(incoming).and_then(Follower::get_report));
+        config.retained.len() >= MAX_RETAINED_COUNT
+            && config.outgoing_voter.is_some()
+            && report.is_some_and(|report| report.has_corrupt_blocks)
     }
 
     fn advance_joint(&mut self, context: &mut Context, replication: &mut Replication) {
@@ -185,7 +193,7 @@ impl Membership {
             follower.is_lost()
                 || self.absences.is_absent(context, follower, context.settings.failure_timeout * 2)
         });
-        if self.is_aborting || is_incoming_absent {
+        if self.is_aborting || is_incoming_absent || Self::lacks_retention_room(group, *incoming) {
             replication.propose_config(
                 context,
                 Some(format!("{host} is a learner again")),
@@ -264,7 +272,10 @@ impl Membership {
         };
         // Without a durable config the learner would have no vote after a power loss.
         let has_config = follower.get_config_version().epoch == group.get_epoch();
-        if has_config && follower.is_complete(context) && has_majority(&next_voters, has_all_writes)
+        if has_config
+            && follower.is_complete(context)
+            && has_majority(&next_voters, has_all_writes)
+            && !Self::lacks_retention_room(group, learner)
         {
             replication.propose_config(context, None, |config| {
                 config.learners.clear();

@@ -223,6 +223,7 @@ impl Writes {
         reads.cancel_patches(&operation.get_blocks(), |number, patch| {
             self.queued.push_back((number, Write::Patch(patch)));
         });
+        reads.record_readable_blocks(operation.get_blocks());
         replication.append_operation(context, number, operation);
     }
 

@@ -65,6 +65,8 @@ pub(super) struct Reads {
     held: Vec<HeldReply>,
     finished_patches: Vec<FinishedPatch>,
     failed_count: u64,
+    /// The blocks of those reads that have not been read or overwritten since.
+    failed_blocks: rangemap::RangeSet<u64>,
 }
 
 impl Reads {
@@ -74,6 +76,16 @@ impl Reads {
 
     pub fn get_failed_count(&self) -> u64 {
         self.failed_count
+    }
+
+    /// `blocks` were read or overwritten. The count of failed reads restarts once none is left.
+    pub fn record_readable_blocks(&mut self, blocks: Range<u64>) {
+        if self.failed_count > 0 && !blocks.is_empty() {
+            self.failed_blocks.remove(blocks);
+            if self.failed_blocks.is_empty() {
+                self.failed_count = 0;
+            }
+        }
     }
 
     pub fn is_pending(&self, attachment: AttachmentId, number: u64) -> bool {
@@ -251,7 +263,10 @@ impl Reads {
         outcome: Option<Outcome>,
     ) {
         match outcome.or_else(|| read.merge_replies(context, replication.get_group())) {
-            Some(Outcome::Intact(runs)) => self.finish_read(read.purpose, Ok(runs)),
+            Some(Outcome::Intact(runs)) => {
+                self.record_readable_blocks(read.get_blocks());
+                self.finish_read(read.purpose, Ok(runs))
+            }
             Some(Outcome::Outdated) => {
                 self.start_read(context, replication, read.query, read.purpose)
             }
@@ -259,6 +274,10 @@ impl Reads {
                 let (volume, blocks) = (&read.config.name, read.get_blocks());
                 tracing::error!(volume, ?blocks, "every copy of a block is corrupt");
                 self.failed_count += 1;
+                const MAX_FAILED_RANGE_COUNT: usize = 1024;
+                if self.failed_blocks.len() < MAX_FAILED_RANGE_COUNT && !blocks.is_empty() {
+                    self.failed_blocks.insert(blocks);
+                }
                 self.finish_read(read.purpose, Err(IoError::Corrupt));
             }
             None => {

@@ -1,0 +1,138 @@
+//! Status and the metrics report each problem, and only real ones.
+
+use qvol_core::*;
+use serde_json::Value;
+
+use crate::{assert_contains, fleet::*, run_command, server::TestServer};
+
+/// Returns the first problem of `kind`, as JSON.
+#[track_caller]
+fn find_problem(fleet: Fleet, kind: &str) -> String {
+    let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    let mut values = problems.iter().map(|problem| serde_json::json!(problem));
+    values.find(|it| it["kind"] == kind).unwrap_or_else(|| panic!("{problems:?}")).to_string()
+}
+
+fn scrape_metrics(fleet: Fleet) -> String {
+    run_command(&mut TestServer::start(fleet).build_read_only_request("/metrics"))
+}
+
+fn build_fleet(hosts: [usize; 3]) -> Fleet {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("vm", hosts);
+    fleet
+}
+
+#[test]
+fn volume_whose_majority_is_full_is_critical() {
+    let mut fleet = build_fleet([0, 1, 2]);
+    let controller = fleet.get_controller("vm");
+    controller.state = VolumeState::Degraded;
+    controller.members[1..].iter_mut().for_each(|member| member.state = MemberState::Full);
+    assert_contains(&find_problem(fleet, "volume_full"), "critical");
+}
+
+#[test]
+fn swapped_disks_are_to_be_returned_and_not_recovered() {
+    let mut fleet = build_fleet([0, 1, 2]);
+    fleet.remove_controller("vm");
+    let [first, second] = [1, 2].map(|index| std::mem::take(&mut fleet.get_host(index).replicas));
+    (fleet.get_host(1).replicas, fleet.get_host(2).replicas) = (second, first);
+    assert_contains(&find_problem(fleet, "volume_unavailable"), "return the data directory");
+}
+
+#[test]
+fn copy_of_a_data_directory_on_another_host_is_no_fault_of_the_original() {
+    for (original, other) in [(2, 3), (3, 2)] {
+        let mut fleet = build_fleet([0, 1, original]);
+        let mut copy = fleet.get_replica(original, "vm").clone();
+        copy.condition = ReplicaCondition::Lost("the disk is from another host".into());
+        fleet.get_host(other).replicas.push(copy);
+        assert_eq!(
+            TestServer::start(fleet).client.list_volumes().unwrap()[0].state,
+            VolumeState::Healthy
+        );
+    }
+}
+
+#[test]
+fn low_space_isolation_and_a_majority_in_one_rack_are_reported() {
+    let mut fleet = Fleet::new(3);
+    fleet.get_host(1).space.free_bytes = 1 << 40;
+    assert_contains(&find_problem(fleet, "disk_space_low"), "8%");
+    let mut fleet = Fleet::new(3);
+    (1..3).for_each(|index| fleet.silence_host(index));
+    assert_contains(&find_problem(fleet, "node_isolated"), "seeds");
+    let mut fleet = Fleet::new(60);
+    fleet.add_volume("spread", [1, 21, 41]);
+    fleet.add_volume("vm", [1, 2, 41]);
+    assert_contains(&find_problem(fleet, "majority_in_one_rack"), "move vm --from host2");
+}
+
+#[test]
+fn drain_that_only_a_leftover_holds_up_is_blocked() {
+    let mut fleet = Fleet::new(7);
+    let volume = fleet.add_volume("vm", [1, 2, 3]).volume;
+    fleet.remove_controller("vm");
+    fleet.abandoned_volumes.insert(volume, "vm".into());
+    fleet.add_volume("vm", [4, 5, 6]);
+    fleet.get_host(3).host.is_draining = true;
+    (2..4).for_each(|index| fleet.silence_host(index));
+    assert_contains(&find_problem(fleet, "drain_blocked"), "leftover");
+}
+
+#[test]
+fn hung_disk_degrades_its_volumes_and_shows_in_the_metrics() {
+    let build_hung_fleet = || {
+        let mut fleet = build_fleet([0, 1, 2]);
+        fleet.get_host(0).shards.insert(Slot(0), ShardState::Hung);
+        let controller = fleet.get_controller("vm");
+        (controller.state, controller.members[0].state) =
+            (VolumeState::Rebuilding, MemberState::Stale);
+        fleet
+    };
+    assert_contains(&find_problem(build_hung_fleet(), "volume_degraded"), "host0");
+    let text = scrape_metrics(build_hung_fleet());
+    assert_contains(&text, "qvol_disk_unavailable 1\n");
+    assert_contains(&text, r#"qvol_volume_degraded_seconds{volume="vm"} 90"#);
+}
+
+#[test]
+fn volume_without_an_intact_voter_shows_in_the_metrics() {
+    let mut fleet = build_fleet([1, 2, 3]);
+    fleet.remove_controller("vm");
+    (1..4).for_each(|index| fleet.get_replica(index, "vm").condition = ReplicaCondition::Copied);
+    assert_contains(&scrape_metrics(fleet), r#"qvol_volume_without_voters{volume="vm"} 1"#);
+}
+
+#[test]
+fn leftover_reports_no_outage_under_the_name_of_its_successor() {
+    let mut fleet = build_fleet([0, 1, 2]);
+    fleet.remove_controller("vm");
+    fleet.abandoned_volumes.insert(fleet.volumes["vm"].volume, "vm".into());
+    fleet.add_volume("vm", [1, 2, 3]);
+    assert!(!scrape_metrics(fleet).contains(r#"volume="vm""#));
+}
+
+#[test]
+fn move_of_a_learner_is_refused() {
+    let mut fleet = build_fleet([0, 1, 2]);
+    let config = std::sync::Arc::make_mut(&mut fleet.get_controller("vm").config);
+    config.learners.push(Member::new(ReplicaId(7), get_node_id(3)));
+    let request = qvol_admin::MoveRequest { from: "host3".into(), to: None };
+    let error = TestServer::start(fleet).client.start_move(&"vm".into(), &request).unwrap_err();
+    assert_eq!(error.kind, qvol_admin::ErrorKind::Refused);
+}
+
+#[test]
+fn errors_of_the_router_have_a_kind() {
+    let server = TestServer::start(Fleet::new(3));
+    for (method, path, expected_kind) in [
+        ("GET", "/v1/volume", "not_found"),
+        ("POST", "/v1/volumes/vm/size", "invalid"),
+        ("PUT", "/v1/hosts/%ff/drain", "invalid"),
+    ] {
+        let reply = run_command(server.build_admin_request(path).args(["--request", method]));
+        assert_eq!(serde_json::from_str::<Value>(&reply).unwrap()["kind"], expected_kind);
+    }
+}

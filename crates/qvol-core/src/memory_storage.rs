@@ -221,7 +221,7 @@ impl Storage for MemoryStorage {
     }
 
     fn get_space(&self) -> DiskSpace {
-        DiskSpace { capacity_bytes: 1 << 50, free_bytes: 1 << 50, is_full: false }
+        DiskSpace { capacity_bytes: 1 << 50, free_bytes: 1 << 50, reserve_bytes: 0, is_full: false }
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

@@ -132,6 +132,9 @@ pub enum StorageEvent {
 pub struct DiskSpace {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// The disk is full with fewer free bytes.
+    #[serde(default)]
+    pub reserve_bytes: u64,
     /// Only the reserve is left. Controllers stop filling holes; entries that they still send,
     /// discards, records and deletions are accepted out of the reserve.
     pub is_full: bool,

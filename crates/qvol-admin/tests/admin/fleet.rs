@@ -51,7 +51,12 @@ impl Fleet {
                 shards: Default::default(),
                 boot_number: 1,
                 marker: Default::default(),
-                space: DiskSpace { capacity_bytes: 12 << 40, free_bytes: 3 << 40, is_full: false },
+                space: DiskSpace {
+                    capacity_bytes: 12 << 40,
+                    free_bytes: 3 << 40,
+                    reserve_bytes: 0,
+                    is_full: false,
+                },
                 volumes: Vec::new(),
                 replicas: Vec::new(),
                 attachments: Vec::new(),

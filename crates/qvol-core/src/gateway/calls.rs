@@ -196,6 +196,7 @@ impl Gateway {
         let disks = || self.shards.list_disks().map(|(_, disk)| disk);
         let first_disk = disks().next();
         let space = DiskSpace {
+            reserve_bytes: disks().map(|disk| disk.space.reserve_bytes).sum(),
             capacity_bytes: disks().map(|disk| disk.space.capacity_bytes).sum(),
             free_bytes: disks().map(|disk| disk.space.free_bytes).sum(),
             is_full: first_disk.is_some() && disks().all(|disk| disk.space.is_full),

@@ -213,6 +213,14 @@ pub enum ReplicaRequest {
         blocks: Range<u64>,
     },
     Repair(Vec<BlockRun>),
+    /// Starts a scrub. A repetition is answered by [`ReplicaReply::Verified`] once that has passed.
+    Verify,
+    /// No host admits the successor of this replica in doubt, and a complete voter is verified. The
+    /// replica is deleted if that makes room for `required_bytes`.
+    ReleaseSpace {
+        config: Arc<VolumeConfig>,
+        required_bytes: u64,
+    },
     /// Reads a replica that is retained or in doubt, under any epoch: it holds only committed blocks,
     /// and gets no more. The reply counts toward no quorum.
     ReadRetained {
@@ -285,6 +293,8 @@ pub enum ReplicaReply {
     },
     /// These blocks fail their checksum here.
     Corrupt(Range<u64>),
+    /// A scrub has just read the whole replica, and no block is corrupt.
+    Verified,
     Versions {
         token: u64,
         versions: VersionList,

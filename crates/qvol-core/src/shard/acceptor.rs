@@ -166,6 +166,8 @@ impl Replica {
         match request {
             // A pending replica has no vote.
             ReplicaRequest::PreVote { .. } => {}
+            // The replica set handles these.
+            ReplicaRequest::Verify | ReplicaRequest::ReleaseSpace { .. } => {}
             ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
             ReplicaRequest::RepeatPromise { sent_count } => {
                 if (epoch, sent_count) == (promised, self.large_promise_count)
@@ -527,7 +529,7 @@ impl Replica {
             complete_index,
             durable_complete_index: self.durable_complete_index,
             allocated_bytes: disk.storage.get_allocated_bytes(self.id),
-            is_full: disk.storage.get_space().is_full,
+            is_full: self.is_out_of_space(disk),
             accepts_overwrites: disk.storage.accepts_overwrites(),
             is_stalled: disk.is_stalled(context),
             queued_index: disk

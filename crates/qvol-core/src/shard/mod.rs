@@ -24,6 +24,7 @@ mod retention;
 mod rollback_check;
 mod scrub;
 mod serial_writes;
+mod space;
 mod startup;
 mod throttle;
 mod write_queue;
@@ -105,6 +106,29 @@ impl<S: Storage> ReplicaSet<S> {
                 // It can vote once it has the candidate's config.
                 context.send(from, Message::Locate(address.volume));
             }
+        }
+        match &request {
+            ReplicaRequest::ReleaseSpace { config, required_bytes } => {
+                return self.replicas.release_space(
+                    context,
+                    &mut self.disk,
+                    address.replica,
+                    config,
+                    *required_bytes,
+                );
+            }
+            ReplicaRequest::Verify => {
+                if let Some(replica) = self.replicas.get(&address.replica)
+                    && replica.is_intact()
+                    && replica.get_address() == address
+                    && self.scrubber.request_verification(context, replica.id)
+                    && !replica.has_corrupt_blocks(&self.disk)
+                {
+                    context.send(from, Message::FromReplica(address, ReplicaReply::Verified));
+                }
+                return;
+            }
+            _ => {}
         }
         let is_append = matches!(request, ReplicaRequest::Append { .. });
         let reply = match self.replicas.get_mut(&address.replica) {

@@ -39,6 +39,9 @@ pub(super) struct ReplicaRecord {
     pub config: Option<Arc<VolumeConfig>>,
     pub condition: ReplicaCondition,
     pub resync_cursor: Option<ResyncCursor>,
+    /// The space that is kept for the replica until it is a voter.
+    #[serde(default)]
+    pub required_bytes: u64,
     /// Includes every block that was copied or found as corrupt, or is in an unreadable entry, until a scrub finds it intact.
     pub corrupt_blocks: RangeSet<u64>,
     /// A replica that a volume was recovered from counts as complete through this index. Otherwise 0.
@@ -65,6 +68,7 @@ impl ReplicaRecord {
             config,
             condition: ReplicaCondition::Intact,
             resync_cursor: None,
+            required_bytes: 0,
             corrupt_blocks: RangeSet::new(),
             recovery_index: 0,
             last_decided: None,

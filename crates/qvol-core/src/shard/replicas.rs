@@ -97,23 +97,30 @@ impl Replicas {
         volume: VolumeId,
         required_bytes: u64,
     ) -> Result<ReplicaId, String> {
-        if let Some(pending) = self.values().find(|replica| replica.is_pending(volume)) {
-            return Ok(pending.id);
-        }
         let host = context.get_host_name(context.id);
         let space = disk.storage.get_space();
+        let missing_bytes = self.get_missing_bytes(context, disk, volume, required_bytes);
+        if space.is_full || missing_bytes > 0 {
+            return Err(format!(
+                "host {host} has too little disk space: {} bytes free, {} required with its reserve and other rebuilds",
+                space.free_bytes,
+                space.free_bytes.saturating_add(missing_bytes)
+            ));
+        }
+        if let Some(pending) = self.values_mut().find(|replica| replica.is_pending(volume)) {
+            (pending.record.required_bytes, pending.lease) =
+                (required_bytes, LeaseState::new(context.now));
+            return Ok(pending.id);
+        }
         if disk.record.is_draining {
             return Err(format!("host {host} is draining or stopping"));
         }
-        if space.is_full || space.free_bytes < required_bytes {
-            return Err(format!(
-                "host {host} has too little disk space: {} bytes free, {required_bytes} required",
-                space.free_bytes
-            ));
-        }
         let id = ReplicaId(context.rng.u64(..));
         disk.storage.create_replica(id).map_err(|error| format!("host {host}: {error}"))?;
-        let record = ReplicaRecord::new(volume, &disk.record.history, None);
+        let record = ReplicaRecord {
+            required_bytes,
+            ..ReplicaRecord::new(volume, &disk.record.history, None)
+        };
         let replica = Replica::new(id, record, context.now);
         replica.save(disk);
         self.insert(replica);

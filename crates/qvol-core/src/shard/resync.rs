@@ -232,6 +232,7 @@ impl Replica {
         self.report_corrupt_blocks(context, &runs);
         self.record_corrupt_blocks(disk, &runs);
         let is_learner = self.is_learner();
+        let lacks_space = is_learner && self.is_out_of_space(disk);
         // No other replica could repair the sole voter of a recovered volume, whose writes wait.
         let may_await_repair =
             is_learner && self.record.config.as_ref().is_some_and(|it| it.voters.len() > 1);
@@ -245,6 +246,7 @@ impl Replica {
             && is_repair_pending(*history.corrupt_since.get_or_insert(context.now));
         resync.timeout_count += usize::from(needs_repair);
         if needs_repair
+            || lacks_space
             || !(is_complete || chunk.is_quorum)
             || !runs.iter().all(BlockRun::is_well_formed)
         {

@@ -1,7 +1,11 @@
 //! Reads every written block in the background, so that bit rot is repaired while good copies exist.
 //! Each chunk's versions are then compared with those of another voter.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
 
 use rangemap::RangeSet;
 
@@ -29,6 +33,8 @@ const REPAIR_DELAY: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT_COUNT: u8 = 3;
 const MAX_RETRY_COUNT: u64 = 100;
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+/// A volume that no host has room for repeats its verification at this interval.
+const VERIFICATION_LIFETIME: Duration = Duration::from_secs(3600);
 const ALL_BLOCKS: Range<u64> = 0..crate::MAX_VOLUME_BLOCKS;
 
 #[derive(Clone, Debug, Hash)]
@@ -37,6 +43,7 @@ struct ScrubJob {
     /// What is left to scan, as far as it lies within the volume.
     blocks: Range<u64>,
     is_requested: bool,
+    is_verification: bool,
     /// Compares with the voter that is this far after the replica in the config. With 1 on every
     /// voter, each pair of three is compared once.
     peer_offset: Option<usize>,
@@ -56,6 +63,7 @@ impl ScrubJob {
             replica,
             blocks,
             is_requested,
+            is_verification: false,
             peer_offset,
             timeout_count: 0,
             busy_count: 0,
@@ -85,6 +93,7 @@ pub(super) struct Scrubber {
     budget: ByteBudget,
     /// The last chunk of a background pass.
     idle_since: Duration,
+    verified_at: BTreeMap<ReplicaId, Duration>,
 }
 
 impl Scrubber {
@@ -93,6 +102,26 @@ impl Scrubber {
         self.jobs.retain(|job| job.replica != replica);
         self.jobs.push_front(ScrubJob::new(replica, true));
         self.budget = ByteBudget::default();
+    }
+
+    /// Returns whether a whole scrub of `replica` has recently ended. Otherwise one is under way.
+    pub fn request_verification(&mut self, context: &Context, replica: ReplicaId) -> bool {
+        self.verified_at.retain(|_, at| context.get_elapsed(*at) < VERIFICATION_LIFETIME);
+        let is_verified = self.verified_at.contains_key(&replica);
+        if !is_verified
+            && !self.list_jobs().any(|job| job.is_verification && job.replica == replica)
+        {
+            self.jobs.push_front(ScrubJob {
+                is_verification: true,
+                peer_offset: None,
+                ..ScrubJob::new(replica, true)
+            });
+        }
+        is_verified
+    }
+
+    fn list_jobs(&self) -> impl Iterator<Item = &ScrubJob> {
+        self.jobs.iter().chain(self.running.as_ref().map(|(job, _)| job))
     }
 
     /// As [`Self::request_scrub`], once for each other voter.
@@ -161,8 +190,7 @@ impl Scrubber {
     }
 
     fn has_requested_job(&self, replica: ReplicaId) -> bool {
-        let mut jobs = self.jobs.iter().chain(self.running.as_ref().map(|(job, _)| job));
-        jobs.any(|job| job.is_requested && job.replica == replica)
+        self.list_jobs().any(|job| job.is_requested && job.replica == replica)
     }
 }
 
@@ -231,6 +259,7 @@ impl Scrubber {
             replica.record.config.as_ref().map_or(0, |config| config.get_block_count());
         let blocks = job.blocks.start..job.blocks.end.min(block_count);
         if blocks.is_empty() {
+            self.verified_at.extend(job.is_verification.then_some((job.replica, context.now)));
             return;
         }
         let (copy_count, complete_index) =

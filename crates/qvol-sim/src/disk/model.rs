@@ -327,7 +327,12 @@ impl Storage for ModelStorage {
         let replicas = self.live.list_replicas().into_iter();
         let used_bytes = replicas.map(|replica| self.get_allocated_bytes(replica)).sum();
         let free_bytes = if is_full { 0 } else { capacity_bytes.saturating_sub(used_bytes) };
-        DiskSpace { capacity_bytes, free_bytes, is_full: free_bytes < RESERVE_BYTES }
+        DiskSpace {
+            capacity_bytes,
+            free_bytes,
+            reserve_bytes: RESERVE_BYTES,
+            is_full: free_bytes < RESERVE_BYTES,
+        }
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

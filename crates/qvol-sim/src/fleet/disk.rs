@@ -216,7 +216,7 @@ impl Storage for FleetDisk {
 
     fn get_space(&self) -> DiskSpace {
         let free_bytes = CAPACITY_BYTES.saturating_sub(self.used_bytes);
-        DiskSpace { capacity_bytes: CAPACITY_BYTES, free_bytes, is_full: false }
+        DiskSpace { capacity_bytes: CAPACITY_BYTES, free_bytes, reserve_bytes: 0, is_full: false }
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

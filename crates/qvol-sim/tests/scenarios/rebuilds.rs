@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use qvol_core::{ResyncLimits, Settings};
+use qvol_core::{HostCall, ResyncLimits, Settings};
 
-use crate::cluster::*;
+use crate::{cluster::*, guests::Guest};
 
 const MIB: u64 = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
@@ -168,4 +168,76 @@ fn a_rebuild_leaves_a_source_that_is_below_the_minimum_rate() {
         .set_disk_conditions(B, DiskConditions { latency: from_millis(100), ..Default::default() });
     cluster.start_move(C, D);
     cluster.wait_for_voters(&[A, B, D]);
+}
+
+/// Returns a cluster whose host D has `capacity_bytes`, two guests with 8 MiB each on A, B and C, and
+/// a client whose volume needs D. C is dead.
+fn start_cluster_with_small_disk(capacity_bytes: u64) -> (Cluster, Vec<Guest>, ClientIndex) {
+    let mut cluster = start_cluster(MIB, 2 * MIB);
+    let guests = Guest::start_all(&mut cluster, 8 * MIB, &[A, B]);
+    guests.iter().for_each(|guest| guest.fill_volume(&mut cluster));
+    let volume = cluster.create_volumes(MIB, &[vec![A, C, D]])[0];
+    let client = cluster.add_client(A, volume);
+    cluster.call_host(B, HostCall::SetDraining(true)).unwrap();
+    cluster.set_disk_conditions(D, DiskConditions { capacity_bytes, ..Default::default() });
+    cluster.cut_power(C);
+    (cluster, guests, client)
+}
+
+fn write_for(cluster: &mut Cluster, client: ClientIndex, duration: Duration) {
+    for _ in 0..duration.as_secs() * 4 {
+        cluster.write(client, X);
+        cluster.run_for(SECOND / 4);
+    }
+}
+
+fn count_rebuilt_volumes(cluster: &Cluster, guests: &[Guest]) -> usize {
+    let voters = guests.iter().flat_map(|guest| &cluster.get_config(guest.volume).voters);
+    voters.filter(|voter| voter.node == cluster.get_node_id(D)).count()
+}
+
+#[test]
+fn a_host_admits_only_the_rebuilds_that_fit_together() {
+    let (mut cluster, guests, client) = start_cluster_with_small_disk(16 * MIB);
+    write_for(&mut cluster, client, SECOND * 60);
+    assert_eq!(count_rebuilt_volumes(&cluster, &guests), 1);
+    assert_eq!(count_replacements(&mut cluster), 2);
+}
+
+#[test]
+fn rebuilds_stop_before_their_disk_is_full_if_their_space_is_taken() {
+    let (mut cluster, guests, client) = start_cluster_with_small_disk(32 * MIB);
+    cluster.run_until(REPLACE_DELAY * 2, |world| {
+        guests.iter().all(|guest| !world.get_config(guest.volume).learners.is_empty())
+    });
+    let conditions = DiskConditions { capacity_bytes: 16 * MIB, ..Default::default() };
+    cluster.set_disk_conditions(D, conditions);
+    write_for(&mut cluster, client, SECOND * 40);
+    assert_eq!(count_rebuilt_volumes(&cluster, &guests), 1);
+}
+
+#[test]
+fn a_replica_in_doubt_makes_room_for_its_successor_unless_it_has_an_only_copy() {
+    for has_only_copy in [false, true] {
+        let mut cluster = start_cluster(8 * MIB, 16 * MIB);
+        cluster.call_host(D, HostCall::SetDraining(true)).unwrap();
+        let old = cluster.get_member(C);
+        for node in [A, B].into_iter().filter(|_| has_only_copy) {
+            let member = cluster.get_member(node);
+            cluster.corrupt_block(member, 2000);
+        }
+        let repairs = cluster.intercept(Action::Drop, ANY, ANY, match_request!(Repair(_)));
+        cluster.set_disk_conditions(
+            C,
+            DiskConditions { capacity_bytes: 14 * MIB, ..Default::default() },
+        );
+        cluster.copy_directory(C);
+        cluster.start_node(C);
+        cluster.run_for(SECOND * 30);
+        assert_eq!(cluster.get_progress(old).is_some(), has_only_copy);
+
+        cluster.remove_rules(&[repairs]);
+        cluster.run_until(SECOND * 60, |world| !world.get_config(VOLUME).has_member(old.replica));
+        cluster.check_replicas_are_identical(VOLUME);
+    }
 }

@@ -60,7 +60,12 @@ impl<D: Disk> Engine<D> {
         let free_bytes = self.space.measured_free_bytes.saturating_sub(unmeasured_bytes);
         let is_full = free_bytes < self.get_reserve_bytes()
             || self.space.reserve_file != ReserveFile::Present;
-        DiskSpace { capacity_bytes: self.space.capacity_bytes, free_bytes, is_full }
+        DiskSpace {
+            capacity_bytes: self.space.capacity_bytes,
+            free_bytes,
+            reserve_bytes: self.get_reserve_bytes(),
+            is_full,
+        }
     }
 
     pub(super) fn has_space_for(&self, payload_bytes: u64) -> bool {

@@ -120,6 +120,7 @@ impl Space {
         DiskSpace {
             capacity_bytes: self.capacity_bytes,
             free_bytes,
+            reserve_bytes,
             is_full: free_bytes < reserve_bytes,
         }
     }

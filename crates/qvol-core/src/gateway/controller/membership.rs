@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     CallError, Member, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
-    RetainedReplica, VolumeConfig, choose_host,
+    ReplicaRequest, RetainedReplica, VolumeConfig, choose_host,
     context::Context,
     flow::Backoff,
     protocol::{
@@ -52,6 +52,27 @@ pub(super) struct Membership {
     /// A retained replica that its host no longer has, or that has diverged.
     lost_retained: Option<ReplicaId>,
     absences: Absences,
+}
+
+/// Returns the space that a new replica needs. An absent member's last report may predate a discard.
+fn get_required_bytes(context: &Context, group: &Group) -> u64 {
+    let followers = group.get_followers().iter().filter(|it| it.is_reachable(context));
+    followers.filter_map(Follower::get_report).map(|it| it.allocated_bytes).fold(0, u64::max)
+}
+
+/// Lets a lost voter make room for its successor, since `verified` has an intact copy of every block.
+pub(super) fn release_lost_voters(context: &mut Context, group: &Group, verified: Member) {
+    if group.is_settled()
+        && !group.is_changing_members()
+        && group.find_follower(verified).is_some_and(|it| it.is_complete(context))
+    {
+        let (config, required_bytes) =
+            (group.get_config().clone(), get_required_bytes(context, group));
+        let request = ReplicaRequest::ReleaseSpace { config, required_bytes };
+        for lost in group.get_followers().iter().filter(|it| it.is_lost()) {
+            group.send_request(context, lost.get_member(), request.clone());
+        }
+    }
 }
 
 impl Membership {
@@ -242,8 +263,13 @@ impl Membership {
     ) {
         let group = replication.get_group();
         let Some(follower) = group.find_follower(learner) else { return };
-        let max_absence =
-            MAX_LEARNER_ABSENCE.min(context.settings.replace_delay.max(ALLOCATION_TIMEOUT));
+        let max_absence = match follower.is_full() {
+            // Its host's guests need the space.
+            true => ALLOCATION_TIMEOUT,
+            false => {
+                MAX_LEARNER_ABSENCE.min(context.settings.replace_delay.max(ALLOCATION_TIMEOUT))
+            }
+        };
         if self.is_aborting
             || follower.is_lost()
             || self.absences.is_absent(context, follower, max_absence)
@@ -370,6 +396,18 @@ impl Membership {
                 )
             }
             None => {
+                // The lost replica itself may hold the space.
+                if self
+                    .refusals
+                    .iter()
+                    .any(|(node, _)| lost.is_some_and(|it| it.get_member().node == *node))
+                {
+                    for follower in
+                        group.get_followers().iter().filter(|it| it.is_complete(context))
+                    {
+                        group.send_request(context, follower.get_member(), ReplicaRequest::Verify);
+                    }
+                }
                 self.refusals.clear();
                 self.retry_at = context.now + ALLOCATION_RETRY_DELAY;
             }
@@ -461,8 +499,7 @@ impl Membership {
             self.allocation = None;
             self.refusals.push((node, format!("host {host} does not answer")));
         } else if allocation.backoff.try_attempt(context.now, RETRANSMIT_INTERVAL) {
-            let reports = group.get_followers().iter().filter_map(|follower| follower.get_report());
-            let required_bytes = reports.map(|report| report.allocated_bytes).max().unwrap_or(0);
+            let required_bytes = get_required_bytes(context, group);
             context.send(
                 node,
                 Message::AllocateReplica {

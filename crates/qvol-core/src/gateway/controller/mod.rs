@@ -204,6 +204,9 @@ impl Controller {
             Some(ReplicaReply::Outdated { blocks, peer }) => {
                 reads.start_repairs(context, replication, [member, peer], blocks)
             }
+            Some(ReplicaReply::Verified) if replication.has_progress(context) => {
+                membership::release_lost_voters(context, replication.get_group(), member)
+            }
             Some(ReplicaReply::NeedsLease) => {
                 self.activity.record(replication, context.now);
                 replication.send_lease(context, index);

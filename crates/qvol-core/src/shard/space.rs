@@ -1,0 +1,84 @@
+//! Keeps new replicas from filling the disk, which would fail the writes of all its volumes.
+
+use std::time::Duration;
+
+use super::{acceptor::Replica, context::Context, disk::Disk, replicas::Replicas};
+use crate::{DiskSpace, ReplicaCondition, ReplicaId, Storage, VolumeConfig, VolumeId};
+
+/// A pending replica keeps its space for this long. Its controller needs at most 3 s.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a new replica leaves free above the reserve, for its own metadata and for other volumes' growth.
+fn get_headroom_bytes(space: DiskSpace) -> u64 {
+    space.reserve_bytes.max(space.capacity_bytes / 100)
+}
+
+impl Replica {
+    /// Whether the replica takes no more data. A learner stops before the guests' writes would fail.
+    pub fn is_out_of_space(&self, disk: &Disk<impl Storage>) -> bool {
+        let space = disk.storage.get_space();
+        space.is_full
+            || (self.is_learner()
+                && space.free_bytes < space.reserve_bytes + get_headroom_bytes(space) / 2)
+    }
+
+    fn get_uncopied_bytes(&self, context: &Context, disk: &Disk<impl Storage>) -> u64 {
+        let is_expected = self.record.config.is_none()
+            && context.get_elapsed(self.lease.get_expiry()) < RESERVATION_TIMEOUT;
+        match self.is_intact() && (is_expected || self.is_learner()) {
+            true => {
+                self.record.required_bytes.saturating_sub(disk.storage.get_allocated_bytes(self.id))
+            }
+            false => 0,
+        }
+    }
+}
+
+impl Replicas {
+    /// Returns how many more free bytes the disk needs for a replica of `volume` with `required_bytes`.
+    pub fn get_missing_bytes(
+        &self,
+        context: &Context,
+        disk: &Disk<impl Storage>,
+        volume: VolumeId,
+        required_bytes: u64,
+    ) -> u64 {
+        let space = disk.storage.get_space();
+        let others = self.values().filter(|replica| replica.record.volume != volume);
+        let needed = others.map(|replica| replica.get_uncopied_bytes(context, disk));
+        let needed = needed.chain([space.reserve_bytes, get_headroom_bytes(space)]);
+        needed.fold(required_bytes, u64::saturating_add).saturating_sub(space.free_bytes)
+    }
+
+    /// Obeys [`crate::ReplicaRequest::ReleaseSpace`], unless the replica may hold a write that `config` lacks.
+    pub fn release_space(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        id: ReplicaId,
+        config: &VolumeConfig,
+        required_bytes: u64,
+    ) {
+        let missing_bytes = self.get_missing_bytes(context, disk, config.volume, required_bytes);
+        let is_dispensable = |replica: &Replica| {
+            matches!(replica.record.condition, ReplicaCondition::Lost(_) | ReplicaCondition::Copied)
+                && replica
+                    .record
+                    .config
+                    .as_ref()
+                    .is_some_and(|own| own.volume == config.volume && own.version <= config.version)
+                && !replica.is_diverged_from(disk, config)
+                && !replica.has_missed_rollback(disk, config)
+        };
+        if (1..=disk.storage.get_allocated_bytes(id)).contains(&missing_bytes)
+            && self.get(&id).is_some_and(is_dispensable)
+        {
+            tracing::warn!(
+                volume = config.name,
+                "deleting a replica in doubt, to make room for its successor"
+            );
+            context.needs_update = true;
+            self.delete_replicas(disk, |replica| replica.id == id);
+        }
+    }
+}

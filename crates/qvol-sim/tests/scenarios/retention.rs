@@ -272,3 +272,18 @@ fn no_replaced_voter_is_dropped_because_too_many_are_retained() {
         wait_for_release(cluster);
     });
 }
+
+#[test]
+fn a_partial_write_that_waits_for_the_only_copy_holds_up_no_other_write() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let (client, _) = leave_only_copy_on_c(cluster, from_millis(500));
+    let patch = cluster.submit(client, Access::Write, 0..1);
+    for _ in 0..5000 {
+        cluster.write(client, Y);
+    }
+    assert_eq!(cluster.get_request(patch).outcome, None);
+    cluster.start_node(C);
+    cluster.finish_write(patch);
+    cluster.read(client, Y);
+    cluster.check_history();
+}

@@ -402,9 +402,9 @@ impl Membership {
                     .iter()
                     .any(|(node, _)| lost.is_some_and(|it| it.get_member().node == *node))
                 {
-                    for follower in
-                        group.get_followers().iter().filter(|it| it.is_complete(context))
-                    {
+                    let complete =
+                        group.get_followers().iter().filter(|it| it.is_complete(context));
+                    for follower in Vec::from_iter(complete) {
                         group.send_request(context, follower.get_member(), ReplicaRequest::Verify);
                     }
                 }

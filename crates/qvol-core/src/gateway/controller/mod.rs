@@ -304,6 +304,9 @@ impl Controller {
                 }
             }
             FrontendMessage::Check { number, is_orphaned } => {
+                if is_orphaned && self.writes.is_pending(group, attachment, number) {
+                    self.writes.cancel_patch(&mut self.reads, number);
+                }
                 let key = (attachment, number);
                 if is_orphaned && let Some(request) = self.limiter.take_request(context.now, key) {
                     self.start_request(context, request, true);

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rangemap::RangeSet;
+
 use super::{
     confirmations::Confirmations,
     meter::Receipt,
@@ -11,8 +13,11 @@ use super::{
 };
 use crate::{
     AttachmentId, IoError, IoReply, Operation, SessionAddress, VolumeConfig, Write,
-    context::Context, gateway::frontend::MAX_WRITE_NUMBER_SPAN, incident::check_invariant,
+    context::Context, incident::check_invariant,
 };
+
+/// Beyond this, a write is dropped, and its frontend repeats it.
+const MAX_RESULT_COUNT: usize = 4096;
 
 type WriteResult = Result<IoReply, IoError>;
 
@@ -28,6 +33,9 @@ pub(super) struct Writes {
     watermark: u64,
     /// Every number seen from the watermark on, with its result once there is one.
     results: BTreeMap<u64, WriteState>,
+    /// Half of each number that has succeeded and left `results`, because a write that waits for a
+    /// corrupt block holds the watermark back. Writes have even numbers.
+    written: RangeSet<u64>,
     /// The requests that have no index yet.
     queued: VecDeque<(u64, Write)>,
     /// Only a request's first reply has its receipt.
@@ -69,7 +77,25 @@ impl Writes {
 
     /// Whether write `number` is the writer's, and is neither stale nor a repetition.
     pub fn is_new(&self, group: &Group, address: SessionAddress, number: u64) -> bool {
-        self.is_current(group, address, number) && !self.results.contains_key(&number)
+        self.is_current(group, address, number)
+            && !self.results.contains_key(&number)
+            && !self.is_compacted(number)
+    }
+
+    fn is_compacted(&self, number: u64) -> bool {
+        number.is_multiple_of(2) && self.written.contains(&(number / 2))
+    }
+
+    /// Returns whether another result fits.
+    fn make_room(&mut self) -> bool {
+        if self.results.len() + self.written.len() >= MAX_RESULT_COUNT {
+            let is_written = |number: &u64, state: &mut WriteState| {
+                number.is_multiple_of(2) && matches!(state, WriteState::Finished(Ok(_)))
+            };
+            let numbers = self.results.extract_if(.., is_written).map(|(number, _)| number / 2);
+            self.written.extend(numbers.map(|half| half..half + 1));
+        }
+        self.results.len() + self.written.len() < MAX_RESULT_COUNT
     }
 
     /// Returns true if the write is new. [`Self::queue_write`] or [`Self::finish_write`] must follow.
@@ -91,7 +117,15 @@ impl Writes {
         {
             first.remove();
         }
-        if number.wrapping_sub(self.watermark) >= MAX_WRITE_NUMBER_SPAN {
+        if self.written.first().is_some_and(|first| first.start < watermark / 2) {
+            self.written.remove(0..watermark / 2);
+        }
+        if self.is_compacted(number) {
+            self.replies.push_back((number, Ok(IoReply::Written), None));
+            return false;
+        }
+        let needs_room = number > self.watermark && !self.results.contains_key(&number);
+        if number < self.watermark || (needs_room && !self.make_room()) {
             return false;
         }
         match self.results.get(&number) {
@@ -188,6 +222,14 @@ impl Writes {
             }
         }
         waiting.into_iter().rev().for_each(|write| self.queued.push_front(write));
+    }
+
+    /// Fails write `number` if it waits for its base, which may take until a host returns.
+    pub fn cancel_patch(&mut self, reads: &mut Reads, number: u64) {
+        reads.cancel_patches(&(0..u64::MAX), |other, patch| match other == number {
+            true => self.finish_write(number, Err(IoError::NotWriter)),
+            false => self.queued.push_back((other, Write::Patch(patch))),
+        });
     }
 
     /// Appends the patches whose base has been read.

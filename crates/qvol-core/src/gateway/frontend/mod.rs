@@ -11,7 +11,6 @@ use std::{
 };
 
 use self::attachment::Attachment;
-pub(crate) use self::queue::MAX_WRITE_NUMBER_SPAN;
 use crate::{
     AttachmentStatus, ClientCheck, ClientId, CloseKind, ConnectionId, ControllerMessage, Event,
     FrontendMessage, IoRequest, MAX_CLIENT_COUNT, Message, NodeId, SessionAddress, VolumeConfig,

@@ -14,8 +14,6 @@ use crate::{
     context::Context, is_overlapping,
 };
 
-/// Writes in flight span fewer numbers than this, which bounds what the controller remembers.
-pub(crate) const MAX_WRITE_NUMBER_SPAN: u64 = 4096;
 /// In flight, for reads and for writes each. Enough for a 10 Gb link at 3 ms.
 const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_COUNT: usize = 256;
@@ -204,7 +202,6 @@ impl RequestQueue {
             let watermark = self.writes.first_key_value().map_or(number, |(first, _)| *first);
             if self.writes.len() >= WINDOW_COUNT
                 || self.write_bytes >= WINDOW_BYTES
-                || number - watermark >= MAX_WRITE_NUMBER_SPAN
                 || passed_over.len() >= WINDOW_COUNT
             {
                 break;

@@ -10,6 +10,14 @@ const MIB: u64 = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 const REPLACE_DELAY: Duration = Duration::from_secs(20);
 
+/// The blocks differ, since the model disk stores a run of equal ones as one.
+fn fill_volume(cluster: &mut Cluster, client: ClientIndex, size_bytes: u64) {
+    for start in (0..size_bytes / 512).step_by(512) {
+        let request = cluster.submit(client, Access::Write, start..start + 512);
+        cluster.finish_write(request);
+    }
+}
+
 /// Returns a cluster of four hosts, whose volume has `size_bytes` of data.
 fn start_cluster(size_bytes: u64, resync_rate: u64) -> Cluster {
     let mut resync = ResyncLimits::default();
@@ -18,10 +26,7 @@ fn start_cluster(size_bytes: u64, resync_rate: u64) -> Cluster {
     let options = WorldOptions { settings, host_count: 4, ..build_options() };
     let mut cluster = Cluster::new(options, size_bytes);
     let client = cluster.attach_writer(A);
-    for start in (0..size_bytes / 512).step_by(512) {
-        let request = cluster.submit(client, Access::Fill, start..start + 512);
-        cluster.finish_write(request);
-    }
+    fill_volume(&mut cluster, client, size_bytes);
     cluster.disconnect_client(client);
     cluster.wait_until_healthy(VOLUME);
     cluster.run_for(SECOND);
@@ -175,7 +180,7 @@ fn a_rebuild_leaves_a_source_that_is_below_the_minimum_rate() {
 fn start_cluster_with_small_disk(capacity_bytes: u64) -> (Cluster, Vec<Guest>, ClientIndex) {
     let mut cluster = start_cluster(MIB, 2 * MIB);
     let guests = Guest::start_all(&mut cluster, 8 * MIB, &[A, B]);
-    guests.iter().for_each(|guest| guest.fill_volume(&mut cluster));
+    guests.iter().for_each(|guest| fill_volume(&mut cluster, guest.client, 8 * MIB));
     let volume = cluster.create_volumes(MIB, &[vec![A, C, D]])[0];
     let client = cluster.add_client(A, volume);
     cluster.call_host(B, HostCall::SetDraining(true)).unwrap();

@@ -110,6 +110,11 @@ impl World {
         self.machines[node].markers.replace_wal_file(&mut self.rng);
     }
 
+    /// Lets the voter `member`, which is in doubt, be deleted to make room for its successor.
+    pub fn allow_deletion(&mut self, member: qvol_core::Member) {
+        self.ledger.allow_deletion(member.replica);
+    }
+
     pub(super) fn get_image_mut(&mut self, node: NodeIndex) -> &mut dyn Image {
         self.machines[node].image.as_deref_mut().expect("a stopped node has an image")
     }

@@ -225,6 +225,8 @@ fn rebuilds_stop_before_their_disk_is_full_if_their_space_is_taken() {
 fn a_replica_in_doubt_makes_room_for_its_successor_unless_it_has_an_only_copy() {
     for has_only_copy in [false, true] {
         let mut cluster = start_cluster(8 * MIB, 16 * MIB);
+        // No rule can drop a repair within the controller's own host.
+        cluster.attach_writer(D);
         cluster.call_host(D, HostCall::SetDraining(true)).unwrap();
         let old = cluster.get_member(C);
         for node in [A, B].into_iter().filter(|_| has_only_copy) {
@@ -237,6 +239,7 @@ fn a_replica_in_doubt_makes_room_for_its_successor_unless_it_has_an_only_copy() 
             DiskConditions { capacity_bytes: 14 * MIB, ..Default::default() },
         );
         cluster.copy_directory(C);
+        cluster.allow_deletion(old);
         cluster.start_node(C);
         cluster.run_for(SECOND * 30);
         assert_eq!(cluster.get_progress(old).is_some(), has_only_copy);

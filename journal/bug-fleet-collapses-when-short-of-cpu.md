@@ -64,6 +64,18 @@ The only whole runs alternated on a VM whose cores waited for its host. Each was
 So the new code still needs more CPU than 0.1.0, and the last row suggests that it can still collapse. Its cause was not traced. The profile is flat, and mostly the cost of
 packets. Left to try: leases that state their own duration, so that a starved node can slow its whole clock; and whether the 5 s timeouts of handshakes and echoes feed an overload.
 
+## Smaller fleets
+
+`storm.py` under `taskset`, on a machine with a load average of 60 to 150, which was higher in the old build's runs. 63c5d30 is a release build, and the fixed code a debug build.
+
+| Nodes, cores | 63c5d30: writable after | Route changes | Fixed: writable after | Route changes |
+|---|---|---|---|---|
+| 19, 1 | Failed earlier; 17.7 s | 29, 565 | 8.2, 6.2 s | 0 |
+| 38, 2 | Failed earlier, three times | 146, 125, 36 | **10.8**, 8.0, 8.7 s | 0 |
+| 50, 2 | Failed earlier, three times | 28, 167, 76 | **17.6, 16.5, 13.3 s** | 0 |
+
+None is in CI yet, because none has been shown to pass reliably. The first is the candidate, and needs repeated runs on a quiet machine.
+
 ## Cost
 
 Wire version 3. On a starved host a retransmission waits up to 0.4 s longer, a search round and a trial of a slow path up to 8 s, and each hop of a search up to 1 s. So there a search for

@@ -193,6 +193,7 @@ fn write_for(cluster: &mut Cluster, client: ClientIndex, duration: Duration) {
     for _ in 0..duration.as_secs() * 4 {
         cluster.write(client, X);
         cluster.run_for(SECOND / 4);
+        assert!(!cluster.get_host_status(D).space.is_full);
     }
 }
 

@@ -386,9 +386,10 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
                 ProblemKind::WriterDisplaced,
                 format!("volume {name}"),
                 format!("a client on {node} is fenced, because another writer took over"),
-                format!("stop that client, or run `qvol volume handover {name} --to {node}`"),
+                format!("stop that client. If no other has written, `qvol volume handover {name} --client CLIENT` lets it go on"),
             ));
-        } else if let Some(age) = attachment.oldest_request_age.filter(|a| *a >= STALL_THRESHOLD) {
+        }
+        if let Some(age) = attachment.oldest_request_age.filter(|a| *a >= STALL_THRESHOLD) {
             let problem = Problem::new(
                 ProblemKind::RequestStalled,
                 format!("volume {name}"),

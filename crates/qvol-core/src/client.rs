@@ -36,6 +36,17 @@ pub struct ClientCheck {
     pub(crate) clients: Arc<[ClientId]>,
 }
 
+/// What a frontend's machine knows of a client that has no connection to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ClientState {
+    /// It can never connect again.
+    Exited,
+    Running,
+    /// It used a Unix socket of another machine, or of an earlier boot.
+    OtherBoot,
+    Unknown,
+}
+
 /// Offsets and lengths are in bytes, of any alignment. There is no flush: an answered write is durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum IoRequest {

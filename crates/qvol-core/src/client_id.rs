@@ -61,6 +61,16 @@ impl ClientId {
         }
     }
 
+    /// Whether no second process can have this identity.
+    pub(crate) fn is_one_process(&self) -> bool {
+        self.get_process().is_some_and(|it| it.pidfs_inode.is_some() || it.pid.is_some())
+    }
+
+    /// Returns the boot id of a client on a Unix socket.
+    pub fn get_boot_id(&self) -> Option<String> {
+        (!self.is_remote()).then(|| self.format_machine())
+    }
+
     /// Whether nothing tells the two clients apart. A fence on either applies to both.
     pub fn may_be(&self, other: &Self) -> bool {
         self.get_label() == other.get_label()

@@ -44,8 +44,8 @@ pub use catalog::{
 };
 pub use checksum::{BlockChecksum, Checksums, compute_checksum};
 pub use client::{
-    ClientCheck, CloseKind, ConnectionId, IoError, IoReply, IoRequest, OpenError, OpenedVolume,
-    Segment,
+    ClientCheck, ClientState, CloseKind, ConnectionId, IoError, IoReply, IoRequest, OpenError,
+    OpenedVolume, Segment,
 };
 pub use client_id::{ClientId, NamespacedPid, ProcessId};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
@@ -74,14 +74,16 @@ pub use protocol::endpoint::{Endpoint, Part, Slot};
 pub use protocol::history::{EpochArchive, EpochHistory};
 pub use protocol::limits::{LimitsChange, RequestShare, VolumeLimits, Weight};
 pub use protocol::message::{
-    AttachmentReport, Channel, ConnectedClient, ControllerMessage, Credit, DiskHeartbeat,
-    FrontendMessage, Heartbeat, Lease, Location, MAX_MESSAGE_BYTES, Message, NameAnswer, Promise,
-    ReadKind, ReplicaAddress, ReplicaReply, ReplicaReport, ReplicaRequest, ResyncOrder,
-    SessionAddress, SessionStatus, WitnessReport, Write,
+    AbsentClients, AttachmentReport, Channel, ConnectedClient, ControllerMessage, Credit,
+    DiskHeartbeat, FrontendMessage, Heartbeat, Lease, Location, MAX_MESSAGE_BYTES, Message,
+    NameAnswer, Promise, ReadKind, ReplicaAddress, ReplicaReply, ReplicaReport, ReplicaRequest,
+    ResyncOrder, SessionAddress, SessionStatus, WitnessReport, Write, WriterStatus,
 };
 pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
-pub use protocol::writer::{Claim, ConnectionNumber, Departure, Fence, MAX_FENCE_COUNT, Writer};
+pub use protocol::writer::{
+    Claim, ClientFloor, ConnectionNumber, Departure, Fence, MAX_FENCE_COUNT, Reader, Writer,
+};
 pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};
 pub use shard::{RecordError, Shard, ShardOptions, VersionList};

@@ -8,7 +8,9 @@ use std::{
 use bytes::{Buf, Bytes, BytesMut};
 
 /// Takes 31 writes of 4 KiB in one system call. Pages that no read has reached cost no memory.
-const INPUT_CAPACITY: usize = 128 << 10;
+pub const INPUT_CAPACITY: usize = 128 << 10;
+/// Takes one write of 4 KiB.
+const SMALL_INPUT_CAPACITY: usize = 5 << 10;
 /// Smaller data is copied, so that many replies leave in one slice and pin no larger buffer.
 const MIN_SHARED_BYTES: usize = 32 << 10;
 const MAX_WRITE_SLICES: usize = 32;
@@ -23,6 +25,8 @@ pub fn get_zeroes(length: u64) -> Bytes {
 pub struct Input {
     buffer: Vec<u8>,
     consumed_bytes: usize,
+    /// Reads little at a time, because further requests would only wait here.
+    pub is_throttled: bool,
     /// The payload of a refused option or write that is still to be dropped.
     pub(crate) skip_bytes: u64,
     /// The payload of the current write. Its capacity is its final length.
@@ -38,10 +42,20 @@ impl Input {
             return &mut self.payload;
         }
         self.buffer.drain(..std::mem::take(&mut self.consumed_bytes));
-        if self.buffer.len() == self.buffer.capacity() {
+        let capacity = if self.is_throttled { SMALL_INPUT_CAPACITY } else { INPUT_CAPACITY };
+        if self.buffer.len() < capacity {
+            self.buffer.shrink_to(capacity);
+            self.buffer.reserve_exact(capacity - self.buffer.len());
+        } else if self.buffer.len() == self.buffer.capacity() {
             self.buffer.reserve_exact(INPUT_CAPACITY);
         }
         &mut self.buffer
+    }
+
+    /// Frees the memory that the unread bytes do not need.
+    pub fn release_capacity(&mut self) {
+        self.buffer.drain(..std::mem::take(&mut self.consumed_bytes));
+        self.buffer.shrink_to_fit();
     }
 
     pub(crate) fn get_unread(&self) -> &[u8] {
@@ -89,6 +103,18 @@ impl Output {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Whether a part of the next reply is queued or sent already.
+    pub fn has_early_bytes(&self) -> bool {
+        self.early_magic_bytes > 0
+    }
+
+    /// Frees the memory of earlier replies, unless some are unsent.
+    pub fn release_capacity(&mut self) {
+        if self.is_empty() {
+            (self.chunks, self.tail) = Default::default();
+        }
     }
 
     /// Calls `writer` once, and returns whether it took all the bytes offered.
@@ -146,5 +172,29 @@ impl Output {
             length -= zeroes.len() as u64;
             self.push_data(zeroes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn released_buffers_keep_only_their_pending_bytes() {
+        let mut input = Input::default();
+        input.get_receive_buffer().extend_from_slice(&[1; INPUT_CAPACITY]);
+        input.consume(INPUT_CAPACITY - 10);
+        input.release_capacity();
+        assert_eq!((input.get_unread(), input.buffer.capacity()), (&[1; 10][..], 10));
+        input.is_throttled = true;
+        assert_eq!(input.get_receive_buffer().capacity(), SMALL_INPUT_CAPACITY);
+
+        let mut output = Output::default();
+        (0..128).for_each(|_| output.push_zeroes(4096));
+        output.release_capacity();
+        assert_eq!(output.len(), 128 * 4096);
+        assert!(output.write_to(&mut io::sink()).unwrap());
+        output.release_capacity();
+        assert!(!output.tail.try_reclaim(1));
     }
 }

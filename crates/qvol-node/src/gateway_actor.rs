@@ -134,11 +134,12 @@ impl GatewayActor {
                     links.send_weighted(to, gateway.get_weight(&message), message)
                 }
                 Event::Opened { connection, result } => {
-                    let size_bytes = result.map(|opened| opened.size_bytes);
-                    self.clients.finish_open(connection, size_bytes, gateway);
+                    self.clients.finish_open(connection, result, gateway);
                 }
                 Event::Close { connection } => self.clients.close_superseded(connection, gateway),
-                Event::Probe { connection } => self.clients.start_probe(connection, gateway),
+                Event::Probe { connection, after } => {
+                    self.clients.start_probe(connection, after, gateway)
+                }
                 Event::CheckClients(check) => self.clients.check_clients(check, gateway),
                 Event::Completed { connection, cookie, result } => {
                     has_completion = true;

@@ -7,7 +7,7 @@ use qvol_transport::Links;
 use crate::{
     Handle, Options, Shards,
     catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog},
-    clients::Clients,
+    clients::{CONNECTION_FILE, Clients},
     event_loop::EventLoop,
     fallback::FallbackFrontend,
     gateway_actor::GatewayActor,
@@ -47,7 +47,9 @@ impl Host {
         let handle = Handle::new(id, waker);
         let shards = Shards::new(router, gateway.settings.clone(), handle.clone());
         let timeout = gateway.settings.writer_timeout;
-        let clients = Clients::new(nbd, credentials, timeout, event_loop.get_registry())?;
+        let connection_path = cache_directory.as_ref().map(|it| it.join(CONNECTION_FILE));
+        let clients =
+            Clients::new(nbd, credentials, timeout, connection_path, event_loop.get_registry())?;
         let gateway =
             GatewayActor::new(gateway, clients, handle, shards.clone(), cache_directory, fallback)?;
         Ok(Self { event_loop, gateway, shards })

@@ -136,8 +136,8 @@ impl<'a> Fencing<'a> {
             // A node cannot know of a held hang-up. Connection numbers or a probe must order the two.
             match (connection.was_held, self.history.get_identity(id).has_id()) {
                 (true, true) => {
-                    self.history.get_identity(other_id).has_id()
-                        && other.handshake.start > connection.handshake.end
+                    other.client != connection.client
+                        || other.handshake.start > connection.handshake.end
                 }
                 (true, false) => {
                     is_opened_later

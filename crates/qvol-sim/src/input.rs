@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use qvol_core::{
-    Call, Channel, ClientCheck, ClientId, CloseKind, ConnectionId, Endpoint, Gateway, IoRequest,
-    Message, NodeId, Part, Slot, VolumeSelector, paths::PathFault,
+    Call, Channel, ClientCheck, ClientId, ClientState, CloseKind, ConnectionId, Endpoint, Gateway,
+    IoRequest, Message, NodeId, Part, Slot, VolumeSelector, paths::PathFault,
 };
 
 #[derive(Debug)]
@@ -21,8 +21,8 @@ pub(crate) enum Input {
     Request(ConnectionId, u64, IoRequest),
     Close(ConnectionId, CloseKind),
     FinishProbe(ConnectionId),
-    /// With the clients that are provably dead.
-    AnswerCheck(ClientCheck, Vec<ClientId>),
+    /// With the clients of which the node's machine knows something.
+    AnswerCheck(ClientCheck, Vec<(ClientId, ClientState)>),
     SetSilent(ConnectionId, bool),
     Call(u64, Call, Duration),
     PathFaults(Arc<[PathFault]>),
@@ -48,10 +48,10 @@ impl Input {
             }
             Self::Close(connection, kind) => gateway.close_connection(connection, kind),
             Self::FinishProbe(connection) => gateway.finish_probe(connection),
-            Self::AnswerCheck(check, dead_clients) => gateway
-                .answer_client_check(check, |client| {
-                    dead_clients.iter().any(|dead| dead.may_be(client))
-                }),
+            Self::AnswerCheck(check, states) => gateway.answer_client_check(check, |client| {
+                let found = states.iter().find(|(other, _)| other.may_be(client));
+                found.map_or(ClientState::Unknown, |(_, state)| *state)
+            }),
             Self::SetSilent(connection, is_silent) => {
                 gateway.set_connection_silent(connection, is_silent)
             }

@@ -180,7 +180,9 @@ impl Gateway {
                 if config.is_deleted {
                     Arc::make_mut(&mut config).is_deleted = false;
                 }
-                self.frontend.add_connection(context, connection, handshake.client.clone(), config);
+                let (client, is_pinned) =
+                    (handshake.client.clone(), handshake.selector.id.is_some());
+                self.frontend.add_connection(context, connection, client, is_pinned, config);
             }
             Ok(_) => {}
             Err(error) => {

@@ -83,8 +83,8 @@ pub enum Event {
     /// them. Then call [`Gateway::close_connection`].
     Close { connection: ConnectionId },
     /// Call [`Gateway::finish_probe`] once the socket proves to be open: over TCP, when the client's
-    /// kernel acknowledges a new byte.
-    Probe { connection: ConnectionId },
+    /// kernel acknowledges a byte that was sent later than the time `after`.
+    Probe { connection: ConnectionId, after: Duration },
     /// Pass this to [`Gateway::answer_client_check`].
     CheckClients(ClientCheck),
     /// Answers [`Gateway::submit_request`].
@@ -265,11 +265,12 @@ impl Gateway {
         self.start_connection_lookup(connection);
     }
 
-    /// Returns the last size of the deleted `volume`, if `client` wrote to it.
+    /// Returns the last size of the deleted `volume`, if `client` was using it.
     pub fn find_deleted_size(&self, volume: VolumeId, client: &ClientId) -> Option<u64> {
         let config = self.context.routes.get(volume)?.config.as_ref()?;
-        let is_writer = config.list_writing_clients().iter().any(|other| other.may_be(client));
-        (config.is_deleted && (is_writer || config.is_fenced(client))).then_some(config.size_bytes)
+        let readers = config.readers.iter().map(|reader| &reader.client);
+        let is_user = readers.chain(config.list_writing_clients()).any(|it| it.may_be(client));
+        (config.is_deleted && (is_user || config.is_fenced(client))).then_some(config.size_bytes)
     }
 
     /// `cookie` is only echoed. The caller bounds the number and bytes of unanswered requests.
@@ -287,12 +288,12 @@ impl Gateway {
             Event::Opened { connection: other, .. }
             | Event::Completed { connection: other, .. }
             | Event::Close { connection: other }
-            | Event::Probe { connection: other } => *other != connection,
+            | Event::Probe { connection: other, .. } => *other != connection,
             _ => true,
         });
     }
 
-    /// The client's kernel has acknowledged a byte that was sent after [`Event::Probe`].
+    /// Answers [`Event::Probe`].
     pub fn finish_probe(&mut self, connection: ConnectionId) {
         self.frontend.finish_probe(connection);
     }
@@ -303,13 +304,18 @@ impl Gateway {
         self.frontend.set_silent(connection, is_silent);
     }
 
-    /// `is_dead` must hold only for a client that can never connect again.
+    /// Says whether the client has left while writes of it are unread or unanswered. The volume's
+    /// handshakes wait for those.
+    pub fn set_finishing_writes(&mut self, connection: ConnectionId, is_finishing: bool) {
+        self.frontend.set_finishing_writes(connection, is_finishing);
+    }
+
     pub fn answer_client_check(
         &mut self,
         check: ClientCheck,
-        is_dead: impl FnMut(&ClientId) -> bool,
+        get_state: impl FnMut(&ClientId) -> crate::ClientState,
     ) {
-        self.frontend.answer_client_check(&mut self.context, check, is_dead);
+        self.frontend.answer_client_check(&mut self.context, check, get_state);
     }
 
     pub fn get_catalog(&self) -> &CatalogCopy {
@@ -339,6 +345,7 @@ impl Gateway {
         self.controllers
             .values()
             .all(|controller| controller.list_successors(&self.context).is_empty())
+            && self.frontend.is_stopped()
     }
 
     /// Only sets what the status reports.

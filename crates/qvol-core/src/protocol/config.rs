@@ -97,6 +97,11 @@ pub struct VolumeConfig {
     /// No connection at or below this number writes, except the writer's.
     #[serde(default)]
     pub connection_floor: ConnectionNumber,
+    #[serde(default)]
+    pub client_floors: Vec<crate::ClientFloor>,
+    /// Some of the clients that do not write. Each refuses a delete that is not forced.
+    #[serde(default)]
+    pub readers: Vec<crate::Reader>,
     pub epoch_history: EpochHistory,
     #[serde(default)]
     pub epoch_archives: Vec<EpochArchive>,

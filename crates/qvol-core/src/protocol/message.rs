@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::elapsed::ElapsedTimes;
 use crate::{
-    AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogCopy, Claim, ClientId,
+    AttachmentId, BlockRun, BroadcastBatch, CallResult, CatalogCopy, Claim, ClientId, ClientState,
     ConfigVersion, ConnectionNumber, Departure, DiskHistory, DiskPosition, Entry, Epoch,
     GatewayUpdate, HostCall, HostInfo, Incarnation, IoError, IoReply, LogIndex, MachineId, Member,
     NodeId, Operation, Patch, Query, QueryResult, ReplicaId, Reply, RequestShare, SearchResult,
@@ -384,13 +384,15 @@ pub enum FrontendMessage {
     /// The attachment's repeated state. Answered by [`ControllerMessage::Status`].
     Report(Arc<AttachmentReport>),
     /// Answers [`ControllerMessage::CheckClients`].
-    DeadClients(Vec<ClientId>),
+    AbsentClients(AbsentClients),
     Read {
         number: u64,
         kind: ReadKind,
         offset: u64,
         length: u64,
         is_retry: bool,
+        /// Identifies the client within the attachment.
+        flow: u64,
         share: RequestShare,
     },
     /// `watermark` is the lowest unanswered write number.
@@ -400,7 +402,7 @@ pub enum FrontendMessage {
     Check {
         number: u64,
         /// The write's connection has closed. New connections wait for its outcome, so it fails
-        /// rather than wait for a rate limit.
+        /// rather than wait for a rate limit or an index.
         is_orphaned: bool,
     },
 }
@@ -427,6 +429,19 @@ pub struct AttachmentReport {
     pub unnumbered_connections: Vec<u64>,
     pub departures: Vec<Departure>,
     pub claims: Vec<Claim>,
+    /// A connection that holds the role is open, and not silent.
+    pub has_writing_connection: bool,
+    /// The frontend is about to exit, which ends the connections and not their clients.
+    pub is_stopping: bool,
+}
+
+/// The checked clients that have no connection to a frontend.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AbsentClients {
+    /// Of that frontend. A connection to another incarnation may have ended without its client.
+    pub incarnation: Incarnation,
+    pub machine: MachineId,
+    pub states: Vec<(ClientId, ClientState)>,
 }
 
 impl AttachmentReport {
@@ -442,6 +457,23 @@ pub struct ConnectedClient {
     pub client: ClientId,
     /// Its kernel has answered on none of its connections for `writer_timeout`.
     pub is_silent: bool,
+    /// It has stayed for a while, or has an ID and has read. So it is no tool such as `nbdinfo`.
+    pub needs_record: bool,
+    /// Its write has waited for the role in vain, so it is no target of a migration.
+    pub was_refused: bool,
+    pub last_connection: Option<ConnectionNumber>,
+}
+
+impl ConnectedClient {
+    pub fn new(client: ClientId) -> Self {
+        Self {
+            client,
+            is_silent: false,
+            needs_record: false,
+            was_refused: false,
+            last_connection: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -470,6 +502,15 @@ pub struct SessionStatus {
     pub config: Arc<VolumeConfig>,
     /// The frontend's preferred node may take over.
     pub is_invitation: bool,
+    pub writer: WriterStatus,
+}
+
+/// What the config does not say about the writer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriterStatus {
+    pub commit_index: LogIndex,
+    /// Another frontend than the receiver has a connection with the writer's identity.
+    pub is_writer_connected_elsewhere: bool,
 }
 
 impl Message {
@@ -489,7 +530,10 @@ impl Message {
             Self::FromReplica(_, reply) if reply.is_scan() => Channel::Resync,
             Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
             | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_) | Reply::NeedsLease)
-            | Self::ToController(_, FrontendMessage::Report(_) | FrontendMessage::DeadClients(_))
+            | Self::ToController(
+                _,
+                FrontendMessage::Report(_) | FrontendMessage::AbsentClients(_),
+            )
             | Self::ToFrontend(
                 _,
                 ControllerMessage::Status(_)

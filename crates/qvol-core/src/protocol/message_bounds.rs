@@ -17,8 +17,8 @@ impl Message {
                 get_max_config_counter(&status.config)
             }
             Self::ToController(_, FrontendMessage::Report(report)) => return is_bounded(report),
-            Self::ToController(_, FrontendMessage::DeadClients(clients)) => {
-                return clients.len() <= MAX_CLIENT_COUNT;
+            Self::ToController(_, FrontendMessage::AbsentClients(absent)) => {
+                return absent.states.len() <= MAX_CLIENT_COUNT;
             }
             Self::WitnessReport(report) => {
                 report.positions.iter().map(|position| position.boot_number).fold(0, u64::max)

@@ -4,12 +4,16 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{AttachmentId, ClientId, Epoch, MachineId, VolumeConfig};
+use crate::{AttachmentId, AttachmentReport, ClientId, Epoch, MachineId, VolumeConfig};
 
 /// A fence is never dropped for room. A displacement that would exceed this count is refused.
 pub const MAX_FENCE_COUNT: usize = 1024;
 /// Bounds the clients that share the role, and each list in an attachment's report.
 pub(crate) const MAX_CLIENT_COUNT: usize = 256;
+/// One recorded reader suffices to refuse a delete. When it leaves, another is recorded.
+pub(crate) const MAX_READER_COUNT: usize = 16;
+/// The oldest beyond this count is applied to all clients.
+const MAX_CLIENT_FLOOR_COUNT: usize = 8;
 
 /// Orders the connections of clients with an ID: a handshake that starts after another has ended
 /// gets a higher number. The default is below every issued number.
@@ -38,6 +42,30 @@ pub struct Writer {
     /// client. A write that was sent under an earlier one is not admitted.
     #[serde(default)]
     pub grant: u64,
+    /// The attachment that stopped while a client with an ID, and without a process, was connected.
+    #[serde(default)]
+    pub stopped_attachment: Option<AttachmentId>,
+}
+
+/// A client that uses the volume without the role. It may have no connection at present.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reader {
+    pub client: ClientId,
+    pub attachment: AttachmentId,
+}
+
+/// No connection of `client` at or below `number` writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientFloor {
+    /// `None` stands for every client that may be behind a proxy.
+    client: Option<ClientId>,
+    number: ConnectionNumber,
+}
+
+impl ClientFloor {
+    fn applies_to(&self, client: &ClientId) -> bool {
+        self.client.as_ref().map_or_else(|| client.get_process().is_none(), |it| it.may_be(client))
+    }
 }
 
 impl Writer {
@@ -55,6 +83,9 @@ pub struct Fence {
     /// Those on which NBD_CMD_DISC ends the fence. On an earlier one it can be a delayed request,
     /// and on a later one that of another process with the same identity.
     pub connections: RangeInclusive<ConnectionNumber>,
+    /// The client never wrote. It connected beside a fenced one with its ID, as a migration's target does.
+    #[serde(default)]
+    pub is_inherited: bool,
 }
 
 impl Fence {
@@ -80,9 +111,12 @@ pub(crate) fn deserialize_fences<'de, D: Deserializer<'de>>(
     }
     let convert_fence = |stored| match stored {
         StoredFence::Fence(fence) => fence,
-        StoredFence::Client(client) => {
-            Fence { client, attachment: None, connections: Fence::NO_CONNECTIONS }
-        }
+        StoredFence::Client(client) => Fence {
+            client,
+            attachment: None,
+            connections: Fence::NO_CONNECTIONS,
+            is_inherited: false,
+        },
     };
     Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_fence).collect())
 }
@@ -93,6 +127,9 @@ pub struct Claim {
     pub client: ClientId,
     /// The default for a client without an ID.
     pub connection: ConnectionNumber,
+    /// The export is a guest's, and a second guest could have this identity. So the claim counts as a
+    /// reconnection only once the writing connection has ended.
+    pub may_be_rival: bool,
 }
 
 /// A client with an ID sent NBD_CMD_DISC, or one without closed its last connection.
@@ -144,8 +181,92 @@ impl VolumeConfig {
         self.writer.as_ref().map_or(&[], |writer| &writer.clients)
     }
 
+    /// Whether the requests of `client` fail. Those of a client that may be the target of the
+    /// writer's migration, and not of a fenced client's, only wait for the role.
     pub fn is_fenced(&self, client: &ClientId) -> bool {
+        let may_follow_writer =
+            || self.list_writing_clients().iter().any(|it| it.shares_id_with(client));
+        let mut fences = self.fenced_clients.iter().filter(|fence| fence.client.may_be(client));
+        fences.any(|fence| !(fence.is_inherited && may_follow_writer()))
+    }
+
+    pub(crate) fn has_fence(&self, client: &ClientId) -> bool {
         self.fenced_clients.iter().any(|fence| fence.client.may_be(client))
+    }
+
+    pub(crate) fn get_client_floor(&self, client: &ClientId) -> ConnectionNumber {
+        let floors = self.client_floors.iter().filter(|floor| floor.applies_to(client));
+        floors.map(|floor| floor.number).max().unwrap_or_default()
+    }
+
+    /// Whether connection `number` of a `client` with an ID can no longer claim the role.
+    pub(crate) fn is_superseded(&self, client: &ClientId, number: ConnectionNumber) -> bool {
+        number <= self.connection_floor.max(self.get_client_floor(client))
+    }
+
+    /// `number` is the last that was issued. See [`ClientFloor`] for `client`.
+    pub(crate) fn raise_client_floor(
+        &mut self,
+        client: Option<ClientId>,
+        number: ConnectionNumber,
+    ) {
+        self.client_floors.retain(|floor| floor.client != client);
+        self.client_floors.push(ClientFloor { client, number });
+        let writers = self.list_writing_clients();
+        let is_other = |floor: &ClientFloor| !writers.iter().any(|it| floor.applies_to(it));
+        if self.client_floors.len() > MAX_CLIENT_FLOOR_COUNT
+            && let Some(index) = self.client_floors.iter().position(is_other)
+        {
+            let oldest = self.client_floors.remove(index);
+            self.connection_floor = self.connection_floor.max(oldest.number);
+        }
+    }
+
+    /// Gives the role to `writer`, whose connection supersedes the older ones.
+    pub(crate) fn set_writer(&mut self, writer: Writer) {
+        self.connection_floor = self.connection_floor.max(writer.connection);
+        self.client_floors.retain(|floor| {
+            let is_own = |client: &ClientId| client.has_id() && floor.applies_to(client);
+            floor.number > self.connection_floor
+                && !(floor.client.is_some() && writer.clients.iter().any(is_own))
+        });
+        self.readers.retain(|reader| !writer.has_client(&reader.client));
+        self.writer = Some(writer);
+    }
+
+    /// Returns the clients in `report` that should be recorded as readers, and are not.
+    pub(crate) fn list_new_readers<'a>(
+        &self,
+        attachment: AttachmentId,
+        report: &'a AttachmentReport,
+    ) -> impl Iterator<Item = &'a ClientId> {
+        let lasting = report.clients.iter().filter(|connected| connected.needs_record);
+        lasting.map(|connected| &connected.client).filter(move |client| {
+            let is_same = |it: &Reader| it.attachment == attachment && it.client.may_be(client);
+            !(self.writer.as_ref().is_some_and(|writer| writer.has_client(client))
+                || self.readers.iter().any(is_same)
+                || self.is_fenced(client))
+        })
+    }
+
+    /// Whether `report` has a connection of a writer whose life no later frontend could prove.
+    pub(crate) fn has_unverifiable_writer(&self, report: &AttachmentReport) -> bool {
+        let mut connected = report.clients.iter().filter(|it| !it.is_silent).map(|it| &it.client);
+        self.writer.as_ref().is_some_and(|writer| {
+            connected.any(|it| it.has_id() && writer.has_client(it) && it.get_process().is_none())
+        })
+    }
+
+    /// Whether `attachment`, which has sent `report`, may stop.
+    pub(crate) fn has_recorded_clients(
+        &self,
+        attachment: AttachmentId,
+        report: &AttachmentReport,
+    ) -> bool {
+        let stopped_attachment = self.writer.as_ref().and_then(|writer| writer.stopped_attachment);
+        (stopped_attachment.is_some() || !self.has_unverifiable_writer(report))
+            && (self.readers.len() >= MAX_READER_COUNT
+                || !self.list_new_readers(attachment, report).any(ClientId::has_id))
     }
 
     /// Fences the recorded writer, if there is one, even beyond [`MAX_FENCE_COUNT`].
@@ -162,6 +283,7 @@ impl VolumeConfig {
         self.fenced_clients.clone_from(&source.fenced_clients);
         self.fence_writer();
         self.connection_floor = ConnectionNumber::default();
+        (self.client_floors, self.readers) = Default::default();
         for fence in &mut self.fenced_clients {
             fence.connections = Fence::NO_CONNECTIONS;
         }
@@ -180,6 +302,7 @@ impl VolumeConfig {
             client,
             attachment: Some(writer.attachment),
             connections: writer.connection..=last_connection,
+            is_inherited: false,
         }));
         kept
     }

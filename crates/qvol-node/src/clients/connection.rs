@@ -4,10 +4,12 @@ use std::{io, sync::Arc, time::Duration};
 
 use mio::{Registry, Token};
 use qvol_core::{
-    ClientId, CloseKind, ConnectionId, Gateway, OpenError, VolumeSelector,
+    ClientId, CloseKind, ConnectionId, Gateway, OpenError, OpenedVolume, VolumeId, VolumeSelector,
     flow::{MAX_LIGHT_BYTES, WorkBudget},
 };
-use qvol_nbd::{Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal};
+use qvol_nbd::{
+    Export, Handshake, HandshakeEvent, INPUT_CAPACITY, Input, Output, ProtocolError, Refusal,
+};
 use rustls::ServerConfig;
 
 use super::{
@@ -17,6 +19,7 @@ use super::{
     identity::Peer,
     listener::Accepted,
     requests::{Requests, Wait},
+    resets::{AddressPair, get_address_pair},
     silence::SilenceMonitor,
     stream::Stream,
 };
@@ -33,7 +36,7 @@ pub enum CloseReason {
     Timeout,
     #[error("the client has probably replaced this connection, so its writes were dropped")]
     Replaced,
-    #[error("a newer connection has written, so the client must reconnect")]
+    #[error("its write may be a delayed one, so the client must reconnect")]
     Superseded,
     #[error("the hosts refuse this process as a duplicate, so the client must reconnect")]
     DuplicateProcess,
@@ -49,11 +52,11 @@ pub enum Phase {
     Negotiating,
     /// The reply to NBD_OPT_STARTTLS is being sent in plaintext.
     StartingTls,
-    /// Waits for the volume's closed connections to finish their requests.
+    /// Waits until the node knows of the hangups that precede the request.
     OpenRequested,
     /// Waits for [`qvol_core::Event::Opened`].
-    Opening(ConnectionId, Account),
-    Serving(Requests),
+    Opening(ConnectionId),
+    Serving(Box<Requests>),
     /// Only the rest of the output is left to send.
     Closing,
 }
@@ -74,10 +77,14 @@ pub struct Connection {
     pub output: Output,
     pub phase: Phase,
     peer: Peer,
+    /// `None` on the Unix socket.
+    pub address_pair: Option<AddressPair>,
     /// `peer`, with the `ID` of the export name last asked for.
     pub client: ClientId,
     /// The volume last asked for.
     pub volume: VolumeSelector,
+    /// Known once the handshake has opened it.
+    pub volume_id: Option<VolumeId>,
     pub is_scheduled: bool,
     /// The last iteration that visited the connection may have started requests of it.
     pub has_had_turn: bool,
@@ -91,6 +98,8 @@ pub struct Connection {
     has_undecoded_input: bool,
     /// The client has hung up, and the input holds all that it sent, up to NBD_CMD_DISC.
     is_draining: bool,
+    /// As last reported to the node.
+    is_finishing_writes: bool,
     is_output_discarded: bool,
     is_flush_deferred: bool,
     waited_seconds: u32,
@@ -101,6 +110,7 @@ impl Connection {
     pub fn register(accepted: Accepted, registry: &Registry, token: Token) -> io::Result<Self> {
         let mut output = Output::default();
         Ok(Self {
+            address_pair: get_address_pair(&accepted.socket),
             stream: Stream::register(accepted.socket, registry, token)?,
             handshake: Handshake::new(accepted.tls_policy, &mut output),
             output,
@@ -108,6 +118,7 @@ impl Connection {
             client: accepted.peer.get_client(&ExportName::default()),
             peer: accepted.peer,
             volume: VolumeSelector::default(),
+            volume_id: None,
             is_scheduled: false,
             has_had_turn: false,
             is_awaiting_turn: false,
@@ -116,6 +127,7 @@ impl Connection {
             tls_config: accepted.tls_config,
             has_undecoded_input: false,
             is_draining: false,
+            is_finishing_writes: false,
             is_output_discarded: false,
             is_flush_deferred: false,
             waited_seconds: 0,
@@ -123,11 +135,11 @@ impl Connection {
         })
     }
 
-    /// Returns the id and the account under which the node knows the connection, if it does.
-    pub fn get_attachment(&self) -> Option<(ConnectionId, &Account)> {
+    /// Returns the id under which the node knows the connection, if it does.
+    pub fn get_id(&self) -> Option<ConnectionId> {
         match &self.phase {
-            Phase::Opening(id, account) => Some((*id, account)),
-            Phase::Serving(requests) => Some((requests.id, &requests.account)),
+            Phase::Opening(id) => Some(*id),
+            Phase::Serving(requests) => Some(requests.id),
             _ => None,
         }
     }
@@ -140,9 +152,15 @@ impl Connection {
         self.get_requests().is_some_and(|requests| requests.probe.is_running())
     }
 
-    /// Says what an end without NBD_CMD_DISC proves.
+    /// Says what the end of a connection proves, before all its requests are answered.
     pub fn classify_close(&mut self) -> CloseKind {
-        if self.stream.is_closed_by_client() { CloseKind::ProvenClosed } else { CloseKind::Lost }
+        if self.get_requests().is_some_and(|it| it.session.has_queued_disconnect(&self.input)) {
+            CloseKind::Disconnected
+        } else if self.stream.is_closed_by_client() {
+            CloseKind::ProvenClosed
+        } else {
+            CloseKind::Lost
+        }
     }
 
     /// Tells the node when a TCP client goes silent or returns. Returns when to check again.
@@ -152,7 +170,7 @@ impl Connection {
         writer_timeout: Duration,
         now: Duration,
     ) -> Option<Duration> {
-        self.get_attachment().filter(|_| self.client.is_remote())?;
+        self.get_id().filter(|_| self.client.is_remote())?;
         if let Some(is_silent) = self.silence.check(self.stream.get_socket(), writer_timeout, now) {
             self.report_silence(node, is_silent);
         }
@@ -160,17 +178,39 @@ impl Connection {
     }
 
     fn report_silence(&self, node: &mut Gateway, is_silent: bool) {
-        let Some((id, _)) = self.get_attachment() else { return };
+        let Some(id) = self.get_id() else { return };
         let (client, volume) = (&self.client, &self.volume.name);
         let change = if is_silent { "is silent" } else { "answers again" };
         tracing::info!(%client, volume, "a TCP client {change}");
         node.set_connection_silent(id, is_silent);
     }
 
-    /// Whether the client has closed the connection while its requests may still take effect.
-    pub fn is_finishing_requests(&self) -> bool {
-        matches!(&self.phase, Phase::Serving(requests)
-            if requests.wait == Wait::Disconnect || self.stream.has_hung_up())
+    /// Tells the node whether the client has left while its writes may still take effect. Returns
+    /// whether that has changed.
+    pub fn report_finishing_writes(&mut self, node: &mut Gateway) -> bool {
+        let Phase::Serving(requests) = &self.phase else { return false };
+        let is_finishing = match requests.wait {
+            Wait::Disconnect => requests.has_writes(),
+            _ => self.stream.has_hung_up(),
+        };
+        let is_changed =
+            std::mem::replace(&mut self.is_finishing_writes, is_finishing) != is_finishing;
+        if is_changed {
+            node.set_finishing_writes(requests.id, is_finishing);
+        }
+        is_changed
+    }
+
+    /// Another connection of `client` has asked for the volume, and may replace this one.
+    pub fn record_handshake(&mut self, client: &ClientId, now: Duration) {
+        let Phase::Serving(requests) = &mut self.phase else { return };
+        requests.probe.record_handshake(now);
+        // A guest's new connection waits for the end of this one. A proxy sees that only when it has
+        // something to forward.
+        let is_guest = self.client.has_id() && self.volume.id.is_some();
+        if is_guest && self.client == *client && !self.output.has_early_bytes() {
+            requests.session.put_next_magic_byte(&mut self.output);
+        }
     }
 
     pub fn get_readiness(&self) -> Readiness {
@@ -186,11 +226,12 @@ impl Connection {
             Phase::OpenRequested => return Readiness::Blocked,
             Phase::Serving(requests) => match requests.wait {
                 Wait::Input => is_readable || self.has_undecoded_input,
-                Wait::Budget(bytes) if !requests.can_admit(bytes) => return Readiness::Blocked,
+                Wait::Budget(bytes) if !requests.can_advance(bytes) => return Readiness::Blocked,
                 Wait::Budget(_) => true,
                 Wait::Disconnect => requests.is_idle(),
             },
-            Phase::StartingTls | Phase::Opening(..) | Phase::Closing => false,
+            Phase::Closing => is_readable,
+            Phase::StartingTls | Phase::Opening(..) => false,
         };
         if is_runnable { Readiness::Runnable } else { Readiness::Idle }
     }
@@ -223,10 +264,10 @@ impl Connection {
     }
 
     /// Answers [`qvol_core::Event::Probe`]. A Unix socket's own kernel knows whether it is open.
-    pub fn start_probe(&mut self, node: &mut Gateway) -> Result<(), CloseReason> {
+    pub fn start_probe(&mut self, node: &mut Gateway, after: Duration) -> Result<(), CloseReason> {
         let Phase::Serving(requests) = &mut self.phase else { return Ok(()) };
         if self.client.is_remote() {
-            requests.probe.start();
+            requests.probe.start(after);
         } else if self.stream.probe_close() {
             return Err(CloseReason::Replaced);
         } else {
@@ -236,19 +277,30 @@ impl Connection {
     }
 
     fn advance_probe(&mut self, node: &mut Gateway) -> Result<(), CloseReason> {
-        if let Phase::Serving(requests) = &mut self.phase
-            && requests.probe.is_running()
-            && self.stream.is_output_acknowledged().map_err(|_| CloseReason::Replaced)?
-            && self.output.is_empty()
-        {
-            let writes = requests.probe.advance(&requests.session, &mut self.output);
-            for (cookie, request) in
-                writes.filter(|_| !self.is_output_discarded).ok_or(CloseReason::Replaced)?
-            {
-                requests.submit_request(cookie, request, node);
+        if !self.is_probing() {
+            return Ok(());
+        }
+        let is_acknowledged =
+            self.stream.is_output_acknowledged().ok().filter(|_| !self.is_output_discarded);
+        if is_acknowledged.is_none() {
+            self.stream.probe_hangup();
+            self.check_hangup().map_err(|_| CloseReason::Replaced)?;
+        }
+        let Phase::Serving(requests) = &mut self.phase else { return Ok(()) };
+        let has_passed = match is_acknowledged {
+            Some(true) if self.output.is_empty() => {
+                requests.probe.advance(&requests.session, &mut self.output)
             }
-            if !requests.probe.is_running() {
+            Some(_) => Some(false),
+            // The writes before an NBD_CMD_DISC take effect, unless they could replace newer ones.
+            None => (self.is_draining && !requests.probe.is_awaited()).then_some(true),
+        };
+        if has_passed.ok_or(CloseReason::Replaced)? {
+            if requests.probe.is_awaited() {
                 node.finish_probe(requests.id);
+            }
+            for (cookie, request) in requests.probe.finish() {
+                node.submit_request(requests.id, cookie, request);
             }
         }
         Ok(())
@@ -287,12 +339,17 @@ impl Connection {
             Phase::Serving(requests) => {
                 requests.start_requests(&mut self.input, &mut self.output, node, now)?;
                 self.has_undecoded_input = false;
+                self.input.is_throttled = !requests.account.has_share(INPUT_CAPACITY);
                 let wait = requests.wait;
                 if wait == Wait::Disconnect && requests.is_idle() {
                     node.close_connection(requests.id, CloseKind::Disconnected);
                     self.phase = Phase::Closing;
                 }
                 Ok(wait == Wait::Input)
+            }
+            Phase::Closing => {
+                self.input = Input::default();
+                Ok(true)
             }
             _ => Ok(false),
         }
@@ -339,12 +396,12 @@ impl Connection {
     /// Answers the option that asked for the volume.
     pub fn finish_open(
         &mut self,
-        result: Result<u64, OpenError>,
+        result: Result<OpenedVolume, OpenError>,
+        account: Account,
         node: &mut Gateway,
         policy: &ExportPolicy,
     ) -> Result<(), CloseReason> {
-        let Phase::Opening(id, account) = std::mem::replace(&mut self.phase, Phase::Negotiating)
-        else {
+        let Phase::Opening(id) = std::mem::replace(&mut self.phase, Phase::Negotiating) else {
             return Err(io::Error::other("the node opened a connection twice").into());
         };
         // QEMU retries a refused reconnection for all of its `reconnect-delay`. Only a reply to a
@@ -352,8 +409,9 @@ impl Connection {
         let deleted_size = (result == Err(OpenError::DeletedVolume))
             .then(|| node.find_deleted_size(self.volume.id?, &self.client))
             .flatten();
+        self.volume_id = result.ok().map(|opened| opened.volume);
         let result = deleted_size
-            .map_or(result, Ok)
+            .map_or(result.map(|opened| opened.size_bytes), Ok)
             .map(|size_bytes| Export {
                 size_bytes,
                 is_read_only: policy.is_read_only,
@@ -362,8 +420,8 @@ impl Connection {
             .map_err(|error| Refusal::Unknown(format!("volume \"{}\": {error}", self.volume)));
         match self.handshake.answer_open(result, &mut self.output) {
             Ok(Some(session)) => {
-                self.phase =
-                    Phase::Serving(Requests::new(id, session, account, deleted_size.is_some()));
+                let requests = Requests::new(id, session, account, deleted_size.is_some());
+                self.phase = Phase::Serving(Box::new(requests));
                 self.waited_seconds = 0;
                 Ok(())
             }
@@ -379,6 +437,7 @@ impl Connection {
         &mut self,
         registry: &Registry,
         budget: &mut WorkBudget,
+        now: Duration,
     ) -> Result<(), CloseReason> {
         let (mut is_sent, unsent_bytes) = (true, self.output.len());
         self.is_flush_deferred = unsent_bytes > MAX_LIGHT_BYTES && !budget.has_room();
@@ -389,6 +448,9 @@ impl Connection {
             let result = self.stream.send(&mut self.output, registry);
             if let sent_bytes @ 1.. = unsent_bytes - self.output.len() {
                 budget.charge_call(sent_bytes);
+                if let Phase::Serving(requests) = &mut self.phase {
+                    requests.probe.record_output(now);
+                }
             }
             match result {
                 Ok(is_complete) => is_sent = is_complete,
@@ -402,7 +464,14 @@ impl Connection {
         }
         match &mut self.phase {
             Phase::Serving(requests) => requests.update_account(&self.output),
-            Phase::Closing if is_sent => return Err(CloseReason::Disconnected),
+            Phase::Closing if is_sent => {
+                let is_finished = self.is_output_discarded
+                    || self.stream.finish_output()
+                    || self.stream.send(&mut self.output, registry).is_err();
+                if is_finished {
+                    return Err(CloseReason::Disconnected);
+                }
+            }
             Phase::StartingTls if is_sent => {
                 let config = self.tls_config.clone();
                 self.stream.start_tls(config.ok_or(io::Error::other("TLS is not configured"))?)?;
@@ -416,8 +485,18 @@ impl Connection {
     /// Called once a second. Counting the calls, and not the clock, spares the clients of a node
     /// that was paused. Time spent waiting for the cluster does not count.
     pub fn count_second(&mut self) -> Result<(), CloseReason> {
+        self.input.release_capacity();
+        self.output.release_capacity();
+        self.stream.release_capacity();
         if let Phase::Serving(requests) = &mut self.phase {
             requests.count_second();
+            // Nobody could receive the replies, and the volume may never give them.
+            if requests.wait == Wait::Disconnect
+                && !requests.has_writes()
+                && self.stream.probe_close()
+            {
+                return Err(CloseReason::Disconnected);
+            }
         }
         let is_waiting_for_client = match self.phase {
             Phase::Negotiating | Phase::StartingTls | Phase::Closing => true,

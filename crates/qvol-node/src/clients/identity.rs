@@ -14,7 +14,7 @@ use nix::sys::socket::{
     getsockopt,
     sockopt::{PeerCredentials, PeerPidfd},
 };
-use qvol_core::{ClientId, NamespacedPid, ProcessId};
+use qvol_core::{ClientId, ClientState, NamespacedPid, ProcessId};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -85,9 +85,25 @@ impl ProcessTable {
         }
     }
 
+    pub fn get_state(&self, client: &ClientId) -> ClientState {
+        let is_visible = |process: ProcessId| {
+            process.pidfs_inode.is_some_and(|inode| self.watched.contains_key(&inode))
+                || process.pid.is_some_and(|pid| pid.namespace == self.pid_namespace)
+        };
+        if client.get_boot_id().is_some_and(|boot_id| boot_id != self.boot_id) {
+            ClientState::OtherBoot
+        } else if self.is_dead(client) {
+            ClientState::Exited
+        } else if client.get_process().is_some_and(is_visible) {
+            ClientState::Running
+        } else {
+            ClientState::Unknown
+        }
+    }
+
     /// Whether `client` is a process of this machine that has certainly exited. A process that
     /// merely cannot be seen from here is not dead.
-    pub fn is_dead(&self, client: &ClientId) -> bool {
+    fn is_dead(&self, client: &ClientId) -> bool {
         let Some(process) = client.get_process().filter(|other| other.boot_id == self.boot_id)
         else {
             return false;

@@ -8,6 +8,7 @@ mod identity;
 mod listener;
 mod probe;
 mod requests;
+mod resets;
 mod silence;
 mod stream;
 mod turns;
@@ -17,6 +18,8 @@ use std::{
     io, mem,
     net::TcpListener,
     ops::Range,
+    path::PathBuf,
+    rc::Rc,
     sync::Arc,
     time::Duration,
 };
@@ -24,19 +27,22 @@ use std::{
 use ipnet::IpNet;
 use mio::{Registry, Token, event::Event};
 use qvol_core::{
-    ClientCheck, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError, flow::WorkBudget,
+    ClientCheck, CloseKind, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError,
+    OpenedVolume, flow::WorkBudget,
 };
 use qvol_transport::credentials::Credentials;
 use rustls::ServerConfig;
 use slab::Slab;
 
+pub use self::resets::CONNECTION_FILE;
 use self::{
     admission::Admission,
-    budget::{Account, Usage},
+    budget::{Account, HostUsage},
     connection::{CloseReason, Connection, Phase, Readiness},
     identity::ProcessTable,
     listener::{Accepted, Listener, ListenerSocket},
     probe::PROBE_POLL_INTERVAL,
+    resets::Resets,
     silence::MIN_CHECK_INTERVAL,
     turns::Turns,
 };
@@ -70,6 +76,9 @@ pub struct Clients {
     listeners: Vec<Listener>,
     /// Taken by the TCP listener.
     tcp_access: Option<(Vec<IpNet>, Option<Arc<ServerConfig>>)>,
+    /// Also taken by the TCP listener, for `resets`.
+    connection_path: Option<PathBuf>,
+    resets: Option<Resets>,
     connections: Slab<Connection>,
     /// The connections that have something to read or send, or that are blocked. One that only waits
     /// in `turns` is not here, so that an iteration does not visit it.
@@ -78,7 +87,7 @@ pub struct Clients {
     policy: ExportPolicy,
     admission: Admission,
     processes: ProcessTable,
-    usage: Usage,
+    usage: Rc<HostUsage>,
     open_count: u64,
     writer_timeout: Duration,
     /// When a TCP client can next have become silent.
@@ -94,12 +103,15 @@ impl Clients {
         options: NbdOptions,
         credentials: Credentials,
         writer_timeout: Duration,
+        connection_path: Option<PathBuf>,
         registry: &Registry,
     ) -> io::Result<Self> {
         let mut clients = Self {
             registry: registry.try_clone()?,
             listeners: Vec::new(),
             tcp_access: Some((options.allowed_networks, options.tls_config)),
+            connection_path,
+            resets: None,
             connections: Slab::new(),
             scheduled: VecDeque::new(),
             turns: Turns::default(),
@@ -109,7 +121,7 @@ impl Clients {
             },
             admission: Admission::new(credentials, options.max_connections.into()),
             processes: ProcessTable::open()?,
-            usage: Usage::default(),
+            usage: Rc::default(),
             open_count: 0,
             writer_timeout,
             silence_check_time: Duration::MAX,
@@ -128,6 +140,7 @@ impl Clients {
 
     pub fn add_tcp_listener(&mut self, socket: TcpListener) -> io::Result<()> {
         let (allowed_networks, tls) = self.tcp_access.take().ok_or(io::ErrorKind::AlreadyExists)?;
+        self.resets = Some(Resets::start(socket.try_clone()?, self.connection_path.take())?);
         self.add_listener(ListenerSocket::Tcp { socket, allowed_networks, tls })
     }
 
@@ -141,7 +154,7 @@ impl Clients {
     pub fn get_metrics(&self) -> LoopMetrics {
         LoopMetrics {
             connection_count: self.connections.len() as u64,
-            request_memory_bytes: self.usage.get() as u64,
+            request_memory_bytes: self.usage.get_bytes() as u64,
             ..self.metrics.clone()
         }
     }
@@ -201,6 +214,7 @@ impl Clients {
         }
         self.turns = turns;
         for position in 0..self.scheduled.len() {
+            self.connections[self.scheduled[position]].report_finishing_writes(node);
             self.open_if_requested(self.scheduled[position], node, now);
         }
         if now >= self.silence_check_time {
@@ -214,9 +228,10 @@ impl Clients {
 
     /// Finds the hangups since the last wait among the connections that were read after it.
     pub fn probe_hangups(&mut self, node: &mut Gateway) {
-        self.visit_scheduled(node, |_, connection, _, _| {
+        self.visit_scheduled(node, |_, connection, node, _| {
             if connection.has_had_turn {
                 connection.stream.probe_hangup();
+                connection.report_finishing_writes(node);
             }
             connection.check_hangup()
         });
@@ -225,13 +240,20 @@ impl Clients {
     pub fn finish_open(
         &mut self,
         id: ConnectionId,
-        result: Result<u64, OpenError>,
+        result: Result<OpenedVolume, OpenError>,
         node: &mut Gateway,
     ) {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
-        if let Err(reason) = self.connections[index].finish_open(result, node, &self.policy) {
+        let volume_usage = self.connections.iter().find_map(|(_, other)| {
+            let is_same = other.volume_id == Some(result.ok()?.volume);
+            Some(other.get_requests().filter(|_| is_same)?.account.get_volume_usage())
+        });
+        let account = Account::new(self.usage.clone(), volume_usage.unwrap_or_default());
+        if let Err(reason) =
+            self.connections[index].finish_open(result, account, node, &self.policy)
+        {
             self.close_connection(index, &reason, node);
         }
     }
@@ -261,7 +283,8 @@ impl Clients {
         let mut budget = WorkBudget::default();
         for position in (0..self.scheduled.len()).rev() {
             let index = self.scheduled[position];
-            if let Err(reason) = self.connections[index].flush(&self.registry, &mut budget) {
+            self.needs_poll |= self.connections[index].report_finishing_writes(node);
+            if let Err(reason) = self.connections[index].flush(&self.registry, &mut budget, now) {
                 self.close_connection(index, &reason, node);
             }
         }
@@ -291,6 +314,11 @@ impl Clients {
         for (index, error) in self.admission.list_untrusted() {
             self.close_connection(index, &error.into(), node);
         }
+        for index in self.select_evictions() {
+            self.close_connection(index, &CloseReason::Evicted, node);
+        }
+        // Every liveness check expires below, so the next request's volume has answered after this.
+        self.usage.unlock_reserve();
         let indexes: Vec<_> = self.connections.iter().map(|(index, _)| index).collect();
         for index in indexes {
             self.schedule(index);
@@ -298,34 +326,35 @@ impl Clients {
                 self.close_connection(index, &reason, node);
             }
         }
-        for index in self.select_evictions() {
-            self.close_connection(index, &CloseReason::Evicted, node);
-        }
     }
 
     /// Returns one stalled connection to close for each that is starved of memory.
     fn select_evictions(&self) -> Vec<usize> {
         let serving = (self.connections.iter())
             .filter_map(|(index, connection)| Some((index, connection.get_requests()?)));
-        let starved_count = serving.clone().filter(|(_, requests)| requests.is_starved()).count();
+        let starved =
+            serving.clone().filter(|(_, requests)| requests.find_starved_bytes().is_some());
         let mut stalled = Vec::from_iter(
             serving.filter(|(_, requests)| requests.get_stalled_seconds() >= MIN_EVICTION_SECONDS),
         );
-        // Those that wait for their clients go before those that wait for their volumes.
+        // Those that wait for their volumes go last, and only if the whole budget stays short.
+        let is_host_full =
+            starved.clone().any(|(_, it)| it.get_starved_seconds() >= MIN_EVICTION_SECONDS);
+        stalled.retain(|(_, requests)| is_host_full || requests.is_idle());
         stalled.sort_by_key(|(_, requests)| !requests.is_idle());
-        stalled.into_iter().take(starved_count).map(|(index, _)| index).collect()
+        stalled.into_iter().take(starved.count()).map(|(index, _)| index).collect()
     }
 
     pub fn check_clients(&mut self, check: ClientCheck, node: &mut Gateway) {
-        node.answer_client_check(check, |client| self.processes.is_dead(client));
+        node.answer_client_check(check, |client| self.processes.get_state(client));
         self.needs_poll = true;
     }
 
-    pub fn start_probe(&mut self, id: ConnectionId, node: &mut Gateway) {
+    pub fn start_probe(&mut self, id: ConnectionId, after: Duration, node: &mut Gateway) {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
-        if let Err(reason) = self.connections[index].start_probe(node) {
+        if let Err(reason) = self.connections[index].start_probe(node, after) {
             self.close_connection(index, &reason, node);
         }
     }
@@ -365,8 +394,6 @@ impl Clients {
         Ok(())
     }
 
-    /// Opens the volume once its closed connections have no request unread or unanswered, so that
-    /// none of their writes can land on one of the new connection.
     fn open_if_requested(&mut self, index: usize, node: &mut Gateway, now: Duration) {
         let connection = &self.connections[index];
         if !matches!(connection.phase, Phase::OpenRequested) {
@@ -377,45 +404,31 @@ impl Clients {
             connection.stream.get_peer_chain(),
             &connection.volume.name,
         );
-        let mut volume_usage = Usage::default();
-        for (_, other) in &self.connections {
-            if other.volume.name == connection.volume.name
-                && let Some((_, account)) = other.get_attachment()
-            {
-                if other.is_finishing_requests() {
-                    return;
-                }
-                volume_usage = account.get_volume_usage();
-            }
+        if let Some((resets, pair)) = self.resets.as_ref().zip(connection.address_pair) {
+            resets.record_open(pair);
         }
         self.open_count += 1;
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
-        node.open_connection(id, connection.volume.clone(), connection.client.clone());
-        let account = Account::new(self.usage.clone(), volume_usage);
-        // The close of a Unix socket is never late.
-        if connection.client.is_remote() {
-            self.probe_earlier_connections(index);
+        let (client, volume) = (connection.client.clone(), connection.volume.clone());
+        if client.is_remote() {
             self.silence_check_time = self.silence_check_time.min(now + MIN_CHECK_INTERVAL);
         }
-        self.connections[index].phase = Phase::Opening(id, account);
-    }
-
-    /// Probes the connections that the one at `index` may replace.
-    fn probe_earlier_connections(&mut self, index: usize) {
-        let connection = &self.connections[index];
-        let (client, volume_name) = (connection.client.clone(), connection.volume.name.clone());
-        for (_, other) in &mut self.connections {
-            if let Phase::Serving(requests) = &mut other.phase
-                && (&other.client, &other.volume.name) == (&client, &volume_name)
-            {
-                requests.probe.require();
+        // The close of a Unix socket is never late.
+        for (other_index, other) in &mut self.connections {
+            if other.client.is_remote() && other.volume.name == volume.name {
+                other.record_handshake(&client, now);
+                if !other.output.is_empty() && !mem::replace(&mut other.is_scheduled, true) {
+                    self.scheduled.push_back(other_index);
+                }
             }
         }
+        node.open_connection(id, volume, client);
+        self.connections[index].phase = Phase::Opening(id);
     }
 
     fn find_connection(&self, id: ConnectionId) -> Option<usize> {
         let index = id.0 as usize % (1 << INDEX_BITS);
-        (self.connections.get(index)?.get_attachment()?.0 == id).then_some(index)
+        (self.connections.get(index)?.get_id()? == id).then_some(index)
     }
 
     fn schedule(&mut self, index: usize) {
@@ -448,9 +461,13 @@ impl Clients {
         let mut connection = self.connections.remove(index);
         self.scheduled.retain(|other| *other != index);
         self.admission.remove(index);
-        if let Some((id, _)) = connection.get_attachment() {
-            node.close_connection(id, connection.classify_close());
+        let kind = connection.classify_close();
+        if let Some(id) = connection.get_id() {
+            node.close_connection(id, kind);
             self.needs_poll = true;
+        }
+        if let Some((resets, pair)) = self.resets.as_ref().zip(connection.address_pair) {
+            resets.record_close(pair, kind == CloseKind::Lost && connection.get_id().is_some());
         }
         let (client, volume) = (&connection.client, &connection.volume.name);
         if let CloseReason::Disconnected = reason {

@@ -1,4 +1,4 @@
-//! Holds the writes of a TCP connection that its client may have replaced with a newer one.
+//! Proves that a TCP client has not closed its socket.
 //!
 //! The kernel of a client that has closed a socket goes on retransmitting its data, which can arrive
 //! after newer writes to the same blocks. That kernel answers new data with a reset, so an
@@ -14,48 +14,67 @@ pub const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Probe {
-    /// The client has opened another connection since the last probe byte was queued.
-    is_required: bool,
-    /// The node holds writes until the probe ends.
+    /// When another connection last asked for the volume, unless a write has followed.
+    handshake_time: Option<Duration>,
+    /// The running probe needs output that was sent later than this.
+    min_send_time: Duration,
+    last_send_time: Duration,
+    /// The node holds writes until the probe ends, because they could replace newer ones.
     is_awaited: bool,
-    /// With their cookies. They count as pending requests, which bounds them.
+    /// Those that follow a handshake, with their cookies. They count as pending requests, which
+    /// bounds them.
     held_writes: Vec<(u64, IoRequest)>,
 }
 
 impl Probe {
-    pub fn require(&mut self) {
-        self.is_required = true;
+    pub fn record_handshake(&mut self, now: Duration) {
+        self.handshake_time = Some(now);
     }
 
-    pub fn start(&mut self) {
-        (self.is_required, self.is_awaited) = (true, true);
+    pub fn record_output(&mut self, now: Duration) {
+        self.last_send_time = now;
+    }
+
+    pub fn start(&mut self, after: Duration) {
+        (self.min_send_time, self.is_awaited) = (self.min_send_time.max(after), true);
     }
 
     pub fn is_running(&self) -> bool {
         self.is_awaited || !self.held_writes.is_empty()
     }
 
-    /// Returns `request` if it may start now.
-    pub fn admit(&mut self, cookie: u64, request: IoRequest) -> Option<IoRequest> {
-        if request.is_write() && (self.is_required || self.is_running()) {
-            self.held_writes.push((cookie, request));
-            return None;
-        }
-        Some(request)
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
     }
 
-    /// Call this when the client has acknowledged all output. Returns the writes that may start, or
-    /// `None` if the connection has no probe byte left.
-    pub fn advance(
-        &mut self,
-        session: &Session,
-        output: &mut Output,
-    ) -> Option<Vec<(u64, IoRequest)>> {
-        if std::mem::take(&mut self.is_required) {
-            session.put_next_magic_byte(output).then(Vec::new)
-        } else {
-            self.is_awaited = false;
-            Some(std::mem::take(&mut self.held_writes))
+    /// Returns `request` if it may start now.
+    pub fn admit(&mut self, cookie: u64, request: IoRequest) -> Option<IoRequest> {
+        if !request.is_write() {
+            return Some(request);
         }
+        if self.held_writes.is_empty() {
+            let Some(handshake_time) = self.handshake_time.take() else { return Some(request) };
+            self.min_send_time = self.min_send_time.max(handshake_time);
+        }
+        self.held_writes.push((cookie, request));
+        None
+    }
+
+    /// Call this when the client has acknowledged all output. Returns whether the probe has passed,
+    /// or `None` if the connection has no probe byte left.
+    pub fn advance(&mut self, session: &Session, output: &mut Output) -> Option<bool> {
+        // Handshakes take at most one byte of a reply, so that any number of them leaves enough.
+        if self.last_send_time > self.min_send_time
+            || (!self.is_awaited && output.has_early_bytes())
+        {
+            return Some(true);
+        }
+        session.put_next_magic_byte(output).then_some(false)
+    }
+
+    /// Returns the writes that may start.
+    pub fn finish(&mut self) -> Vec<(u64, IoRequest)> {
+        self.is_awaited = false;
+        std::mem::take(&mut self.held_writes)
     }
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use qvol_core::{
-    ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics, Segment,
+    BLOCK_SIZE, ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics,
+    Segment,
 };
 use qvol_nbd::{
     Command, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
@@ -24,12 +25,38 @@ const MAX_PENDING_COUNT: usize = 256;
 /// Beyond the keys of `Requests::pending`.
 const LIVENESS_CHECK_COOKIE: u64 = u64::MAX;
 
-/// A query that the volume must answer before an oversized request takes memory.
+/// A query that the volume must answer before a request takes memory, if that is oversized or needs
+/// the reserve.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum LivenessCheck {
     Due,
     Running,
     Passed,
+    /// Every request fails at once.
+    Needless,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Admit,
+    CheckLiveness,
+    Wait,
+}
+
+impl LivenessCheck {
+    fn is_missing(self, account: &Account, bytes: usize) -> bool {
+        matches!(self, Self::Due | Self::Running)
+            && (bytes > MAX_REGULAR_REQUEST_BYTES || account.needs_reserve(bytes))
+    }
+
+    fn decide_admission(self, account: &Account, bytes: usize) -> Verdict {
+        let is_locked_out = account.needs_reserve(bytes) && account.is_reserve_locked();
+        match self.is_missing(account, bytes) {
+            true if self == Self::Due => Verdict::CheckLiveness,
+            false if account.can_admit(bytes) && !is_locked_out => Verdict::Admit,
+            _ => Verdict::Wait,
+        }
+    }
 }
 
 struct PendingRequest {
@@ -65,6 +92,8 @@ pub struct Requests {
     liveness_check: LivenessCheck,
     /// For how long the connection has held more than a regular request and completed none.
     stalled_seconds: u32,
+    /// For how long the next request has found the whole budget short.
+    starved_seconds: u32,
 }
 
 impl Requests {
@@ -79,8 +108,9 @@ impl Requests {
             pending: Slab::new(),
             charged_bytes: 0,
             is_deleted,
-            liveness_check: LivenessCheck::Due,
+            liveness_check: if is_deleted { LivenessCheck::Needless } else { LivenessCheck::Due },
             stalled_seconds: 0,
+            starved_seconds: 0,
         }
     }
 
@@ -93,25 +123,43 @@ impl Requests {
         self.pending.len() < MAX_PENDING_COUNT && !self.probe.is_running()
     }
 
-    pub fn can_admit(&self, bytes: usize) -> bool {
-        self.has_room() && bytes <= self.get_max_charge() && self.account.can_admit(bytes)
+    pub fn has_writes(&self) -> bool {
+        let is_write =
+            |command_type| !matches!(command_type, wire::CMD_READ | wire::CMD_BLOCK_STATUS);
+        self.pending.iter().any(|(_, pending)| is_write(pending.header.command_type))
     }
 
-    fn get_max_charge(&self) -> usize {
-        let is_answering = self.is_deleted || self.liveness_check == LivenessCheck::Passed;
-        if is_answering { usize::MAX } else { MAX_REGULAR_REQUEST_BYTES }
+    /// Whether a request that is charged `bytes` can start, or can start its liveness check.
+    pub fn can_advance(&self, bytes: usize) -> bool {
+        self.has_room()
+            && self.liveness_check.decide_admission(&self.account, bytes) != Verdict::Wait
     }
 
-    /// Whether only the memory of other connections keeps the next request from starting.
-    pub fn is_starved(&self) -> bool {
-        matches!(self.wait, Wait::Budget(bytes) if self.account.get_held_bytes() == 0
-            && bytes <= self.get_max_charge()
-            && !self.account.can_admit(bytes))
+    /// Returns the charge of the next request, if only the memory of other connections keeps it from
+    /// starting.
+    pub fn find_starved_bytes(&self) -> Option<usize> {
+        let Wait::Budget(bytes) = self.wait else { return None };
+        let is_starved = self.account.get_held_bytes() == 0
+            && !self.liveness_check.is_missing(&self.account, bytes)
+            && !self.account.can_admit(bytes);
+        is_starved.then_some(bytes)
     }
 
     pub fn count_second(&mut self) {
-        let is_oversized = self.account.get_held_bytes() > MAX_REGULAR_REQUEST_BYTES;
+        let charges = self.pending.iter().map(|(_, pending)| pending.charged_bytes);
+        // The rest waits for the client: unsent replies, and a request that is partly received.
+        let client_bytes = self.account.get_held_bytes().saturating_sub(charges.clone().sum());
+        let is_oversized = charges.fold(client_bytes, usize::max) > MAX_REGULAR_REQUEST_BYTES;
         self.stalled_seconds = if is_oversized { self.stalled_seconds + 1 } else { 0 };
+        let is_starved = self.find_starved_bytes().is_some_and(|it| self.account.is_host_full(it));
+        self.starved_seconds = if is_starved { self.starved_seconds + 1 } else { 0 };
+        if self.liveness_check == LivenessCheck::Passed {
+            self.liveness_check = LivenessCheck::Due;
+        }
+    }
+
+    pub fn get_starved_seconds(&self) -> u32 {
+        self.starved_seconds
     }
 
     pub fn get_stalled_seconds(&self) -> u32 {
@@ -132,22 +180,24 @@ impl Requests {
     ) -> Result<(), ProtocolError> {
         self.wait = loop {
             let (mut charge, has_room) = (0, self.has_room());
-            let max_charge = self.get_max_charge();
+            let mut verdict = Verdict::Wait;
             let decoded = self.session.decode_request(input, |data_bytes| {
                 charge = data_bytes + REQUEST_OVERHEAD_BYTES;
-                has_room && charge <= max_charge && self.account.can_admit(charge)
+                verdict = self.liveness_check.decide_admission(&self.account, charge);
+                has_room && verdict == Verdict::Admit
             })?;
             if decoded == Decoded::Blocked {
-                if charge > max_charge && self.liveness_check == LivenessCheck::Due {
+                if verdict == Verdict::CheckLiveness {
                     self.liveness_check = LivenessCheck::Running;
                     let query = IoRequest::Extents { offset: 0, length: 1 };
                     node.submit_request(self.id, LIVENESS_CHECK_COOKIE, query);
                 }
                 break Wait::Budget(charge);
             }
-            if charge > MAX_REGULAR_REQUEST_BYTES {
+            if self.liveness_check == LivenessCheck::Passed && charge > 0 {
                 self.liveness_check = LivenessCheck::Due;
             }
+            self.account.record_admission(charge);
             self.charged_bytes += charge;
             match decoded {
                 Decoded::Request(request) => self.start_request(request, output, node, now),
@@ -266,7 +316,12 @@ impl PendingRequest {
     fn take_zero_write(&mut self) -> IoRequest {
         let end = self.header.offset + u64::from(self.header.length);
         let offset = end - self.unwritten_zero_bytes;
-        let data = get_zeroes(self.unwritten_zero_bytes);
+        let mut data = get_zeroes(self.unwritten_zero_bytes);
+        let part_end = offset + data.len() as u64;
+        // Two parts that shared a block would not write it atomically.
+        if part_end < end {
+            data.truncate(data.len() - part_end as usize % BLOCK_SIZE);
+        }
         self.unwritten_zero_bytes -= data.len() as u64;
         IoRequest::Write { offset, data }
     }
@@ -290,5 +345,31 @@ fn convert_error(error: IoError) -> Errno {
         IoError::NotWriter => Errno::Permission,
         IoError::NoSpace => Errno::NoSpace,
         IoError::Corrupt | IoError::Deleted => Errno::Io,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_of_an_unaligned_write_zeroes_share_no_block() {
+        for (start, length) in [(0, 3 << 20), (512, 3 << 20), (63 * 512, (1 << 20) + 1), (1, 10)] {
+            let command_type = wire::CMD_WRITE_ZEROES;
+            let mut pending = PendingRequest {
+                header: RequestHeader { flags: 0, command_type, cookie: 0, offset: start, length },
+                start_time: Duration::ZERO,
+                charged_bytes: 0,
+                unwritten_zero_bytes: length.into(),
+            };
+            let mut end = start;
+            while pending.unwritten_zero_bytes > 0 {
+                let IoRequest::Write { offset, data } = pending.take_zero_write() else { panic!() };
+                assert_eq!(offset, end);
+                assert!(offset == start || offset.is_multiple_of(BLOCK_SIZE as u64), "{offset}");
+                end += data.len() as u64;
+            }
+            assert_eq!(end, start + u64::from(length));
+        }
     }
 }

@@ -21,6 +21,8 @@ pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
 #[derive(Default)]
 pub struct SilenceMonitor {
     is_silent: bool,
+    /// The client reads nothing, and its kernel answers.
+    is_paused: bool,
     next_check_time: Duration,
 }
 
@@ -41,13 +43,20 @@ impl SilenceMonitor {
             return None;
         }
         self.next_check_time = now + MIN_CHECK_INTERVAL;
-        let info = read_tcp_info(socket).ok()?;
+        let info = read_tcp_info(&socket).ok()?;
         let quiet_time =
             Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
         // A closed window is probed at growing intervals, and one probe may still be on its way.
         let is_unanswered = info.tcpi_probes >= 2 || info.tcpi_retransmits >= 1;
         let is_silent = quiet_time >= timeout && is_unanswered;
-        self.next_check_time = self.next_check_time.max(now + timeout.saturating_sub(quiet_time));
+        // The user timeout would also end a connection whose window stays closed.
+        let is_paused = info.tcpi_backoff > 0 && !is_unanswered;
+        if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
+            let timeout_millis = if is_paused { 0 } else { CLOSE_TIMEOUT.as_millis() as u32 };
+            sockopt::set_tcp_user_timeout(&socket, timeout_millis).ok();
+        }
+        let delay = timeout.saturating_sub(quiet_time).min(CLOSE_TIMEOUT / 3);
+        self.next_check_time = self.next_check_time.max(now + delay);
         (std::mem::replace(&mut self.is_silent, is_silent) != is_silent).then_some(is_silent)
     }
 }

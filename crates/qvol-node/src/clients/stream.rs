@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufRead, BufReader, ErrorKind, IoSlice, Read, Write},
     os::fd::{AsRawFd, OwnedFd},
+    rc::Rc,
     sync::Arc,
 };
 
@@ -20,7 +21,8 @@ use rustls::{ServerConfig, ServerConnection, pki_types::CertificateDer};
 const TLS_READ_BYTES: usize = 64 << 10;
 const SEND_FLAGS: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
 
-struct Socket(OwnedFd);
+#[derive(Clone)]
+struct Socket(Rc<OwnedFd>);
 
 impl Read for &Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -49,7 +51,7 @@ impl Read for Socket {
 }
 
 pub struct Stream {
-    /// Its buffer is used, and so takes memory, only under TLS.
+    /// It has a buffer only while it is read under TLS.
     reader: BufReader<Socket>,
     tls: Option<Box<ServerConnection>>,
     token: Token,
@@ -68,7 +70,7 @@ impl Stream {
     pub fn register(socket: OwnedFd, registry: &Registry, token: Token) -> io::Result<Self> {
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
-            reader: BufReader::with_capacity(TLS_READ_BYTES, Socket(socket)),
+            reader: BufReader::with_capacity(0, Socket(Rc::new(socket))),
             tls: None,
             token,
             is_readable: false,
@@ -87,6 +89,19 @@ impl Stream {
             tls.write_tls(&mut socket).ok();
         }
         registry.deregister(&mut SourceFd(&socket.0.as_raw_fd())).ok();
+    }
+
+    /// Call this after the last reply. Returns whether the socket may be closed once all is sent. Under
+    /// TLS the client's close_notify would then cause a reset, which destroys the unread replies.
+    pub fn finish_output(&mut self) -> bool {
+        self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
+        self.tls.is_none() || (self.has_hung_up && !self.is_readable)
+    }
+
+    pub fn release_capacity(&mut self) {
+        if self.reader.buffer().is_empty() {
+            self.reader = BufReader::with_capacity(0, self.reader.get_ref().clone());
+        }
     }
 
     pub fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
@@ -136,7 +151,7 @@ impl Stream {
         self.has_hung_up |= self.poll_errors(PollFlags::RDHUP);
     }
 
-    /// Asks the kernel whether the client of a Unix socket can no longer read a reply.
+    /// Asks the kernel whether the client can no longer read a reply. Over TCP, only a reset shows that.
     pub fn probe_close(&mut self) -> bool {
         let is_closed = self.poll_errors(PollFlags::empty());
         self.has_hung_up |= is_closed;
@@ -166,7 +181,13 @@ impl Stream {
     /// 0 means that there are none now, or that the client has hung up.
     pub fn receive(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
         let result = match &mut self.tls {
-            Some(tls) => receive_tls(tls, &mut self.reader, buffer),
+            Some(tls) => {
+                if self.reader.capacity() == 0 {
+                    let socket = self.reader.get_ref().clone();
+                    self.reader = BufReader::with_capacity(TLS_READ_BYTES, socket);
+                }
+                receive_tls(tls, &mut self.reader, buffer)
+            }
             None => {
                 let socket = &self.reader.get_ref().0;
                 let result = rustix::net::recv(socket, spare_capacity(buffer), RecvFlags::DONTWAIT);

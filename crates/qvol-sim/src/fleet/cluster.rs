@@ -371,7 +371,7 @@ impl Fleet {
                 }
                 // A guest dies only with its host, which leaves no proof.
                 Event::CatalogChanged | Event::CheckClients(_) => {}
-                Event::Probe { connection } => {
+                Event::Probe { connection, .. } => {
                     self.schedule_input(end_time, index, Input::FinishProbe(connection))
                 }
                 Event::Close { .. } => unreachable!("{event:?} for a guest without an ID"),

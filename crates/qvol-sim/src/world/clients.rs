@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use qvol_core::{
-    ClientCheck, ClientId, CloseKind, ConnectionId, IoError, IoReply, OpenError, OpenedVolume,
-    VolumeSelector,
+    ClientCheck, ClientId, ClientState, CloseKind, ConnectionId, IoError, IoReply, OpenError,
+    OpenedVolume, VolumeSelector,
 };
 
 use super::{NodeIndex, Task, Volume, VolumeIndex, World};
@@ -29,6 +29,8 @@ pub(super) struct Client {
     workload: Option<Workload>,
     /// The scheduled [`Task::Generate`]s.
     thinking_count: usize,
+    /// It reconnects only for a request.
+    is_lazy: bool,
 }
 
 impl World {
@@ -58,6 +60,7 @@ impl World {
             pending: BTreeSet::new(),
             workload: None,
             thinking_count: 0,
+            is_lazy: false,
         });
         self.machines[node].clients.push(client);
         self.connect_client(client);
@@ -96,6 +99,11 @@ impl World {
 
     pub fn get_pending_count(&self, client: ClientIndex) -> usize {
         self.clients[client].pending.len()
+    }
+
+    /// Makes the client stay without a connection until its next request, as an idle QEMU does.
+    pub fn set_lazy_reconnection(&mut self, client: ClientIndex) {
+        self.clients[client].is_lazy = true;
     }
 
     pub fn set_workload(&mut self, client: ClientIndex, workload: Option<Workload>) {
@@ -145,6 +153,9 @@ impl World {
         let request = self.history.add_request(volume, client, access, sectors, self.get_time());
         self.clients[client].pending.insert(request);
         self.send_request(client, request);
+        if self.clients[client].is_lazy {
+            self.schedule_connection(client);
+        }
         request
     }
 
@@ -187,7 +198,8 @@ impl World {
         let Client { node, volume, connection: None, .. } = self.clients[client] else {
             return;
         };
-        if self.is_running(node) && !self.history.has_exited(client) {
+        let is_idle = self.clients[client].is_lazy && self.get_pending_count(client) == 0;
+        if self.is_running(node) && !self.history.has_exited(client) && !is_idle {
             self.close_dead_plain_connections(node);
             let connection = self.history.add_connection(client, node, self.get_node_id(node));
             self.trace(format_args!(
@@ -253,13 +265,18 @@ impl World {
 
     /// A node can prove the exit of a process on its own machine.
     pub(super) fn handle_client_check(&mut self, node: NodeIndex, check: ClientCheck) {
-        let is_local = |client: &ClientIndex| {
-            let ClientIdentity { is_tcp, machine, .. } = self.get_identity(*client);
-            !is_tcp && machine.is_none_or(|own| own == node)
+        let get_state = |client| match self.get_identity(client) {
+            ClientIdentity { is_tcp: true, .. } => None,
+            ClientIdentity { machine: Some(own), .. } if own != node => {
+                Some(ClientState::OtherBoot)
+            }
+            _ if self.history.has_exited(client) => Some(ClientState::Exited),
+            _ => Some(ClientState::Running),
         };
-        let dead_clients = self.history.list_exited_clients().filter(is_local);
-        let dead_clients = dead_clients.map(|client| self.get_client_id(client)).collect();
-        self.push_input(node, Input::AnswerCheck(check, dead_clients));
+        let states = (0..self.clients.len()).filter_map(|client| {
+            get_state(client).map(|state| (self.get_client_id(client), state))
+        });
+        self.push_input(node, Input::AnswerCheck(check, states.collect()));
     }
 
     pub(super) fn handle_opened(

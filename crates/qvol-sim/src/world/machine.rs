@@ -174,7 +174,7 @@ impl World {
 
     pub(super) fn handle_event(&mut self, node: NodeIndex, event: Event) {
         let event = match event {
-            Event::Completed { connection, .. } | Event::Probe { connection } => {
+            Event::Completed { connection, .. } | Event::Probe { connection, .. } => {
                 self.send_to_client(connection, event)
             }
             _ => Some(event),
@@ -187,7 +187,7 @@ impl World {
                 self.handle_completed(connection, cookie as usize, result);
             }
             Event::Close { connection } => self.handle_close(node, connection),
-            Event::Probe { connection } => self.handle_probe(connection),
+            Event::Probe { connection, .. } => self.handle_probe(connection),
             Event::CheckClients(check) => self.handle_client_check(node, check),
             Event::CallCompleted { token, result } => {
                 self.handle_call_result(node, token as usize, result)

@@ -8,7 +8,10 @@ use qvol_core::{
 use qvol_sim::{Request, SECTOR_SIZE, VolumeIndex, from_micros};
 use qvol_storage::{DeviceCosts, EngineOptions};
 
-use crate::cluster::*;
+use crate::{
+    cluster::*,
+    writer_role::{build_tcp_guest, hand_over, start_writer},
+};
 
 const MIB: u64 = 1 << 20;
 const SECOND: Duration = from_millis(1000);
@@ -307,4 +310,35 @@ fn weights_divide_a_saturated_link() {
         let limit_links = |it: &mut Cluster| it.link_conditions.bytes_per_second = 100 * MIB;
         assert_near(measure_weight_ratio(node, limit_links), 3.0, 0.1);
     }
+}
+
+#[test]
+fn a_read_does_not_wait_for_the_backlog_of_another_client_on_its_frontend() {
+    let cluster = &mut start_cluster();
+    let [backup, guest] = [A, A].map(|node| cluster.connect(node));
+    set_limits(cluster, VOLUME, LimitsChange { bytes_per_second: Some(MIB), ..NO_CHANGE });
+    for _ in 0..16 {
+        cluster.submit(backup, Access::Read, 0..MIB / SECTOR_SIZE);
+    }
+    cluster.run_for(SECOND);
+    (0..16).for_each(|block| _ = cluster.start_read(guest, block));
+    cluster.run_until(SECOND, |world| world.get_pending_count(guest) == 0);
+}
+
+#[test]
+fn changes_of_the_writer_do_not_starve_limited_reads_beside_a_fence() {
+    let cluster = &mut start_cluster();
+    let reader = cluster.connect(A);
+    let fenced = start_writer(cluster, A, build_tcp_guest(1, 10));
+    hand_over(cluster, None, None);
+    cluster.remove_client(fenced);
+    set_limits(cluster, VOLUME, limit_requests(20));
+    (0..80).for_each(|block| _ = cluster.start_read(reader, block));
+    for _ in 0..12 {
+        let writer = cluster.connect(A);
+        cluster.write(writer, 100);
+        cluster.remove_client(writer);
+        cluster.run_for(SECOND / 2);
+    }
+    assert_eq!(cluster.get_pending_count(reader), 0);
 }

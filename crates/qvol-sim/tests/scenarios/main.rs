@@ -5,6 +5,7 @@
 
 #[macro_use]
 mod cluster;
+mod absent_clients;
 mod backpressure;
 mod commands;
 mod departures;
@@ -17,9 +18,11 @@ mod guests;
 mod hung_shards;
 mod idle;
 mod isolation;
+mod late_writes;
 mod latency;
 mod limits;
 mod membership;
+mod migrations;
 mod names;
 mod namesakes;
 mod only_copies;
@@ -30,6 +33,7 @@ mod rebuilds;
 mod retention;
 mod scrubs;
 mod search;
+mod shared_identities;
 mod slow_disk;
 mod slow_members;
 mod stalls;

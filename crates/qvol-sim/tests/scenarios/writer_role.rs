@@ -10,19 +10,24 @@ use qvol_sim::ClientIdentity;
 
 use crate::{cluster::*, commands::run_command};
 
-const REFUSED: Outcome = Outcome::Failed(IoError::NotWriter);
-const WRITER_TIMEOUT: Duration = from_millis(3000);
+pub const REFUSED: Outcome = Outcome::Failed(IoError::NotWriter);
+pub const WRITER_TIMEOUT: Duration = from_millis(3000);
 /// A change of the writer that waits for no timer, with a reconnection.
 pub const PROMPT: Duration = from_millis(400);
 pub const PLAIN_TCP: ClientIdentity =
     ClientIdentity { label: None, is_pinned: false, is_tcp: true, machine: Some(10) };
 
-fn build_local_guest(label: u32, node: NodeIndex) -> ClientIdentity {
+pub fn build_local_guest(label: u32, node: NodeIndex) -> ClientIdentity {
     ClientIdentity::for_guest(label, node, false)
 }
 
 pub fn build_tcp_guest(label: u32, machine: usize) -> ClientIdentity {
     ClientIdentity::for_guest(label, machine, true)
+}
+
+/// Returns a client with the export `NAME@ID`, whose newer connection never waits for an older one.
+fn build_proxied_client() -> ClientIdentity {
+    ClientIdentity { is_pinned: false, ..build_tcp_guest(1, 10) }
 }
 
 #[track_caller]
@@ -82,7 +87,7 @@ fn wait_until_no_fence(cluster: &mut Cluster) {
 
 /// Repeats the command if a takeover comes between its read and its compare-and-swap.
 #[track_caller]
-fn decide_command(cluster: &mut Cluster, action: &CommandAction) -> CommandOutcome {
+pub fn decide_command(cluster: &mut Cluster, action: &CommandAction) -> CommandOutcome {
     let mut outcomes = (0..3).map(|_| run_command(cluster, C, action.clone()));
     outcomes.find(|outcome| *outcome != CommandOutcome::Failed).expect("the config keeps changing")
 }
@@ -139,7 +144,7 @@ fn plain_clients_on_one_frontend_share_the_role_across_its_restart() {
 fn a_write_that_a_proxy_held_does_not_replace_a_newer_one() {
     for (next_node, is_released) in [(A, false), (B, false), (A, true), (B, true)] {
         run_scenario(|cluster| {
-            let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
+            let guest = start_writer(cluster, A, build_proxied_client());
             let old_connection = cluster.hold_connection(guest, false).unwrap();
             let old_write = cluster.start_write(guest, X);
             cluster.reconnect_client(guest, next_node);
@@ -161,7 +166,7 @@ fn a_write_that_a_proxy_held_does_not_replace_a_newer_one() {
 #[test]
 fn a_write_in_flight_is_refused_once_a_newer_connection_has_the_role() {
     run_scenario(|cluster| {
-        let guest = start_writer(cluster, F, build_tcp_guest(1, 10));
+        let guest = start_writer(cluster, F, build_proxied_client());
         let old_value = cluster.write(guest, X);
         let old_floor = cluster.get_config(VOLUME).connection_floor;
         let old_generation = cluster.get_config(VOLUME).writer_generation;

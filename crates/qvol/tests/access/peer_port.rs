@@ -76,7 +76,7 @@ fn a_frontend_cannot_use_the_session_of_another() {
         |id: NodeId| cluster.show_volume("disk")["frontends"].to_string().contains(&id.to_string());
     // A session is listed only while it reports a client.
     let client = ClientId::Labeled { boot_id: "machine".into(), label: "guest".into() };
-    let clients = vec![ConnectedClient { client, is_silent: false }];
+    let clients = vec![ConnectedClient::new(client)];
     let report = Arc::new(AttachmentReport { clients, ..AttachmentReport::default() });
     // Directly and through each relay, and last under its own id, which must work.
     wait_until("the frontend has a session", || {

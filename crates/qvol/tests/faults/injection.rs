@@ -163,7 +163,7 @@ impl Network {
     }
 
     /// Drops on input, so that the sender sees a loss and not an error.
-    fn set_rules(&self, rules: &str) {
+    pub fn set_rules(&self, rules: &str) {
         self.set_chains("", rules);
     }
 

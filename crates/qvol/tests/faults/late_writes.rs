@@ -86,6 +86,17 @@ fn write_held_by_a_proxy_does_not_replace_a_newer_one() {
                     proxy.write_block(0, 1);
                 }
                 let mut new = RawClient::open(new_node, transport, export);
+                // The server cannot tell a guest's proxy from a second guest, so `new` waits for it.
+                if has_written && export == printed_export {
+                    new.send_bytes(&encode_write(0, 3, 4096));
+                    proxy.write_block(0, 2);
+                    proxy.send_bytes(&encode_write(0, 2, 4096));
+                    drop(proxy);
+                    assert_eq!(new.receive_bytes(16)[4..8], [0; 4]);
+                    new.disconnect();
+                    assert_eq!(RawClient::open(&node1, Transport::Unix, "disk").read_block(0), 3);
+                    continue;
+                }
                 new.write_block(0, 3);
                 if has_left {
                     new.disconnect();

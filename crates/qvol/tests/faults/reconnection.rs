@@ -1,7 +1,9 @@
 //! An NBD client that reconnects over TCP during a partition. These tests need root.
 
+use std::process::Command;
+
 use crate::{
-    common::{TestCluster, wait_until},
+    common::{TestCluster, run_command, wait_until},
     injection::{Network, check_root},
     raw_client::{RawClient, Transport, encode_write},
 };
@@ -35,7 +37,33 @@ fn a_late_write_of_a_closed_connection_does_not_replace_a_newer_one() {
 }
 
 #[test]
-fn a_write_outlasts_four_probes_in_a_row_and_the_fifth_closes_its_connection() {
+fn a_late_write_does_not_replace_one_that_was_repeated_on_an_open_connection() {
+    if !check_root() {
+        return;
+    }
+    let network = Network::enter();
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "64MiB", &[]);
+    let node = cluster.get_node("node1");
+    let [mut other, mut closed] = [(); 2].map(|()| RawClient::open(&node, Transport::Tcp, "disk"));
+    closed.write_block(0, 1);
+    let port = closed.get_local_port();
+
+    network.drop_from_port(port, "");
+    closed.send_bytes(&encode_write(0, 2, 4096));
+    closed.send_bytes(&encode_write(1 << 20, 2, 1 << 20)[..100_000]);
+    drop(closed);
+    other.write_block(0, 3);
+
+    network.drop_from_port(port, "tcp flags & fin == fin");
+    wait_until("the closed connection ends, or its write takes effect", || {
+        node.read_log().contains("replaced this connection") || other.read_block(0) != 3
+    });
+    assert_eq!(other.read_block(0), 3);
+}
+
+#[test]
+fn a_write_outlasts_any_number_of_handshakes_during_its_probe() {
     if !check_root() {
         return;
     }
@@ -44,26 +72,47 @@ fn a_write_outlasts_four_probes_in_a_row_and_the_fifth_closes_its_connection() {
     cluster.create_volume("disk", "64MiB", &[]);
     let node = cluster.get_node("node1");
     let open_client = || RawClient::open(&node, Transport::Tcp, "disk");
-    for probe_count in [4, 5] {
-        let mut client = open_client();
-        // The client then acknowledges a probe only when it sends data.
-        network.drop_from_port(client.get_local_port(), "tcp flags & psh == 0");
+    let mut client = open_client();
+    // The client then acknowledges a probe only when it sends data.
+    network.drop_from_port(client.get_local_port(), "tcp flags & psh == 0");
+    open_client();
+    let request = encode_write(0, 1, 4096);
+    client.send_bytes(&request);
+    for &byte in &request[..8] {
+        client.receive_bytes(1);
         open_client();
-        let request = encode_write(0, probe_count, 4096);
-        client.send_bytes(&request);
-        for (number, &byte) in (1..).zip(&request[..4]) {
-            client.receive_bytes(1);
-            if number < probe_count {
-                open_client();
-            }
-            // The start of a request that is never completed.
-            client.send_bytes(&[byte]);
-        }
-        if probe_count == 4 {
-            assert_eq!(client.receive_bytes(12), [&[0; 4], &request[8..16]].concat());
-        } else {
-            client.wait_until_closed();
-        }
-        assert_eq!(open_client().read_block(0), 4);
+        // The start of a request that is never completed.
+        client.send_bytes(&[byte]);
     }
+    assert_eq!(client.receive_bytes(8), request[8..16]);
+    assert_eq!(open_client().read_block(0), 1);
+}
+
+#[test]
+fn a_client_that_only_waits_is_reset_once_its_node_has_lost_the_connection() {
+    if !check_root() {
+        return;
+    }
+    let network = Network::enter();
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    cluster.create_volume("disk", "64MiB", &[]);
+    let nodes = ["node1", "node2"].map(|name| cluster.get_node(name));
+    let clients = nodes.each_ref().map(|node| RawClient::open(node, Transport::Tcp, "disk"));
+    let ports = nodes.each_ref().map(|node| node.nbd_address.rsplit_once(':').unwrap().1);
+    wait_until("node1 has saved its connection", || {
+        cluster.get_cache_directory("node1").join("nbd-connections").exists()
+    });
+
+    network.set_rules(&format!("tcp sport {{ {} }} drop\n", ports.join(", ")));
+    cluster.control_nodes("kill", &["node1"]);
+    for node in &nodes {
+        wait_until("the node's kernel has dropped the connection", || {
+            let filter =
+                ["-Htn", "state", "connected", "exclude", "syn-sent", "src", &node.nbd_address];
+            run_command(Command::new("ss").args(filter)).is_empty()
+        });
+    }
+    cluster.control_nodes("start", &["node1"]);
+    network.heal();
+    clients.into_iter().for_each(RawClient::wait_until_closed);
 }

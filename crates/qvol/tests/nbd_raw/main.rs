@@ -155,6 +155,58 @@ fn older_tcp_connections_write_after_their_probes() {
 }
 
 #[test]
+fn write_before_a_disconnect_takes_effect_beside_a_later_idle_connection() {
+    let (cluster, node) = start_cluster();
+    let mut writer = RawClient::open(&node, Transport::Tcp, "disk@tool");
+    writer.write_block(0, 1);
+    let _idle_client = RawClient::open(&node, Transport::Tcp, "disk@tool");
+    pause_nodes(&cluster, &["node1"]);
+    writer.send_bytes(&[encode_write(0, 2, 4096), encode_header(CMD_DISC, 0, 0)].concat());
+    drop(writer);
+    cluster.control_nodes("resume", &["node1"]);
+    assert_eq!(RawClient::open(&node, Transport::Unix, "disk").read_block(0), 2);
+}
+
+#[test]
+fn disconnected_client_of_a_lost_volume_does_not_block_the_next_of_that_name() {
+    let cluster = TestCluster::start(&[]);
+    cluster.create_volume("disk", "64MiB", &["node1", "node4", "node5"]);
+    let id = cluster.show_volume("disk")["id"].as_str().unwrap().to_owned();
+    let node = cluster.get_node("node2");
+    let mut clients = [(); 2].map(|()| RawClient::open(&node, Transport::Unix, "disk"));
+    cluster.control_nodes("kill", &["node4", "node5"]);
+    let requests = [encode_header(CMD_READ, 0, 4096), encode_write(0, 1, 4096)];
+    for (client, request) in clients.iter_mut().zip(requests) {
+        client.send_bytes(&[request, encode_header(CMD_DISC, 0, 0)].concat());
+    }
+    drop(clients);
+    cluster.wait_until_state("disk", "unavailable");
+    cluster.run(&["volume", "delete", "disk", "--id", &id, "--without-majority"]);
+    cluster.create_volume("disk", "64MiB", &["node1", "node2", "node3"]);
+    assert_eq!(RawClient::open(&node, Transport::Unix, "disk").read_block(0), 0);
+}
+
+#[test]
+fn disconnected_rival_does_not_displace_a_writer_that_reconnects() {
+    let (_cluster, node) = start_cluster();
+    let mut guest = RawClient::open(&node, Transport::Unix, "disk@guest");
+    guest.write_block(0, 1);
+    let mut rival = RawClient::open(&node, Transport::Unix, "disk@tool");
+    rival.send_bytes(&[encode_write(0, 2, 4096), encode_header(CMD_DISC, 0, 0)].concat());
+    drop((rival, guest));
+    RawClient::open(&node, Transport::Unix, "disk@guest").write_block(0, 3);
+}
+
+#[test]
+fn tcp_client_that_reads_no_reply_for_35_seconds_keeps_its_connection() {
+    let (_cluster, node) = start_cluster();
+    let mut client = RawClient::open(&node, Transport::Tcp, "disk@guest");
+    client.send_bytes(&encode_header(CMD_READ, 0, 16 << 20));
+    thread::sleep(Duration::from_secs(35));
+    client.receive_bytes(16 + (16 << 20));
+}
+
+#[test]
 fn stuck_clients_hold_bounded_memory_and_starve_nobody() {
     let cluster = TestCluster::start(&[]);
     cluster.create_volume("healthy", "64MiB", &["node1", "node2", "node3"]);
@@ -220,6 +272,40 @@ fn largest_reads_without_a_majority_delay_no_other_volume_and_complete_later() {
             scope.spawn(|| {
                 assert_eq!(client.receive_bytes(16 + MAX_PAYLOAD_BYTES as usize)[4..8], [0; 4]);
             });
+        }
+    });
+}
+
+#[test]
+fn regular_requests_without_a_majority_starve_no_other_volume_and_keep_their_connections() {
+    const REQUEST_BYTES: u32 = 4 << 20;
+    let cluster = TestCluster::start(&[]);
+    cluster.create_volume("healthy", "64MiB", &["node1", "node2", "node3"]);
+    cluster.run(&[
+        "volume",
+        "create",
+        "v",
+        "--size=64MiB",
+        "--count=64",
+        "--nodes=node3,node4,node5",
+    ]);
+    let node = cluster.get_node("node1");
+    let open_volume = |number| RawClient::open(&node, Transport::Unix, &format!("v-{number}"));
+    let mut stuck_clients = Vec::from_iter((1..=64).map(open_volume));
+    cluster.control_nodes("kill", &["node4", "node5"]);
+    let reads = encode_header(CMD_READ, 0, REQUEST_BYTES).repeat(2);
+    stuck_clients.iter_mut().for_each(|client| client.send_bytes(&reads));
+    // Lets the node admit all that it will.
+    thread::sleep(Duration::from_millis(500));
+
+    let mut client = RawClient::open(&node, Transport::Unix, "healthy");
+    for length in [REQUEST_BYTES, MAX_PAYLOAD_BYTES] {
+        assert_eq!(client.run_request(&encode_write(0, 7, length)), 0);
+    }
+    cluster.control_nodes("start", &["node4"]);
+    thread::scope(|scope| {
+        for client in &mut stuck_clients {
+            scope.spawn(|| client.receive_bytes(2 * (16 + REQUEST_BYTES as usize)).len());
         }
     });
 }

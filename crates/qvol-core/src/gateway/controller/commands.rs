@@ -6,7 +6,7 @@ use super::{
     writer_role::{RoleChange, Successor, WriterRole},
 };
 use crate::{
-    CallError, ClientId, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId,
+    CallError, ClientId, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId, Reader,
     VolumeConfig, context::Context,
 };
 
@@ -146,5 +146,15 @@ fn may_delete(
             clients.join(", ")
         ));
     }
-    Ok(is_forced || !(sessions.has_predecessor() && sessions.is_new(context)))
+    let absent = config.readers.iter().find(|reader| !sessions.contains(reader.attachment));
+    if let Some(Reader { client, attachment }) = absent.filter(|_| !is_forced) {
+        let frontend = context.directory.get_host_name(attachment.frontend);
+        return Err(format!(
+            "a reader on {frontend} has not disconnected, and may return ({client})"
+        ));
+    }
+    // The next report of its frontend shows whether a recorded reader is still there.
+    let is_early =
+        !config.readers.is_empty() || (sessions.has_predecessor() && sessions.is_new(context));
+    Ok(is_forced || !is_early)
 }

@@ -82,11 +82,12 @@ pub(super) struct Limiter {
     /// For requests and for bytes.
     buckets: [TokenBucket; 2],
     refilled_at: Duration,
-    /// Each frontend's reads, and the writes (true), get equal shares, so that none waits for the
+    /// Each client's reads, and the writes (`None`), get equal shares, so that none waits for the
     /// backlog of another.
-    queue: Scheduler<(AttachmentId, bool), ReceivedRequest>,
-    /// When the frontend last sent or checked each queued request.
-    heard_at: BTreeMap<(AttachmentId, u64), Duration>,
+    queue: Scheduler<(AttachmentId, Option<u64>), ReceivedRequest>,
+    /// When the frontend last sent or checked each queued request, and the highest
+    /// `writer_generation` under which it sent it.
+    heard_at: BTreeMap<(AttachmentId, u64), (Duration, u64)>,
     throttled_time: Duration,
 }
 
@@ -96,7 +97,7 @@ impl Limiter {
     }
 
     pub fn has_writes(&self, attachment: AttachmentId) -> bool {
-        self.queue.get_backlog((attachment, true)).item_count > 0
+        self.queue.get_backlog((attachment, None)).item_count > 0
     }
 
     /// Returns how long the queue has held a request since the last call.
@@ -128,11 +129,17 @@ impl Limiter {
     pub fn push_request(&mut self, limits: &VolumeLimits, request: ReceivedRequest) {
         let now = request.receipt.received_at;
         self.refill_buckets(now, limits);
-        let is_write = matches!(request.message, FrontendMessage::Write { .. });
-        let (flow, key) = ((request.address.attachment, is_write), request.get_key());
-        if self.record_check(now, key)
-            || self.queue.get_backlog(flow).item_count + self.heard_at.len() >= MAX_QUEUED_COUNT
-        {
+        let client = match request.message {
+            FrontendMessage::Read { flow, .. } => Some(flow),
+            _ => None,
+        };
+        let (flow, key) = ((request.address.attachment, client), request.get_key());
+        let generation = request.address.writer_generation;
+        if let Some(queued) = self.heard_at.get_mut(&key) {
+            *queued = (now, generation.max(queued.1));
+            return;
+        }
+        if self.queue.get_backlog(flow).item_count + self.heard_at.len() >= MAX_QUEUED_COUNT {
             return;
         }
         let mut duration = Duration::ZERO;
@@ -140,7 +147,7 @@ impl Limiter {
             bucket.max_cost = bucket.max_cost.max(cost);
             duration = duration.max(bucket.get_delay(cost, 0));
         }
-        self.heard_at.insert(key, now);
+        self.heard_at.insert(key, (now, generation));
         self.queue.push(flow, Weight::default(), duration.as_micros() as u64 + 1, request);
     }
 
@@ -157,17 +164,17 @@ impl Limiter {
         self.queue.peek()?;
         self.refill_buckets(now, limits);
         self.get_deadline().filter(|deadline| *deadline <= now)?;
-        let (_, request) = self.queue.pop()?;
+        let (_, mut request) = self.queue.pop()?;
         for (bucket, cost) in self.buckets.iter_mut().zip(request.get_costs()) {
             bucket.balance = bucket.balance.saturating_sub(u128::from(cost) * NANOS_PER_SECOND);
         }
-        self.heard_at.remove(&request.get_key());
+        (_, request.address.writer_generation) = self.heard_at.remove(&request.get_key())?;
         Some(request)
     }
 
     /// Returns whether the request with this attachment and number is queued.
     pub fn record_check(&mut self, now: Duration, key: (AttachmentId, u64)) -> bool {
-        self.heard_at.get_mut(&key).map(|heard_at| *heard_at = now).is_some()
+        self.heard_at.get_mut(&key).map(|(heard_at, _)| *heard_at = now).is_some()
     }
 
     /// Removes a queued request without charging for it.
@@ -187,7 +194,7 @@ impl Limiter {
     /// Drops the requests that nobody waits for, so that the others do not wait for them.
     pub fn remove_unchecked(&mut self, now: Duration) {
         let timeout = RETRANSMIT_INTERVAL * MAX_MISSED_CHECK_COUNT;
-        if self.heard_at.extract_if(.., |_, heard_at| *heard_at + timeout < now).count() > 0 {
+        if self.heard_at.extract_if(.., |_, (heard_at, _)| *heard_at + timeout < now).count() > 0 {
             self.advance_time(now);
             self.queue.retain(|_, request| self.heard_at.contains_key(&request.get_key()));
         }

@@ -34,7 +34,7 @@ use self::{
     reads::{ClientRead, HeldReply, Reads},
     replication::{Follower, Replication},
     sessions::Sessions,
-    writer_role::{RoleChange, WriterRole},
+    writer_role::{RoleChange, WriterRole, plan_inherited_fences, plan_records},
     writes::Writes,
 };
 use crate::{
@@ -280,15 +280,10 @@ impl Controller {
     ) {
         let (group, attachment) = (self.replication.get_group(), address.attachment);
         match message {
-            FrontendMessage::DeadClients(clients) => {
-                let (config, has_claim) = (group.get_config(), self.sessions.has_claim(attachment));
-                let change = self.role.plan_deaths(
-                    context,
-                    config,
-                    attachment.frontend,
-                    has_claim,
-                    &clients,
-                );
+            FrontendMessage::AbsentClients(absent) => {
+                let config = group.get_config();
+                let change =
+                    self.role.plan_absences(context, config, attachment, &self.sessions, &absent);
                 self.propose_role_change(context, change.filter(|_| self.may_change_role()));
             }
             _ if !self.sessions.record_message(attachment, from, context.now) => {}
@@ -310,6 +305,9 @@ impl Controller {
                 let key = (attachment, number);
                 if is_orphaned && let Some(request) = self.limiter.take_request(context.now, key) {
                     self.start_request(context, request, true);
+                } else if is_orphaned && self.writes.is_pending(group, attachment, number) {
+                    self.writes.cancel_write(number);
+                    self.send_write_replies(context);
                 } else if !self.limiter.record_check(context.now, key)
                     && !self.writes.is_pending(group, attachment, number)
                     && !self.reads.is_pending(attachment, number)
@@ -389,22 +387,46 @@ impl Controller {
         if self.sessions.record_report(attachment, report) {
             self.role.expedite_checks();
         }
-        for token in &report.unnumbered_connections {
+        let last_number = self.role.numbering.get_last_number();
+        let inheritance =
+            plan_inherited_fences(context, config, &self.sessions, attachment, report, last_number);
+        for token in report.unnumbered_connections.iter().filter(|_| inheritance.is_none()) {
             let request_round = || self.confirmations.request_round();
             self.role.numbering.add_handshake(attachment, *token, request_round);
         }
         if self.is_writing() {
             self.role.presence.record_write(context.now);
         }
+        let is_current = address.writer_generation == config.writer_generation;
         if let Some(writer) = &config.writer {
-            self.role.presence.record_report(context.now, writer, attachment, report);
+            let presence = &mut self.role.presence;
+            presence.record_report(context.now, writer, attachment, report);
+            if is_current && writer.attachment.frontend == attachment.frontend {
+                presence.record_writing_connection(context, report.has_writing_connection);
+            }
         }
-        if address.writer_generation == config.writer_generation && self.may_change_role() {
-            let change = self.role.plan_requests(context, config, attachment, report);
+        if self.is_writer_restarted(attachment) {
+            self.writes.drop_unstarted_writes(&mut self.reads);
+        }
+        if inheritance.is_some() && self.may_change_role() {
+            self.propose_role_change(context, inheritance);
+        } else if is_current && self.may_change_role() {
+            let has_session = |attachment| self.sessions.contains(attachment);
+            let change =
+                (self.role.plan_requests(context, config, attachment, report, &self.sessions))
+                    .or_else(|| plan_records(config, attachment, report, has_session));
             self.propose_role_change(context, change);
         }
         self.check_clients(context);
         self.send_status(context, attachment);
+    }
+
+    /// Whether `attachment` belongs to another start of the writer's frontend.
+    fn is_writer_restarted(&self, attachment: AttachmentId) -> bool {
+        self.get_config().writer.as_ref().is_some_and(|writer| {
+            writer.attachment.frontend == attachment.frontend
+                && writer.attachment.incarnation != attachment.incarnation
+        })
     }
 
     fn may_change_role(&self) -> bool {
@@ -422,15 +444,22 @@ impl Controller {
     fn check_clients(&mut self, context: &mut Context) {
         if self.may_change_role() {
             let group = self.replication.get_group();
-            let checks = self.role.list_due_checks(context, group.get_config());
+            let checks = self
+                .role
+                .list_due_checks(context, group.get_config(), |id| self.sessions.contains(id));
             self.sessions.send_client_checks(context, group, &checks);
         }
     }
 
     fn send_status(&mut self, context: &mut Context, attachment: AttachmentId) {
+        // Its handshakes must wait for the writes of its predecessor's connections.
+        if self.is_writer_restarted(attachment) && self.is_writing() {
+            return;
+        }
         // A successor would not know of the reservation.
         let may_move = self.role.find_reservation(context.now).is_none();
-        self.sessions.send_status(context, &self.replication, attachment, may_move);
+        let is_elsewhere = self.role.presence.is_connected_elsewhere(context, attachment.frontend);
+        self.sessions.send_status(context, &self.replication, attachment, may_move, is_elsewhere);
     }
 
     fn finish_patches(&mut self, context: &mut Context) {

@@ -4,15 +4,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::replication::{Group, Replication};
 use crate::{
-    AttachmentId, AttachmentReport, ClientId, ControllerMessage, Epoch, Location, Message, NodeId,
-    SessionAddress, SessionStatus,
+    AttachmentId, AttachmentReport, ClientId, ConnectedClient, ControllerMessage, Epoch, Location,
+    MachineId, Message, NodeId, SessionAddress, SessionStatus, WriterStatus,
     context::Context,
-    timing::{STARTUP_GRACE, from_millis},
+    timing::{CONNECTED_TIMEOUT, READER_SETTLE_TIME, STARTUP_GRACE},
 };
 
 const MAX_SESSION_COUNT: usize = 4096;
-/// A reader that stays for less than this, such as `nbdinfo`, does not move the controller.
-const READER_SETTLE_TIME: Duration = from_millis(500);
 /// The wait before the controller returns after one failover. Each further failover doubles it.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(64);
@@ -93,6 +91,12 @@ impl Sessions {
         self.sessions.contains_key(&attachment)
     }
 
+    pub fn get_age(&self, context: &Context, attachment: AttachmentId) -> Duration {
+        self.sessions
+            .get(&attachment)
+            .map_or(Duration::ZERO, |it| context.get_elapsed(it.opened_at))
+    }
+
     pub fn has_claim(&self, attachment: AttachmentId) -> bool {
         self.sessions.get(&attachment).is_some_and(|session| !session.report.claims.is_empty())
     }
@@ -111,6 +115,19 @@ impl Sessions {
 
     pub fn list_reports(&self) -> impl Iterator<Item = (AttachmentId, &AttachmentReport)> + Clone {
         self.sessions.iter().map(|(attachment, session)| (*attachment, &*session.report))
+    }
+
+    /// Returns the clients that are not silent, of the frontends that have missed at most one report.
+    pub fn list_live_clients(
+        &self,
+        now: Duration,
+    ) -> impl Iterator<Item = (AttachmentId, MachineId, &ConnectedClient)> {
+        let live =
+            self.sessions.iter().filter(move |(_, it)| now < it.heard_at + CONNECTED_TIMEOUT);
+        live.flat_map(|(attachment, Session { report, .. })| {
+            let clients = report.clients.iter().filter(|connected| !connected.is_silent);
+            clients.map(|connected| (*attachment, report.machine, connected))
+        })
     }
 
     pub fn list_frontends(&self) -> Vec<NodeId> {
@@ -159,6 +176,7 @@ impl Sessions {
         replication: &Replication,
         attachment: AttachmentId,
         may_move: bool,
+        is_writer_connected_elsewhere: bool,
     ) {
         let group = replication.get_group();
         let Some(config) =
@@ -170,7 +188,9 @@ impl Sessions {
         if is_invitation {
             self.invited_at = Some(context.now);
         }
-        let status = SessionStatus { config: config.clone(), is_invitation };
+        let commit_index = replication.get_log().get_commit_index();
+        let writer = WriterStatus { commit_index, is_writer_connected_elsewhere };
+        let status = SessionStatus { config: config.clone(), is_invitation, writer };
         self.send_message(context, group, attachment, ControllerMessage::Status(status));
     }
 

@@ -142,6 +142,20 @@ impl Writes {
         self.queued.push_back((number, write));
     }
 
+    /// Fails the admitted writer's request `number`, if it still waits for an index.
+    pub fn cancel_write(&mut self, number: u64) {
+        if let Some(index) = self.queued.iter().position(|(other, _)| *other == number) {
+            self.queued.remove(index);
+            self.finish_write(number, Err(IoError::NotWriter));
+        }
+    }
+
+    /// Drops the requests that have no index, as if they were lost. A live frontend repeats them.
+    pub fn drop_unstarted_writes(&mut self, reads: &mut Reads) {
+        reads.cancel_patches(&(0..u64::MAX), |number, _| _ = self.results.remove(&number));
+        self.queued.drain(..).for_each(|(number, _)| _ = self.results.remove(&number));
+    }
+
     pub fn finish_write(&mut self, number: u64, result: WriteResult) {
         let receipt = self.results.get_mut(&number).and_then(|state| {
             match std::mem::replace(state, WriteState::Finished(result.clone())) {

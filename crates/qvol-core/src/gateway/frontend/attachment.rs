@@ -9,7 +9,7 @@ use super::{
 use crate::{
     AttachmentId, AttachmentReport, AttachmentStatus, ClientId, CloseKind, ConnectionId,
     ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Location, Message, NodeId,
-    SessionAddress, SessionStatus, VolumeConfig, VolumeLocation, Weight,
+    SessionAddress, SessionStatus, VolumeConfig, VolumeLocation, Weight, WriterStatus,
     context::Context,
     flow::Backoff,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
@@ -23,6 +23,7 @@ pub(crate) struct Attachment {
     id: AttachmentId,
     /// From the controller's last status, or from a member until there is one.
     config: Arc<VolumeConfig>,
+    writer_status: WriterStatus,
     /// The deletion is committed. A member's `config.is_deleted` may never be.
     is_deleted: bool,
     pub(super) connections: Connections,
@@ -57,6 +58,7 @@ impl Attachment {
                 counter: context.allocate_token(),
             },
             config,
+            writer_status: WriterStatus::default(),
             is_deleted: false,
             connections: Connections::default(),
             closed_at: context.now,
@@ -74,8 +76,14 @@ impl Attachment {
         }
     }
 
-    pub fn add_connection(&mut self, context: &Context, id: ConnectionId, client: ClientId) {
-        self.connections.add(context.now, id, client);
+    pub fn add_connection(
+        &mut self,
+        context: &Context,
+        id: ConnectionId,
+        client: ClientId,
+        is_pinned: bool,
+    ) {
+        self.connections.add(context.now, id, client, is_pinned);
         self.last_report = None;
     }
 
@@ -115,8 +123,10 @@ impl Attachment {
         request: IoRequest,
     ) {
         match self.connections.admit_request(context, &mut self.queue, id, request.is_write()) {
-            Ok(true) => self.queue.submit(context, id, cookie, request, self.config.size_bytes),
-            Ok(false) => {}
+            Ok(Some(flow)) => {
+                self.queue.submit(context, id, flow, cookie, request, self.config.size_bytes)
+            }
+            Ok(None) => {}
             Err(error) => context.events.push_back(Event::Completed {
                 connection: id,
                 cookie,
@@ -129,7 +139,19 @@ impl Attachment {
         self.connections.get_count() == 0
             && (self.is_deleted
                 || (!self.connections.has_departures()
+                    && !self.queue.has_orphaned_writes()
                     && context.get_elapsed(self.closed_at) > LINGER_TIME))
+    }
+
+    /// Whether the config records which clients have left, and which may return to a later start.
+    pub fn is_stopped(&self) -> bool {
+        let view =
+            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
+        let has_records = !self.connections.has_client_with_id()
+            || self.last_report.as_ref().is_some_and(|report| {
+                report.is_stopping && self.config.has_recorded_clients(self.id, report)
+            });
+        self.is_deleted || (has_records && !self.connections.has_leaving_client(&view))
     }
 
     /// Fails the open connections, and returns those whose handshake must look the name up again.
@@ -196,6 +218,7 @@ impl Attachment {
             context.latencies.record_renewal(epoch, previous_at, context.now);
         }
         self.path_at = context.now;
+        self.writer_status = status.writer;
         let old_config = std::mem::replace(&mut self.config, status.config);
         if old_config.writer_generation != self.config.writer_generation {
             self.last_report.take_if(|report| report.has_requests());
@@ -205,7 +228,8 @@ impl Attachment {
                 self.needs_retransmit = true;
             }
         }
-        let view = RoleView { attachment: self.id, config: &self.config };
+        let view =
+            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
         self.connections.apply_config(context, &mut self.queue, &view);
         self.connections.expire_writes(context, &mut self.queue, &self.config, is_after_outage);
         self.admit_fenced_requests(context);
@@ -295,7 +319,8 @@ impl Attachment {
             return;
         }
         self.update_path(context);
-        let view = RoleView { attachment: self.id, config: &self.config };
+        let view =
+            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
         if let Some(status_at) = self.status_at {
             self.connections.finish_handshakes(context, &mut self.queue, &view, status_at);
         }
@@ -310,16 +335,17 @@ impl Attachment {
             }
             self.queue.start_reads(now, &mut send);
             if self.connections.is_writer() {
-                self.queue.start_writes(now, |id| self.connections.may_write(id), &mut send);
+                self.queue.start_writes(now, &mut self.connections, &mut send);
             }
         }
         if !self.connections.take_change() && self.last_report.is_some() {
             return;
         }
-        self.connections.start_probes(context, &self.queue, &view);
+        self.connections.start_probes(context, &mut self.queue, &view);
         let report = AttachmentReport {
             preferred_controller: self.choose_controller(context, preferred),
             machine: context.machine,
+            is_stopping: context.is_stopping,
             ..self.connections.build_report(&self.queue, &view)
         };
         if self.last_report.as_deref() != Some(&report) {
@@ -366,8 +392,10 @@ impl Attachment {
             self.replace_impaired_controller(context);
         }
         self.needs_retransmit |= has_status;
-        let view = RoleView { attachment: self.id, config: &self.config };
+        let view =
+            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
         self.connections.expire_departures(context.now, &view, has_status);
+        self.connections.mark_lasting_clients(context);
         self.flush(context, preferred);
         let Some(report) = self.last_report.clone() else { return };
         let is_urgent = report.has_requests() || self.status_at.is_none();

@@ -1,13 +1,17 @@
 //! The connections of one attachment: what the committed config lets each of them do, and what they
 //! ask of the writer role.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use super::queue::RequestQueue;
+use super::{
+    probe::Probe,
+    queue::{RequestQueue, WriteGate, WritePermission},
+    recent_writes::RecentWrites,
+};
 use crate::{
     AttachmentId, AttachmentReport, Claim, ClientId, CloseKind, ConnectedClient, ConnectionId,
-    ConnectionNumber, Departure, Event, IoError, MAX_CLIENT_COUNT, OpenedVolume, VolumeConfig,
-    context::Context,
+    ConnectionNumber, Departure, Event, IoError, LogIndex, MAX_CLIENT_COUNT, OpenedVolume,
+    VolumeConfig, WriterStatus, context::Context, timing::READER_SETTLE_TIME,
 };
 
 /// A departure without effect, and a closed attachment, stay this long in case a claim is on its way.
@@ -28,24 +32,15 @@ enum Access {
     Refused(IoError),
 }
 
-/// The data of a closed socket can arrive late, or wait unread in a paused node. The client may have
-/// rewritten it through another frontend. Without an ID only a probe, or the handshake, excludes that:
-/// it proves that the socket was open after any other writer last held the role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Probe {
-    Valid,
-    Needed,
-    /// `is_valid` holds if no other writer has held the role since the probe started.
-    Running {
-        is_valid: bool,
-    },
-    /// Good for a claim, so that a closed connection fences nobody. Writes need another probe.
-    Outdated,
-}
-
 #[derive(Clone, Debug, Hash)]
 struct Connection {
     client: ClientId,
+    /// See [`Claim::may_be_rival`].
+    may_be_rival: bool,
+    /// The connections of one client share a flow, by which reads are scheduled.
+    flow: u64,
+    /// When the handshake ended.
+    opened_at: Duration,
     /// Set until the handshake ends.
     opening_since: Option<Duration>,
     /// `None` until the controller issues it. The default for a client without an ID.
@@ -55,11 +50,18 @@ struct Connection {
     is_fenced: bool,
     is_silent: bool,
     has_held_role: bool,
+    has_read: bool,
+    has_sent_write: bool,
+    /// See [`ConnectedClient::needs_record`].
+    needs_record: bool,
+    was_refused: bool,
+    /// The client has left, and its writes may still take effect.
+    is_finishing_writes: bool,
 }
 
 impl Connection {
     fn may_write(&self) -> bool {
-        self.access == Access::Write && self.probe == Probe::Valid
+        self.access == Access::Write && self.probe.allows_writes()
     }
 
     fn compute_access(&self, view: &RoleView<'_>, is_fenced: bool) -> Access {
@@ -75,12 +77,17 @@ impl Connection {
         match (self.access, self.number.filter(|_| self.client.has_id())) {
             (Access::Closing | Access::Refused(IoError::Deleted), _) => self.access,
             (_, Some(_)) if is_fenced => refused,
-            (_, Some(number)) if writer.is_some_and(|writer| writer.connection == number) => {
+            (_, Some(number))
+                if writer.is_some_and(|writer| writer.connection == number)
+                    && number > view.config.get_client_floor(&self.client) =>
+            {
                 Access::Write
             }
             // The process was proven dead, and its socket lives on, as in the kernel's NBD client.
             (Access::Write | Access::Refused(_), Some(_)) if is_released_process() => refused,
-            (_, Some(number)) if number <= view.config.connection_floor => Access::Superseded,
+            (_, Some(number)) if view.config.is_superseded(&self.client, number) => {
+                Access::Superseded
+            }
             (_, Some(_)) => Access::Claim,
             // Only a handover makes a fenced client the writer.
             (Access::Refused(_), None) if self.is_fenced && writer.is_some() => Access::Write,
@@ -99,19 +106,31 @@ impl Connection {
     }
 }
 
-/// The last committed config that a controller has sent to `attachment`.
+/// What a controller has last sent to `attachment`.
 pub(super) struct RoleView<'a> {
     pub attachment: AttachmentId,
     pub config: &'a VolumeConfig,
+    pub status: WriterStatus,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum RoleHolder {
+    /// This attachment's clients without an ID can share the role.
+    #[default]
+    NoneOrPlain,
+    OwnClientWithId,
+    OtherAttachment,
 }
 
 impl RoleView<'_> {
-    /// Whether the writer is one whose role this attachment's clients without an ID cannot share.
-    fn has_other_writer(&self) -> bool {
-        self.config.writer.as_ref().is_some_and(|writer| {
-            writer.attachment != self.attachment
-                || (!writer.clients.is_empty() && writer.clients.iter().all(ClientId::has_id))
-        })
+    fn get_role_holder(&self) -> RoleHolder {
+        match &self.config.writer {
+            Some(writer) if writer.attachment != self.attachment => RoleHolder::OtherAttachment,
+            Some(writer) if writer.clients.iter().any(ClientId::has_id) => {
+                RoleHolder::OwnClientWithId
+            }
+            _ => RoleHolder::NoneOrPlain,
+        }
     }
 }
 
@@ -122,28 +141,43 @@ struct PendingDeparture {
     closed_at: Duration,
     /// The connection closed with a write waiting, so a proposed config may give it the role.
     has_claim: bool,
+    /// This or an earlier closed connection of the client has sent a write.
+    has_sent_write: bool,
     /// It can take effect at any time now, so the client's new connections wait for that.
     is_reported: bool,
 }
 
 impl PendingDeparture {
-    /// Whether `connection` shows that the client has not left.
+    /// Whether another connection shows that the client has not left.
     ///
-    /// With an ID, that is the open writing connection, if a later one disconnects without a write: a
-    /// tool with the guest's options does that. So does a client that has reconnected, but the end of
-    /// its old connection is then seen within [`LINGER_TIME`], or else the NBD_CMD_DISC is lost.
-    fn is_contradicted_by(&self, connection: &Connection) -> bool {
-        let departure = &self.departure;
-        let is_earlier_writer = || {
-            !departure.is_writer_disconnect
-                && connection.has_held_role
-                && matches!(connection.access, Access::Write | Access::Refused(_))
-                && !connection.is_silent
-                && connection.number < Some(departure.connection)
+    /// With an ID, that is a connection in use, if another disconnects without a write: a tool with
+    /// the guest's options does that. So does a client that has reconnected, but the end of its old
+    /// connection is then seen within [`LINGER_TIME`], or else the NBD_CMD_DISC is lost.
+    fn is_contradicted(
+        &self,
+        connections: &BTreeMap<ConnectionId, Connection>,
+        view: &RoleView<'_>,
+    ) -> bool {
+        let Departure { client, is_writer_disconnect, .. } = &self.departure;
+        let mut others = connections.values().filter(|other| other.client.may_be(client));
+        let is_in_use = |other: &Connection| {
+            let is_active = match other.access {
+                Access::Write | Access::Refused(_) => other.has_held_role,
+                access => access == Access::Claim && other.has_read,
+            };
+            is_active && !other.is_silent
         };
+        let is_connected_elsewhere = view.status.is_writer_connected_elsewhere
+            && view.config.writer.as_ref().is_some_and(|writer| writer.has_client(client));
         !self.is_reported
-            && (!departure.client.has_id() || is_earlier_writer())
-            && connection.client.may_be(&departure.client)
+            && match client.has_id() {
+                true => !is_writer_disconnect && (is_connected_elsewhere || others.any(is_in_use)),
+                // Another process at that address may only be reading.
+                false => others.any(|other| {
+                    !(self.has_sent_write && client.is_remote() && other.access == Access::Write)
+                        || other.has_sent_write
+                }),
+            }
     }
 }
 
@@ -154,6 +188,10 @@ pub(super) struct Connections {
     /// Of the last config: its `writer_generation`, and its grant if that is this attachment's.
     writer_generation: u64,
     grant: Option<u64>,
+    /// Of the last status.
+    role_holder: RoleHolder,
+    commit_index: LogIndex,
+    recent_writes: RecentWrites,
     /// Since when the role has been seen to be taken.
     blocked_since: Option<Duration>,
     /// The report or the probes may have to change. Steady requests never set this.
@@ -161,16 +199,25 @@ pub(super) struct Connections {
 }
 
 impl Connections {
-    pub fn add(&mut self, now: Duration, id: ConnectionId, client: ClientId) {
+    pub fn add(&mut self, now: Duration, id: ConnectionId, client: ClientId, is_pinned: bool) {
+        let sibling = self.connections.values().find(|other| other.client == client);
         let connection = Connection {
+            may_be_rival: is_pinned && client.has_id() && !client.is_one_process(),
+            flow: sibling.map_or(id.0, |sibling| sibling.flow),
+            opened_at: now,
             number: (!client.has_id()).then(ConnectionNumber::default),
             client,
             opening_since: Some(now),
             access: Access::Claim,
-            probe: Probe::Valid,
+            probe: Probe::default(),
             is_fenced: false,
             is_silent: false,
             has_held_role: false,
+            has_read: false,
+            has_sent_write: false,
+            needs_record: false,
+            was_refused: false,
+            is_finishing_writes: false,
         };
         self.connections.insert(id, connection);
         self.is_changed = true;
@@ -187,6 +234,7 @@ impl Connections {
             opening_since: None,
             number: Some(number),
             has_held_role,
+            mut has_sent_write,
             ..
         }) = self.connections.remove(&id)
         else {
@@ -196,8 +244,10 @@ impl Connections {
         let has_claim = has_writes && !has_held_role;
         if !client.has_id() && (has_held_role || has_claim) {
             // The last writing connection decides how the client leaves.
-            self.departures
-                .retain(|pending| pending.is_reported || pending.departure.client != client);
+            let earlier = self
+                .departures
+                .extract_if(.., |it| !it.is_reported && it.departure.client == client);
+            earlier.for_each(|pending| has_sent_write |= pending.has_sent_write);
         }
         let is_departure = match client.has_id() {
             true => is_disconnect,
@@ -213,6 +263,7 @@ impl Connections {
                 departure,
                 closed_at: now,
                 has_claim,
+                has_sent_write,
                 is_reported: false,
             });
         }
@@ -224,6 +275,19 @@ impl Connections {
 
     pub fn has_client(&self, client: &ClientId) -> bool {
         self.connections.values().any(|connection| connection.client.may_be(client))
+    }
+
+    pub fn has_client_with_id(&self) -> bool {
+        self.connections.values().any(|it| it.client.has_id() && it.opening_since.is_none())
+    }
+
+    /// Whether the writes or the departure of a closed connection have yet to take effect.
+    pub fn has_leaving_client(&self, view: &RoleView<'_>) -> bool {
+        self.connections.values().any(|connection| connection.is_finishing_writes)
+            || self.departures.iter().any(|pending| {
+                pending.departure.has_effect(view.attachment, view.config)
+                    && !pending.is_contradicted(&self.connections, view)
+            })
     }
 
     pub fn has_departures(&self) -> bool {
@@ -246,10 +310,6 @@ impl Connections {
         })
     }
 
-    pub fn may_write(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(Connection::may_write)
-    }
-
     fn update_connection(&mut self, id: ConnectionId, update: impl FnOnce(&mut Connection)) {
         self.connections.get_mut(&id).map(update);
         self.is_changed = true;
@@ -263,30 +323,46 @@ impl Connections {
         self.update_connection(id, |connection| connection.is_silent = is_silent);
     }
 
-    pub fn finish_probe(&mut self, id: ConnectionId) {
-        self.update_connection(id, |connection| {
-            if let Probe::Running { is_valid } = connection.probe {
-                connection.probe = if is_valid { Probe::Valid } else { Probe::Outdated };
-            }
-        });
+    pub fn set_finishing_writes(&mut self, id: ConnectionId, is_finishing: bool) {
+        self.update_connection(id, |connection| connection.is_finishing_writes = is_finishing);
     }
 
-    /// Returns whether a request of connection `id` goes into `queue`, or its error.
+    pub fn finish_probe(&mut self, id: ConnectionId) {
+        self.update_connection(id, |connection| connection.probe.finish());
+    }
+
+    /// Has the config record the clients that stay, and those that may return after this process.
+    pub fn mark_lasting_clients(&mut self, context: &Context) {
+        for connection in self.connections.values_mut().filter(|it| !it.needs_record) {
+            connection.needs_record = context.get_elapsed(connection.opened_at)
+                >= READER_SETTLE_TIME
+                || (context.is_stopping && connection.client.has_id());
+            connection.needs_record &= connection.opening_since.is_none();
+            self.is_changed |= connection.needs_record;
+        }
+    }
+
+    /// Returns the flow of a request of connection `id` if it goes into `queue`, or its error.
     pub fn admit_request(
         &mut self,
         context: &mut Context,
         queue: &mut RequestQueue,
         id: ConnectionId,
         is_write: bool,
-    ) -> Result<bool, IoError> {
-        let Some(connection) = self.connections.get_mut(&id) else { return Ok(false) };
+    ) -> Result<Option<u64>, IoError> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(None) };
         match connection.access {
             Access::Refused(error) => return Err(error),
             Access::ReadOnly if is_write => return Err(IoError::NotWriter),
             Access::Superseded if is_write => connection.close(context, queue, id),
             _ => self.is_changed |= is_write && !connection.may_write(),
         }
-        Ok(connection.access != Access::Closing)
+        connection.has_sent_write |= is_write;
+        if !is_write && !std::mem::replace(&mut connection.has_read, true) {
+            connection.needs_record |= connection.client.has_id();
+            self.is_changed = true;
+        }
+        Ok((connection.access != Access::Closing).then_some(connection.flow))
     }
 
     /// Fails the open connections, and removes and returns those in their handshake.
@@ -314,8 +390,22 @@ impl Connections {
         view: &RoleView<'_>,
         status_at: Duration,
     ) {
+        if self.connections.values().all(|connection| connection.opening_since.is_none()) {
+            return;
+        }
+        let is_writer = |it: &Connection| {
+            view.config.writer.as_ref().is_some_and(|writer| writer.has_client(&it.client))
+        };
+        let finishing = self.connections.values().filter(|other| other.is_finishing_writes);
+        let has_finishing = finishing.clone().next().is_some();
+        let has_finishing_writer = finishing.clone().any(is_writer);
         let mut is_any_opened = false;
         for (id, connection) in &mut self.connections {
+            // A rival's writes wait for the writer, so the writer must not wait for them.
+            let must_wait = match connection.client.has_id() && is_writer(connection) {
+                true => has_finishing_writer,
+                false => has_finishing,
+            };
             // A client that has disconnected and returns at once must not meet its old fence.
             let is_ending_fence = |PendingDeparture { departure, is_reported, .. }: &_| {
                 (*is_reported || departure.client.has_id())
@@ -327,10 +417,12 @@ impl Connections {
             // A reconnecting client resends its writes, and an old copy must not land after them.
             if connection.opening_since.is_some_and(|since| since <= status_at)
                 && connection.number.is_some()
+                && !must_wait
                 && !queue.has_orphaned_writes()
                 && !self.departures.iter().any(is_ending_fence)
             {
-                connection.opening_since = None;
+                (connection.opening_since, connection.opened_at) = (None, context.now);
+                connection.probe = Probe::for_handshake(&self.recent_writes);
                 is_any_opened = true;
                 let VolumeConfig { volume, size_bytes, .. } = *view.config;
                 let result = Ok(OpenedVolume { volume, size_bytes });
@@ -355,8 +447,11 @@ impl Connections {
         let is_grant_kept = old_grant.is_some() && old_grant == self.grant;
         let old_generation =
             std::mem::replace(&mut self.writer_generation, config.writer_generation);
-        let are_probes_invalid = view.has_other_writer()
-            || (config.writer_generation > old_generation + 1 && !is_grant_kept);
+        let holders = [self.role_holder, view.get_role_holder()];
+        let has_missed_writer = config.writer_generation > old_generation + 1 && !is_grant_kept;
+        let has_foreign_writes = self.commit_index != view.status.commit_index
+            && (has_missed_writer || holders.contains(&RoleHolder::OtherAttachment));
+        (self.role_holder, self.commit_index) = (holders[1], view.status.commit_index);
         self.is_changed = true;
         self.departures.retain(|pending| {
             !pending.is_reported || pending.departure.has_effect(view.attachment, config)
@@ -366,12 +461,17 @@ impl Connections {
             if connection.opening_since.is_some() {
                 continue;
             }
-            if are_probes_invalid && !connection.client.has_id() {
-                connection.probe = match connection.probe {
-                    Probe::Valid => Probe::Needed,
-                    Probe::Running { .. } => Probe::Running { is_valid: false },
-                    other => other,
-                };
+            let client = &connection.client;
+            let has_rival_writes = connection.access != Access::Write
+                && (client.has_id() || holders.contains(&RoleHolder::OwnClientWithId))
+                && connection.probe.precedes_write(&self.recent_writes);
+            // Its claim would fence an idle source, even if this frontend has missed that one's writes.
+            let is_migration_target =
+                config.list_writing_clients().iter().any(|other| other.shares_id_with(client));
+            if (client.is_remote() || !client.has_id())
+                && (has_foreign_writes || has_rival_writes || is_migration_target)
+            {
+                connection.probe.invalidate();
             }
             let is_fenced = config.is_fenced(&connection.client);
             let mut access = connection.compute_access(view, is_fenced);
@@ -394,6 +494,14 @@ impl Connections {
                     queue.fail_connection(context, *id, error);
                 }
                 Access::ReadOnly => queue.refuse_queued_writes(context, |other, _| other == *id),
+                // The client may have died meanwhile, and its FIN may wait behind its unread writes.
+                Access::Write
+                    if connection.client.is_remote()
+                        && !connection.is_finishing_writes
+                        && queue.has_overdue_request(context.now, *id) =>
+                {
+                    connection.probe.invalidate()
+                }
                 Access::Superseded if queue.has_writes(*id) => {
                     connection.close(context, queue, *id)
                 }
@@ -418,14 +526,17 @@ impl Connections {
         let Some(writer) = &config.writer else { return };
         let since = *self.blocked_since.get_or_insert(context.now);
         let is_blocked = |connection: &Connection| {
+            let Connection { client, may_be_rival, .. } = connection;
             connection.access == Access::Claim
-                && !(connection.client.has_id() && writer.has_client(&connection.client))
+                && (*may_be_rival || !(client.has_id() && writer.has_client(client)))
         };
         if self.connections.values().any(is_blocked) {
             let (now, writer_wait) = (context.now, context.settings.writer_wait);
             queue.refuse_queued_writes(context, |id, submitted_at| {
-                now >= since.max(submitted_at) + writer_wait
-                    && self.connections.get(&id).is_some_and(is_blocked)
+                let is_expired = now >= since.max(submitted_at) + writer_wait;
+                let refused =
+                    self.connections.get_mut(&id).filter(|it| is_expired && is_blocked(it));
+                refused.map(|connection| connection.was_refused = true).is_some()
             });
         }
     }
@@ -439,7 +550,7 @@ impl Connections {
             }
             let is_lost = || {
                 pending.departure.client.has_id()
-                    && self.connections.values().any(|other| pending.is_contradicted_by(other))
+                    && pending.is_contradicted(&self.connections, view)
             };
             now <= pending.closed_at + LINGER_TIME
                 || (pending.departure.has_effect(view.attachment, view.config) && !is_lost())
@@ -454,17 +565,29 @@ impl Connections {
     pub fn start_probes(
         &mut self,
         context: &mut Context,
-        queue: &RequestQueue,
+        queue: &mut RequestQueue,
         view: &RoleView<'_>,
     ) {
         for (id, connection) in &mut self.connections {
-            let is_due = matches!(
-                (connection.probe, connection.access),
-                (Probe::Needed, Access::Claim) | (Probe::Needed | Probe::Outdated, Access::Write)
-            );
-            if is_due && queue.has_writes(*id) {
-                connection.probe = Probe::Running { is_valid: !view.has_other_writer() };
-                context.events.push_back(Event::Probe { connection: *id });
+            let Connection { probe, access, .. } = *connection;
+            let is_blocked = match access {
+                Access::Claim => !probe.allows_claim(),
+                Access::Write => !probe.allows_writes(),
+                _ => false,
+            };
+            if !is_blocked || !queue.has_writes(*id) {
+                continue;
+            }
+            if !probe.is_running() {
+                let has_rival = match connection.client.has_id() {
+                    true => access == Access::Claim && view.config.has_writer(),
+                    false => view.get_role_holder() != RoleHolder::NoneOrPlain,
+                };
+                let after = connection.probe.start(context.now, &self.recent_writes, !has_rival);
+                context.events.push_back(Event::Probe { connection: *id, after });
+            } else if connection.is_finishing_writes && connection.is_silent {
+                // Handshakes wait for these writes.
+                connection.close(context, queue, *id);
             }
         }
     }
@@ -475,7 +598,7 @@ impl Connections {
         for pending in &mut self.departures {
             if !pending.is_reported
                 && pending.departure.has_effect(view.attachment, view.config)
-                && !self.connections.values().any(|other| pending.is_contradicted_by(other))
+                && !pending.is_contradicted(&self.connections, view)
             {
                 // The client's writes in flight finish first.
                 pending.is_reported = !queue.has_orphaned_writes();
@@ -485,26 +608,45 @@ impl Connections {
                 report.departures.push(pending.departure.clone());
             }
         }
-        let mut silences: BTreeMap<&ClientId, bool> = BTreeMap::new();
+        for connection in self.connections.values_mut() {
+            if connection.access == Access::Write
+                && is_leaving(&self.departures, &connection.client)
+            {
+                (connection.access, connection.has_held_role) = (Access::Claim, false);
+            }
+        }
+        let mut clients: BTreeMap<&ClientId, ConnectedClient> = BTreeMap::new();
         for (id, connection) in &self.connections {
             let client = &connection.client;
-            *silences.entry(client).or_insert(true) &= connection.is_silent;
+            let connected = clients.entry(client).or_insert_with(|| ConnectedClient {
+                is_silent: true,
+                ..ConnectedClient::new(client.clone())
+            });
+            connected.is_silent &= connection.is_silent;
+            connected.needs_record |= connection.needs_record;
+            connected.was_refused |= connection.was_refused;
+            connected.last_connection = connected.last_connection.max(connection.number);
             let Some(number) = connection.number else {
                 report.unnumbered_connections.push(id.0);
                 continue;
             };
+            report.has_writing_connection |=
+                connection.access == Access::Write && !connection.is_silent;
             if connection.access == Access::Claim
-                && matches!(connection.probe, Probe::Valid | Probe::Outdated)
-                && !connection.is_silent
+                && connection.probe.allows_claim()
+                && (!connection.is_silent || connection.is_finishing_writes)
                 && !is_leaving(&self.departures, client)
                 && queue.has_writes(*id)
             {
-                report.claims.push(Claim { client: client.clone(), connection: number });
+                let may_be_rival = connection.may_be_rival;
+                report.claims.push(Claim {
+                    client: client.clone(),
+                    connection: number,
+                    may_be_rival,
+                });
             }
         }
-        report.clients = (silences.into_iter())
-            .map(|(client, is_silent)| ConnectedClient { client: client.clone(), is_silent })
-            .collect();
+        report.clients = clients.into_values().collect();
         if report.clients.len() > MAX_CLIENT_COUNT {
             let writer = view.config.writer.as_ref();
             report.clients.sort_by_cached_key(|ConnectedClient { client, .. }| {
@@ -519,6 +661,31 @@ impl Connections {
         report.claims.truncate(MAX_CLIENT_COUNT);
         report.departures.truncate(MAX_CLIENT_COUNT);
         report
+    }
+}
+
+impl WriteGate for Connections {
+    fn get_permission(&self, now: Duration, id: ConnectionId) -> WritePermission {
+        match self.connections.get(&id).filter(|connection| connection.access == Access::Write) {
+            Some(connection) if connection.may_write() => WritePermission::Granted,
+            Some(connection) if !connection.probe.is_overdue(now) => WritePermission::Pending,
+            _ => WritePermission::Denied,
+        }
+    }
+
+    fn try_start_write(&mut self, now: Duration, id: ConnectionId, blocks: &Range<u64>) -> bool {
+        let has_others = self.connections.len() > 1;
+        let Some(connection) = self.connections.get_mut(&id) else { return false };
+        // The close of a Unix socket is never late.
+        if connection.client.is_remote() {
+            connection.probe.check_write(&self.recent_writes, id, blocks);
+        }
+        if !connection.may_write() {
+            self.is_changed = true;
+        } else if has_others {
+            self.recent_writes.record_write(now, id, blocks);
+        }
+        connection.may_write()
     }
 }
 

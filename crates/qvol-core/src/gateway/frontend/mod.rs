@@ -3,7 +3,9 @@
 mod attachment;
 mod connections;
 mod pieces;
+mod probe;
 mod queue;
+mod recent_writes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,9 +14,9 @@ use std::{
 
 use self::attachment::Attachment;
 use crate::{
-    AttachmentStatus, ClientCheck, ClientId, CloseKind, ConnectionId, ControllerMessage, Event,
-    FrontendMessage, IoRequest, MAX_CLIENT_COUNT, Message, NodeId, SessionAddress, VolumeConfig,
-    VolumeId, Weight, context::Context,
+    AbsentClients, AttachmentStatus, ClientCheck, ClientId, ClientState, CloseKind, ConnectionId,
+    ControllerMessage, Event, FrontendMessage, IoRequest, MAX_CLIENT_COUNT, Message, NodeId,
+    SessionAddress, VolumeConfig, VolumeId, Weight, context::Context,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -32,12 +34,13 @@ impl Frontend {
         context: &mut Context,
         id: ConnectionId,
         client: ClientId,
+        is_pinned: bool,
         config: Arc<VolumeConfig>,
     ) {
         let volume = config.volume;
         let attachment =
             self.attachments.entry(volume).or_insert_with(|| Attachment::new(context, config));
-        attachment.add_connection(context, id, client);
+        attachment.add_connection(context, id, client, is_pinned);
         self.connections.insert(id, volume);
         self.dirty.insert(volume);
     }
@@ -78,6 +81,16 @@ impl Frontend {
         if let Some(attachment) = self.find_attachment(id) {
             attachment.connections.set_silent(id, is_silent);
         }
+    }
+
+    pub fn set_finishing_writes(&mut self, id: ConnectionId, is_finishing: bool) {
+        if let Some(attachment) = self.find_attachment(id) {
+            attachment.connections.set_finishing_writes(id, is_finishing);
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.attachments.values().all(Attachment::is_stopped)
     }
 
     fn find_attachment(&mut self, id: ConnectionId) -> Option<&mut Attachment> {
@@ -142,17 +155,21 @@ impl Frontend {
         &self,
         context: &mut Context,
         check: ClientCheck,
-        mut is_dead: impl FnMut(&ClientId) -> bool,
+        mut get_state: impl FnMut(&ClientId) -> ClientState,
     ) {
         let ClientCheck { next_hop, address, clients } = check;
         // The kernel's NBD client keeps the socket of a process that has exited.
         let attachment = self.attachments.get(&address.volume);
         let is_connected =
             |client| attachment.is_some_and(|attachment| attachment.connections.has_client(client));
-        let dead_clients = clients.iter().filter(|client| !is_connected(client) && is_dead(client));
-        let dead_clients: Vec<_> = dead_clients.take(MAX_CLIENT_COUNT).cloned().collect();
-        if !dead_clients.is_empty() {
-            let message = FrontendMessage::DeadClients(dead_clients);
+        let unconnected = clients.iter().filter(|client| !is_connected(client));
+        let mut states = Vec::from_iter(unconnected.map(|it| (it.clone(), get_state(it))));
+        states.sort_by_key(|(_, state)| *state != ClientState::Exited);
+        states.truncate(MAX_CLIENT_COUNT);
+        if !states.is_empty() {
+            let (incarnation, machine) = (context.incarnation, context.machine);
+            let message =
+                FrontendMessage::AbsentClients(AbsentClients { incarnation, machine, states });
             context.send(next_hop, Message::ToController(address, message));
         }
     }

@@ -19,6 +19,7 @@ pub(super) struct ReadPiece {
     pub index: usize,
     pub kind: ReadKind,
     pub bytes: Range<u64>,
+    pub flow: u64,
     pub share: PieceShare,
 }
 

@@ -10,13 +10,29 @@ use super::pieces::{
     PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write,
 };
 use crate::{
-    ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind, Write,
-    context::Context, is_overlapping,
+    BLOCK_BYTES, ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind,
+    Weight, Write, context::Context, flow::Scheduler, is_overlapping, timing::RETRANSMIT_INTERVAL,
 };
 
 /// In flight, for reads and for writes each. Enough for a 10 Gb link at 3 ms.
 const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_COUNT: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WritePermission {
+    Granted,
+    /// Expected soon, so later writes to the same blocks wait.
+    Pending,
+    Denied,
+}
+
+/// Decides which connection's writes may start.
+pub(super) trait WriteGate {
+    fn get_permission(&self, now: Duration, id: ConnectionId) -> WritePermission;
+
+    /// Called for a write that nothing else holds back. It starts if this returns true.
+    fn try_start_write(&mut self, now: Duration, id: ConnectionId, blocks: &Range<u64>) -> bool;
+}
 
 #[derive(Clone, Debug, Hash)]
 struct InFlight<Piece> {
@@ -49,7 +65,10 @@ impl<Piece> InFlight<Piece> {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RequestQueue {
     requests: BTreeMap<u64, Request>,
-    queued_reads: VecDeque<ReadPiece>,
+    /// By flow, so that no client waits for another's backlog.
+    queued_reads: Scheduler<u64, ReadPiece>,
+    /// These pass a full window of reads, which can wait long for a rate limit.
+    liveness_checks: VecDeque<ReadPiece>,
     queued_writes: VecDeque<WritePiece>,
     reads: BTreeMap<u64, InFlight<ReadPiece>>,
     writes: BTreeMap<u64, InFlight<WritePiece>>,
@@ -73,8 +92,8 @@ impl ReadPiece {
 
     fn to_message(&self, number: u64, is_retry: bool, now: Duration) -> FrontendMessage {
         let (offset, length) = (self.bytes.start, self.bytes.end - self.bytes.start);
-        let share = self.share.to_wire(now);
-        FrontendMessage::Read { number, kind: self.kind, offset, length, is_retry, share }
+        let (kind, flow, share) = (self.kind, self.flow, self.share.to_wire(now));
+        FrontendMessage::Read { number, kind, offset, length, is_retry, flow, share }
     }
 }
 
@@ -90,6 +109,7 @@ impl RequestQueue {
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
+        flow: u64,
         cookie: u64,
         io: IoRequest,
         size_bytes: u64,
@@ -112,12 +132,18 @@ impl RequestQueue {
                 }
                 ReadKind::Extents => PieceShare::new(false, 0, context.now),
             };
-            let piece =
-                ReadPiece { request: id, index: request.unanswered_count, kind, bytes, share };
-            // A window of reads can wait long for a rate limit.
+            let piece = ReadPiece {
+                request: id,
+                index: request.unanswered_count,
+                kind,
+                bytes,
+                flow,
+                share,
+            };
+            let cost = piece.get_reply_bytes() + BLOCK_BYTES;
             match piece.is_liveness_check() {
-                true => self.queued_reads.push_front(piece),
-                false => self.queued_reads.push_back(piece),
+                true => self.liveness_checks.push_back(piece),
+                false => self.queued_reads.push(flow, Weight::default(), cost, piece),
             }
             request.unanswered_count += 1;
         };
@@ -172,12 +198,14 @@ impl RequestQueue {
         }
     }
 
+    fn pop_startable_read(&mut self) -> Option<ReadPiece> {
+        let has_room = self.reads.len() < WINDOW_COUNT && self.read_bytes < WINDOW_BYTES;
+        let check = self.liveness_checks.pop_front_if(|_| self.reads.len() < 2 * WINDOW_COUNT);
+        check.or_else(|| Some(has_room.then(|| self.queued_reads.pop())??.1))
+    }
+
     pub fn start_reads(&mut self, now: Duration, mut send: impl FnMut(FrontendMessage)) {
-        while let Some(next) = self.queued_reads.front()
-            && ((self.reads.len() < WINDOW_COUNT && self.read_bytes < WINDOW_BYTES)
-                || (next.is_liveness_check() && self.reads.len() < 2 * WINDOW_COUNT))
-            && let Some(piece) = self.queued_reads.pop_front()
-        {
+        while let Some(piece) = self.pop_startable_read() {
             self.read_count += 1;
             let number = self.read_count * 2 + 1;
             self.read_bytes += piece.get_reply_bytes();
@@ -186,12 +214,12 @@ impl RequestQueue {
         }
     }
 
-    /// Starts the queued writes of the connections that `may_write`, but never a second write to a
+    /// Starts the queued writes that `gate` admits, but never a second write to a
     /// block: a retry of the first could then overwrite it.
     pub fn start_writes(
         &mut self,
         now: Duration,
-        may_write: impl Fn(ConnectionId) -> bool,
+        gate: &mut impl WriteGate,
         mut send: impl FnMut(FrontendMessage),
     ) {
         // The writes passed over keep their order against later ones, so that none starves.
@@ -206,13 +234,17 @@ impl RequestQueue {
             {
                 break;
             }
-            if !may_write(piece.connection) {
+            let permission = gate.get_permission(now, piece.connection);
+            if permission == WritePermission::Denied {
                 index += 1;
                 continue;
             }
             let mut busy =
                 passed_over.iter().chain(self.writes.values().map(|sent| &sent.piece.blocks));
-            if busy.any(|blocks| is_overlapping(blocks, &piece.blocks)) {
+            if permission == WritePermission::Pending
+                || busy.any(|blocks| is_overlapping(blocks, &piece.blocks))
+                || !gate.try_start_write(now, piece.connection, &piece.blocks)
+            {
                 passed_over.push(piece.blocks.clone());
                 index += 1;
             } else if let Some(piece) = self.queued_writes.remove(index) {
@@ -308,7 +340,7 @@ impl RequestQueue {
     pub fn refuse_queued_writes(
         &mut self,
         context: &mut Context,
-        must_fail: impl Fn(ConnectionId, Duration) -> bool,
+        mut must_fail: impl FnMut(ConnectionId, Duration) -> bool,
     ) {
         for piece in std::mem::take(&mut self.queued_writes) {
             let oldest = piece.superseded.first().unwrap_or(&piece.request);
@@ -349,11 +381,17 @@ impl RequestQueue {
         self.queued_writes.iter().chain(in_flight).any(|piece| piece.connection == connection)
     }
 
+    pub fn has_overdue_request(&self, now: Duration, connection: ConnectionId) -> bool {
+        let oldest = self.requests.values().find(|request| request.connection == connection);
+        oldest.is_some_and(|request| now >= request.submitted_at + RETRANSMIT_INTERVAL)
+    }
+
     /// Forgets the connection's requests. Its writes in flight go on until their outcome is known.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.requests.retain(|_, request| request.connection != connection);
         self.queued_writes.retain(|piece| piece.connection != connection);
-        self.queued_reads.retain(|piece| self.requests.contains_key(&piece.request));
+        self.queued_reads.retain(|_, piece| self.requests.contains_key(&piece.request));
+        self.liveness_checks.retain(|piece| self.requests.contains_key(&piece.request));
         for (_, sent) in
             self.reads.extract_if(.., |_, sent| !self.requests.contains_key(&sent.piece.request))
         {
@@ -382,7 +420,7 @@ mod tests {
         let mut context = Context::new(NodeId::from_name("a"), Settings::default(), 0, directory);
         let mut queue = RequestQueue::default();
         let mut list_started_kinds = |request| {
-            queue.submit(&mut context, ConnectionId(1), 0, request, 1 << 30);
+            queue.submit(&mut context, ConnectionId(1), 0, 0, request, 1 << 30);
             let mut kinds = Vec::new();
             queue.start_reads(Duration::ZERO, |message| {
                 if let FrontendMessage::Read { kind, .. } = message {

@@ -13,7 +13,7 @@ use crate::commands::admin::Output;
 pub struct HandoverArgs {
     #[command(flatten)]
     volume: SelectorArgs,
-    /// Let only this node write next. If one fenced client is connected there, it becomes the writer
+    /// Let only this node write next. Its only guest becomes the writer, even if it is fenced
     #[arg(long, value_name = "NODE")]
     to: Option<String>,
     /// Make this client the writer, even if it is fenced: its ID, or its name in `qvol volume show`.

@@ -2,17 +2,28 @@
 //!
 //! Timers only decide when a writer is displaced. Fences and connection numbers make that safe at any time.
 
+mod migration;
 mod numbering;
 mod presence;
+mod records;
 mod successor;
 
 use std::time::Duration;
 
-pub(super) use self::successor::Successor;
-use self::{numbering::Numbering, presence::Presence};
+use self::{
+    migration::find_migration_target,
+    numbering::Numbering,
+    presence::Presence,
+    records::{has_reader_left, may_writer_return},
+};
+pub(super) use self::{
+    migration::plan_inherited_fences, records::plan_records, successor::Successor,
+};
+use super::sessions::Sessions;
 use crate::{
-    AttachmentId, AttachmentReport, Claim, ClientId, Departure, Epoch, MAX_CLIENT_COUNT,
-    MAX_FENCE_COUNT, MachineId, NodeId, VolumeConfig, Writer, context::Context, flow::Backoff,
+    AbsentClients, AttachmentId, AttachmentReport, Claim, ClientId, ClientState, Departure, Epoch,
+    MAX_CLIENT_COUNT, MAX_FENCE_COUNT, MachineId, NodeId, VolumeConfig, Writer, context::Context,
+    flow::Backoff,
 };
 
 /// How long `handover --to` reserves the role. If the target is absent nobody writes meanwhile, so
@@ -103,6 +114,7 @@ impl WriterRole {
         config: &VolumeConfig,
         attachment: AttachmentId,
         report: &AttachmentReport,
+        sessions: &Sessions,
     ) -> Option<RoleChange> {
         if report.departures.is_empty() && report.claims.is_empty() {
             return None;
@@ -112,8 +124,14 @@ impl WriterRole {
         for departure in &report.departures {
             is_changed |= self.apply_departure(&mut change.draft, attachment, departure);
         }
+        self.follow_migration(context, config, &mut change.draft, sessions);
+        let has_left = |client: &ClientId| {
+            sessions.get_age(context, attachment) > context.settings.writer_timeout
+                && report.clients.iter().all(|it| it.is_silent || !it.client.may_be(client))
+        };
         for claim in &report.claims {
-            is_changed |= self.apply_claim(context, &mut change, attachment, report.machine, claim);
+            let claimant = Claimant { client: &claim.client, attachment, machine: report.machine };
+            is_changed |= self.apply_claim(context, &mut change, claimant, claim, has_left);
         }
         is_changed.then_some(change)
     }
@@ -141,14 +159,16 @@ impl WriterRole {
         &mut self,
         context: &Context,
         change: &mut RoleChange,
-        attachment: AttachmentId,
-        machine: MachineId,
-        &Claim { ref client, connection }: &Claim,
+        claimant: Claimant<'_>,
+        &Claim { connection, may_be_rival, .. }: &Claim,
+        has_left: impl Fn(&ClientId) -> bool,
     ) -> bool {
+        let Claimant { client, attachment, machine } = claimant;
         let (draft, last_number) = (&mut change.draft, self.numbering.get_last_number());
-        if (client.has_id() && connection <= draft.connection_floor)
+        if (client.has_id() && draft.is_superseded(client, connection))
             || connection > last_number
             || draft.is_fenced(client)
+            || (draft.has_fence(client) && !self.presence.is_silent(context))
             || self.find_reservation(context.now).is_some_and(|to| to != attachment.frontend)
         {
             return false;
@@ -159,13 +179,21 @@ impl WriterRole {
             machine,
             connection,
             grant: draft.writer_generation,
+            stopped_attachment: None,
         };
         if let Some(old) = draft.writer.clone() {
-            let claimant = Claimant { client, attachment, machine };
-            let is_kept = |member: &ClientId| claimant.may_share_with(&old, member);
-            let kept_count = old.clients.iter().filter(|member| is_kept(member)).count();
-            let displaced_count = old.clients.len() - kept_count;
             let is_member = old.has_client(client);
+            let is_full = !is_member
+                && old.clients.len() >= MAX_CLIENT_COUNT
+                && old.clients.iter().all(|member| claimant.may_share_with(&old, member));
+            // It is fenced to make room, and the others go on.
+            let evicted = old.clients.iter().find(|member| is_full && has_left(member));
+            let is_kept = |member: &ClientId| {
+                claimant.may_share_with(&old, member) && Some(member) != evicted
+            };
+            let kept_count = old.clients.iter().filter(|member| is_kept(member)).count();
+            let fenced_count = old.clients.len() - kept_count;
+            let displaced_count = fenced_count - usize::from(evicted.is_some());
             let is_joining =
                 !client.has_id() && displaced_count == 0 && old.attachment == attachment;
             let is_continuing = match is_member {
@@ -174,12 +202,13 @@ impl WriterRole {
             };
             let reason = self.find_displacement_reason(context, &old, &claimant);
             if (is_joining && is_member)
+                || (is_member && may_be_rival && self.presence.has_writing_connection(context.now))
                 || (!is_continuing && reason.is_none())
                 || (!is_member && kept_count >= MAX_CLIENT_COUNT)
             {
                 return false;
             }
-            if let Err(error) = check_fence_room(draft, displaced_count) {
+            if let Err(error) = check_fence_room(draft, fenced_count) {
                 if !std::mem::replace(&mut self.has_logged_refusal, true) {
                     tracing::error!(volume = draft.name, %client, "refusing a writer: {error}");
                 }
@@ -197,8 +226,7 @@ impl WriterRole {
         if !new.has_client(client) {
             new.clients.push(client.clone());
         }
-        draft.writer = Some(new);
-        draft.connection_floor = draft.connection_floor.max(connection);
+        self.grant_role(draft, new);
         self.reset_for_new_writer(context.now, Some(attachment));
         true
     }
@@ -235,58 +263,79 @@ impl WriterRole {
         self.check_backoff.reset();
     }
 
-    /// Returns the recorded clients that may be dead, if it is time to ask, each with the attachment
-    /// through which it wrote.
+    /// Returns the recorded clients that may have left, if it is time to ask, each with its last
+    /// attachment. `has_session` tells which attachments the controller hears.
     pub fn list_due_checks<'a>(
         &mut self,
         context: &Context,
         config: &'a VolumeConfig,
+        has_session: impl Fn(AttachmentId) -> bool,
     ) -> Vec<(&'a ClientId, Option<AttachmentId>)> {
         let writer = config.writer.as_ref().filter(|writer| {
             self.presence.find_frontend(context).is_none()
                 || writer.clients.len() >= MAX_CLIENT_COUNT
         });
-        let interval = if writer.is_some() { WRITER_CHECK_INTERVAL } else { FENCE_CHECK_INTERVAL };
-        if (writer.is_none() && config.fenced_clients.is_empty())
+        let mut readers = config.readers.iter().filter(|it| !has_session(it.attachment)).peekable();
+        let is_urgent = writer.is_some() || readers.peek().is_some();
+        // Each answer renews the role of a writer that has yet to reconnect.
+        let urgent_interval = WRITER_CHECK_INTERVAL.min(context.settings.writer_timeout / 3);
+        let interval = if is_urgent { urgent_interval } else { FENCE_CHECK_INTERVAL };
+        if (!is_urgent && config.fenced_clients.is_empty())
             || !self.check_backoff.try_attempt(context.now, interval)
         {
             return Vec::new();
         }
         let members = writer.into_iter().flat_map(|writer| {
-            writer.clients.iter().map(|client| (client, Some(writer.attachment)))
+            let attachment = writer.stopped_attachment.or(Some(writer.attachment));
+            (writer.clients.iter())
+                .filter(|it| writer.stopped_attachment.is_some() || it.get_process().is_some())
+                .map(move |client| (client, attachment))
         });
-        let fenced = config.fenced_clients.iter().map(|fence| (&fence.client, fence.attachment));
-        members.chain(fenced).filter(|(client, _)| client.get_process().is_some()).collect()
+        let readers = readers.map(|reader| (&reader.client, Some(reader.attachment)));
+        let fenced = (config.fenced_clients.iter())
+            .filter(|fence| fence.client.get_process().is_some())
+            .map(|fence| (&fence.client, fence.attachment));
+        members.chain(readers).chain(fenced).collect()
     }
 
-    /// Ends the role and the fences of the clients that `frontend` has proven dead. `has_claim` holds
-    /// if one of its own clients waits for the role.
-    pub fn plan_deaths(
-        &self,
+    /// Ends the role and the fences of the clients that the frontend of `attachment` has proven dead,
+    /// and forgets its readers that have left.
+    pub fn plan_absences(
+        &mut self,
         context: &Context,
         config: &VolumeConfig,
-        frontend: NodeId,
-        has_claim: bool,
-        dead_clients: &[ClientId],
+        attachment: AttachmentId,
+        sessions: &Sessions,
+        absent: &AbsentClients,
     ) -> Option<RoleChange> {
+        let (frontend, has_claim) = (attachment.frontend, sessions.has_claim(attachment));
+        if config.writer.as_ref().is_some_and(|writer| may_writer_return(writer, frontend, absent))
+        {
+            self.presence.record_expected_return(context.now);
+        }
+        let exited = absent.states.iter().filter(|(_, state)| *state == ClientState::Exited);
+        let dead_clients = Vec::from_iter(exited.map(|(client, _)| client.clone()));
         let mut change = RoleChange::new(config);
         let draft = &mut change.draft;
+        draft.readers.retain(|reader| !has_reader_left(reader, frontend, absent));
         // The kernel's NBD client keeps the socket of a process that has exited, and only the
         // writer's own frontend sees that socket. Another's proof must not end a sole writer's role.
         let own_frontend = config.writer.as_ref().map(|writer| writer.attachment.frontend);
         let is_decisive = match self.presence.find_frontend(context) {
             Some(connected) => connected == frontend,
-            None => {
-                own_frontend == Some(frontend)
-                    || (has_claim && !self.presence.is_awaiting_report(context.now))
-            }
+            None => own_frontend == Some(frontend) || (has_claim && self.presence.is_gone(context)),
         };
         if is_decisive {
             draft.release_clients(|client| dead_clients.contains(client));
+            let members = config.list_writing_clients().iter();
+            self.supersede_connections(draft, members.filter(|it| dead_clients.contains(it)));
         }
-        self.remove_fences(draft, dead_clients);
-        (draft.writer != config.writer || draft.fenced_clients != config.fenced_clients)
-            .then_some(change)
+        self.remove_fences(draft, &dead_clients);
+        self.follow_migration(context, config, draft, sessions);
+        if draft.writer == config.writer && draft.fenced_clients == config.fenced_clients {
+            draft.writer_generation = config.writer_generation;
+        }
+        (draft != config).then_some(change)
     }
 
     /// Ends the fences of `dead_clients` on an operator's word.
@@ -308,10 +357,73 @@ impl WriterRole {
     }
 
     fn remove_fences(&self, draft: &mut VolumeConfig, dead_clients: &[ClientId]) {
-        draft.fenced_clients.retain(|fence| !dead_clients.contains(&fence.client));
-        // A dead client's write may still be on its way.
-        if dead_clients.iter().any(ClientId::has_id) {
-            draft.connection_floor = self.numbering.get_last_number();
+        let removed = draft.fenced_clients.extract_if(.., |it| dead_clients.contains(&it.client));
+        let removed = Vec::from_iter(removed.map(|fence| fence.client));
+        self.supersede_connections(draft, removed.iter());
+    }
+
+    /// Refuses the writes of `clients` that may still be on their way.
+    fn supersede_connections<'a>(
+        &self,
+        draft: &mut VolumeConfig,
+        clients: impl Iterator<Item = &'a ClientId>,
+    ) {
+        for client in clients.filter(|client| client.has_id()) {
+            draft.raise_client_floor(Some(client.clone()), self.numbering.get_last_number());
+        }
+    }
+
+    fn grant_role(&self, draft: &mut VolumeConfig, writer: Writer) {
+        let is_plain = !writer.clients.iter().any(ClientId::has_id);
+        draft
+            .fenced_clients
+            .retain(|fence| !(fence.is_inherited && writer.has_client(&fence.client)));
+        draft.set_writer(writer);
+        // A plain connection has no number that would supersede those held by a proxy.
+        if is_plain {
+            draft.raise_client_floor(None, self.numbering.get_last_number());
+        }
+    }
+
+    /// Makes `successor` the writer of `draft`, if it is a client. `config` precedes `draft`.
+    fn appoint_client(
+        &mut self,
+        config: &VolumeConfig,
+        draft: &mut VolumeConfig,
+        successor: Successor<'_>,
+    ) {
+        let Successor::Client { client, attachment, machine, connection } = successor else {
+            return;
+        };
+        let connection = connection.unwrap_or_else(|| self.numbering.issue_number());
+        let (clients, grant) = (vec![client.clone()], draft.writer_generation);
+        let stopped_attachment = None;
+        self.grant_role(
+            draft,
+            Writer { attachment, clients, machine, connection, grant, stopped_attachment },
+        );
+        // A write that it sent while it could not write may be late. A process's never is.
+        if client.get_process().is_none()
+            && (config.is_fenced(client) || config.is_superseded(client, connection))
+        {
+            self.supersede_connections(draft, [client].into_iter());
+        }
+    }
+
+    /// Passes the role on, if the writer of `config` has left `draft` and has migrated.
+    fn follow_migration(
+        &mut self,
+        context: &Context,
+        config: &VolumeConfig,
+        draft: &mut VolumeConfig,
+        sessions: &Sessions,
+    ) {
+        if config.has_writer()
+            && !draft.has_writer()
+            && let Some(target) = find_migration_target(context, config, sessions)
+        {
+            self.reset_for_new_writer(context.now, None);
+            self.appoint_client(config, draft, target);
         }
     }
 
@@ -341,13 +453,8 @@ impl WriterRole {
         self.reset_for_new_writer(context.now, None);
         if let Successor::Frontend(to) = successor {
             self.reservation = Some((to, context.now + RESERVATION_DURATION));
-        } else if let Successor::Client { client, attachment, machine } = successor {
-            // A write that the client sent while it was fenced may still be on its way.
-            let connection = self.numbering.issue_number();
-            let (clients, grant) = (vec![client.clone()], draft.writer_generation);
-            draft.writer = Some(Writer { attachment, clients, machine, connection, grant });
-            draft.connection_floor = connection;
         }
+        self.appoint_client(config, draft, successor);
         change.description = Some(format!("handed over to {target}"));
         Ok(change)
     }

@@ -54,7 +54,7 @@ impl Numbering {
         self.last_number
     }
 
-    pub(super) fn get_last_number(&self) -> ConnectionNumber {
+    pub fn get_last_number(&self) -> ConnectionNumber {
         self.last_number
     }
 }

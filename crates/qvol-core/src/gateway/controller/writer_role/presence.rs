@@ -5,14 +5,12 @@ use std::time::Duration;
 use crate::{
     AttachmentId, AttachmentReport, NodeId, Writer,
     context::Context,
-    timing::{LEASE_INTERVAL, from_millis},
+    timing::{CONNECTED_TIMEOUT, from_millis},
 };
 
 /// The source of a post-copy migration yields after this long without a write. A busy guest keeps the
 /// role against a second start with the same options.
 const IDLE_DELAY: Duration = from_millis(500);
-/// A writer counts as connected until two reports are missing.
-const CONNECTED_TIMEOUT: Duration = LEASE_INTERVAL.saturating_mul(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum State {
@@ -35,18 +33,30 @@ pub(in crate::gateway::controller) struct Presence {
     written_at: Duration,
     /// The last report from a frontend that would have passed the writer's requests on.
     reported_at: Duration,
+    /// Until when the connection that holds the role counts as open.
+    connection_expiry: Option<Duration>,
 }
 
 impl Presence {
     /// For a new writer, or a new controller. `attachment` is where the writer is known to be connected.
     pub(super) fn new(now: Duration, attachment: Option<AttachmentId>) -> Self {
         let state = attachment.map_or(State::Unknown, State::Connected);
-        Self { state, alive_at: now, other_sighting: None, written_at: now, reported_at: now }
+        Self {
+            state,
+            alive_at: now,
+            other_sighting: None,
+            written_at: now,
+            reported_at: now,
+            connection_expiry: Some(now + CONNECTED_TIMEOUT),
+        }
     }
 
     /// Call this while the volume is unavailable: the writer could not have been heard.
     pub fn restart_timers(&mut self, now: Duration) {
         (self.alive_at, self.written_at) = (now, now);
+        if let Some(expiry) = &mut self.connection_expiry {
+            *expiry = (now + CONNECTED_TIMEOUT).max(*expiry);
+        }
         if let Some((_, seen_at)) = &mut self.other_sighting {
             *seen_at = now;
         }
@@ -102,9 +112,32 @@ impl Presence {
         (context.get_elapsed(self.alive_at) < CONNECTED_TIMEOUT).then_some(attachment.frontend)
     }
 
-    /// Whether the writer's frontend may still be on its way to a new controller.
-    pub(super) fn is_awaiting_report(&self, now: Duration) -> bool {
-        self.state == State::Unknown && now < self.alive_at + CONNECTED_TIMEOUT
+    /// Whether the writer's frontend has no connection of it, or has not said so for too long.
+    pub(super) fn is_gone(&self, context: &Context) -> bool {
+        self.state == State::Absent || self.is_silent(context)
+    }
+
+    /// Whether another frontend than `frontend` has a connection with the writer's identity.
+    pub fn is_connected_elsewhere(&self, context: &Context, frontend: NodeId) -> bool {
+        let other =
+            self.other_sighting.filter(|(_, at)| context.get_elapsed(*at) < CONNECTED_TIMEOUT);
+        let frontends = [self.find_frontend(context), other.map(|(other, _)| other.frontend)];
+        frontends.into_iter().flatten().any(|other| other != frontend)
+    }
+
+    /// The writer's frontend has restarted, and has no sign that the writer has left.
+    pub(super) fn record_expected_return(&mut self, now: Duration) {
+        (self.alive_at, self.reported_at) = (now, now);
+        self.state = State::Absent;
+    }
+
+    /// Takes the word of the writer's frontend, given under the current config.
+    pub fn record_writing_connection(&mut self, context: &Context, is_open: bool) {
+        self.connection_expiry = is_open.then_some(context.now + context.settings.writer_timeout);
+    }
+
+    pub(super) fn has_writing_connection(&self, now: Duration) -> bool {
+        self.connection_expiry > Some(now)
     }
 
     pub(super) fn is_silent(&self, context: &Context) -> bool {
@@ -121,7 +154,10 @@ impl Presence {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClientId, ConnectedClient};
+    use crate::{
+        ClientId, ConnectedClient, Settings, discovery::directory::Directory,
+        timing::LEASE_INTERVAL,
+    };
 
     #[test]
     fn a_new_controller_awaits_the_first_report_of_the_writers_frontend() {
@@ -129,10 +165,14 @@ mod tests {
             [1, 2].map(|id| AttachmentId { frontend: NodeId(id), ..Default::default() });
         let writer = Writer { attachment: own, ..Default::default() };
         let mut presence = Presence::new(Duration::ZERO, None);
-        assert!(!presence.is_awaiting_report(CONNECTED_TIMEOUT));
-        for (attachment, expected) in [(other, true), (own, false)] {
+        let directory = Directory::new(Default::default());
+        let mut context = Context::new(NodeId(3), Settings::default(), 0, directory);
+        context.now = context.settings.writer_timeout + LEASE_INTERVAL;
+        assert!(presence.is_gone(&context));
+        context.now = LEASE_INTERVAL;
+        for (attachment, expected) in [(other, false), (own, true)] {
             presence.record_report(LEASE_INTERVAL, &writer, attachment, &Default::default());
-            assert_eq!(presence.is_awaiting_report(LEASE_INTERVAL), expected);
+            assert_eq!(presence.is_gone(&context), expected);
         }
     }
 
@@ -145,7 +185,7 @@ mod tests {
         let writer =
             Writer { attachment: new, clients: vec![client.clone()], ..Default::default() };
         let build_report = |is_silent| AttachmentReport {
-            clients: vec![ConnectedClient { client: client.clone(), is_silent }],
+            clients: vec![ConnectedClient { is_silent, ..ConnectedClient::new(client.clone()) }],
             ..Default::default()
         };
         let (start, end) = (Duration::ZERO, Duration::from_secs(60));

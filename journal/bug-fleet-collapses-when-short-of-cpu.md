@@ -70,7 +70,7 @@ packets. Left to try: leases that state their own duration, so that a starved no
 
 | Nodes, cores | 63c5d30: writable after | Route changes | Fixed: writable after | Route changes |
 |---|---|---|---|---|
-| 19, 1 | Failed earlier; 17.7 s | 29, 565 | 8.2, 6.2 s | 0 |
+| 19, 1 | Failed earlier; 17.7, 10.5 s | 29, 565, 207 | 8.2, 6.2, 7.2 s | 0 |
 | 38, 2 | Failed earlier, three times | 146, 125, 36 | **10.8**, 8.0, 8.7 s | 0 |
 | 50, 2 | Failed earlier, three times | 28, 167, 76 | **17.6, 16.5, 13.3 s** | 0 |
 

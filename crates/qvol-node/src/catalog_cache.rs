@@ -42,17 +42,23 @@ fn decode_catalog(bytes: &[u8]) -> Option<CatalogCopy> {
     let (checksum, body) = rest.split_first_chunk()?;
     match magic {
         _ if u32::from_le_bytes(*checksum) != compute_checksum(body) => None,
-        MAGIC => postcard::from_bytes(body).ok(),
+        MAGIC => decode_body(body),
         VERSION_2_MAGIC => {
-            let (hosts, volumes, rivals) = postcard::from_bytes(body).ok()?;
+            let (hosts, volumes, rivals) = decode_body(body)?;
             Some(CatalogCopy { hosts, volumes, rivals, ..CatalogCopy::default() })
         }
         VERSION_1_MAGIC => {
-            let (hosts, volumes) = postcard::from_bytes(body).ok()?;
+            let (hosts, volumes) = decode_body(body)?;
             Some(CatalogCopy { hosts, volumes, ..CatalogCopy::default() })
         }
         _ => None,
     }
+}
+
+/// The checksum does not cover the version, but a body of another version has another length.
+fn decode_body<T: serde::de::DeserializeOwned>(body: &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(body).ok()?;
+    rest.is_empty().then_some(value)
 }
 
 /// Replaces the file atomically. After a power loss it may be the previous one, which is harmless.

@@ -110,3 +110,22 @@ def postcopy_within_one_host():
     wait_until_running(destination)
     output = destination.run_io("aio_write 1M 4k")
     check_promise(is_successful(output), f"the destination's write gave {output!r}")
+
+
+@register_case()
+def fence_during_migration():
+    """The source is fenced after the destination's handshake."""
+    cluster = DevCluster()
+    cluster.create_volume()
+    source = start_guest(cluster, "node1")
+    source.complete_io("aio_write 1M 4k")
+    destination = start_guest(cluster, "node2", "-incoming", "defer")
+    cluster.run_cli("volume handover disk")
+    cluster.write_block("node3")
+    start_migration(source, destination)
+    wait_until_running(destination)
+    source.quit_process()
+    output = destination.run_io("aio_write 1M 4k")
+    check_promise(
+        "not permitted" in output, f"the fenced guest's write gave {output!r}"
+    )

@@ -177,3 +177,19 @@ def store_restore_after_delete_without_majority():
         result.returncode == 0,
         f"70 s after the restore, a create of the deleted name says {result.text!r}",
     )
+
+
+@register_case()
+def plain_name_without_any_witness():
+    """The store and every host that knows the new volume are down when the deleted one's hosts return."""
+    cluster = DevCluster(6, {"wal_size": "8MiB"}, "--store etcd")
+    old_id = cluster.create_volume()
+    cluster.write_block("node1", "deleted")
+    cluster.kill_nodes(*FIRST_HOSTS)
+    cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
+    cluster.create_volume(nodes=LAST_HOSTS)
+    cluster.run_cli("dev store kill")
+    cluster.kill_nodes(*LAST_HOSTS)
+    cluster.start_nodes(*FIRST_HOSTS)
+    label = cluster.try_read_label("node2", timeout=40)
+    check_promise(label != "deleted", f"the plain name on node2 gave {label!r}")

@@ -5,12 +5,13 @@ import random
 import selectors
 import shlex
 import time
+from pathlib import Path
 
 from harness.blocks import BLOCK_SIZE, MIB, build_block
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.nbd_client import READ, WRITE, NbdClient
-from harness.processes import run_command
+from harness.processes import get_program, run_command
 from harness.verdicts import check_promise, log_message, register_case
 
 
@@ -188,3 +189,15 @@ def rebuilds_from_slow_disks():
         accepted_bytes >= sent_bytes / 10,
         f"in 10 s, {sent_bytes=} and {accepted_bytes=}",
     )
+
+
+@register_case(timeout=420, core_count=2)
+def restart_storm_on_two_cores():
+    """50 nodes have about as little CPU each as 600 have on 32 cores."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+    script = Path(__file__).parents[3] / "benchmarks/one_machine/storm.py"
+    result = run_command(
+        script, "--qvol", get_program(), "--nodes", 50, check=False, timeout=360
+    )
+    log_message(result.text)
+    check_promise(result.returncode == 0, f"storm.py ended with {result.text[-200:]!r}")

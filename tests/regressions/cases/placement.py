@@ -56,3 +56,21 @@ def move_of_learner():
         result.returncode != 0 or "node4" not in hosts,
         f"the move off node4 says {result.text!r}; the replicas are on {hosts}",
     )
+
+
+@register_case()
+def move_out_of_lost_rack():
+    """All 6 hosts of one of three racks are dead, and the command names no target."""
+    cluster = DevCluster(18, {"wal_size": "8MiB"}, "--racks 3")
+    cluster.create_volume(size="16MiB")
+    cluster.wait_until_healthy()
+    rack = cluster.nodes["node3"].rack
+    cluster.kill_nodes(
+        *(name for name, node in cluster.nodes.items() if node.rack == rack)
+    )
+    time.sleep(10)
+    result = cluster.try_cli("volume move disk --from node3", timeout=60)
+    check_promise(
+        result.returncode == 0,
+        f"beside 10 healthy hosts, the move says {result.text!r}",
+    )

@@ -6,7 +6,7 @@ import time
 from harness.blocks import BLOCK_SIZE, KIB, MIB, flip_bit
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
-from harness.nbd_client import READ, WRITE
+from harness.nbd_client import READ, WRITE, NbdClient
 from harness.verdicts import check_promise, register_case
 
 
@@ -94,3 +94,21 @@ def bad_metadata_after_recover(layout):
         not bad_count,
         f"{bad_count} of {len(offsets)} reads fail beside two intact replicas",
     )
+
+
+@register_case()
+def recover_after_writer_behind_frontend():
+    """Only the lost replicas and a `qvol attach` know the writer, which uses the plain name."""
+    cluster = DevCluster(5)
+    cluster.create_volume(nodes=["node2", "node3", "node4"])
+    cluster.wait_until_healthy()
+    cluster.stop_nodes("node2")
+    path = cluster.start_frontend("attach")[0]
+    client = NbdClient(path, "disk@guest")
+    client.write_block(0)
+    cluster.kill_nodes("node3", "node4")
+    cluster.start_nodes("node2")
+    cluster.retry_cli("volume recover disk --yes")
+    client.close()
+    outcome = NbdClient(path, "disk@guest", 60).try_write_block(0)
+    check_promise(outcome == "EPERM", f"the old writer's write gave {outcome}")

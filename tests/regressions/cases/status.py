@@ -6,9 +6,10 @@ import time
 from harness.blocks import MIB
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
+from harness.disks import XFS_DISK
 from harness.nbd_client import WRITE
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import check_promise, register_case, wait_until
 
 
 @register_case()
@@ -73,3 +74,14 @@ def swapped_disks():
     check_promise(
         "volume recover" not in text or "is from host" in text, f"status says {text!r}"
     )
+
+
+@register_case()
+def failed_idle_disk():
+    cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node3"])
+    cluster.create_volume()
+    cluster.write_block("node1")
+    time.sleep(20)
+    run_command("xfs_io", "-x", "-c", "shutdown", cluster.disks["node3"].mount_point)
+    kinds = wait_until(cluster.list_problem_kinds, 40, 2)
+    check_promise(kinds, f"within 40 s of the failure, status has the problems {kinds}")

@@ -182,3 +182,38 @@ def dead_writer_beside_restarting_controller():
         future.result() == "done" and seconds <= 15,
         f"the successor's write gave {future.result()} after {seconds:.1f} s",
     )
+
+
+@register_case("other_identity", "same_identity")
+def idle_tcp_guest_after_node_crash(variant):
+    cluster = DevCluster()
+    cluster.create_volume()
+    arguments = cluster.get_qemu_arguments("--node node1 --tcp")
+    guest = QemuIo(arguments)
+    assert is_successful(guest.run_io("write 0 4k"))
+    cluster.kill_nodes("node1")
+    cluster.start_nodes("node1")
+    if variant == "other_identity":
+        arguments = cluster.get_qemu_arguments("--node node1 --tcp")
+    output = QemuIo(arguments).run_io("write 0 4k")
+    check_promise(
+        not is_successful(output),
+        f"a second process's write beside the running guest gave {output!r}",
+    )
+
+
+@register_case()
+def second_guest_with_same_options_on_other_node():
+    cluster = DevCluster()
+    cluster.create_volume()
+    first, second = (
+        QemuIo(cluster.get_qemu_arguments(f"--node {name} --client-id vm"))
+        for name in ("node1", "node2")
+    )
+    assert is_successful(first.run_io("write 0 4k"))
+    time.sleep(1)
+    output = second.run_io("write 0 4k")
+    check_promise(
+        not is_successful(output),
+        f"the second guest's write beside the idle first gave {output!r}",
+    )

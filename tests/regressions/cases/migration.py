@@ -1,13 +1,11 @@
 """A live migration keeps the guest's writer role, and its fence."""
 
-import errno
 import os
 import signal
 import time
 
-from harness.blocks import MIB, build_block
+from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
-from harness.nbd_client import WRITE
 from harness.processes import create_directory
 from harness.qemu import Qemu, is_successful
 from harness.verdicts import check_promise, register_case, require_condition
@@ -45,19 +43,19 @@ def writer_role_outlives_migration(variant):
     cluster.create_volume()
     guest, rival = (
         start_guest(cluster, "node1"),
-        cluster.connect_client("node3", "disk@rival"),
+        Qemu(cluster.get_qemu_arguments("--node node3")),
     )
     guest.complete_io("aio_write 1M 4k")
     if variant == "waiting_rival":
-        rival.send_request(WRITE, MIB, build_block("rival", 0))
+        rival.start_io("aio_write 1M 4k")
         time.sleep(1)
     guest = migrate_guest(cluster, guest, "node2")
     if variant == "later_rival":
-        rival.send_request(WRITE, MIB, build_block("rival", 0))
-    error, output = rival.receive_reply().errno, guest.run_io("aio_write 1M 4k")
+        rival.start_io("aio_write 1M 4k")
+    outputs = rival.wait_for_io(45), guest.run_io("aio_write 1M 4k")
     check_promise(
-        error == errno.EPERM and is_successful(output),
-        f"the rival's write gave {error=}, and the guest's next {output!r}",
+        "not permitted" in outputs[0] and is_successful(outputs[1]),
+        f"the rival's write and the guest's next gave {outputs}",
     )
 
 

@@ -200,4 +200,5 @@ def restart_storm_on_two_cores():
         script, "--qvol", get_program(), "--nodes", 50, check=False, timeout=360
     )
     log_message(result.text)
+    assert "write to every volume" in result.text or "failed: " in result.text
     check_promise(result.returncode == 0, f"storm.py ended with {result.text[-200:]!r}")

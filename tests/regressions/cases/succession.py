@@ -132,3 +132,19 @@ def handover_to_node_with_fenced_guest():
     check_promise(
         "not permitted" in output, f"the fenced guest's write gave {output!r}"
     )
+
+
+@register_case()
+def tcp_writer_dies_during_node_restart():
+    """The guest exits after its node's clean stop, and before its next request."""
+    cluster = DevCluster()
+    cluster.create_volume()
+    guest = NbdClient(cluster.get_tcp_address("node1"), "disk@guest")
+    guest.write_block(0)
+    cluster.restart_nodes("node1")
+    guest.close()
+    time.sleep(5)
+    outcome = cluster.try_write_block("node2", "disk@successor")
+    check_promise(
+        outcome == "done", f"the write of a guest with another ID gave {outcome}"
+    )

@@ -23,6 +23,8 @@ const RETRY_DELAY: Duration = from_millis(100);
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
 /// The pause between the passes of a replica that has no space for the data that it lacks.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(3);
+/// Above any volume's count of complete copies.
+const MIN_REFUSED_RANK: u8 = 5;
 
 #[derive(Clone, Debug, Hash)]
 struct Chunk {
@@ -62,9 +64,20 @@ pub(super) struct ResyncHistory {
     max_chunk_bytes: Option<u32>,
     /// Since when the chunk at the cursor has had corrupt blocks.
     corrupt_since: Option<Duration>,
+    /// The passes that have found no space since the disk became full.
+    refused_pass_count: u8,
 }
 
 impl Resync {
+    /// Returns the count of complete copies that both ends rank this resync by. One that finds no space
+    /// adds no copy and may never end, so it follows all others, and those with fewer such passes.
+    fn get_ranked_copies(&self, history: &ResyncHistory) -> u8 {
+        if self.refused_block.is_none() && history.refused_pass_count == 0 {
+            return self.order.complete_copies;
+        }
+        MIN_REFUSED_RANK.saturating_add(history.refused_pass_count)
+    }
+
     /// Returns the members that the next chunk is requested from.
     fn get_sources(&self) -> &[Member] {
         let ResyncOrder { sources, is_quorum, .. } = &self.order;
@@ -118,8 +131,9 @@ impl Replica {
     }
 
     pub fn get_resync_priority(&self) -> Option<impl Ord + use<>> {
-        let Resync { order, cursor, .. } = self.resync.as_ref()?;
-        Some(get_priority(order.complete_copies, self.is_learner(), cursor.next_block))
+        let resync = self.resync.as_ref()?;
+        let copy_count = resync.get_ranked_copies(&self.resync_history);
+        Some(get_priority(copy_count, self.is_learner(), resync.cursor.next_block))
     }
 
     pub fn follow_resync_order(
@@ -207,7 +221,7 @@ impl Replica {
             token,
             commit_index: resync.cursor.commit_index,
             query: Query::Changes { blocks, excluded_versions, max_bytes },
-            complete_copies: resync.order.complete_copies,
+            complete_copies: resync.get_ranked_copies(&self.resync_history),
         };
         for source in resync.get_sources() {
             context.send_to_replica(
@@ -233,9 +247,9 @@ impl Replica {
         self.record_corrupt_blocks(disk, &runs);
         let is_learner = self.is_learner();
         let lacks_space = is_learner && self.is_out_of_space(disk);
-        // No other replica could repair the sole voter of a recovered volume, whose writes wait.
+        // The learners of a recovered volume replace no voter, and its writes and `recover` wait for them.
         let may_await_repair =
-            is_learner && self.record.config.as_ref().is_some_and(|it| it.voters.len() > 1);
+            is_learner && self.record.config.as_ref().is_some_and(|it| it.voters.len() > 2);
         let Some(resync) = &mut self.resync else { return };
         let Some(chunk) = &mut resync.chunk else { return };
         let payload_bytes: usize = runs.iter().map(BlockRun::get_payload_bytes).sum();
@@ -285,8 +299,13 @@ impl Replica {
         history.corrupt_since.take_if(|since| is_repair_pending(*since));
         history.chunk_count = history.chunk_count.wrapping_add(1);
         let is_at_end = resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS;
+        let is_full = disk.storage.get_space().is_full;
+        if !is_full || (is_at_end && resync.refused_block.is_none()) {
+            history.refused_pass_count = 0;
+        } else if is_at_end {
+            history.refused_pass_count = history.refused_pass_count.saturating_add(1);
+        }
         if let Some(block) = resync.refused_block {
-            let is_full = disk.storage.get_space().is_full;
             if is_at_end || !is_full {
                 (resync.cursor.next_block, resync.refused_block) = (block, None);
                 resync.retry_at = context.now + FULL_DISK_DELAY * u32::from(is_full);

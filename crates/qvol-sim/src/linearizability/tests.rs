@@ -111,9 +111,9 @@ fn an_abandoned_write_may_land_until_a_successor_has_written() {
 }
 
 #[test]
-fn a_held_write_may_land_until_a_later_connection_has_written() {
+fn a_held_write_never_replaces_that_of_another_client_or_a_later_connection() {
     let earlier = [Connect(3, 1), Connect(2, 0), Hold(1), Abandon(1), Write(0), Write(0)];
-    assert_eq!(list_readable(&earlier), [false, true, false, true]);
+    assert_eq!(list_readable(&earlier), [false, false, false, true]);
     let later = [Connect(2, 0), Hold(0), Abandon(0), Connect(2, 0), Write(1), Write(1)];
     assert_eq!(list_readable(&later), [false, false, false, true]);
 }

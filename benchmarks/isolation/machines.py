@@ -4,7 +4,8 @@ import json
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from typing import Any, TextIO
+from io import BufferedRWPair
+from typing import Any
 
 from processes import BenchmarkError, wait_until
 
@@ -15,7 +16,7 @@ STEP_TIMEOUT_SECONDS = 600
 class Machines:
     """Every machine runs the same steps. The first one relays their results."""
 
-    def __init__(self, is_first: bool, streams: list[TextIO]) -> None:
+    def __init__(self, is_first: bool, streams: list[BufferedRWPair]) -> None:
         self.is_first = is_first
         self.streams = streams
 
@@ -39,10 +40,11 @@ class Machines:
     def send(self, message: dict[str, Any]) -> None:
         for stream in self.streams:
             with suppress(OSError):  # The next read reports it.
-                print(json.dumps(message), file=stream, flush=True)
+                stream.write(json.dumps(message).encode() + b"\n")
+                stream.flush()
 
 
-def close_stream(stream: TextIO) -> None:
+def close_stream(stream: BufferedRWPair) -> None:
     with suppress(OSError):  # From a message to a machine that has left.
         stream.close()
 
@@ -67,10 +69,11 @@ def connect_machines(
     elif other_count:
         wait_until("the first machine listens", connect_to_first)
     with ExitStack() as cleanup:
-        streams: list[TextIO] = []
+        streams: list[BufferedRWPair] = []
         for connection in connections:
             cleanup.enter_context(connection).settimeout(STEP_TIMEOUT_SECONDS)
-            streams.append(connection.makefile("rw"))
+            # A write to a text stream would discard the lines that it has read ahead.
+            streams.append(connection.makefile("rwb"))
             cleanup.callback(close_stream, streams[-1])
         machines = Machines(listener is not None or not other_count, streams)
         try:

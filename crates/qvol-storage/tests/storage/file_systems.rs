@@ -106,7 +106,9 @@ impl Machine for LoopMachine {
         let file = file.unwrap();
         let free_bytes = free_bytes.unwrap_or(0);
         if free_bytes >= IMAGE_BYTES {
-            return file.set_len(0).unwrap();
+            file.set_len(0).unwrap();
+            // Otherwise a power loss can undo the truncation, and the file system stays full.
+            return file.sync_all().unwrap();
         }
         let mut step = IMAGE_BYTES.next_power_of_two();
         while step >= BLOCK_BYTES {
@@ -165,4 +167,18 @@ fn file_system_that_cannot_hold_the_largest_volume_is_refused() {
 repeat_on_mapped_layout! {
     xfs_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks,
     ext4_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks,
+}
+
+/// [`Scenario::run`] frees the space, crashes, and then waits for a checkpoint that needs the space.
+#[test]
+fn space_that_the_filler_freed_stays_free_after_a_power_loss() {
+    if enter_mount_namespace() {
+        let machine = LoopMachine::create("mkfs.xfs -q", Backend::Threads);
+        let mut disk = machine.open_disk();
+        machine.set_free_bytes(&mut disk, Some(1 << 20));
+        machine.run_command("sync --file-system mount");
+        machine.set_free_bytes(&mut disk, Some(IMAGE_BYTES));
+        let _disk = machine.crash(disk, true);
+        assert_eq!(fs::metadata(machine.get_path("mount/filler")).unwrap().len(), 0);
+    }
 }

@@ -678,7 +678,7 @@ impl WriteGate for Connections {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         // The close of a Unix socket is never late.
         if connection.client.is_remote() {
-            connection.probe.check_write(&self.recent_writes, id, blocks);
+            connection.probe.check_write(&mut self.recent_writes, id, blocks);
         }
         if !connection.may_write() {
             self.is_changed = true;

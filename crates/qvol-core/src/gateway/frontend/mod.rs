@@ -2,6 +2,7 @@
 
 mod attachment;
 mod connections;
+mod evicted_writes;
 mod pieces;
 mod probe;
 mod queue;

@@ -63,8 +63,13 @@ impl Probe {
     }
 
     /// Requires a probe if connection `id` is about to replace another's write to `blocks`.
-    pub fn check_write(&mut self, recent: &RecentWrites, id: ConnectionId, blocks: &Range<u64>) {
-        if let conflict @ Some(_) = recent.find_conflict(id, blocks, self.proven_sequence) {
+    pub fn check_write(
+        &mut self,
+        recent: &mut RecentWrites,
+        id: ConnectionId,
+        blocks: &Range<u64>,
+    ) {
+        if let conflict @ Some(_) = recent.check_write(id, blocks, self.proven_sequence) {
             self.state = State::Needed { conflict };
         }
     }

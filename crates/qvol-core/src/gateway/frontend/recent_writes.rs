@@ -5,9 +5,11 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use crate::{ConnectionId, is_overlapping};
+use super::evicted_writes::EvictedWrites;
+use crate::{ConnectionId, MAX_ENTRY_BLOCKS, is_overlapping};
 
 const MAX_WRITE_COUNT: usize = 1024;
+const MAX_CLEAN_RANGE_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct StartedWrite {
@@ -17,11 +19,23 @@ pub(super) struct StartedWrite {
     pub started_at: Duration,
 }
 
+/// Blocks that no evicted write of another connection has touched after `since_sequence`.
+///
+/// It starts at the next piece of a request in progress. Regions are too coarse for that piece, because
+/// a connection has only four probes until its next reply.
+#[derive(Clone, Debug, Hash)]
+struct CleanRange {
+    connection: ConnectionId,
+    blocks: Range<u64>,
+    since_sequence: u64,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RecentWrites {
     writes: VecDeque<(StartedWrite, Range<u64>)>,
-    /// The last write that has left `writes`, and the last before it from another connection.
-    evicted: [Option<StartedWrite>; 2],
+    evicted: EvictedWrites,
+    /// The least recently used come first.
+    clean_ranges: VecDeque<CleanRange>,
 }
 
 impl RecentWrites {
@@ -32,34 +46,137 @@ impl RecentWrites {
     pub fn record_write(&mut self, now: Duration, connection: ConnectionId, blocks: &Range<u64>) {
         let sequence = self.get_last_sequence() + 1;
         if self.writes.len() == MAX_WRITE_COUNT
-            && let Some((oldest, _)) = self.writes.pop_front()
-            && let Some(previous) = self.evicted[0].replace(oldest)
-            && previous.connection != oldest.connection
+            && let Some((oldest, written)) = self.writes.pop_front()
         {
-            self.evicted[1] = Some(previous);
+            self.evicted.add_write(oldest.connection, oldest.sequence, &written);
+            self.clean_ranges.retain_mut(|clean| {
+                if clean.connection != oldest.connection
+                    && clean.since_sequence < oldest.sequence
+                    && is_overlapping(&clean.blocks, &written)
+                {
+                    clean.blocks.end = written.start;
+                }
+                !clean.blocks.is_empty()
+            });
         }
         let write = StartedWrite { connection, sequence, started_at: now };
         self.writes.push_back((write, blocks.clone()));
     }
 
     /// Returns a write after whose start `connection` must prove to be open, if another connection
-    /// may have written to `blocks` after `proven_sequence`.
-    pub fn find_conflict(
-        &self,
+    /// may have written to `blocks` after `proven_sequence`. Otherwise the write to `blocks` starts.
+    pub fn check_write(
+        &mut self,
         connection: ConnectionId,
         blocks: &Range<u64>,
         proven_sequence: u64,
     ) -> Option<StartedWrite> {
-        let is_unproven = |write: &StartedWrite| write.sequence > proven_sequence;
-        let mut unproven = self.writes.iter().rev().take_while(|(write, _)| is_unproven(write));
+        // Only after a large piece is it likely that the request continues.
+        let is_large = blocks.end - blocks.start >= MAX_ENTRY_BLOCKS / 2;
+        let searched = blocks.start..if is_large { u64::MAX } else { blocks.end };
+        let mut clean_end = self.evicted.find_foreign_block(connection, &searched, proven_sequence);
+        let index = self.clean_ranges.iter().rposition(|clean| {
+            (clean.connection, clean.blocks.start) == (connection, blocks.start)
+                && clean.since_sequence <= proven_sequence
+        });
+        if let Some(clean) = index.and_then(|index| self.clean_ranges.remove(index)) {
+            clean_end = clean_end.max(clean.blocks.end);
+        }
+        let mut unproven =
+            self.writes.iter().rev().take_while(|(write, _)| write.sequence > proven_sequence);
         let conflict = unproven
-            .find(|(write, other)| write.connection != connection && is_overlapping(other, blocks));
-        let find_substitute = || {
-            let mut evicted = self.evicted.iter().flatten();
-            evicted.find(|write| write.connection != connection && is_unproven(write))?;
-            // The evicted write itself would need another proof after the next eviction.
-            self.writes.get(MAX_WRITE_COUNT / 2)
+            .find(|(write, other)| write.connection != connection && is_overlapping(other, blocks))
+            .or_else(|| self.writes.get(MAX_WRITE_COUNT / 2).filter(|_| clean_end < blocks.end))
+            .map(|(write, _)| *write);
+        let (blocks, since_sequence) = match conflict {
+            Some(write) => (blocks.start..u64::MAX, write.sequence),
+            None => (blocks.end..clean_end, proven_sequence),
         };
-        conflict.or_else(find_substitute).map(|(write, _)| *write)
+        if !blocks.is_empty() {
+            if self.clean_ranges.len() == MAX_CLEAN_RANGE_COUNT {
+                self.clean_ranges.pop_front();
+            }
+            self.clean_ranges.push_back(CleanRange { connection, blocks, since_sequence });
+        }
+        conflict
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOLUME_BLOCKS: u64 = 1 << 28;
+    const CLIENT: ConnectionId = ConnectionId(1);
+    const OTHER: ConnectionId = ConnectionId(2);
+
+    #[test]
+    fn every_unproven_foreign_write_is_a_conflict() {
+        for seed in 0..20 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let (mut recent, mut history) = (RecentWrites::default(), Vec::new());
+            let (mut proven_sequences, mut next_blocks) = ([0; 3], [0; 3]);
+            for step in 0..6000 {
+                let index = [0, 1, 2].into_iter().find(|_| random.u8(..20) > 0).unwrap_or(2);
+                let connection = ConnectionId(index as u64);
+                let start = match random.u8(..4) {
+                    0 => random.u64(..(1 + step) << seed),
+                    _ => next_blocks[index],
+                };
+                let blocks = start..start + random.u64(1..=MAX_ENTRY_BLOCKS);
+                let proven_sequence = &mut proven_sequences[index];
+                while let Some(write) = recent.check_write(connection, &blocks, *proven_sequence) {
+                    assert!(write.sequence > *proven_sequence);
+                    *proven_sequence = write.sequence;
+                }
+                for (other, written) in &history[*proven_sequence as usize..] {
+                    assert!(*other == connection || !is_overlapping(written, &blocks), "{seed}");
+                }
+                recent.record_write(Duration::ZERO, connection, &blocks);
+                next_blocks[index] = blocks.end;
+                history.push((connection, blocks));
+            }
+        }
+    }
+
+    #[test]
+    fn large_requests_beside_scattered_writes_need_few_probes() {
+        let mut random = fastrand::Rng::with_seed(0);
+        let mut recent = RecentWrites::default();
+        let (stride, piece_count) = (VOLUME_BLOCKS / 8, 64);
+        let mut write_elsewhere = |recent: &mut RecentWrites| {
+            for _ in 0..3 * MAX_WRITE_COUNT {
+                let offset = random.u64(piece_count * MAX_ENTRY_BLOCKS..stride);
+                let block = random.u64(..8) * stride + offset;
+                recent.record_write(Duration::ZERO, OTHER, &(block..block + 1));
+            }
+        };
+        let (mut proven_sequence, mut probe_count) = (0, 0);
+        for piece in 0..piece_count {
+            write_elsewhere(&mut recent);
+            for request in 0..8 {
+                let start = request * stride + piece * MAX_ENTRY_BLOCKS;
+                let blocks = start..start + MAX_ENTRY_BLOCKS;
+                while let Some(write) = recent.check_write(CLIENT, &blocks, proven_sequence) {
+                    (proven_sequence, probe_count) = (write.sequence, probe_count + 1);
+                }
+                recent.record_write(Duration::ZERO, CLIENT, &blocks);
+            }
+        }
+        assert_eq!(probe_count, 1);
+    }
+
+    #[test]
+    fn writes_during_a_probe_need_no_second_one() {
+        let mut recent = RecentWrites::default();
+        let write_neighbours = |recent: &mut RecentWrites| {
+            for block in [VOLUME_BLOCKS, 0, 2].repeat(MAX_WRITE_COUNT) {
+                recent.record_write(Duration::ZERO, OTHER, &(block..block + 1));
+            }
+        };
+        write_neighbours(&mut recent);
+        let conflict = recent.check_write(CLIENT, &(1..2), 0).unwrap();
+        write_neighbours(&mut recent);
+        assert!(recent.check_write(CLIENT, &(1..2), conflict.sequence).is_none());
     }
 }

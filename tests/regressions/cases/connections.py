@@ -223,6 +223,23 @@ def request_after_delete_without_majority():
 
 
 @register_case()
+def frontend_request_after_delete_without_majority():
+    """`qvol attach` has no catalog. The volume serves again by its id when its majority returns."""
+    cluster = DevCluster(5)
+    volume_id = cluster.create_volume(nodes=["node1", "node4", "node5"])
+    path, _ = cluster.start_frontend("frontend", "--volume", "disk")
+    client = NbdClient(path, f"disk:{volume_id}@guest", 40)
+    client.write_block(0)
+    cluster.kill_nodes("node4", "node5")
+    time.sleep(5)
+    cluster.retry_cli(f"volume delete disk --id {volume_id} --without-majority")
+    outcome = client.try_write_block(1)
+    check_promise(outcome == "EIO", f"a write to the deleted volume gave {outcome}")
+    cluster.start_nodes("node4", "node5")
+    assert NbdClient(path, f"disk:{volume_id}", 40).read_label(0) == "data"
+
+
+@register_case()
 def reconnecting_reader_after_forced_delete():
     cluster = DevCluster(4)
     cluster.create_volume()

@@ -60,6 +60,11 @@ impl Gateway {
 
     pub(super) fn start_frontend_search(&mut self, frontend: NodeId, targets: &[SearchTarget]) {
         for target in targets {
+            if let SearchTarget::Volume(volume) = *target
+                && self.context.directory.get_catalog().abandoned_volumes.contains_key(&volume)
+            {
+                self.context.send(frontend, Message::VolumeAbandoned(volume));
+            }
             self.context.searches.request_for_frontend(frontend, *target, self.context.now);
         }
     }

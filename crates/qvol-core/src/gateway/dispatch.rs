@@ -33,6 +33,11 @@ impl Gateway {
             Message::Location(location) => self.handle_location(from, location),
             Message::NameFound(answer) => self.handle_name_answer(from, answer),
             Message::SearchResult(result) => self.handle_search_result(result),
+            Message::VolumeAbandoned(volume) => {
+                if let Some(attachment) = self.frontend.mark_dirty(volume) {
+                    attachment.handle_abandonment(context);
+                }
+            }
             Message::StoredNameFound { name, token, stored } => {
                 self.handle_stored_name(&name, token, stored)
             }

@@ -68,6 +68,8 @@ pub enum Message {
     /// A standalone frontend asks a host to broadcast for it, and to pass the results on.
     StartSearch(Vec<SearchTarget>),
     SearchResult(Box<SearchResult>),
+    /// Answers a search for a volume that was deleted without a majority. No member commits that.
+    VolumeAbandoned(VolumeId),
 
     /// A controller asks for a pending replica, to add it as a learner.
     AllocateReplica {

@@ -17,6 +17,8 @@ use crate::{
 
 /// A controller that misses one status by this margin is looked for among the members.
 const STATUS_TIMEOUT: Duration = from_millis(400);
+/// Outlasts a takeover: an abandoned volume whose majority has returned serves those who pin its id.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Attachment {
@@ -39,6 +41,8 @@ pub(crate) struct Attachment {
     relay: Option<NodeId>,
     /// The last status under `epoch`. Nothing is sent to a controller before its first.
     status_at: Option<Duration>,
+    /// The last status under any epoch.
+    answered_at: Duration,
     /// When the current path to the controller was chosen, or last carried a status.
     path_at: Duration,
     /// `None` if a report must be sent at once.
@@ -67,6 +71,7 @@ impl Attachment {
             epoch: None,
             relay: None,
             status_at: None,
+            answered_at: context.now,
             path_at: context.now,
             last_report: None,
             report_backoff: Backoff::default(),
@@ -162,6 +167,14 @@ impl Attachment {
         opening
     }
 
+    /// Fails the open connections if no controller answers. Later ones may open, if a majority returns.
+    pub fn handle_abandonment(&mut self, context: &mut Context) {
+        if context.get_elapsed(self.answered_at) >= ABANDONMENT_TIMEOUT {
+            self.connections.fail_open_connections(context, &mut self.queue);
+            self.admit_fenced_requests(context);
+        }
+    }
+
     /// Takes a message from the controller. `preferred` is the node that should run the controller.
     pub fn handle_message(
         &mut self,
@@ -217,7 +230,7 @@ impl Attachment {
         {
             context.latencies.record_renewal(epoch, previous_at, context.now);
         }
-        self.path_at = context.now;
+        (self.path_at, self.answered_at) = (context.now, context.now);
         self.writer_status = status.writer;
         let old_config = std::mem::replace(&mut self.config, status.config);
         if old_config.writer_generation != self.config.writer_generation {
@@ -387,6 +400,9 @@ impl Attachment {
                 context.routes.add_hint(hint, context.now);
             }
             context.locate_volume(self.config.volume);
+            if context.directory.get_catalog().abandoned_volumes.contains_key(&self.config.volume) {
+                self.handle_abandonment(context);
+            }
         }
         if is_report_due {
             self.replace_impaired_controller(context);

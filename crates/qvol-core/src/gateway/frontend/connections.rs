@@ -374,12 +374,18 @@ impl Connections {
         let opening =
             self.connections.extract_if(.., |_, connection| connection.opening_since.is_some());
         let opening = opening.map(|(id, _)| id).collect();
-        for (id, connection) in &mut self.connections {
-            connection.access = Access::Refused(IoError::Deleted);
+        self.fail_open_connections(context, queue);
+        opening
+    }
+
+    /// Fails their present and future requests, because the volume was deleted.
+    pub fn fail_open_connections(&mut self, context: &mut Context, queue: &mut RequestQueue) {
+        let open = self.connections.iter_mut().filter(|(_, it)| it.opening_since.is_none());
+        for (id, connection) in open {
+            (connection.access, connection.is_fenced) = (Access::Refused(IoError::Deleted), false);
             queue.fail_connection(context, *id, IoError::Deleted);
         }
         queue.abandon_writes();
-        opening
     }
 
     /// Ends the handshakes that started by `status_at`, the time of `view`, and have their number.

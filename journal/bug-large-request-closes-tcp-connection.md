@@ -1,10 +1,23 @@
-# A large request closes a live TCP connection beside a second one
+# A large request closed a live TCP connection beside a second one
 
-Open. A third independent model-run test of the clients found it, and 63c5d30 does not have it. The cause is from reading.
+**Found by** a third independent model-run test of the clients. The fix for late TCP writes caused it, so 63c5d30 does not have it.
 
-`frontend/recent_writes.rs` takes any evicted write of another connection as a conflict. Each piece of a large request then needs a new probe after 512 foreign
-writes, and the fifth probe closes the connection. The same eviction drops a write that precedes `NBD_CMD_DISC`.
+**Symptom.** One connection of a client wrote small blocks, and the other's WRITE_ZEROES closed its connection. A write just before `NBD_CMD_DISC` was dropped.
 
-Left to try: keep evicted writes as a coarse range set, and probe once for each request.
+**Cause.** `recent_writes.rs` knew 1,024 writes, and took any older one of another connection to cover every block. So each piece of a large request needed a
+new probe after 512 foreign writes. A connection has four probe bytes until its next reply, and a closed one has none.
 
-Cases in `ordinary_clients`: `write_zeroes_beside_second_connection`, `write_before_disconnect_beside_second_connection`.
+**Fix.** Two parts, both bounded:
+
+- Evicted writes are kept by region, in at most 1,024 regions.
+- Scattered writes soon touch every region, so a request in progress also has a *clean range*, from its next piece to the first foreign write after it.
+  Evictions shorten it, and it is exact. A request therefore needs one probe, plus one for each real overlap.
+
+The cost is up to 40 KiB for each volume with several connections on one node.
+
+**Tests.** `ordinary_clients.write_zeroes_beside_second_connection.tcp` and `write_before_disconnect_beside_second_connection.other_writes` fail without the fix.
+The unit tests of `recent_writes.rs` compare it with a full history, and count the probes.
+
+**Still open.** A client that sends a write and `NBD_CMD_DISC` and closes at once cannot be probed. Its write is dropped if an evicted foreign write shares its region.
+Only a history of every block could tell that from a late write, at 32 MiB for each connection and TiB. Dropping a write that nobody acknowledged is the safe side.
+`write_before_disconnect_beside_second_connection.adjacent_writes` is expected to fail.

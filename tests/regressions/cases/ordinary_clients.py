@@ -183,16 +183,17 @@ def fence_outlives_migration_after_node_crash(variant):
     )
 
 
-@register_case("other_writes", "control")
+@register_case("other_writes", "adjacent_writes", "control")
 def write_before_disconnect_beside_second_connection(variant):
     cluster = start_cluster()
     client, other = (
         NbdClient(cluster.get_tcp_address("node1"), "disk") for _ in range(2)
     )
     client.write(64 * MIB, b"1" * 4096)
-    write_count = 1100 if variant == "other_writes" else 900
+    write_count = 900 if variant == "control" else 1100
+    start = 64 * MIB + 4096 if variant == "adjacent_writes" else 0
     other.complete_requests(
-        [(WRITE, it * 4096, b"x" * 4096) for it in range(write_count)]
+        [(WRITE, start + it * 4096, b"x" * 4096) for it in range(write_count)]
     )
     client.socket.sendall(
         client.encode_request(WRITE, 64 * MIB, b"2" * 4096)

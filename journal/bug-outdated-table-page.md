@@ -9,16 +9,25 @@ served zeroes or the previous data for the blocks that it lacked, until a scrub 
 **Cause.** A sector of the table verifies by itself, and nothing outside it said which version to expect. The mapped layout does not have
 this fault, because each pointer holds its page's checksum.
 
-**Fix.** The checkpoint counts the writes of each page modulo 4, and each sector stores that count. A sector may also have the next
-count, which an interrupted write-back leaves. Any other value puts the replica in doubt. So one or two lost writes of a page in a row
-always show, and an arbitrary old page shows in half of the cases. The new block checksum covers the block files.
+**First fix.** The checkpoint counted the writes of each page modulo 4, and each sector stored that count. A sector could also have the next
+count, which an interrupted write-back leaves. So a page that was 3, 4, 7, 8, … writes old passed. A review also saw that a repeated write-back
+stored the same count as the interrupted one, whose page then passed for the newer version. Tests confirmed both.
 
-**Rejected.** A checksum or a write-back number for each page would make the checkpoint several times as large. Raising the counts
-as each page is written gives false doubt after a failed sync and a crash, so they rise only with the checkpoint.
+**Fix.** The count has 32 bits, and a sector must have at least the recorded one. The checkpoint stores it as one bitmap for each bit, so an
+extent pays only for the bits that it uses. A write-back stores one more than both the recorded count and the page's own. After a crash or a failed
+write-back it also reads the pages that are new to the table, since the file may already have them. The block checksum covers the block files.
+
+**Rejected.** A checksum or a write-back number for each page costs as much for data that is written once. A bounded list of numbers for each extent makes random
+writes rewrite other pages. A list of the interrupted write-backs causes false doubt if a checkpoint fails after its first copy.
 
 **Left.** The loss of the last WAL batches, by the device or by a restore, looks exactly like a crash before they were written. Only the
 marker and the witnesses can show it.
 
-**Test.** `old_files::outdated_table_page_damages_its_replica_when_it_is_read`.
+A page that only an interrupted write-back stored, and that its repetition did not need, still passes if the device loses exactly that page's next
+write. To close that, every first write of a page would have to read it.
 
-**Cost.** Up to 23 bytes of the checkpoint for each 64 MiB of a volume that was ever written.
+**Tests.** `old_files::outdated_table_page_damages_its_replica_when_it_is_read` and
+`table_page_of_a_write_back_without_a_checkpoint_does_not_pass_for_its_next_version`.
+
+**Cost.** For each 64 MiB of a volume that was ever written, up to 10 bytes of the checkpoint for each doubling of its highest count: 14 bytes after one
+write, and 164 after 65,000. The first write-back after a crash reads its new pages.

@@ -1,9 +1,6 @@
 //! One replica in memory: its tail, and its blocks as overlays on top of the table.
 
-use std::{
-    collections::BTreeMap,
-    ops::{Deref, DerefMut, Range},
-};
+use std::ops::{Deref, DerefMut, Range};
 
 use qvol_core::{BLOCK_BYTES, LogIndex, ReplicaId, WalPosition};
 use rangemap::RangeSet;
@@ -40,10 +37,10 @@ pub struct Replica {
     pub log: ReplicaLog,
     pub summary: Summary,
     pub synced_files: SyncedFiles,
-    /// As of the last checkpoint.
+    /// As of the last write-back that succeeded.
     pub write_counts: WriteCounts,
-    /// By extent: the bitmap of the pages that the running checkpoint's write-back has written.
-    pub written_pages: BTreeMap<u64, u64>,
+    /// The pages that the running write-back has written, each with its write count.
+    pub written_pages: Vec<(u64, u32)>,
     /// Oldest first, and only for generations that changed the replica.
     pub overlays: Vec<(Generation, Overlay)>,
     /// By side: false if there is certainly no block file, and so nothing to punch.

@@ -14,7 +14,6 @@ use zerocopy::{
 use crate::{
     SECTOR_SIZE, Side,
     overlay::{Block, Content},
-    write_counts::WriteCount,
 };
 
 const SECTOR_BLOCKS: usize = 32;
@@ -68,12 +67,13 @@ impl From<&Block> for TableEntry {
 pub struct Sector {
     entries: [TableEntry; SECTOR_BLOCKS],
     replica: U64,
-    sector_index: U64,
+    sector_index: U32,
+    write_count: U32,
     write_back_number: U64,
     write_back_start: U16,
     /// Not zero if entries were lost. A write-back may rewrite the sector before that is durably known.
     is_damaged: u8,
-    write_count: u8,
+    reserved: u8,
     checksum: U32,
 }
 
@@ -81,7 +81,7 @@ impl Sector {
     fn is_valid(&self, replica: ReplicaId, sector_index: u64) -> bool {
         self.checksum == self.compute_checksum()
             && self.replica == replica.0
-            && self.sector_index == sector_index
+            && u64::from(self.sector_index.get()) == sector_index
     }
 
     fn compute_checksum(&self) -> u32 {
@@ -134,32 +134,47 @@ impl TablePage {
         }
     }
 
-    /// Sets the location and checksum of each sector, before the page is written.
+    pub fn get_write_count(&self) -> u32 {
+        self.0.iter().map(|sector| sector.write_count.get()).fold(0, u32::max)
+    }
+
+    /// Takes the write counts from `unused`, the content of `page` in the file although it is not stored.
+    pub fn copy_write_counts(&mut self, unused: &Self, replica: ReplicaId, page: u64) {
+        let sectors = self.0.iter_mut().zip(&unused.0);
+        for ((sector, unused), sector_index) in sectors.zip(page * PAGE_SECTORS as u64..) {
+            if unused.is_valid(replica, sector_index) {
+                sector.write_count = unused.write_count;
+            }
+        }
+    }
+
+    /// Sets the location, write count and checksum of each sector, before the page is written.
     pub fn seal(
         &mut self,
         replica: ReplicaId,
         page: u64,
         write_back: WriteBackId,
-        write_count: WriteCount,
+        recorded_count: u32,
     ) {
+        let write_count = recorded_count.max(self.get_write_count()).saturating_add(1);
         for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
             sector.replica = replica.0.into();
-            sector.sector_index = sector_index.into();
+            sector.sector_index = (sector_index as u32).into();
             sector.write_back_number = write_back.number.into();
             sector.write_back_start = write_back.start.into();
-            sector.write_count = write_count.get_next();
+            sector.write_count = write_count.into();
             sector.checksum = sector.compute_checksum().into();
         }
     }
 
     /// Verifies a page that was read, and returns whether it is intact and current. The blocks
     /// of a damaged sector become corrupt at the lowest version, so that any other copy can replace them.
-    pub fn verify(&mut self, replica: ReplicaId, page: u64, write_count: WriteCount) -> bool {
+    pub fn verify(&mut self, replica: ReplicaId, page: u64, recorded_count: u32) -> bool {
         for (sector, sector_index) in self.0.iter_mut().zip(page * PAGE_SECTORS as u64..) {
             if !sector.is_valid(replica, sector_index) {
                 sector.entries.fill((&Block::new(1, Content::Corrupt)).into());
-                sector.is_damaged = 1;
-            } else if !write_count.is_matched_by(sector.write_count) {
+                (sector.write_count, sector.is_damaged) = (0.into(), 1);
+            } else if sector.write_count.get() < recorded_count {
                 sector.is_damaged = 1;
             }
         }

@@ -53,6 +53,8 @@ pub struct Checkpointer {
     pub next_copy: u8,
     /// The WAL is about to be overwritten, so a restart from the next checkpoint must not replay it.
     pub is_abandoning_wal: bool,
+    /// A crash or an error may have cut off a write-back, whose pages have higher counts than recorded.
+    pub has_unrecorded_writes: bool,
     pub checkpointed_weight: u64,
     pub running: Option<RunningCheckpoint>,
     /// Counts the write-backs. Only one that starts after a block was looked up can overwrite that block.
@@ -145,9 +147,16 @@ impl<D: Disk> Engine<D> {
     /// Writes the checkpoint after its write-back is done and synced.
     pub(super) fn finish_write_back(&mut self) {
         if self.checkpointer.running.as_ref().is_none_or(|running| running.must_retry) {
+            self.checkpointer.has_unrecorded_writes = true;
             return self.abort_checkpoint();
         }
         self.checkpointer.failures = WriteBackFailures::default();
+        self.checkpointer.has_unrecorded_writes = false;
+        for replica in self.state.replicas.values_mut() {
+            for (page, count) in std::mem::take(&mut replica.written_pages) {
+                replica.write_counts.set_count(page, count);
+            }
+        }
         let closed = &self.checkpointer.closed[0];
         let wal_point = self.wal.get_point(closed.end_sequence, closed.end_position);
         let wal_bytes =
@@ -186,9 +195,7 @@ impl<D: Disk> Engine<D> {
                     push(ReplicaMutation::RestoreUnexaminedBlocks(blocks));
                 }
                 push(ReplicaMutation::RestoreSyncedFiles(replica.synced_files.clone()));
-                let mut write_counts = replica.write_counts.clone();
-                write_counts.add_writes(&replica.written_pages);
-                push(ReplicaMutation::RestoreWriteCounts(write_counts));
+                push(ReplicaMutation::RestoreWriteCounts(replica.write_counts.clone()));
             } else {
                 // The WAL holds the deletion, which already took effect on the files.
                 push(ReplicaMutation::MarkDamaged("its files were deleted".into()));
@@ -261,7 +268,6 @@ impl<D: Disk> Engine<D> {
         self.resume_reclaim();
         for replica in self.state.replicas.values_mut() {
             replica.overlays.retain(|(generation, _)| *generation > closed.generation);
-            replica.write_counts.add_writes(&std::mem::take(&mut replica.written_pages));
         }
         self.state.renew_tail_buffers(&closed.state_image, &mut self.write_arena);
     }

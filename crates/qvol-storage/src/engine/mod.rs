@@ -163,6 +163,7 @@ impl RequestPurpose for Purpose {
             has_unused_pages: matches!(
                 self,
                 Self::Query(QueryRead::Table { has_unused_pages: true, .. }, _)
+                    | Self::WriteBack(WriteBackIo { is_unused_page: true, .. })
             ),
         }
     }

@@ -69,6 +69,7 @@ impl<D: Disk> Engine<D> {
 
         let mut engine = Self::new(disk, options, replayed.state, wal);
         engine.checkpointer.number = header.number;
+        engine.checkpointer.has_unrecorded_writes = engine.state.has_dirty_changes();
         while engine.state.pop_deleted_replica(u64::MAX).is_some() {}
         engine.reclaimer.replicas.extend(engine.state.list_replicas());
         engine.assign_files(&files);

@@ -20,10 +20,10 @@ use super::{
     write_back_sync::UnsyncedFiles,
 };
 use crate::{
-    Buffer, Disk, DiskError, DiskResult, FileId, Request, Side,
+    Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, Side,
     replica_log::Generation,
     state::State,
-    table::{EXTENT_BLOCKS, ExtentSummary, WriteBackId, get_page_bit},
+    table::{EXTENT_BLOCKS, ExtentSummary, TablePage, WriteBackId},
 };
 
 /// Bounds the time that one call of `submit` spends planning.
@@ -42,11 +42,21 @@ pub struct WriteBackIo {
     file: Option<FileId>,
     /// Set for the final syncs.
     synced_file: Option<FileId>,
+    /// The read of a page that is not stored, for its write count. It may fail.
+    pub is_unused_page: bool,
 }
 
 impl WriteBackIo {
     fn new(replica: ReplicaId) -> Self {
-        Self { replica, job_key: None, first_index: 0, count: 0, file: None, synced_file: None }
+        Self {
+            replica,
+            job_key: None,
+            first_index: 0,
+            count: 0,
+            file: None,
+            synced_file: None,
+            is_unused_page: false,
+        }
     }
 }
 
@@ -172,6 +182,8 @@ impl WriteBack {
             first_index,
             count,
             file: request.get_file(),
+            is_unused_page: job.stage == Stage::ReadingTable
+                && job.pages.contains_key(&first_index),
             ..WriteBackIo::new(job.replica)
         };
         if job.stage == Stage::WritingTable {
@@ -285,9 +297,11 @@ impl<D: Disk> Engine<D> {
             + zeroes.filter(|(zeroes, _)| zeroes.end <= blocks.end).count();
 
         let (mut pages, mut missing_pages) = (BTreeMap::new(), Vec::new());
+        let mut unused_pages = Vec::new();
         for page in plan.list_changed_pages() {
             if replica.summary.get_stored_extent(page).is_none() {
-                pages.insert(page, self.io_arena.allocate(BLOCK_SIZE));
+                pages.insert(page, self.io_arena.copy(&[0; BLOCK_SIZE]));
+                unused_pages.extend(self.checkpointer.has_unrecorded_writes.then_some(page));
             } else if replica.has_lasting_io_error {
                 // The cache may hold what stands for an unreadable page.
                 missing_pages.push(page);
@@ -308,7 +322,8 @@ impl<D: Disk> Engine<D> {
             change_count,
             is_abandoned: false,
         });
-        for run in missing_pages.chunk_by(|left, right| left + 1 == *right) {
+        let runs = missing_pages.chunk_by(|left, right| left + 1 == *right);
+        for run in runs.chain(unused_pages.chunks(1)) {
             let buffer = self.io_arena.allocate(run.len() * BLOCK_SIZE);
             let request =
                 Request::Read { file: FileId::Table(id), offset: run[0] * BLOCK_BYTES, buffer };
@@ -322,6 +337,20 @@ impl<D: Disk> Engine<D> {
             self.earn_credit_for_sync();
         }
         self.get_write_back().in_flight_count -= 1;
+        if let Some(job_key) = io.job_key.filter(|_| io.is_unused_page) {
+            let job = &mut self.get_write_back().jobs[job_key];
+            if let (Ok(Response::Data(unused)), Some(page)) =
+                (result, job.pages.get_mut(&io.first_index))
+            {
+                TablePage::view_mut(page).copy_write_counts(
+                    TablePage::view(&unused),
+                    io.replica,
+                    io.first_index,
+                );
+            }
+            job.request_count -= 1;
+            return self.advance_job(job_key);
+        }
         let is_retryable =
             result.as_ref().is_err_and(|error| self.handle_write_back_failure(&io, error));
         let stage = io.job_key.map(|job_key| self.get_write_back().jobs[job_key].stage);
@@ -453,7 +482,12 @@ impl<D: Disk> Engine<D> {
             }
             for (page, bytes) in job.written_pages {
                 self.table_cache.insert((job.replica, page), (), &bytes);
-                *replica.written_pages.entry(plan.index).or_default() |= get_page_bit(page);
+                replica.written_pages.push((page, TablePage::view(&bytes).get_write_count()));
+            }
+        } else {
+            // The file may have a higher write count than the cache.
+            for (page, _) in job.written_pages {
+                self.table_cache.remove((job.replica, page));
             }
         }
         if let Some(extent) = summary.extents.get_mut(&plan.index) {

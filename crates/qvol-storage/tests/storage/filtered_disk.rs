@@ -17,6 +17,10 @@ impl<'a, F: FnMut(&Request) -> Result<(), DiskError>> FilteredDisk<'a, F> {
     pub fn new(disk: &'a mut SimulatedDisk, filter: F) -> Self {
         Self { disk, filter, failures: VecDeque::new() }
     }
+
+    pub fn get_inner_disk(&self) -> &SimulatedDisk {
+        self.disk
+    }
 }
 
 impl<F: FnMut(&Request) -> Result<(), DiskError>> Disk for FilteredDisk<'_, F> {

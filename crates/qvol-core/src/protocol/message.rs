@@ -215,13 +215,15 @@ pub enum ReplicaRequest {
         blocks: Range<u64>,
     },
     Repair(Vec<BlockRun>),
-    /// Starts a scrub. A repetition is answered by [`ReplicaReply::Verified`] once that has passed.
+    /// Starts a scrub, whose end is answered by [`ReplicaReply::Verified`] if it passes.
     Verify,
-    /// No host admits the successor of this replica in doubt, and a complete voter is verified. The
-    /// replica is deleted if that makes room for `required_bytes`.
+    /// No host admits the successor of this replica in doubt. If its deletion helps to make room for
+    /// `required_bytes`, it is deleted if `is_verified`, and else answers [`ReplicaReply::CanReleaseSpace`].
     ReleaseSpace {
         config: Arc<VolumeConfig>,
         required_bytes: u64,
+        /// A complete voter has just answered [`ReplicaReply::Verified`].
+        is_verified: bool,
     },
     /// Reads a replica that is retained or in doubt, under any epoch: it holds only committed blocks,
     /// and gets no more. The reply counts toward no quorum.
@@ -297,6 +299,8 @@ pub enum ReplicaReply {
     Corrupt(Range<u64>),
     /// A scrub has just read the whole replica, and no block is corrupt.
     Verified,
+    /// See [`ReplicaRequest::ReleaseSpace`].
+    CanReleaseSpace,
     Versions {
         token: u64,
         versions: VersionList,

@@ -108,23 +108,33 @@ impl<S: Storage> ReplicaSet<S> {
             }
         }
         match &request {
-            ReplicaRequest::ReleaseSpace { config, required_bytes } => {
-                return self.replicas.release_space(
+            ReplicaRequest::ReleaseSpace { config, required_bytes, is_verified } => {
+                let Self { replicas, disk, .. } = self;
+                if replicas.can_release_space(
                     context,
-                    &mut self.disk,
+                    disk,
                     address.replica,
                     config,
                     *required_bytes,
-                );
+                ) {
+                    if *is_verified {
+                        replicas.release_space(context, disk, address.replica, config);
+                    } else {
+                        context.send(
+                            from,
+                            Message::FromReplica(address, ReplicaReply::CanReleaseSpace),
+                        );
+                    }
+                }
+                return;
             }
             ReplicaRequest::Verify => {
                 if let Some(replica) = self.replicas.get(&address.replica)
                     && replica.is_intact()
                     && replica.get_address() == address
-                    && self.scrubber.request_verification(context, replica.id)
                     && !replica.has_corrupt_blocks(&self.disk)
                 {
-                    context.send(from, Message::FromReplica(address, ReplicaReply::Verified));
+                    self.scrubber.request_verification(replica.id);
                 }
                 return;
             }

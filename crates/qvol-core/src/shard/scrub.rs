@@ -1,11 +1,7 @@
 //! Reads every written block in the background, so that bit rot is repaired while good copies exist.
 //! Each chunk's versions are then compared with those of another voter.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-    time::Duration,
-};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use rangemap::RangeSet;
 
@@ -33,8 +29,6 @@ const REPAIR_DELAY: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT_COUNT: u8 = 3;
 const MAX_RETRY_COUNT: u64 = 100;
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
-/// A volume that no host has room for repeats its verification at this interval.
-const VERIFICATION_LIFETIME: Duration = Duration::from_secs(3600);
 const ALL_BLOCKS: Range<u64> = 0..crate::MAX_VOLUME_BLOCKS;
 
 #[derive(Clone, Debug, Hash)]
@@ -93,7 +87,6 @@ pub(super) struct Scrubber {
     budget: ByteBudget,
     /// The last chunk of a background pass.
     idle_since: Duration,
-    verified_at: BTreeMap<ReplicaId, Duration>,
 }
 
 impl Scrubber {
@@ -104,20 +97,15 @@ impl Scrubber {
         self.budget = ByteBudget::default();
     }
 
-    /// Returns whether a whole scrub of `replica` has recently ended. Otherwise one is under way.
-    pub fn request_verification(&mut self, context: &Context, replica: ReplicaId) -> bool {
-        self.verified_at.retain(|_, at| context.get_elapsed(*at) < VERIFICATION_LIFETIME);
-        let is_verified = self.verified_at.contains_key(&replica);
-        if !is_verified
-            && !self.list_jobs().any(|job| job.is_verification && job.replica == replica)
-        {
+    /// Scrubs `replica`, and tells its controller if that ends with no corrupt block.
+    pub fn request_verification(&mut self, replica: ReplicaId) {
+        if !self.list_jobs().any(|job| job.is_verification && job.replica == replica) {
             self.jobs.push_front(ScrubJob {
                 is_verification: true,
                 peer_offset: None,
                 ..ScrubJob::new(replica, true)
             });
         }
-        is_verified
     }
 
     fn list_jobs(&self) -> impl Iterator<Item = &ScrubJob> {
@@ -259,7 +247,10 @@ impl Scrubber {
             replica.record.config.as_ref().map_or(0, |config| config.get_block_count());
         let blocks = job.blocks.start..job.blocks.end.min(block_count);
         if blocks.is_empty() {
-            self.verified_at.extend(job.is_verification.then_some((job.replica, context.now)));
+            if job.is_verification && !replica.has_corrupt_blocks(disk) {
+                let address = replica.get_address();
+                context.send(address.epoch, Message::FromReplica(address, ReplicaReply::Verified));
+            }
             return;
         }
         let (copy_count, complete_index) =

@@ -50,35 +50,44 @@ impl Replicas {
         needed.fold(required_bytes, u64::saturating_add).saturating_sub(space.free_bytes)
     }
 
-    /// Obeys [`crate::ReplicaRequest::ReleaseSpace`], unless the replica may hold a write that `config` lacks.
+    /// Whether the replica `id` holds no write that `config` lacks, and the deletion of the disk's
+    /// replicas in doubt would make room for `required_bytes`. One alone may be too small for that.
+    pub fn can_release_space(
+        &self,
+        context: &Context,
+        disk: &Disk<impl Storage>,
+        id: ReplicaId,
+        config: &VolumeConfig,
+        required_bytes: u64,
+    ) -> bool {
+        let is_in_doubt = |replica: &&Replica| {
+            matches!(replica.record.condition, ReplicaCondition::Lost(_) | ReplicaCondition::Copied)
+        };
+        let is_dispensable = |replica: &Replica| {
+            let own = replica.record.config.as_ref();
+            own.is_some_and(|own| own.volume == config.volume && own.version <= config.version)
+                && !replica.is_diverged_from(disk, config)
+                && !replica.has_missed_rollback(disk, config)
+        };
+        let replicas = self.values().filter(is_in_doubt);
+        let releasable_bytes = replicas.map(|it| disk.storage.get_allocated_bytes(it.id)).sum();
+        let missing_bytes = self.get_missing_bytes(context, disk, config.volume, required_bytes);
+        (1..=releasable_bytes).contains(&missing_bytes)
+            && self.get(&id).filter(is_in_doubt).is_some_and(is_dispensable)
+    }
+
     pub fn release_space(
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
         id: ReplicaId,
         config: &VolumeConfig,
-        required_bytes: u64,
     ) {
-        let missing_bytes = self.get_missing_bytes(context, disk, config.volume, required_bytes);
-        let is_dispensable = |replica: &Replica| {
-            matches!(replica.record.condition, ReplicaCondition::Lost(_) | ReplicaCondition::Copied)
-                && replica
-                    .record
-                    .config
-                    .as_ref()
-                    .is_some_and(|own| own.volume == config.volume && own.version <= config.version)
-                && !replica.is_diverged_from(disk, config)
-                && !replica.has_missed_rollback(disk, config)
-        };
-        if (1..=disk.storage.get_allocated_bytes(id)).contains(&missing_bytes)
-            && self.get(&id).is_some_and(is_dispensable)
-        {
-            tracing::warn!(
-                volume = config.name,
-                "deleting a replica in doubt, to make room for its successor"
-            );
-            context.needs_update = true;
-            self.delete_replicas(disk, |replica| replica.id == id);
-        }
+        tracing::warn!(
+            volume = config.name,
+            "deleting a replica in doubt, to make room for its successor"
+        );
+        context.needs_update = true;
+        self.delete_replicas(disk, |replica| replica.id == id);
     }
 }

@@ -250,3 +250,56 @@ fn a_replica_in_doubt_makes_room_for_its_successor_unless_it_has_an_only_copy() 
         cluster.check_replicas_are_identical(VOLUME);
     }
 }
+
+fn set_capacity(cluster: &mut Cluster, node: NodeIndex, capacity_bytes: u64) {
+    cluster.set_disk_conditions(node, DiskConditions { capacity_bytes, ..Default::default() });
+}
+
+#[test]
+fn a_replica_in_doubt_is_kept_if_it_became_an_only_copy_before_its_deletion_could_make_room() {
+    let mut cluster = start_cluster(8 * MIB, 16 * MIB);
+    cluster.attach_writer(D);
+    cluster.call_host(D, HostCall::SetDraining(true)).unwrap();
+    let old = cluster.get_member(C);
+    set_capacity(&mut cluster, C, 8 * MIB);
+    cluster.copy_directory(C);
+    cluster.allow_deletion(old);
+    cluster.start_node(C);
+    cluster.run_for(SECOND * 30);
+    for member in [A, B].map(|node| cluster.get_member(node)) {
+        cluster.corrupt_block(member, 2000);
+    }
+    let repairs = cluster.intercept(Action::Drop, ANY, ANY, match_request!(Repair(_)));
+    set_capacity(&mut cluster, C, 14 * MIB);
+    cluster.run_for(SECOND * 30);
+    assert!(cluster.get_progress(old).is_some(), "the only intact copy of block 2000 is deleted");
+
+    cluster.remove_rules(&[repairs]);
+    cluster.run_until(SECOND * 60, |world| !world.get_config(VOLUME).has_member(old.replica));
+    cluster.check_replicas_are_identical(VOLUME);
+}
+
+#[test]
+fn replicas_in_doubt_make_room_together_if_none_is_large_enough() {
+    const SIZE_BYTES: u64 = 4 * MIB;
+    let mut cluster = start_cluster(SIZE_BYTES, 16 * MIB);
+    cluster.call_host(D, HostCall::SetDraining(true)).unwrap();
+    for volume in cluster.create_volumes(SIZE_BYTES, &[vec![A, B, C], vec![A, B, C]]) {
+        let client = cluster.add_client(A, volume);
+        cluster.run_until(TIMEOUT, |world| world.is_connected(client));
+        fill_volume(&mut cluster, client, SIZE_BYTES);
+        cluster.wait_until_healthy(volume);
+    }
+    cluster.run_for(SECOND * 5);
+    let list_members = |volume| cluster.list_replicas(volume, C);
+    let old_members = Vec::from_iter(cluster.list_volumes().flat_map(list_members));
+    set_capacity(&mut cluster, C, 3 * SIZE_BYTES - MIB);
+    cluster.copy_directory(C);
+    old_members.iter().for_each(|member| cluster.allow_deletion(*member));
+    cluster.start_node(C);
+    cluster.run_until(SECOND * 60, |world| {
+        let is_replaced =
+            |volume: &usize| !world.get_config(*volume).has_member(old_members[*volume].replica);
+        world.list_volumes().filter(is_replaced).count() == 2
+    });
+}

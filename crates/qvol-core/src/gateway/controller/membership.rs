@@ -60,18 +60,26 @@ fn get_required_bytes(context: &Context, group: &Group) -> u64 {
     followers.filter_map(Follower::get_report).map(|it| it.allocated_bytes).fold(0, u64::max)
 }
 
-/// Lets a lost voter make room for its successor, since `verified` has an intact copy of every block.
-pub(super) fn release_lost_voters(context: &mut Context, group: &Group, verified: Member) {
-    if group.is_settled()
-        && !group.is_changing_members()
-        && group.find_follower(verified).is_some_and(|it| it.is_complete(context))
-    {
-        let (config, required_bytes) =
-            (group.get_config().clone(), get_required_bytes(context, group));
-        let request = ReplicaRequest::ReleaseSpace { config, required_bytes };
+/// Asks the lost voters to make room for their successors. `verified` has an intact copy of every block.
+pub(super) fn release_lost_voters(context: &mut Context, group: &Group, verified: Option<Member>) {
+    let is_complete =
+        |member| group.find_follower(member).is_some_and(|it| it.is_complete(context));
+    if group.is_settled() && !group.is_changing_members() && verified.is_none_or(is_complete) {
+        let request = ReplicaRequest::ReleaseSpace {
+            config: group.get_config().clone(),
+            required_bytes: get_required_bytes(context, group),
+            is_verified: verified.is_some(),
+        };
         for lost in group.get_followers().iter().filter(|it| it.is_lost()) {
             group.send_request(context, lost.get_member(), request.clone());
         }
+    }
+}
+
+pub(super) fn verify_complete_voters(context: &mut Context, group: &Group) {
+    let complete = group.get_followers().iter().filter(|it| it.is_complete(context));
+    for follower in Vec::from_iter(complete) {
+        group.send_request(context, follower.get_member(), ReplicaRequest::Verify);
     }
 }
 
@@ -402,11 +410,7 @@ impl Membership {
                     .iter()
                     .any(|(node, _)| lost.is_some_and(|it| it.get_member().node == *node))
                 {
-                    let complete =
-                        group.get_followers().iter().filter(|it| it.is_complete(context));
-                    for follower in Vec::from_iter(complete) {
-                        group.send_request(context, follower.get_member(), ReplicaRequest::Verify);
-                    }
+                    release_lost_voters(context, group, None);
                 }
                 self.refusals.clear();
                 self.retry_at = context.now + ALLOCATION_RETRY_DELAY;

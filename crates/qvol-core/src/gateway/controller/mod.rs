@@ -205,7 +205,7 @@ impl Controller {
                 reads.start_repairs(context, replication, [member, peer], blocks)
             }
             Some(ReplicaReply::Verified) if replication.has_progress(context) => {
-                membership::release_lost_voters(context, replication.get_group(), member)
+                membership::release_lost_voters(context, replication.get_group(), Some(member))
             }
             Some(ReplicaReply::NeedsLease) => {
                 self.activity.record(replication, context.now);
@@ -225,6 +225,9 @@ impl Controller {
         self.replication.handle_lost_reply(member, &reply, context.now);
         match reply {
             _ if !Reads::is_repair_source(self.replication.get_group(), member) => {}
+            ReplicaReply::CanReleaseSpace => {
+                membership::verify_complete_voters(context, self.replication.get_group())
+            }
             ReplicaReply::NoCopy => self.membership.record_missing_copy(member.replica),
             ReplicaReply::QueryResult { token, result: QueryResult::Blocks(runs), .. } => {
                 self.reads.handle_retained_result(context, &self.replication, member, token, runs);

@@ -168,7 +168,8 @@ pub trait Storage {
     /// Creates an empty replica. It has no fixed size, up to [`crate::MAX_VOLUME_BYTES`].
     fn create_replica(&mut self, replica: ReplicaId) -> Result<(), StorageError>;
     fn delete_replica(&mut self, replica: ReplicaId);
-    /// Accepts what is left of a damaged replica as its content, for `qvol volume recover`.
+    /// Accepts what is left of a replica as its content, for `qvol volume recover`. That covers damage
+    /// which has not been read yet.
     /// Its files may be of different ages, so all that is known of its versions is `max_version`.
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex);
     /// Ends the effect of [`Self::clear_damage`]: lost metadata of any age damages the replica again.

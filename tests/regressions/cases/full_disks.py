@@ -363,3 +363,27 @@ def migration_without_ballast():
     time.sleep(3)
     label = cluster.try_read_label("node1", timeout=20)
     check_promise(label == "data", f"a read gave {label}")
+
+
+@register_case()
+def overwrites_in_sparse_extents():
+    """Each extent holds 256 KiB, on side B. Another volume then fills the ext4 disks."""
+    cluster = DevCluster(3, {"wal_size": "8MiB"}, disk={"size": 400 * MIB})
+    cluster.create_volume(size="64GiB")
+    cluster.create_volume("filler")
+    client = cluster.connect_client(timeout=35)
+    offsets = range(0, 400 * 64 * MIB, 64 * MIB)
+    for byte in (b"a", b"b"):
+        client.complete_requests([(WRITE, it, byte * 256 * KIB) for it in offsets], 1)
+        time.sleep(6)
+    filler, offset = cluster.connect_client("node1", "filler", timeout=35), 0
+    for _ in range(3):
+        while filler.try_request(WRITE, offset, b"f" * 64 * KIB) == "done":
+            offset += 64 * KIB
+        time.sleep(3)
+    failed_count = 0
+    for depth in (1, 32, 32, 32):
+        requests = [(WRITE, it, b"c" * 256 * KIB) for it in offsets]
+        replies = client.run_requests(requests, depth)
+        failed_count += sum(reply.errno != 0 for reply in replies)
+    check_promise(not failed_count, f"{failed_count} of 1,600 overwrites failed")

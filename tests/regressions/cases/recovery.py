@@ -112,3 +112,28 @@ def recover_after_writer_behind_frontend():
     client.close()
     outcome = NbdClient(path, "disk@guest", 60).try_write_block(0)
     check_promise(outcome == "EPERM", f"the old writer's write gave {outcome}")
+
+
+@register_case("first_sector", "last_sector")
+def recover_from_unnoticed_bad_table(location):
+    """Only the recovery's copy reads the bad sector. The last one reaches past the volume's end."""
+    cluster = DevCluster(5, {"wal_size": "8MiB"})
+    cluster.create_volume(size="32772KiB")
+    cluster.fill_volume("node1", 32)
+    with cluster.connect_client() as client:
+        client.write_block(1000)
+        client.write_block(32 * 256)
+    time.sleep(5)
+    cluster.stop_nodes("node1")
+    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
+    flip_bit(table, 7 + BLOCK_SIZE * (32 if location == "last_sector" else 0))
+    cluster.kill_nodes("node2", "node3")
+    cluster.start_nodes("node1")
+    time.sleep(3)
+    result = cluster.try_cli("volume recover disk --yes", timeout=150)
+    outcome = cluster.try_read_label("node1", timeout=15, index=1000)
+    check_promise(
+        result.returncode == 0 and outcome == "data",
+        f"`recover` says {result.text!r}, and a read of an intact block gave {outcome}",
+    )
+    cluster.wait_until_healthy()

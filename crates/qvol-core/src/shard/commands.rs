@@ -147,14 +147,12 @@ fn recover_replica(
 
     disk.writes.release_replica(id);
     disk.storage.clear_damage(id, replica.record.recovery_index);
-    if replicas.get(&id).is_some_and(|source| source.doubt.is_damaged()) {
-        // No client could overwrite these, and they would hold up each learner.
-        let first_block = old.get_block_count();
-        let block_count = first_block.next_multiple_of(SALVAGED_BLOCK_COUNT) - first_block;
-        let run = BlockRun { first_block, block_count, version: 1, content: BlockContent::Zero };
-        if run.is_well_formed() {
-            _ = disk.storage.repair_blocks(id, vec![run]);
-        }
+    // If their metadata is lost, no client could overwrite these, and they would hold up each learner.
+    let first_block = old.get_block_count();
+    let block_count = first_block.next_multiple_of(SALVAGED_BLOCK_COUNT) - first_block;
+    let run = BlockRun { first_block, block_count, version: 1, content: BlockContent::Zero };
+    if run.is_well_formed() {
+        _ = disk.storage.repair_blocks(id, vec![run]);
     }
     // This record is the whole change. After a crash, the start repeats what follows it.
     replica.save(disk);

@@ -375,12 +375,10 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex) {
-        if self.state.get_healthy_replica(replica).is_none() {
-            self.mutate_replica(replica, ReplicaMutation::ClearDamage);
-            // A page that was unreadable gets another read, and the changes that skipped it.
-            self.table_cache.remove_replicas(&[replica].into());
-            self.checkpointer.require_retry();
-        }
+        self.mutate_replica(replica, ReplicaMutation::ClearDamage);
+        // A page that was unreadable gets another read, and the changes that skipped it.
+        self.table_cache.remove_replicas(&[replica].into());
+        self.checkpointer.require_retry();
         self.mutate_replica(replica, ReplicaMutation::RaiseMaxVersion(max_version));
     }
 

@@ -256,12 +256,14 @@ impl<D: Disk> Engine<D> {
 
     /// Starts on the replica's next changed extent, or on what has to precede that.
     fn advance_cursor(&mut self, mut cursor: Cursor) {
+        // The blocks that are allocated in vain would make an overwrite need new space.
+        let is_space_short = self.is_space_short();
         let Some(replica) = self.state.replicas.get_mut(&cursor.replica) else { return };
         let overlay = get_written_back_overlay(replica);
         let Some(block) = overlay.find_first_block(cursor.next_block..u64::MAX) else { return };
         let write_back =
             &mut self.checkpointer.running.as_mut().expect("a write-back is running").write_back;
-        let is_allocated = block < cursor.allocated_end_block;
+        let is_allocated = block < cursor.allocated_end_block || is_space_short;
         if !is_allocated && write_back.allocating_cursors.len() >= MAX_ALLOCATION_COUNT {
             return write_back.cursors.push_back(cursor);
         }

@@ -468,12 +468,10 @@ impl<D: Disk> Storage for MappedEngine<D> {
 
     /// A tree's versions are exact even if parts of it are lost, so `_max_version` is not needed.
     fn clear_damage(&mut self, replica: ReplicaId, _max_version: LogIndex) {
-        if self.store.state.get_healthy_replica(replica).is_none() {
-            self.mutate_replica(replica, ReplicaMutation::ClearDamage);
-            // A page that was unreadable gets another read, and the changes that skipped it.
-            self.store.map.forget_losses();
-            self.checkpointer.require_retry();
-        }
+        self.mutate_replica(replica, ReplicaMutation::ClearDamage);
+        // A page that was unreadable gets another read, and the changes that skipped it.
+        self.store.map.forget_losses();
+        self.checkpointer.require_retry();
     }
 
     fn end_salvage(&mut self, replica: ReplicaId) {

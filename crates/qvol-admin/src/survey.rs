@@ -189,6 +189,7 @@ impl Survey {
             fenced_clients: config
                 .fenced_clients
                 .iter()
+                .filter(|fence| fence.is_in_effect() || !fence.is_current)
                 .map(|fence| fence.client.to_string())
                 .collect(),
             connected_clients: connected_clients.map(ToString::to_string).collect(),

@@ -55,10 +55,20 @@ impl ClientId {
                     pidfs_inode: None,
                     pid: (*pid != 0).then_some(NamespacedPid { namespace, number: *pid }),
                     start_time: (*start_time != 0).then_some(*start_time),
+                    origin: Origin::Unknown,
                 })
             }
             Self::Remote { .. } | Self::Labeled { .. } => None,
         }
+    }
+
+    pub(crate) fn get_origin(&self) -> Origin {
+        if let Self::Local { process, .. } = self { process.origin } else { Origin::Unknown }
+    }
+
+    /// Whether a guest may migrate from `source` to this client.
+    pub(crate) fn may_be_target_of(&self, source: &Self) -> bool {
+        self.get_origin() != Origin::ColdStart && self.shares_id_with(source)
     }
 
     /// Whether no second process can have this identity.
@@ -167,7 +177,13 @@ fn parse_client(text: &str) -> Option<ClientId> {
         None => None,
     };
     let (start_time, pidfs_inode) = (take_value("start"), take_value("inode"));
-    let process = ProcessId { boot_id: boot_id.to_owned(), pidfs_inode, pid, start_time };
+    let process = ProcessId {
+        boot_id: boot_id.to_owned(),
+        pidfs_inode,
+        pid,
+        start_time,
+        origin: Origin::Unknown,
+    };
     attributes.next().is_none().then_some(ClientId::Local { process, label })
 }
 
@@ -177,6 +193,17 @@ pub struct NamespacedPid {
     /// The inode number of the namespace. It is reused only once all its processes have exited.
     pub namespace: u64,
     pub number: u32,
+}
+
+/// Where a process has its guest from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    #[default]
+    Unknown,
+    /// It was started as the target of a migration.
+    Migration,
+    /// It cannot be the target of a migration.
+    ColdStart,
 }
 
 /// What a server could observe of a process. Each attribute is true of the process itself, so a
@@ -190,6 +217,9 @@ pub struct ProcessId {
     pub pid: Option<NamespacedPid>,
     /// Clock ticks from the boot to the start of the process.
     pub start_time: Option<u64>,
+    /// Never compared.
+    #[serde(default)]
+    pub origin: Origin,
 }
 
 impl ProcessId {

@@ -47,7 +47,7 @@ pub use client::{
     ClientCheck, ClientState, CloseKind, ConnectionId, IoError, IoReply, IoRequest, OpenError,
     OpenedVolume, Segment,
 };
-pub use client_id::{ClientId, NamespacedPid, ProcessId};
+pub use client_id::{ClientId, NamespacedPid, Origin, ProcessId};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::{
@@ -82,7 +82,8 @@ pub use protocol::message::{
 pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::{
-    Claim, ClientFloor, ConnectionNumber, Departure, Fence, MAX_FENCE_COUNT, Reader, Writer,
+    Claim, ClientFloor, ConnectionNumber, Departure, Fence, FenceKind, MAX_FENCE_COUNT, Reader,
+    Writer,
 };
 pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};

@@ -2,7 +2,7 @@
 
 use std::net::Ipv6Addr;
 
-use qvol_core::{ClientId, NamespacedPid, ProcessId};
+use qvol_core::{ClientId, NamespacedPid, Origin, ProcessId};
 
 use crate::ClientIndex;
 
@@ -16,12 +16,20 @@ pub struct ClientIdentity {
     pub is_tcp: bool,
     /// Stands for the boot id, or for the address. Every node shares the machine `None`.
     pub machine: Option<usize>,
+    /// Observed only on a Unix socket.
+    pub origin: Origin,
 }
 
 impl ClientIdentity {
     /// Returns the identity of a guest that was started with the printed options.
     pub fn for_guest(label: u32, machine: usize, is_tcp: bool) -> Self {
-        Self { label: Some(label), is_pinned: true, is_tcp, machine: Some(machine) }
+        Self {
+            label: Some(label),
+            is_pinned: true,
+            is_tcp,
+            machine: Some(machine),
+            origin: Origin::Unknown,
+        }
     }
 
     pub fn has_id(&self) -> bool {
@@ -48,6 +56,7 @@ impl ClientIdentity {
             pidfs_inode: Some(client as u64).filter(|_| !view.is_multiple_of(2)),
             pid: Some(pid).filter(|_| !view.is_multiple_of(3)),
             start_time: Some(client as u64 + 1),
+            origin: self.origin,
         };
         ClientId::Local { process, label }
     }

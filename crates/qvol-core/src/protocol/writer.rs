@@ -42,6 +42,10 @@ pub struct Writer {
     /// client. A write that was sent under an earlier one is not admitted.
     #[serde(default)]
     pub grant: u64,
+    /// The client got the role when a writer with its ID left, and has not written. It may be a
+    /// migration's target, or only a reader.
+    #[serde(default)]
+    pub is_provisional: bool,
     /// The attachment that stopped while a client with an ID, and without a process, was connected.
     #[serde(default)]
     pub stopped_attachment: Option<AttachmentId>,
@@ -83,12 +87,36 @@ pub struct Fence {
     /// Those on which NBD_CMD_DISC ends the fence. On an earlier one it can be a delayed request,
     /// and on a later one that of another process with the same identity.
     pub connections: RangeInclusive<ConnectionNumber>,
-    /// The client never wrote. It connected beside a fenced one with its ID, as a migration's target does.
     #[serde(default)]
-    pub is_inherited: bool,
+    pub kind: FenceKind,
+    /// Nobody has held the role since, so the guest's cache is not outdated yet.
+    #[serde(default)]
+    pub is_current: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FenceKind {
+    /// A former writer.
+    #[default]
+    Displaced,
+    /// A former writer whose guest has migrated, so that no further client inherits the fence.
+    Migrated,
+    /// The client never wrote, and may be the target of a fenced client's migration.
+    Inherited,
+    /// As `Inherited`, but it may also be a reader from before the fence. Its first write decides.
+    WritesOnly,
 }
 
 impl Fence {
+    /// Whether the client's requests fail.
+    pub fn is_in_effect(&self) -> bool {
+        match self.kind {
+            FenceKind::Displaced | FenceKind::Migrated => true,
+            FenceKind::Inherited => !self.is_current,
+            FenceKind::WritesOnly => false,
+        }
+    }
+
     const NO_CONNECTIONS: RangeInclusive<ConnectionNumber> = {
         let epoch = Epoch { number: 0, node: crate::NodeId(0), incarnation: crate::Incarnation(0) };
         let number = ConnectionNumber { epoch, counter: 0 };
@@ -115,7 +143,8 @@ pub(crate) fn deserialize_fences<'de, D: Deserializer<'de>>(
             client,
             attachment: None,
             connections: Fence::NO_CONNECTIONS,
-            is_inherited: false,
+            kind: FenceKind::Displaced,
+            is_current: false,
         },
     };
     Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_fence).collect())
@@ -181,17 +210,14 @@ impl VolumeConfig {
         self.writer.as_ref().map_or(&[], |writer| &writer.clients)
     }
 
-    /// Whether the requests of `client` fail. Those of a client that may be the target of the
-    /// writer's migration, and not of a fenced client's, only wait for the role.
+    /// Whether the requests of `client` fail.
     pub fn is_fenced(&self, client: &ClientId) -> bool {
-        let may_follow_writer =
-            || self.list_writing_clients().iter().any(|it| it.shares_id_with(client));
-        let mut fences = self.fenced_clients.iter().filter(|fence| fence.client.may_be(client));
-        fences.any(|fence| !(fence.is_inherited && may_follow_writer()))
+        self.fenced_clients.iter().any(|fence| fence.is_in_effect() && fence.client.may_be(client))
     }
 
-    pub(crate) fn has_fence(&self, client: &ClientId) -> bool {
-        self.fenced_clients.iter().any(|fence| fence.client.may_be(client))
+    /// Returns the fence of `client`, even if it is not in effect.
+    pub(crate) fn find_fence(&self, client: &ClientId) -> Option<&Fence> {
+        self.fenced_clients.iter().find(|fence| fence.client.may_be(client))
     }
 
     pub(crate) fn get_client_floor(&self, client: &ClientId) -> ConnectionNumber {
@@ -224,13 +250,17 @@ impl VolumeConfig {
 
     /// Gives the role to `writer`, whose connection supersedes the older ones.
     pub(crate) fn set_writer(&mut self, writer: Writer) {
-        self.connection_floor = self.connection_floor.max(writer.connection);
+        if !writer.is_provisional {
+            self.connection_floor = self.connection_floor.max(writer.connection);
+        }
         self.client_floors.retain(|floor| {
             let is_own = |client: &ClientId| client.has_id() && floor.applies_to(client);
             floor.number > self.connection_floor
                 && !(floor.client.is_some() && writer.clients.iter().any(is_own))
         });
         self.readers.retain(|reader| !writer.has_client(&reader.client));
+        self.fenced_clients.retain(|it| it.is_in_effect() || !writer.has_client(&it.client));
+        self.fenced_clients.iter_mut().for_each(|fence| fence.is_current = false);
         self.writer = Some(writer);
     }
 
@@ -285,7 +315,7 @@ impl VolumeConfig {
         self.connection_floor = ConnectionNumber::default();
         (self.client_floors, self.readers) = Default::default();
         for fence in &mut self.fenced_clients {
-            fence.connections = Fence::NO_CONNECTIONS;
+            (fence.connections, fence.is_current) = (Fence::NO_CONNECTIONS, false);
         }
     }
 
@@ -302,7 +332,8 @@ impl VolumeConfig {
             client,
             attachment: Some(writer.attachment),
             connections: writer.connection..=last_connection,
-            is_inherited: false,
+            kind: FenceKind::Displaced,
+            is_current: true,
         }));
         kept
     }

@@ -18,6 +18,7 @@ use super::{
     export_name::ExportName,
     identity::Peer,
     listener::Accepted,
+    origin::{OriginLookup, OriginLookups},
     requests::{Requests, Wait},
     resets::{AddressPair, get_address_pair},
     silence::SilenceMonitor,
@@ -77,6 +78,7 @@ pub struct Connection {
     pub output: Output,
     pub phase: Phase,
     peer: Peer,
+    origin_lookup: Option<OriginLookup>,
     /// `None` on the Unix socket.
     pub address_pair: Option<AddressPair>,
     /// `peer`, with the `ID` of the export name last asked for.
@@ -117,6 +119,7 @@ impl Connection {
             phase: Phase::Negotiating,
             client: accepted.peer.get_client(&ExportName::default()),
             peer: accepted.peer,
+            origin_lookup: None,
             volume: VolumeSelector::default(),
             volume_id: None,
             is_scheduled: false,
@@ -223,6 +226,7 @@ impl Connection {
             Phase::Negotiating => {
                 self.output.is_empty() && (is_readable || self.has_undecoded_input)
             }
+            Phase::OpenRequested if self.origin_lookup.is_some() => return Readiness::Probing,
             Phase::OpenRequested => return Readiness::Blocked,
             Phase::Serving(requests) => match requests.wait {
                 Wait::Input => is_readable || self.has_undecoded_input,
@@ -391,6 +395,17 @@ impl Connection {
         self.client = self.peer.get_client(&export);
         self.volume = export.volume;
         Ok(())
+    }
+
+    /// Completes `client`, if it may be a guest's process. Returns false to be called again.
+    pub fn find_origin(&mut self, lookups: &OriginLookups, now: Duration) -> bool {
+        let ClientId::Local { process, label: Some(_) } = &mut self.client else { return true };
+        // A start time shows that `/proc` has the process under this pid.
+        let Some((pid, _)) = process.pid.zip(process.start_time) else { return true };
+        let lookup = self.origin_lookup.get_or_insert_with(|| OriginLookup::new(pid.number, now));
+        let Some(origin) = lookups.poll_lookup(lookup, now) else { return false };
+        (process.origin, self.origin_lookup) = (origin, None);
+        true
     }
 
     /// Answers the option that asked for the volume.

@@ -14,7 +14,7 @@ use nix::sys::socket::{
     getsockopt,
     sockopt::{PeerCredentials, PeerPidfd},
 };
-use qvol_core::{ClientId, ClientState, NamespacedPid, ProcessId};
+use qvol_core::{ClientId, ClientState, NamespacedPid, Origin, ProcessId};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -67,6 +67,7 @@ impl ProcessTable {
             pidfs_inode: pidfd.as_ref().map(|(inode, _)| *inode),
             pid,
             start_time: self.read_start_time(number)?,
+            origin: Origin::Unknown,
         };
         if let (None, Some((inode, pidfd))) = (pid, pidfd) {
             self.watch_process(inode, pidfd);

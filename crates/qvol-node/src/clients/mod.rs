@@ -6,6 +6,7 @@ mod connection;
 mod export_name;
 mod identity;
 mod listener;
+mod origin;
 mod probe;
 mod requests;
 mod resets;
@@ -41,6 +42,7 @@ use self::{
     connection::{CloseReason, Connection, Phase, Readiness},
     identity::ProcessTable,
     listener::{Accepted, Listener, ListenerSocket},
+    origin::OriginLookups,
     probe::PROBE_POLL_INTERVAL,
     resets::Resets,
     silence::MIN_CHECK_INTERVAL,
@@ -87,6 +89,7 @@ pub struct Clients {
     policy: ExportPolicy,
     admission: Admission,
     processes: ProcessTable,
+    origin_lookups: OriginLookups,
     usage: Rc<HostUsage>,
     open_count: u64,
     writer_timeout: Duration,
@@ -121,6 +124,7 @@ impl Clients {
             },
             admission: Admission::new(credentials, options.max_connections.into()),
             processes: ProcessTable::open()?,
+            origin_lookups: OriginLookups::default(),
             usage: Rc::default(),
             open_count: 0,
             writer_timeout,
@@ -395,8 +399,10 @@ impl Clients {
     }
 
     fn open_if_requested(&mut self, index: usize, node: &mut Gateway, now: Duration) {
-        let connection = &self.connections[index];
-        if !matches!(connection.phase, Phase::OpenRequested) {
+        let connection = &mut self.connections[index];
+        if !matches!(connection.phase, Phase::OpenRequested)
+            || !connection.find_origin(&self.origin_lookups, now)
+        {
             return;
         }
         self.admission.record_open(

@@ -1,8 +1,21 @@
 //! The role and a fence follow a guest to the target of its migration.
 
+use qvol_core::Origin;
 use qvol_sim::ClientIdentity;
 
 use crate::{cluster::*, writer_role::*};
+
+fn build_qemu(node: NodeIndex, origin: Origin) -> ClientIdentity {
+    ClientIdentity { origin, ..build_local_guest(1, node) }
+}
+
+#[track_caller]
+fn check_write_is_refused(cluster: &mut Cluster, client: ClientIndex) {
+    let write = cluster.start_write(client, X);
+    cluster.run_for(TIMEOUT * 3);
+    let write = cluster.find_last_attempt(write);
+    assert_eq!(cluster.wait_for_outcome(write), REFUSED);
+}
 
 #[test]
 fn a_migrated_guest_has_the_role_before_it_writes() {
@@ -59,11 +72,117 @@ fn a_fenced_guest_stays_fenced_when_it_migrates() {
 fn a_writer_migrates_while_its_fenced_predecessor_is_still_connected() {
     run_scenario_with(build_options(), |cluster| {
         let first = start_writer(cluster, A, build_local_guest(1, A));
-        let second = start_writer(cluster, B, build_local_guest(1, B));
-        let third = connect_as(cluster, C, build_local_guest(1, C));
+        let second = start_writer(cluster, B, build_qemu(B, Origin::Migration));
+        let third = connect_as(cluster, C, build_qemu(C, Origin::Migration));
         cluster.read(third, Z);
         cluster.disconnect_client(second);
         assert!(cluster.time_write(third, X) < PROMPT);
         check_fenced(cluster, first);
     });
+}
+
+/// The target could equally be the successor's, so that is refused too.
+#[test]
+fn an_inherited_fence_outlives_a_successor_with_the_same_id() {
+    for (is_tcp, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
+        run_scenario_with(build_options(), |cluster| {
+            let build_guest = |node| ClientIdentity::for_guest(1, node, is_tcp);
+            start_writer(cluster, A, build_guest(A));
+            let successor = start_writer(cluster, C, build_guest(C));
+            let target = connect_as(cluster, B, build_guest(B));
+            match is_killed {
+                true => cluster.remove_client(successor),
+                false => cluster.disconnect_client(successor),
+            }
+            check_write_is_refused(cluster, target);
+        });
+    }
+}
+
+#[test]
+fn a_target_inherits_the_fence_of_a_source_that_has_not_reconnected() {
+    run_scenario_with(build_options(), |cluster| {
+        let source = start_writer(cluster, D, build_qemu(D, Origin::ColdStart));
+        cluster.set_lazy_reconnection(source);
+        cluster.crash(D);
+        start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+        cluster.start_node(D);
+        cluster.run_for(TIMEOUT);
+        let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+        cluster.run_for(from_millis(100));
+        cluster.remove_client(source);
+        check_write_is_refused(cluster, target);
+    });
+}
+
+#[test]
+fn a_target_inherits_a_fence_that_is_set_during_the_migration() {
+    for identity in [build_qemu(B, Origin::Migration), build_tcp_guest(1, B)] {
+        run_scenario_with(build_options(), |cluster| {
+            let source = start_writer(cluster, A, ClientIdentity { machine: Some(A), ..identity });
+            let target = connect_as(cluster, B, identity);
+            hand_over(cluster, None, None);
+            cluster.disconnect_client(source);
+            let successor = start_writer(cluster, C, ClientIdentity::default());
+            cluster.disconnect_client(successor);
+            check_write_is_refused(cluster, target);
+        });
+    }
+}
+
+#[test]
+fn a_successor_starts_beside_a_fenced_guest() {
+    for (identity, has_other_writer) in
+        [(build_tcp_guest(1, B), false), (build_qemu(B, Origin::ColdStart), true)]
+    {
+        run_scenario_with(build_options(), |cluster| {
+            let old = start_writer(cluster, A, ClientIdentity { machine: Some(A), ..identity });
+            hand_over(cluster, None, None);
+            if has_other_writer {
+                let other = start_writer(cluster, C, ClientIdentity::default());
+                cluster.disconnect_client(other);
+            }
+            let successor = connect_as(cluster, B, identity);
+            cluster.read(successor, Z);
+            assert!(write_with_resends(cluster, successor, X).1 < PROMPT);
+            check_fenced(cluster, old);
+        });
+    }
+}
+
+#[test]
+fn a_guest_restarts_beside_a_client_with_its_id_that_has_not_written() {
+    for (is_tcp, node) in [(false, A), (false, B), (true, B)] {
+        run_scenario_with(build_options(), |cluster| {
+            let identity = ClientIdentity::for_guest(1, A, is_tcp);
+            let mut guest = start_writer(cluster, A, identity);
+            let reader = connect_as(cluster, node, ClientIdentity::for_guest(1, node, is_tcp));
+            for _ in 0..2 {
+                cluster.disconnect_client(guest);
+                cluster.run_for(from_millis(100));
+                cluster.read(reader, X);
+                guest = connect_as(cluster, A, identity);
+                let (value, duration) = write_with_resends(cluster, guest, X);
+                assert!(duration < PROMPT);
+                assert_eq!(cluster.read(reader, X), value);
+            }
+            // It could also be an idle guest that has migrated.
+            cluster.disconnect_client(guest);
+            check_write_is_refused(cluster, reader);
+        });
+    }
+}
+
+#[test]
+fn an_idle_guest_yields_to_a_migration_and_not_to_a_second_start() {
+    for node in [A, B] {
+        run_scenario_with(build_options(), |cluster| {
+            let source = start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+            let second = connect_as(cluster, node, build_qemu(node, Origin::ColdStart));
+            check_write_is_refused(cluster, second);
+            let target = connect_as(cluster, node, build_qemu(node, Origin::Migration));
+            assert!(write_with_resends(cluster, target, X).1 < PROMPT);
+            check_fenced(cluster, source);
+        });
+    }
 }

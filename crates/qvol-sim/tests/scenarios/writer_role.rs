@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qvol_core::{
     ClientId, CommandAction, CommandOutcome, ControllerMessage, DeleteCondition, MAX_FENCE_COUNT,
-    NodeId,
+    NodeId, Origin,
 };
 use qvol_sim::ClientIdentity;
 
@@ -14,8 +14,13 @@ pub const REFUSED: Outcome = Outcome::Failed(IoError::NotWriter);
 pub const WRITER_TIMEOUT: Duration = from_millis(3000);
 /// A change of the writer that waits for no timer, with a reconnection.
 pub const PROMPT: Duration = from_millis(400);
-pub const PLAIN_TCP: ClientIdentity =
-    ClientIdentity { label: None, is_pinned: false, is_tcp: true, machine: Some(10) };
+pub const PLAIN_TCP: ClientIdentity = ClientIdentity {
+    label: None,
+    is_pinned: false,
+    is_tcp: true,
+    machine: Some(10),
+    origin: Origin::Unknown,
+};
 
 pub fn build_local_guest(label: u32, node: NodeIndex) -> ClientIdentity {
     ClientIdentity::for_guest(label, node, false)

@@ -118,7 +118,7 @@ fn plan_handover(
         {
             Ok(None)
         }
-        successor => role.plan_handover(context, config, successor?).map(Some),
+        successor => role.plan_handover(context, config, sessions, successor?).map(Some),
     }
 }
 

@@ -391,8 +391,7 @@ impl Controller {
             self.role.expedite_checks();
         }
         let last_number = self.role.numbering.get_last_number();
-        let inheritance =
-            plan_inherited_fences(context, config, &self.sessions, attachment, report, last_number);
+        let inheritance = plan_inherited_fences(context, config, &self.sessions, &[], last_number);
         for token in report.unnumbered_connections.iter().filter(|_| inheritance.is_none()) {
             let request_round = || self.confirmations.request_round();
             self.role.numbering.add_handshake(attachment, *token, request_round);

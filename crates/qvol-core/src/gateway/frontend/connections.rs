@@ -78,7 +78,7 @@ impl Connection {
             (Access::Closing | Access::Refused(IoError::Deleted), _) => self.access,
             (_, Some(_)) if is_fenced => refused,
             (_, Some(number))
-                if writer.is_some_and(|writer| writer.connection == number)
+                if writer.is_some_and(|it| it.connection == number && !it.is_provisional)
                     && number > view.config.get_client_floor(&self.client) =>
             {
                 Access::Write

@@ -10,20 +10,20 @@ mod successor;
 
 use std::time::Duration;
 
+pub(super) use self::{
+    migration::plan_inherited_fences, records::plan_records, successor::Successor,
+};
 use self::{
-    migration::find_migration_target,
+    migration::{fence_early_targets, find_migration_target},
     numbering::Numbering,
     presence::Presence,
     records::{has_reader_left, may_writer_return},
 };
-pub(super) use self::{
-    migration::plan_inherited_fences, records::plan_records, successor::Successor,
-};
 use super::sessions::Sessions;
 use crate::{
     AbsentClients, AttachmentId, AttachmentReport, Claim, ClientId, ClientState, Departure, Epoch,
-    MAX_CLIENT_COUNT, MAX_FENCE_COUNT, MachineId, NodeId, VolumeConfig, Writer, context::Context,
-    flow::Backoff,
+    FenceKind, MAX_CLIENT_COUNT, MAX_FENCE_COUNT, MachineId, NodeId, Origin, VolumeConfig, Writer,
+    context::Context, flow::Backoff,
 };
 
 /// How long `handover --to` reserves the role. If the target is absent nobody writes meanwhile, so
@@ -133,6 +133,8 @@ impl WriterRole {
             let claimant = Claimant { client: &claim.client, attachment, machine: report.machine };
             is_changed |= self.apply_claim(context, &mut change, claimant, claim, has_left);
         }
+        let last_number = self.numbering.get_last_number();
+        fence_early_targets(context, config, &mut change.draft, sessions, last_number);
         is_changed.then_some(change)
     }
 
@@ -168,10 +170,15 @@ impl WriterRole {
         if (client.has_id() && draft.is_superseded(client, connection))
             || connection > last_number
             || draft.is_fenced(client)
-            || (draft.has_fence(client) && !self.presence.is_silent(context))
             || self.find_reservation(context.now).is_some_and(|to| to != attachment.frontend)
         {
             return false;
+        }
+        if let Some(fence) = draft.fenced_clients.iter_mut().find(|it| it.client.may_be(client))
+            && !fence.is_current
+        {
+            fence.kind = FenceKind::Inherited;
+            return true;
         }
         let mut new = Writer {
             attachment,
@@ -179,6 +186,7 @@ impl WriterRole {
             machine,
             connection,
             grant: draft.writer_generation,
+            is_provisional: false,
             stopped_attachment: None,
         };
         if let Some(old) = draft.writer.clone() {
@@ -221,7 +229,19 @@ impl WriterRole {
                 let reason = reason.unwrap_or("the clients that shared its role");
                 change.description = Some(format!("a client on {frontend} displaced {reason}"));
             }
+            let first_index = draft.fenced_clients.len();
             new.clients = draft.displace_writer(last_number, is_kept);
+            for fence in &mut draft.fenced_clients[first_index..] {
+                let has_same_id = client.shares_id_with(&fence.client);
+                if has_same_id && old.is_provisional {
+                    fence.kind = FenceKind::WritesOnly;
+                } else if has_same_id
+                    && client.get_origin() == Origin::Migration
+                    && !self.presence.is_silent(context)
+                {
+                    fence.kind = FenceKind::Migrated;
+                }
+            }
         }
         if !new.has_client(client) {
             new.clients.push(client.clone());
@@ -240,11 +260,15 @@ impl WriterRole {
     ) -> Option<&'static str> {
         let is_same_frontend = writer.attachment.frontend == attachment.frontend;
         let is_migration_source = |member: &ClientId| {
-            member.shares_id_with(client)
-                && !(is_same_frontend && member.is_on_same_machine(client))
+            client.may_be_target_of(member)
+                && (client.get_origin() == Origin::Migration
+                    || !(is_same_frontend && member.is_on_same_machine(client)))
         };
         if self.presence.is_silent(context) {
             Some("a silent writer")
+        } else if writer.is_provisional && writer.clients.iter().all(|it| it.shares_id_with(client))
+        {
+            Some("a client with the same ID that has not written")
         } else if self.presence.is_idle() && writer.clients.iter().all(is_migration_source) {
             Some("an idle writer with the same ID")
         } else if is_same_frontend
@@ -313,6 +337,14 @@ impl WriterRole {
         {
             self.presence.record_expected_return(context.now);
         }
+        let running = absent.states.iter().filter(|(_, state)| *state == ClientState::Running);
+        let running = Vec::from_iter(running.map(|(client, _)| client));
+        let last_number = self.numbering.get_last_number();
+        if let change @ Some(_) =
+            plan_inherited_fences(context, config, sessions, &running, last_number)
+        {
+            return change;
+        }
         let exited = absent.states.iter().filter(|(_, state)| *state == ClientState::Exited);
         let dead_clients = Vec::from_iter(exited.map(|(client, _)| client.clone()));
         let mut change = RoleChange::new(config);
@@ -375,9 +407,6 @@ impl WriterRole {
 
     fn grant_role(&self, draft: &mut VolumeConfig, writer: Writer) {
         let is_plain = !writer.clients.iter().any(ClientId::has_id);
-        draft
-            .fenced_clients
-            .retain(|fence| !(fence.is_inherited && writer.has_client(&fence.client)));
         draft.set_writer(writer);
         // A plain connection has no number that would supersede those held by a proxy.
         if is_plain {
@@ -391,16 +420,26 @@ impl WriterRole {
         config: &VolumeConfig,
         draft: &mut VolumeConfig,
         successor: Successor<'_>,
+        is_migration: bool,
     ) {
         let Successor::Client { client, attachment, machine, connection } = successor else {
             return;
         };
         let connection = connection.unwrap_or_else(|| self.numbering.issue_number());
         let (clients, grant) = (vec![client.clone()], draft.writer_generation);
+        let is_provisional = is_migration && client.get_origin() == Origin::Unknown;
         let stopped_attachment = None;
         self.grant_role(
             draft,
-            Writer { attachment, clients, machine, connection, grant, stopped_attachment },
+            Writer {
+                attachment,
+                clients,
+                machine,
+                connection,
+                grant,
+                is_provisional,
+                stopped_attachment,
+            },
         );
         // A write that it sent while it could not write may be late. A process's never is.
         if client.get_process().is_none()
@@ -423,7 +462,7 @@ impl WriterRole {
             && let Some(target) = find_migration_target(context, config, sessions)
         {
             self.reset_for_new_writer(context.now, None);
-            self.appoint_client(config, draft, target);
+            self.appoint_client(config, draft, target, true);
         }
     }
 
@@ -432,6 +471,7 @@ impl WriterRole {
         &mut self,
         context: &Context,
         config: &VolumeConfig,
+        sessions: &Sessions,
         successor: Successor<'_>,
     ) -> Result<RoleChange, String> {
         let mut change = RoleChange::new(config);
@@ -454,7 +494,8 @@ impl WriterRole {
         if let Successor::Frontend(to) = successor {
             self.reservation = Some((to, context.now + RESERVATION_DURATION));
         }
-        self.appoint_client(config, draft, successor);
+        self.appoint_client(config, draft, successor, false);
+        fence_early_targets(context, config, draft, sessions, self.numbering.get_last_number());
         change.description = Some(format!("handed over to {target}"));
         Ok(change)
     }

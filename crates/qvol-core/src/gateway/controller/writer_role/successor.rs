@@ -80,7 +80,7 @@ impl<'a> Successor<'a> {
             }
             (None, Some(to)) => {
                 let (fenced, others): (Vec<_>, Vec<_>) =
-                    connected.into_iter().partition(|(client, ..)| config.has_fence(client));
+                    connected.into_iter().partition(|(client, ..)| config.is_fenced(client));
                 let is_writing = |client| writer.is_some_and(|writer| writer.has_client(client));
                 let guests = Vec::from_iter(others.iter().filter(|(client, ..)| client.has_id()));
                 let has_rival =

@@ -36,12 +36,21 @@ pub struct ClientCheck {
     pub(crate) clients: Arc<[ClientId]>,
 }
 
+impl ClientCheck {
+    pub fn get_volume(&self) -> VolumeId {
+        self.address.volume
+    }
+}
+
 /// What a frontend's machine knows of a client that has no connection to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ClientState {
     /// It can never connect again.
     Exited,
+    /// Its process runs or, over TCP, it holds the socket of a connection to an earlier start.
     Running,
+    /// It has closed such a socket, and has not reconnected.
+    Disconnected,
     /// It used a Unix socket of another machine, or of an earlier boot.
     OtherBoot,
     Unknown,

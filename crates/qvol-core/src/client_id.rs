@@ -66,6 +66,11 @@ impl ClientId {
         if let Self::Local { process, .. } = self { process.origin } else { Origin::Unknown }
     }
 
+    /// Whether the client's exit ends its connections. The kernel's NBD client keeps a process's socket.
+    pub(crate) fn owns_its_socket(&self) -> bool {
+        self.get_origin() != Origin::Unknown
+    }
+
     /// Whether a guest may migrate from `source` to this client.
     pub(crate) fn may_be_target_of(&self, source: &Self) -> bool {
         self.get_origin() != Origin::ColdStart && self.shares_id_with(source)

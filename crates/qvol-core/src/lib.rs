@@ -82,8 +82,8 @@ pub use protocol::message::{
 pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::{
-    Claim, ClientFloor, ConnectionNumber, Departure, Fence, FenceKind, MAX_FENCE_COUNT, Reader,
-    Writer,
+    Claim, ClientFloor, ConnectionNumber, Departure, Fence, FenceKind, MAX_FENCE_COUNT,
+    MissedWriters, Reader, Writer,
 };
 pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};

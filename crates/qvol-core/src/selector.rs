@@ -2,10 +2,12 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{VolumeConfig, VolumeId};
 
 /// With an `id`, it selects that volume or none, whichever volume has the name by now.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VolumeSelector {
     pub name: String,
     pub id: Option<VolumeId>,

@@ -140,6 +140,7 @@ impl GatewayActor {
                 Event::Probe { connection, after } => {
                     self.clients.start_probe(connection, after, gateway)
                 }
+                Event::SendEarlyByte { connection } => self.clients.send_early_byte(connection),
                 Event::CheckClients(check) => self.clients.check_clients(check, gateway),
                 Event::Completed { connection, cookie, result } => {
                     has_completion = true;

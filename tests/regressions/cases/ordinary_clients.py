@@ -231,3 +231,66 @@ def tcp_guest_reconnects_beside_half_open_proxy_connection():
     proxy.write_block(0)
     result = NbdClient(cluster.get_tcp_address("node2"), export).try_write_block(0)
     check_promise(result == "done", f"the reconnected guest's write gave {result=}")
+
+
+@register_case("node1", "node2")
+def tcp_guest_reconnects_through_proxy(node):
+    """A proxy closes the old connection once it has a byte to forward to the guest's closed socket."""
+    cluster = start_cluster()
+    export = cluster.query_json("volume uri disk")["guest_export"]
+    proxy = NbdClient(cluster.get_tcp_address("node1"), export)
+    proxy.write_block(0)
+
+    def close_after_next_byte():
+        proxy.socket.recv(1)
+        proxy.close()
+
+    start_thread(close_after_next_byte)
+    result = NbdClient(cluster.get_tcp_address(node), export).try_write_block(0)
+    check_promise(result == "done", f"the reconnected guest's write gave {result=}")
+
+
+@register_case()
+def successor_migrates_beside_fenced_guest():
+    cluster = start_cluster()
+    old, successor = (
+        Qemu(cluster.get_qemu_arguments(f"--node {node} --client-id vm"), [])
+        for node in ("node1", "node2")
+    )
+    old.complete_io("aio_write 1M 4k")
+    cluster.run_cli("volume handover disk")
+    successor.complete_io("aio_write 1M 4k")
+    successor = migrate_guest(cluster, successor, "--node node3 --client-id vm")
+    output = successor.run_io("aio_write 1M 4k")
+    check_promise(is_successful(output), f"the successor's write gave {output!r}")
+
+
+@register_case()
+def fenced_guest_migrates_while_its_node_is_down():
+    cluster = DevCluster(4)
+    cluster.create_volume()
+    guest = Qemu(cluster.get_qemu_arguments("--node node4 --client-id vm"), [])
+    guest.complete_io("aio_write 1M 4k")
+    # This flushes, so the migration sends no request.
+    guest.execute_command("stop")
+    guest.execute_command("cont")
+    cluster.kill_nodes("node4")
+    successor = Qemu(cluster.get_qemu_arguments("--node node1 --client-id vm"), [])
+    successor.complete_io("aio_write 1M 4k")
+    guest = migrate_guest(cluster, guest, "--node node2 --client-id vm")
+    output = guest.run_io("aio_write 1M 4k")
+    check_promise(
+        "not permitted" in output, f"the fenced guest's write gave {output!r}"
+    )
+
+
+@register_case()
+def delete_after_tcp_reader_died_with_its_node():
+    cluster = start_cluster()
+    guest = Qemu(cluster.get_qemu_arguments("--node node1 --tcp"))
+    guest.complete_io("aio_read 1M 4k")
+    time.sleep(1)
+    cluster.kill_nodes("node1")
+    guest.kill_process()
+    cluster.start_nodes("node1")
+    check_delete(cluster)

@@ -3,6 +3,7 @@
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness.blocks import build_block
 from harness.dev_cluster import DevCluster
@@ -203,6 +204,24 @@ def idle_tcp_guest_after_node_crash(variant):
 
 
 @register_case()
+def idle_tcp_guest_outlasts_old_connection_in_kernel():
+    """The kernel forgets the node's end after 6 s instead of a minute. The guest is killed later."""
+    Path("/proc/sys/net/ipv4/tcp_fin_timeout").write_text("6")
+    cluster = DevCluster()
+    cluster.create_volume()
+    guest = Qemu(cluster.get_qemu_arguments("--node node1 --tcp"))
+    guest.complete_io("aio_write 0 4k")
+    cluster.restart_nodes("node1")
+    outcomes = [cluster.try_write_block("node2", "disk@rival")]
+    guest.kill_process()
+    outcomes.append(cluster.try_write_block("node2", "disk@rival"))
+    check_promise(
+        outcomes == ["EPERM", "done"],
+        f"a rival's writes before and after the guest's death gave {outcomes}",
+    )
+
+
+@register_case()
 def second_guest_with_same_options_on_other_node():
     cluster = DevCluster()
     cluster.create_volume()
@@ -216,4 +235,21 @@ def second_guest_with_same_options_on_other_node():
     check_promise(
         not is_successful(output),
         f"the second guest's write beside the idle first gave {output!r}",
+    )
+
+
+@register_case()
+def second_tcp_guest_at_other_address():
+    cluster = DevCluster()
+    cluster.create_volume()
+    export = cluster.query_json("volume uri disk")["guest_export"]
+    first, second = (
+        NbdClient(cluster.get_tcp_address("node1"), export, source_host=host)
+        for host in ("127.77.0.1", "127.77.0.2")
+    )
+    first.write_block(0)
+    outcome = second.try_write_block(0)
+    check_promise(
+        outcome == "EPERM",
+        f"the second guest's write beside the idle first gave {outcome}",
     )

@@ -55,8 +55,14 @@ impl Routes {
 
     pub fn get_newest_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
         let routed = self.get(volume).and_then(|route| route.config.as_ref());
-        let received = self.session_configs.get(&volume).map(|(config, _)| config);
-        routed.into_iter().chain(received).max_by_key(|config| config.version)
+        routed
+            .into_iter()
+            .chain(self.get_session_config(volume))
+            .max_by_key(|config| config.version)
+    }
+
+    pub fn get_session_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
+        self.session_configs.get(&volume).map(|(config, _)| config)
     }
 
     pub fn record_session_config(&mut self, config: &Arc<VolumeConfig>, now: Duration) {

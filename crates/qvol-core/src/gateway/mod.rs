@@ -85,6 +85,9 @@ pub enum Event {
     /// Call [`Gateway::finish_probe`] once the socket proves to be open: over TCP, when the client's
     /// kernel acknowledges a byte that was sent later than the time `after`.
     Probe { connection: ConnectionId, after: Duration },
+    /// Send the first byte of the next reply. A proxy notices that its client has left only when it
+    /// has something to forward.
+    SendEarlyByte { connection: ConnectionId },
     /// Pass this to [`Gateway::answer_client_check`].
     CheckClients(ClientCheck),
     /// Answers [`Gateway::submit_request`].
@@ -288,6 +291,7 @@ impl Gateway {
             Event::Opened { connection: other, .. }
             | Event::Completed { connection: other, .. }
             | Event::Close { connection: other }
+            | Event::SendEarlyByte { connection: other }
             | Event::Probe { connection: other, .. } => *other != connection,
             _ => true,
         });

@@ -115,6 +115,9 @@ pub struct VolumeConfig {
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
+    /// The `writer_generation` of `recovered_from` whose clients are fenced here.
+    #[serde(default)]
+    pub recovered_writer_generation: Option<u64>,
     /// The other members of `recovered_from`. They keep their data, and may regain a majority.
     #[serde(default)]
     pub former_members: Vec<Member>,

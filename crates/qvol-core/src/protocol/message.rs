@@ -435,6 +435,7 @@ pub struct AttachmentReport {
     pub unnumbered_connections: Vec<u64>,
     pub departures: Vec<Departure>,
     pub claims: Vec<Claim>,
+    pub missed_writers: Option<crate::MissedWriters>,
     /// A connection that holds the role is open, and not silent.
     pub has_writing_connection: bool,
     /// The frontend is about to exit, which ends the connections and not their clients.

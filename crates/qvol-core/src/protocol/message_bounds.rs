@@ -54,6 +54,9 @@ fn is_bounded(report: &AttachmentReport) -> bool {
     lengths.iter().all(|length| *length <= MAX_CLIENT_COUNT)
         && clients.iter().all(|connected| is_short(&connected.client))
         && claims.iter().all(|claim| is_short(&claim.client))
+        && report.missed_writers.iter().all(|missed| {
+            missed.clients.len() <= MAX_CLIENT_COUNT && missed.clients.iter().all(is_short)
+        })
 }
 
 fn get_max_config_counter(config: &VolumeConfig) -> u64 {

@@ -46,9 +46,6 @@ pub struct Writer {
     /// migration's target, or only a reader.
     #[serde(default)]
     pub is_provisional: bool,
-    /// The attachment that stopped while a client with an ID, and without a process, was connected.
-    #[serde(default)]
-    pub stopped_attachment: Option<AttachmentId>,
 }
 
 /// A client that uses the volume without the role. It may have no connection at present.
@@ -56,6 +53,14 @@ pub struct Writer {
 pub struct Reader {
     pub client: ClientId,
     pub attachment: AttachmentId,
+}
+
+impl Reader {
+    /// Whether `report` shows the client. One without an ID ends with a frontend that stops.
+    pub(crate) fn is_confirmed_by(&self, report: &AttachmentReport) -> bool {
+        (self.client.has_id() || !report.is_stopping)
+            && report.clients.iter().any(|other| other.client.may_be(&self.client))
+    }
 }
 
 /// No connection of `client` at or below `number` writes.
@@ -148,6 +153,14 @@ pub(crate) fn deserialize_fences<'de, D: Deserializer<'de>>(
         },
     };
     Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_fence).collect())
+}
+
+/// The writing and fenced clients of the volume that this one was recovered from, as a frontend last saw them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MissedWriters {
+    /// Of that volume.
+    pub writer_generation: u64,
+    pub clients: Vec<ClientId>,
 }
 
 /// A client has a write waiting, and asks for the role.
@@ -279,22 +292,15 @@ impl VolumeConfig {
         })
     }
 
-    /// Whether `report` has a connection of a writer whose life no later frontend could prove.
-    pub(crate) fn has_unverifiable_writer(&self, report: &AttachmentReport) -> bool {
-        let mut connected = report.clients.iter().filter(|it| !it.is_silent).map(|it| &it.client);
-        self.writer.as_ref().is_some_and(|writer| {
-            connected.any(|it| it.has_id() && writer.has_client(it) && it.get_process().is_none())
-        })
-    }
-
     /// Whether `attachment`, which has sent `report`, may stop.
     pub(crate) fn has_recorded_clients(
         &self,
         attachment: AttachmentId,
         report: &AttachmentReport,
     ) -> bool {
-        let stopped_attachment = self.writer.as_ref().and_then(|writer| writer.stopped_attachment);
-        (stopped_attachment.is_some() || !self.has_unverifiable_writer(report))
+        let has_lasting_readers_only = (self.readers.iter())
+            .all(|reader| reader.attachment != attachment || reader.is_confirmed_by(report));
+        has_lasting_readers_only
             && (self.readers.len() >= MAX_READER_COUNT
                 || !self.list_new_readers(attachment, report).any(ClientId::has_id))
     }
@@ -312,10 +318,42 @@ impl VolumeConfig {
         self.writer.clone_from(&source.writer);
         self.fenced_clients.clone_from(&source.fenced_clients);
         self.fence_writer();
+        self.recovered_writer_generation = Some(source.writer_generation);
         self.connection_floor = ConnectionNumber::default();
         (self.client_floors, self.readers) = Default::default();
         for fence in &mut self.fenced_clients {
             (fence.connections, fence.is_current) = (Fence::NO_CONNECTIONS, false);
+        }
+    }
+
+    /// Returns the clients of `source`, a config of `recovered_from`, if the recovery did not know it.
+    pub(crate) fn find_missed_writers(&self, source: &Self) -> Option<MissedWriters> {
+        let fenced =
+            source.fenced_clients.iter().filter(|it| it.is_in_effect()).map(|it| &it.client);
+        let clients = source.list_writing_clients().iter().chain(fenced).take(MAX_CLIENT_COUNT);
+        let writer_generation = source.writer_generation;
+        (writer_generation > self.recovered_writer_generation? && !source.is_deleted)
+            .then(|| MissedWriters { writer_generation, clients: clients.cloned().collect() })
+    }
+
+    /// Fences `missed`, which the frontend of `attachment` has reported.
+    pub(crate) fn fence_missed_writers(
+        &mut self,
+        attachment: AttachmentId,
+        missed: &MissedWriters,
+    ) {
+        self.recovered_writer_generation = Some(missed.writer_generation);
+        for client in &missed.clients {
+            let is_writer = self.writer.as_ref().is_some_and(|writer| writer.has_client(client));
+            if !is_writer && self.find_fence(client).is_none() {
+                self.fenced_clients.push(Fence {
+                    client: client.clone(),
+                    attachment: Some(attachment),
+                    connections: Fence::NO_CONNECTIONS,
+                    kind: FenceKind::Displaced,
+                    is_current: false,
+                });
+            }
         }
     }
 

@@ -208,10 +208,17 @@ impl Connection {
     pub fn record_handshake(&mut self, client: &ClientId, now: Duration) {
         let Phase::Serving(requests) = &mut self.phase else { return };
         requests.probe.record_handshake(now);
-        // A guest's new connection waits for the end of this one. A proxy sees that only when it has
-        // something to forward.
-        let is_guest = self.client.has_id() && self.volume.id.is_some();
-        if is_guest && self.client == *client && !self.output.has_early_bytes() {
+        // A guest's new connection waits for the end of this one.
+        if self.client.has_id() && self.volume.id.is_some() && self.client == *client {
+            self.send_early_byte();
+        }
+    }
+
+    /// See [`qvol_core::Event::SendEarlyByte`].
+    pub fn send_early_byte(&mut self) {
+        if let Phase::Serving(requests) = &self.phase
+            && !self.output.has_early_bytes()
+        {
             requests.session.put_next_magic_byte(&mut self.output);
         }
     }

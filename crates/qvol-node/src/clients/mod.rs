@@ -4,6 +4,7 @@ mod admission;
 mod budget;
 mod connection;
 mod export_name;
+mod half_closed;
 mod identity;
 mod listener;
 mod origin;
@@ -29,7 +30,7 @@ use ipnet::IpNet;
 use mio::{Registry, Token, event::Event};
 use qvol_core::{
     ClientCheck, CloseKind, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError,
-    OpenedVolume, flow::WorkBudget,
+    OpenedVolume, VolumeSelector, flow::WorkBudget,
 };
 use qvol_transport::credentials::Credentials;
 use rustls::ServerConfig;
@@ -350,7 +351,16 @@ impl Clients {
     }
 
     pub fn check_clients(&mut self, check: ClientCheck, node: &mut Gateway) {
-        node.answer_client_check(check, |client| self.processes.get_state(client));
+        let volume = check.get_volume();
+        let name = node.get_catalog().volumes.iter().find(|(_, it)| it.volume == volume);
+        let name = name.map(|(name, _)| name.clone());
+        let is_volume = |selector: &VolumeSelector| {
+            selector.id.map_or(name.as_ref() == Some(&selector.name), |id| id == volume)
+        };
+        node.answer_client_check(check, |client| match &self.resets {
+            Some(resets) if client.is_remote() => resets.get_state(client, is_volume),
+            _ => self.processes.get_state(client),
+        });
         self.needs_poll = true;
     }
 
@@ -360,6 +370,13 @@ impl Clients {
         self.needs_poll = true;
         if let Err(reason) = self.connections[index].start_probe(node, after) {
             self.close_connection(index, &reason, node);
+        }
+    }
+
+    pub fn send_early_byte(&mut self, id: ConnectionId) {
+        if let Some(index) = self.find_connection(id) {
+            self.connections[index].send_early_byte();
+            self.schedule(index);
         }
     }
 
@@ -411,7 +428,7 @@ impl Clients {
             &connection.volume.name,
         );
         if let Some((resets, pair)) = self.resets.as_ref().zip(connection.address_pair) {
-            resets.record_open(pair);
+            resets.record_open(pair, &connection.client, &connection.volume);
         }
         self.open_count += 1;
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);

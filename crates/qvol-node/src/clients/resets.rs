@@ -3,9 +3,10 @@
 //! A client whose request was acknowledged sends nothing until its keepalive, two hours by default. So
 //! it does not learn that the node timed the connection out, or lost power. A SYN between the same two
 //! ports makes its kernel send an ACK, which this kernel answers with a valid reset (RFC 9293, 3.5.1).
+//! A client that has acknowledged the close needs no reset, and its socket shows that it still runs.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs, io,
     net::{SocketAddr, TcpListener},
     os::fd::{AsFd, OwnedFd},
@@ -18,11 +19,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use qvol_transport::durable_files;
+use qvol_core::{ClientId, ClientState, VolumeSelector};
+use qvol_transport::{durable_files, read_drop_count};
 use rustix::{
     io::Errno,
     net::{self, AddressFamily, SocketFlags, SocketType, sockopt},
 };
+use serde::{Deserialize, Serialize};
+
+use super::half_closed::{FIN_WAIT_2, KernelConnections, TIME_WAIT, drop_bare_acks};
 
 pub const CONNECTION_FILE: &str = "nbd-connections";
 
@@ -42,32 +47,80 @@ pub fn get_address_pair(socket: impl AsFd) -> Option<AddressPair> {
     Some((local.try_into().ok()?, remote.try_into().ok()?))
 }
 
+/// What the next start needs to know of a connection.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Record {
+    pair: AddressPair,
+    /// Only for a client with an ID.
+    owner: Option<(ClientId, VolumeSelector)>,
+    /// The client's kernel has acknowledged the close.
+    is_half_closed: bool,
+}
+
 #[derive(Default)]
 struct Table {
-    open: BTreeSet<AddressPair>,
+    open: BTreeMap<AddressPair, Record>,
     lost: BTreeMap<AddressPair, LostConnection>,
 }
 
 struct LostConnection {
+    record: Record,
     lost_at: Instant,
     attempted_at: Option<Instant>,
+    /// It has an owner, and this kernel may still have its end.
+    is_in_kernel: bool,
+    client_state: ClientState,
 }
 
 impl Table {
-    fn add_lost(&mut self, pair: AddressPair) {
-        if self.lost.len() < MAX_LOST_COUNT && !self.open.contains(&pair) {
-            self.lost.insert(pair, LostConnection { lost_at: Instant::now(), attempted_at: None });
+    fn add_lost(&mut self, record: Record) {
+        if self.lost.len() < MAX_LOST_COUNT && !self.open.contains_key(&record.pair) {
+            let lost = LostConnection {
+                lost_at: Instant::now(),
+                attempted_at: None,
+                is_in_kernel: record.owner.is_some(),
+                client_state: ClientState::Unknown,
+                record,
+            };
+            self.lost.insert(lost.record.pair, lost);
+        }
+    }
+
+    fn apply_kernel_states(&mut self, connections: &KernelConnections) {
+        for lost in self.lost.values_mut().filter(|lost| lost.is_in_kernel) {
+            match connections.find_state(lost.record.pair) {
+                Some(FIN_WAIT_2) => {
+                    (lost.client_state, lost.record.is_half_closed) = (ClientState::Running, true);
+                }
+                // A client that closed while the node was down may be waiting to reconnect.
+                Some(TIME_WAIT) if lost.client_state == ClientState::Running => {
+                    lost.client_state = ClientState::Disconnected;
+                }
+                Some(_) => {}
+                None => lost.is_in_kernel = false,
+            }
+        }
+    }
+
+    fn finish_attempt(&mut self, pair: AddressPair, socket: OwnedFd) {
+        // The client's kernel has answered that it has no such connection.
+        if sockopt::socket_error(&socket) == Ok(Err(Errno::CONNREFUSED)) {
+            self.lost.remove(&pair);
+        } else if let Some(lost) = self.lost.get_mut(&pair).filter(|it| it.record.is_half_closed) {
+            let has_answer = read_drop_count(&socket).is_ok_and(|count| count > 0);
+            lost.client_state =
+                if has_answer { ClientState::Running } else { ClientState::Unknown };
         }
     }
 
     /// Returns those that have waited longest for an attempt.
-    fn take_due_pairs(&mut self, now: Instant) -> Vec<AddressPair> {
+    fn take_due_records(&mut self, now: Instant) -> Vec<Record> {
         self.lost.retain(|_, lost| now < lost.lost_at + RESET_TIMEOUT);
-        let mut due = Vec::from_iter(&mut self.lost);
-        due.sort_by_key(|(_, lost)| lost.attempted_at);
+        let mut due = Vec::from_iter(self.lost.values_mut().filter(|lost| !lost.is_in_kernel));
+        due.sort_by_key(|lost| lost.attempted_at);
         due.truncate(MAX_ATTEMPT_COUNT);
-        due.iter_mut().for_each(|(_, lost)| lost.attempted_at = Some(now));
-        due.into_iter().map(|(pair, _)| *pair).collect()
+        due.iter_mut().for_each(|lost| lost.attempted_at = Some(now));
+        due.into_iter().map(|lost| lost.record.clone()).collect()
     }
 }
 
@@ -90,20 +143,35 @@ impl Resets {
         Ok(resets)
     }
 
-    pub fn record_open(&self, pair: AddressPair) {
+    pub fn record_open(&self, pair: AddressPair, client: &ClientId, volume: &VolumeSelector) {
+        let owner = client.has_id().then(|| (client.clone(), volume.clone()));
         let mut table = lock_table(&self.table);
         table.lost.remove(&pair);
-        table.open.insert(pair);
+        table.open.insert(pair, Record { pair, owner, is_half_closed: false });
         self.change_sender.try_send(()).ok();
     }
 
     /// `is_lost` holds if the client may not know of the close.
     pub fn record_close(&self, pair: AddressPair, is_lost: bool) {
         let mut table = lock_table(&self.table);
-        if table.open.remove(&pair) && is_lost {
-            table.add_lost(pair);
+        if table.open.remove(&pair).is_some() && is_lost {
+            table.add_lost(Record { pair, owner: None, is_half_closed: false });
         }
         self.change_sender.try_send(()).ok();
+    }
+
+    /// Returns what the connections of an earlier start to the volume that `is_volume` selects show
+    /// of `client`.
+    pub fn get_state(
+        &self,
+        client: &ClientId,
+        is_volume: impl Fn(&VolumeSelector) -> bool,
+    ) -> ClientState {
+        let is_own = |(owner, volume): &(_, _)| owner == client && is_volume(volume);
+        let table = lock_table(&self.table);
+        let own = table.lost.values().filter(|lost| lost.record.owner.as_ref().is_some_and(is_own));
+        let states = own.map(|lost| lost.client_state).filter(|it| *it != ClientState::Unknown);
+        states.max_by_key(|state| *state == ClientState::Running).unwrap_or(ClientState::Unknown)
     }
 }
 
@@ -113,37 +181,45 @@ fn run_resets(
     table: &Mutex<Table>,
     changes: &Receiver<()>,
 ) {
-    let mut saved_pairs = path.map(load_pairs).unwrap_or_default();
-    saved_pairs.iter().for_each(|pair| lock_table(table).add_lost(*pair));
+    let mut saved_records = path.map(load_records).unwrap_or_default();
+    saved_records.iter().for_each(|record| lock_table(table).add_lost(record.clone()));
     let (mut attempts, mut next_attempt_time) = (Vec::new(), Instant::now());
     loop {
         let now = Instant::now();
         if now >= next_attempt_time {
             next_attempt_time = now + ATTEMPT_INTERVAL;
             for (pair, socket) in attempts.drain(..) {
-                // The client's kernel has answered that it has no such connection.
-                if sockopt::socket_error(socket) == Ok(Err(Errno::CONNREFUSED)) {
-                    lock_table(table).lost.remove(&pair);
-                }
+                lock_table(table).finish_attempt(pair, socket);
             }
-            let due_pairs = lock_table(table).take_due_pairs(now);
-            for pair in due_pairs {
-                match send_syn(listener, pair) {
-                    Ok(socket) => attempts.push((pair, socket)),
-                    Err(error) => tracing::debug!(?pair, %error, "cannot reset an NBD connection"),
+            if lock_table(table).lost.values().any(|lost| lost.is_in_kernel) {
+                let connections = KernelConnections::read_table();
+                lock_table(table).apply_kernel_states(&connections);
+            }
+            let due_records = lock_table(table).take_due_records(now);
+            for record @ Record { pair, .. } in &due_records {
+                match send_syn(listener, record) {
+                    Ok(socket) => attempts.push((*pair, socket)),
+                    Err(error) => {
+                        tracing::debug!(?pair, %error, "cannot reset an NBD connection");
+                        if let Some(lost) = lock_table(table).lost.get_mut(pair) {
+                            (lost.client_state, lost.is_in_kernel) =
+                                (ClientState::Unknown, record.owner.is_some());
+                        }
+                    }
                 }
             }
         }
-        let (pairs, has_lost) = {
+        let (records, has_lost) = {
             let Table { open, lost } = &*lock_table(table);
-            (BTreeSet::from_iter(open.iter().chain(lost.keys()).copied()), !lost.is_empty())
+            let records = open.values().chain(lost.values().map(|lost| &lost.record));
+            (Vec::from_iter(records.cloned()), !lost.is_empty())
         };
-        if pairs != saved_pairs && path.is_none_or(|path| save_pairs(path, &pairs)) {
-            saved_pairs.clone_from(&pairs);
+        if records != saved_records && path.is_none_or(|path| save_records(path, &records)) {
+            saved_records.clone_from(&records);
         }
         thread::sleep(MIN_SAVE_INTERVAL);
         let timeout =
-            if has_lost || pairs != saved_pairs { ATTEMPT_INTERVAL } else { RESET_TIMEOUT };
+            if has_lost || records != saved_records { ATTEMPT_INTERVAL } else { RESET_TIMEOUT };
         if changes.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected) {
             return;
         }
@@ -151,10 +227,14 @@ fn run_resets(
 }
 
 /// Fails while the kernel still has the old connection, and delivers its close itself.
-fn send_syn(listener: &TcpListener, (local, remote): AddressPair) -> io::Result<OwnedFd> {
+fn send_syn(listener: &TcpListener, record: &Record) -> io::Result<OwnedFd> {
+    let (local, remote) = record.pair;
     let family = if local.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
+    if record.is_half_closed {
+        drop_bare_acks(&socket)?;
+    }
     sockopt::set_socket_reuseaddr(&socket, true)?;
     sockopt::set_socket_reuseport(&socket, true)?;
     // The listener shares its port only for this call.
@@ -167,7 +247,7 @@ fn send_syn(listener: &TcpListener, (local, remote): AddressPair) -> io::Result<
     }
 }
 
-fn load_pairs(path: &Path) -> BTreeSet<AddressPair> {
+fn load_records(path: &Path) -> Vec<Record> {
     let result = fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
     if let Err(error) = &result
         && error.kind() != io::ErrorKind::NotFound
@@ -177,9 +257,9 @@ fn load_pairs(path: &Path) -> BTreeSet<AddressPair> {
     result.unwrap_or_default()
 }
 
-/// Returns whether `pairs` are durable.
-fn save_pairs(path: &Path, pairs: &BTreeSet<AddressPair>) -> bool {
-    let bytes = serde_json::to_vec(pairs).expect("addresses are strings");
+/// Returns whether `records` are durable.
+fn save_records(path: &Path, records: &[Record]) -> bool {
+    let bytes = serde_json::to_vec(records).expect("a record has no map");
     let result = durable_files::write_atomically(path, bytes, 0o600);
     if let Err(error) = &result {
         tracing::warn!(path = %path.display(), %error, "cannot save the NBD connections");

@@ -374,7 +374,9 @@ impl Fleet {
                 Event::Probe { connection, .. } => {
                     self.schedule_input(end_time, index, Input::FinishProbe(connection))
                 }
-                Event::Close { .. } => unreachable!("{event:?} for a guest without an ID"),
+                Event::Close { .. } | Event::SendEarlyByte { .. } => {
+                    unreachable!("{event:?} for a guest without an ID")
+                }
             }
         }
         for (token, request) in store_requests {

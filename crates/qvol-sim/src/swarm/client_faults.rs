@@ -48,26 +48,10 @@ impl Run {
 
     /// Adds a client that reaches `volume`: a needless recovery makes a plain name ambiguous.
     pub(super) fn add_idle_client(&mut self, node: NodeIndex, volume: VolumeIndex) -> ClientIndex {
-        let mut identity = self.draw_identity(node, self.find_interrupted_label(volume));
+        let mut identity = self.draw_identity(node, None);
         identity.is_pinned |=
             self.plan.allows_overlapping_losses && self.plan.faults.contains(&Fault::Recover);
         self.world.add_client_as(node, volume, identity)
-    }
-
-    /// Returns the ID of a TCP writer that its node's clean stop has disconnected. Nothing shows whether
-    /// it still runs, so only a client with that ID takes its role.
-    pub(super) fn find_interrupted_label(&self, volume: VolumeIndex) -> Option<u32> {
-        let members =
-            self.world.list_hosts().flat_map(|host| self.world.list_replicas(volume, host));
-        let configs = members.filter_map(|member| self.world.get_adopted_config(member));
-        let committed = self.world.get_config(volume);
-        let configs =
-            configs.filter(|config| config.version > committed.version).chain([committed]);
-        let mut writers = configs.filter_map(|config| config.writer.as_ref());
-        let writer = writers.find(|writer| writer.stopped_attachment.is_some())?;
-        let mut exited = self.world.history.list_exited_clients();
-        let client = exited.find(|client| writer.has_client(&self.world.get_client_id(*client)))?;
-        self.world.get_identity(client).label
     }
 
     pub(super) fn add_reader(&mut self, volume: VolumeIndex) {

@@ -20,7 +20,7 @@ impl Run {
         self.restore_nodes(&nodes);
 
         // The latest writer goes on if it can. If it has lost its node or its role, a new one starts.
-        let mut kept = self.writers[volume].last().copied().filter(|client| {
+        let kept = self.writers[volume].last().copied().filter(|client| {
             nodes.contains(&self.world.get_client_node(*client))
                 && self.world.is_connected(*client)
                 && self.world.get_client_volume(*client) == volume
@@ -32,9 +32,6 @@ impl Run {
                     .filter(|client| Some(*client) != kept)
                     .for_each(|client| self.world.remove_client(client));
             }
-        }
-        if let Some(client) = kept.take_if(|_| self.find_interrupted_label(volume).is_some()) {
-            self.world.remove_client(client);
         }
         let node = self.rng.draw_item(&nodes);
         let mut client = kept.unwrap_or_else(|| self.add_idle_client(node, volume));

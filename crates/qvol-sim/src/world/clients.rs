@@ -263,10 +263,14 @@ impl World {
         }
     }
 
-    /// A node can prove the exit of a process on its own machine.
+    /// A node can prove the exit of a process on its own machine, and sees an idle TCP client's old socket.
     pub(super) fn handle_client_check(&mut self, node: NodeIndex, check: ClientCheck) {
         let get_state = |client| match self.get_identity(client) {
-            ClientIdentity { is_tcp: true, .. } => None,
+            ClientIdentity { is_tcp: true, .. } => {
+                let Client { node: own, is_lazy, connection, .. } = self.clients[client];
+                let has_old_socket = own == node && is_lazy && connection.is_none();
+                (has_old_socket && !self.history.has_exited(client)).then_some(ClientState::Running)
+            }
             ClientIdentity { machine: Some(own), .. } if own != node => {
                 Some(ClientState::OtherBoot)
             }

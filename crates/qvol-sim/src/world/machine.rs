@@ -188,6 +188,7 @@ impl World {
             }
             Event::Close { connection } => self.handle_close(node, connection),
             Event::Probe { connection, .. } => self.handle_probe(connection),
+            Event::SendEarlyByte { .. } => {}
             Event::CheckClients(check) => self.handle_client_check(node, check),
             Event::CallCompleted { token, result } => {
                 self.handle_call_result(node, token as usize, result)

@@ -25,7 +25,7 @@ fn check_delete_is_refused(cluster: &mut Cluster) {
 #[test]
 fn an_idle_guest_keeps_the_role_while_it_has_not_reconnected_to_its_restarted_node() {
     for node in [A, F] {
-        for (is_tcp, is_orderly) in [(false, false), (false, true), (true, true)] {
+        for (is_tcp, is_orderly) in [(false, false), (false, true), (true, false), (true, true)] {
             run_scenario_with(build_options(), |cluster| {
                 let guest = start_writer(cluster, node, ClientIdentity::for_guest(1, node, is_tcp));
                 cluster.set_lazy_reconnection(guest);
@@ -66,6 +66,46 @@ fn a_tcp_guest_that_has_reconnected_and_died_is_displaced() {
         let successor = connect_as(cluster, B, build_tcp_guest(2, 11));
         assert!(write_with_resends(cluster, successor, X).1 < WRITER_TIMEOUT + PROMPT);
     });
+}
+
+#[test]
+fn a_tcp_guest_that_dies_before_it_reconnects_is_displaced() {
+    run_scenario_with(build_options(), |cluster| {
+        let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
+        cluster.set_lazy_reconnection(guest);
+        restart_node(cluster, A, true);
+        cluster.remove_client(guest);
+        let successor = connect_as(cluster, B, build_tcp_guest(2, 11));
+        assert!(write_with_resends(cluster, successor, X).1 < WRITER_TIMEOUT + PROMPT);
+    });
+}
+
+#[test]
+fn a_takeover_does_not_restart_the_silence_of_a_dead_writer() {
+    run_scenario_with(build_options(), |cluster| {
+        let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
+        cluster.remove_client(guest);
+        let successor = connect_as(cluster, F, build_tcp_guest(2, 11));
+        cluster.start_write(successor, X);
+        for _ in 0..4 {
+            let controller = cluster.get_controller(VOLUME);
+            cluster.restart(controller);
+            cluster.run_for(from_millis(2000));
+        }
+        assert_eq!(cluster.get_pending_count(successor), 0);
+        cluster.check_no_request_failed();
+    });
+}
+
+#[test]
+fn a_frontend_that_stops_leaves_no_record_of_a_plain_reader() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let reader = cluster.connect(F);
+    cluster.run_for(from_millis(1000));
+    cluster.shut_down(F);
+    cluster.remove_client(reader);
+    cluster.run_for(TIMEOUT);
+    assert_eq!(decide_command(cluster, &DELETE), CommandOutcome::Done);
 }
 
 #[test]

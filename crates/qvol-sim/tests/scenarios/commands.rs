@@ -439,3 +439,21 @@ fn a_recovery_fences_a_writer_that_only_a_frontend_knows() {
     let config = get_own_config(&mut cluster, C);
     assert_eq!((config.fenced_clients.len(), config.size_bytes), (1, hints.min_size_bytes));
 }
+
+#[test]
+fn a_frontend_fences_the_writer_that_a_recovery_has_missed() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.wait_for_controller(A);
+    cluster.cut_power(C);
+    let client = cluster.attach_writer(F);
+    lose_majority(&mut cluster);
+    cluster.start_node(C);
+    cluster.run_for(TIMEOUT);
+    let command = plan_replica_command(&mut cluster, C, RECOVER);
+    assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+    assert_eq!(get_own_config(&mut cluster, C).fenced_clients, []);
+
+    cluster.reconnect_client(client, F);
+    let write = cluster.start_write(client, X);
+    assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NotWriter));
+}

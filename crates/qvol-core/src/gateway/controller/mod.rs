@@ -34,7 +34,9 @@ use self::{
     reads::{ClientRead, HeldReply, Reads},
     replication::{Follower, Replication},
     sessions::Sessions,
-    writer_role::{RoleChange, WriterRole, plan_inherited_fences, plan_records},
+    writer_role::{
+        RoleChange, WriterRole, plan_inherited_fences, plan_missed_fences, plan_records,
+    },
     writes::Writes,
 };
 use crate::{
@@ -67,10 +69,17 @@ impl Controller {
     pub fn new(context: &mut Context, takeover: Takeover) -> Self {
         let Takeover { config, previous_epoch, commit_index, recovered, elapsed_times } = takeover;
         let (epoch, membership) = (config.version.epoch, Membership::new(context, &elapsed_times));
+        let mut role = WriterRole::new(epoch, context.now);
+        if let Some(((grant, silence), writer)) =
+            elapsed_times.writer_silence.zip(config.writer.as_ref())
+            && grant == writer.grant
+        {
+            role.presence.inherit_silence(context, silence);
+        }
         let mut replication = Replication::new(context, config, commit_index, recovered);
         replication.set_elapsed_times(elapsed_times);
         Self {
-            role: WriterRole::new(epoch, context.now),
+            role,
             replication,
             limiter: Limiter::default(),
             meter: Meter::default(),
@@ -391,7 +400,8 @@ impl Controller {
             self.role.expedite_checks();
         }
         let last_number = self.role.numbering.get_last_number();
-        let inheritance = plan_inherited_fences(context, config, &self.sessions, &[], last_number);
+        let inheritance = plan_missed_fences(config, attachment, report)
+            .or_else(|| plan_inherited_fences(context, config, &self.sessions, &[], last_number));
         for token in report.unnumbered_connections.iter().filter(|_| inheritance.is_none()) {
             let request_round = || self.confirmations.request_round();
             self.role.numbering.add_handshake(attachment, *token, request_round);
@@ -612,7 +622,10 @@ impl Controller {
         self.sessions.remove_expired(context, self.replication.get_group());
         self.check_clients(context);
         let absences = self.membership.track_absences(context, self.replication.get_group());
-        self.replication.set_elapsed_times(ElapsedTimes { absences });
+        let writer = self.get_config().writer.as_ref();
+        let writer_silence =
+            writer.map(|it| (it.grant, self.role.presence.measure_silence(context)));
+        self.replication.set_elapsed_times(ElapsedTimes { absences, writer_silence });
         self.advance_changes(context);
         if self.is_busy() {
             self.flush(context);

@@ -220,7 +220,8 @@ impl Sessions {
             && self.invited_at.is_none_or(|at| context.get_elapsed(at) >= INVITATION_INTERVAL)
     }
 
-    /// Asks whether recorded clients are dead: each one's last frontend, and those with a connection.
+    /// Asks whether recorded clients are dead: each one's last frontend, those with a connection, and
+    /// this node, whose machine may be that of a frontend that has ended.
     pub fn send_client_checks(
         &self,
         context: &mut Context,
@@ -238,6 +239,8 @@ impl Sessions {
             }
         }
         let all_clients: Arc<[ClientId]> = checks.iter().map(|check| check.0.clone()).collect();
+        let own_attachment = AttachmentId { frontend: context.id, ..Default::default() };
+        targets.insert(context.id, (own_attachment, all_clients.to_vec()));
         for attachment in self.list_open() {
             targets.remove(&attachment.frontend);
             let message = ControllerMessage::CheckClients(all_clients.clone());

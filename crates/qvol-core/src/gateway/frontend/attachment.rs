@@ -152,7 +152,8 @@ impl Attachment {
     pub fn is_stopped(&self) -> bool {
         let view =
             RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
-        let has_records = !self.connections.has_client_with_id()
+        let has_reader = self.config.readers.iter().any(|reader| reader.attachment == self.id);
+        let has_records = !(self.connections.has_client_with_id() || has_reader)
             || self.last_report.as_ref().is_some_and(|report| {
                 report.is_stopping && self.config.has_recorded_clients(self.id, report)
             });
@@ -231,6 +232,11 @@ impl Attachment {
             context.latencies.record_renewal(epoch, previous_at, context.now);
         }
         (self.path_at, self.answered_at) = (context.now, context.now);
+        if status.writer.is_writer_connected_elsewhere
+            && !self.writer_status.is_writer_connected_elsewhere
+        {
+            self.connections.check_writing_connection(context);
+        }
         self.writer_status = status.writer;
         let old_config = std::mem::replace(&mut self.config, status.config);
         if old_config.writer_generation != self.config.writer_generation {
@@ -355,7 +361,10 @@ impl Attachment {
             return;
         }
         self.connections.start_probes(context, &mut self.queue, &view);
+        let source =
+            self.config.recovered_from.and_then(|it| context.routes.get_session_config(it));
         let report = AttachmentReport {
+            missed_writers: source.and_then(|source| self.config.find_missed_writers(source)),
             preferred_controller: self.choose_controller(context, preferred),
             machine: context.machine,
             is_stopping: context.is_stopping,

@@ -333,13 +333,18 @@ impl Connections {
 
     /// Has the config record the clients that stay, and those that may return after this process.
     pub fn mark_lasting_clients(&mut self, context: &Context) {
-        for connection in self.connections.values_mut().filter(|it| !it.needs_record) {
-            connection.needs_record = context.get_elapsed(connection.opened_at)
-                >= READER_SETTLE_TIME
-                || (context.is_stopping && connection.client.has_id());
-            connection.needs_record &= connection.opening_since.is_none();
-            self.is_changed |= connection.needs_record;
+        for connection in self.connections.values_mut().filter(|it| it.opening_since.is_none()) {
+            let needs_record = match context.is_stopping {
+                true => connection.client.has_id(),
+                false => {
+                    connection.needs_record
+                        || context.get_elapsed(connection.opened_at) >= READER_SETTLE_TIME
+                }
+            };
+            self.is_changed |=
+                std::mem::replace(&mut connection.needs_record, needs_record) != needs_record;
         }
+        self.is_changed |= context.is_stopping;
     }
 
     /// Returns the flow of a request of connection `id` if it goes into `queue`, or its error.
@@ -561,6 +566,15 @@ impl Connections {
             now <= pending.closed_at + LINGER_TIME
                 || (pending.departure.has_effect(view.attachment, view.config) && !is_lost())
         });
+    }
+
+    /// Has a proxy close the writing connection if the guest has left it, which its new one waits for.
+    pub fn check_writing_connection(&self, context: &mut Context) {
+        let is_checked = |it: &Connection| {
+            it.access == Access::Write && it.may_be_rival && it.client.is_remote()
+        };
+        let checked = self.connections.iter().filter(|(_, connection)| is_checked(connection));
+        context.events.extend(checked.map(|(id, _)| Event::SendEarlyByte { connection: *id }));
     }
 
     pub fn take_change(&mut self) -> bool {

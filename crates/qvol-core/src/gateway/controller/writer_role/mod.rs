@@ -11,7 +11,9 @@ mod successor;
 use std::time::Duration;
 
 pub(super) use self::{
-    migration::plan_inherited_fences, records::plan_records, successor::Successor,
+    migration::plan_inherited_fences,
+    records::{plan_missed_fences, plan_records},
+    successor::Successor,
 };
 use self::{
     migration::{fence_early_targets, find_migration_target},
@@ -187,7 +189,6 @@ impl WriterRole {
             connection,
             grant: draft.writer_generation,
             is_provisional: false,
-            stopped_attachment: None,
         };
         if let Some(old) = draft.writer.clone() {
             let is_member = old.has_client(client);
@@ -310,14 +311,13 @@ impl WriterRole {
             return Vec::new();
         }
         let members = writer.into_iter().flat_map(|writer| {
-            let attachment = writer.stopped_attachment.or(Some(writer.attachment));
             (writer.clients.iter())
-                .filter(|it| writer.stopped_attachment.is_some() || it.get_process().is_some())
-                .map(move |client| (client, attachment))
+                .filter(|it| is_observable(it))
+                .map(|client| (client, Some(writer.attachment)))
         });
         let readers = readers.map(|reader| (&reader.client, Some(reader.attachment)));
         let fenced = (config.fenced_clients.iter())
-            .filter(|fence| fence.client.get_process().is_some())
+            .filter(|fence| is_observable(&fence.client))
             .map(|fence| (&fence.client, fence.attachment));
         members.chain(readers).chain(fenced).collect()
     }
@@ -355,7 +355,12 @@ impl WriterRole {
         let own_frontend = config.writer.as_ref().map(|writer| writer.attachment.frontend);
         let is_decisive = match self.presence.find_frontend(context) {
             Some(connected) => connected == frontend,
-            None => own_frontend == Some(frontend) || (has_claim && self.presence.is_gone(context)),
+            None if own_frontend == Some(frontend) => true,
+            None => {
+                let owns_sockets =
+                    config.list_writing_clients().iter().all(ClientId::owns_its_socket);
+                (has_claim || owns_sockets) && self.presence.is_gone(context)
+            }
         };
         if is_decisive {
             draft.release_clients(|client| dead_clients.contains(client));
@@ -428,18 +433,9 @@ impl WriterRole {
         let connection = connection.unwrap_or_else(|| self.numbering.issue_number());
         let (clients, grant) = (vec![client.clone()], draft.writer_generation);
         let is_provisional = is_migration && client.get_origin() == Origin::Unknown;
-        let stopped_attachment = None;
         self.grant_role(
             draft,
-            Writer {
-                attachment,
-                clients,
-                machine,
-                connection,
-                grant,
-                is_provisional,
-                stopped_attachment,
-            },
+            Writer { attachment, clients, machine, connection, grant, is_provisional },
         );
         // A write that it sent while it could not write may be late. A process's never is.
         if client.get_process().is_none()
@@ -499,6 +495,11 @@ impl WriterRole {
         change.description = Some(format!("handed over to {target}"));
         Ok(change)
     }
+}
+
+/// Whether a frontend may know the [`ClientState`] of `client`.
+fn is_observable(client: &ClientId) -> bool {
+    client.get_process().is_some() || (client.is_remote() && client.has_id())
 }
 
 /// Whether two clients on Unix sockets belong to different machines, or to different boots of one.

@@ -27,6 +27,8 @@ pub(in crate::gateway::controller) struct Presence {
     state: State,
     /// The writer's silence counts from here.
     alive_at: Duration,
+    /// The silence that earlier controllers have measured.
+    inherited_silence: Duration,
     /// Where and when the writer was last seen on another frontend than that of `state`. After a
     /// reconnection two frontends report it, and the old connection's silence proves nothing.
     other_sighting: Option<(AttachmentId, Duration)>,
@@ -44,10 +46,26 @@ impl Presence {
         Self {
             state,
             alive_at: now,
+            inherited_silence: Duration::ZERO,
             other_sighting: None,
             written_at: now,
             reported_at: now,
             connection_expiry: Some(now + CONNECTED_TIMEOUT),
+        }
+    }
+
+    /// The writer's frontend still gets the time to find this controller and to report.
+    pub fn inherit_silence(&mut self, context: &Context, silence: Duration) {
+        let report_timeout = context.settings.failure_timeout.max(CONNECTED_TIMEOUT);
+        self.inherited_silence =
+            silence.min(context.settings.writer_timeout.saturating_sub(report_timeout));
+    }
+
+    /// Returns zero while the writer is connected.
+    pub fn measure_silence(&self, context: &Context) -> Duration {
+        match self.find_frontend(context) {
+            Some(_) => Duration::ZERO,
+            None => self.inherited_silence + context.get_elapsed(self.alive_at),
         }
     }
 
@@ -92,6 +110,7 @@ impl Presence {
                     self.other_sighting = Some((source, self.alive_at));
                 }
                 (self.state, self.alive_at) = (State::Connected(attachment), now);
+                self.inherited_silence = Duration::ZERO;
             }
             _ if source.frontend != attachment.frontend => {}
             Some(true) => match self.other_sighting.take() {
@@ -128,7 +147,7 @@ impl Presence {
     /// The writer's frontend has restarted, and has no sign that the writer has left.
     pub(super) fn record_expected_return(&mut self, now: Duration) {
         (self.alive_at, self.reported_at) = (now, now);
-        self.state = State::Absent;
+        (self.state, self.inherited_silence) = (State::Absent, Duration::ZERO);
     }
 
     /// Takes the word of the writer's frontend, given under the current config.
@@ -142,7 +161,8 @@ impl Presence {
 
     pub(super) fn is_silent(&self, context: &Context) -> bool {
         self.state == State::Silent
-            || context.get_elapsed(self.alive_at) > context.settings.writer_timeout
+            || self.inherited_silence + context.get_elapsed(self.alive_at)
+                > context.settings.writer_timeout
     }
 
     /// Whether the writer has chosen not to write, as opposed to being cut off with its frontend.

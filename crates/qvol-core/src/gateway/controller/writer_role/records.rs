@@ -14,13 +14,12 @@ pub(in crate::gateway::controller) fn plan_records(
     report: &AttachmentReport,
     has_session: impl Fn(AttachmentId) -> bool,
 ) -> Option<RoleChange> {
-    let is_connected = |client| report.clients.iter().any(|other| other.client.may_be(client));
     let is_replaced = |other: AttachmentId| {
         other != attachment && (other.frontend == attachment.frontend || !has_session(other))
     };
-    let update_reader = |reader| {
+    let update_reader = |reader: &Reader| {
         let &Reader { ref client, attachment: old } = reader;
-        let attachment = match is_connected(client) {
+        let attachment = match reader.is_confirmed_by(report) {
             false if old == attachment => return None,
             true if is_replaced(old) => attachment,
             _ => old,
@@ -42,15 +41,23 @@ pub(in crate::gateway::controller) fn plan_records(
         readers.push(reader);
     }
 
-    let old_stopped = config.writer.as_ref().and_then(|writer| writer.stopped_attachment);
-    let stopped = match config.has_unverifiable_writer(report) {
-        true => (old_stopped.filter(|other| !is_replaced(*other)))
-            .or(report.is_stopping.then_some(attachment)),
-        false => old_stopped.filter(|other| *other != attachment),
-    };
-    (readers != config.readers || stopped != old_stopped).then(|| {
-        let writer = config.writer.clone().map(|it| Writer { stopped_attachment: stopped, ..it });
-        RoleChange { draft: VolumeConfig { readers, writer, ..config.clone() }, description: None }
+    (readers != config.readers).then(|| RoleChange {
+        draft: VolumeConfig { readers, ..config.clone() },
+        description: None,
+    })
+}
+
+/// Fences the clients that a recovery has missed. Handshakes and claims must wait for the change.
+pub(in crate::gateway::controller) fn plan_missed_fences(
+    config: &VolumeConfig,
+    attachment: AttachmentId,
+    report: &AttachmentReport,
+) -> Option<RoleChange> {
+    let missed = report.missed_writers.as_ref()?;
+    (missed.writer_generation > config.recovered_writer_generation?).then(|| {
+        let mut change = RoleChange::new(config);
+        change.draft.fence_missed_writers(attachment, missed);
+        change
     })
 }
 
@@ -67,23 +74,25 @@ fn find_state(
 
 /// Whether the answer of `frontend` shows that `reader` will not return.
 pub(super) fn has_reader_left(reader: &Reader, frontend: NodeId, absent: &AbsentClients) -> bool {
-    find_state(absent, frontend, &reader.client, reader.attachment).is_some_and(|state| {
-        matches!(state, ClientState::Exited | ClientState::OtherBoot)
-            || reader.attachment.incarnation == absent.incarnation
-            || !reader.client.has_id()
-    })
+    let has_exited =
+        |(client, state): &(_, _)| *client == reader.client && *state == ClientState::Exited;
+    (reader.client.owns_its_socket() && absent.states.iter().any(has_exited))
+        || find_state(absent, frontend, &reader.client, reader.attachment).is_some_and(|state| {
+            matches!(
+                state,
+                ClientState::Exited | ClientState::Disconnected | ClientState::OtherBoot
+            ) || reader.attachment.incarnation == absent.incarnation
+                || !reader.client.has_id()
+        })
 }
 
 /// Whether the answer of `frontend` shows that only its restart has disconnected `writer`.
 pub(super) fn may_writer_return(writer: &Writer, frontend: NodeId, absent: &AbsentClients) -> bool {
-    let attachment = writer.stopped_attachment.unwrap_or(writer.attachment);
-    let is_expected = |client| match find_state(absent, frontend, client, attachment) {
-        Some(ClientState::Running) => true,
-        Some(ClientState::Unknown) => writer.stopped_attachment.is_some(),
-        _ => false,
+    let is_running = |client| {
+        find_state(absent, frontend, client, writer.attachment) == Some(ClientState::Running)
     };
     // A machine that joins under a dead host's name is another frontend.
-    (attachment.frontend != writer.attachment.frontend || writer.machine == absent.machine)
-        && attachment.incarnation != absent.incarnation
-        && writer.clients.iter().any(|client| client.has_id() && is_expected(client))
+    writer.machine == absent.machine
+        && writer.attachment.incarnation != absent.incarnation
+        && writer.clients.iter().any(|client| client.has_id() && is_running(client))
 }

@@ -37,4 +37,4 @@ All by reasoning.
 
 ## Still open
 
-All four.
+The first two, and 3 over TCP. On a Unix socket, [the command line](bug-second-guest-displaces-idle-one.md) decides 3 and 4.

@@ -36,6 +36,7 @@ both send nothing, so no rule satisfies those seeds and this fix. In that one ca
 
 By reasoning: vouching for every TCP writer after a crash too. After a power loss, each guest with new options would need a handover.
 
-## Still open
+## Later
 
-An idle TCP guest whose node crashed looks like one that died with it, and can be displaced. So can any writer while its node is down. Both are fenced.
+The record of a clean stop kept dead writers, and was [replaced](bug-client-records-never-expire.md) by evidence from the client's kernel. The claim above that no rule satisfies both was wrong.
+Any writer can be displaced while its node is down, and is then fenced.

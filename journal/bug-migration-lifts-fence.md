@@ -19,13 +19,8 @@ could be the source. The client may then read, and gets the role only when that 
 
 ## Tests
 
-The last two scenarios in `migrations.rs`.
+`a_fenced_guest_stays_fenced_when_it_migrates`.
 
-## Cost
+## Later
 
-A fresh start with the options of a fenced guest that still runs needs `volume handover --client`, or a restart after that guest has ended. A post-copy
-migration beside such a guest waits for its source to exit.
-
-## Still open
-
-A source that has no connection at the handshake of its target, or is fenced after it, passes no fence on.
+This fix was [incomplete](bug-migration-lifts-fence-after-crash.md), and also [refused fresh starts](bug-replacement-guest-inherits-fence.md).

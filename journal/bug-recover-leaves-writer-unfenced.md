@@ -27,7 +27,12 @@ The simulator scenario `a_recovery_fences_a_writer_that_only_a_frontend_knows`,
 
 New fields in the plan and on the wire.
 
-## Rejected or left open
+## A writer that only `qvol attach` knew
 
-A writer that only the lost replicas, a restarted node or a `qvol attach` process knew is still not fenced, and the plan says
+The plan asks only hosts. So the new config records the writer generation that it has inherited, and a frontend that has seen a later one reports those clients. They are fenced before its
+next handshake or claim, and only once, so that `unfence` lasts. The tests are `a_frontend_fences_the_writer_that_a_recovery_has_missed` and `recovery.recover_after_writer_behind_frontend`.
+
+## Left open
+
+Nothing records a writer that only the lost replicas knew, once its frontend has restarted or has had no use of the volume for a minute. The plan says
 so. A guest with the printed options cannot reach the new id.

@@ -1,9 +1,14 @@
-# A replacement guest inherits the fence of a connected predecessor
+# A replacement guest inherited the fence of a connected predecessor
 
-Open. A third independent model-run test of the clients found it, and 63c5d30 does not have it. The cause is from reading.
+**Found by** a third independent model-run test of the clients. 63c5d30 does not have it.
 
-`writer_role/migration.rs` cannot tell a cold start from a migration's target. `volume handover --client` lifts the fence.
+**Symptom.** After `volume handover`, the next guest got EPERM if the fenced one still ran when it started.
 
-Left to try: a client that writes while the fenced source stays active is no pre-copy target.
+**Cause.** A fresh start sends the same requests as a migration's target.
 
-Cases in `ordinary_clients`: `successor_starts_beside_fenced_guest`.
+**Fix.** A QEMU [without `-incoming`](bug-second-guest-displaces-idle-one.md) inherits nothing. For any other client, an inherited fence takes effect only once another client has had the role.
+Until then the old guest's cache is current, so even its target may write.
+
+**Tests.** `a_successor_starts_beside_a_fenced_guest`, and `ordinary_clients.successor_starts_beside_fenced_guest`.
+
+**Still open.** Over TCP, after another client has written, a fresh start and a post-copy target look alike, and [the fence wins](bug-migration-lifts-fence-after-crash.md).

@@ -1,9 +1,14 @@
-# A guest that shuts down passes its role to a reader with its options
+# A guest that shut down passed its role to a reader with its options
 
-Open. A third independent model-run test of the clients found it, and 63c5d30 does not have it. The cause is from reading.
+**Found by** a third independent model-run test of the clients. 63c5d30 does not have it.
 
-`writer_role/migration.rs` takes any connected client with the guest's ID for a migration's target. The restarted guest, or the reader, gets EPERM.
+**Symptom.** The restarted guest, or the reader, got EPERM.
 
-Left to try: mark a role that was passed on and is unused, and let any client with that ID take it without a fence.
+**Cause.** Any connected client with the guest's ID counted as a migration's target.
 
-Cases in `ordinary_clients`: `guest_restarts_beside_reader_with_its_options`.
+**Fix.** QEMU's programs are targets only [with `-incoming`](bug-second-guest-displaces-idle-one.md). Any other client gets the role provisionally, until its first write.
+A client with its ID takes such a role at once. The former holder may have been a migrated guest, so its writes are fenced, but it goes on reading.
+
+**Tests.** `a_guest_restarts_beside_a_client_with_its_id_that_has_not_written`, and `ordinary_clients.guest_restarts_beside_reader_with_its_options`.
+
+**Cost.** Over TCP, a target's first write commits one config, as in 63c5d30.

@@ -1,4 +1,4 @@
-# A crash-looping controller kept a dead writer's role (open)
+# A crash-looping controller kept a dead writer's role
 
 **Found by** an independent model-run test of the whole system under recorded load.
 
@@ -6,5 +6,9 @@
 
 **Cause.** A restarted member takes its volumes back at once, and each new controller starts the writer's silence of 3 s at zero.
 
-**Left to try.** Pass the silence on in `ElapsedTimes`, as [absences](bug-takeover-restarts-absence.md) are. A successor must still give the writer's frontend time for one report,
-or a live guest would be fenced right after a takeover. Nothing was built yet, because the rules for an absent writer were being rewritten.
+**Fix.** The leases carry the silence in `ElapsedTimes`, as they carry [absences](bug-takeover-restarts-absence.md). A successor still gives the writer's frontend `failure_timeout` to report,
+or a live guest would be fenced right after a takeover.
+
+**Tests.** `a_takeover_does_not_restart_the_silence_of_a_dead_writer`, and `writer_role.dead_writer_beside_restarting_controller`.
+
+**Cost.** A field in each lease.

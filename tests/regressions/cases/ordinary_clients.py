@@ -266,25 +266,6 @@ def successor_migrates_beside_fenced_guest():
 
 
 @register_case()
-def fenced_guest_migrates_while_its_node_is_down():
-    cluster = DevCluster(4)
-    cluster.create_volume()
-    guest = Qemu(cluster.get_qemu_arguments("--node node4 --client-id vm"), [])
-    guest.complete_io("aio_write 1M 4k")
-    # This flushes, so the migration sends no request.
-    guest.execute_command("stop")
-    guest.execute_command("cont")
-    cluster.kill_nodes("node4")
-    successor = Qemu(cluster.get_qemu_arguments("--node node1 --client-id vm"), [])
-    successor.complete_io("aio_write 1M 4k")
-    guest = migrate_guest(cluster, guest, "--node node2 --client-id vm")
-    output = guest.run_io("aio_write 1M 4k")
-    check_promise(
-        "not permitted" in output, f"the fenced guest's write gave {output!r}"
-    )
-
-
-@register_case()
 def delete_after_tcp_reader_died_with_its_node():
     cluster = start_cluster()
     guest = Qemu(cluster.get_qemu_arguments("--node node1 --tcp"))

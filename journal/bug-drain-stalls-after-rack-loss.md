@@ -27,4 +27,4 @@ A survey of all hosts at most every 10 s, while moves time out.
 
 ## Rejected or left open
 
-`volume move` without `--to` still leaves the choice to the controller.
+`volume move` without `--to` was [fixed later](bug-move-out-of-lost-rack.md).

@@ -29,5 +29,5 @@ A wrong id takes 30 s to fail while any host is down.
 
 ## Rejected or left open
 
-For a plain name this state equals a typo beside a retired host, so waiting would make each typo hang. The admin API still
-answers 404 in it.
+For a plain name this state equals a typo beside a retired host, so waiting would make each typo hang. The admin API's 404 was
+[fixed later](bug-api-calls-live-volume-unknown.md).

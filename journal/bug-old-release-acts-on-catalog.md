@@ -29,4 +29,4 @@ Nodes that are not yet upgraded report the store as unavailable.
 
 ## Rejected or left open
 
-The new command line still believes the status of a 0.1.0 node, if that is the first seed that answers.
+The command line's trust in such a node was [fixed later](bug-command-line-believes-old-node.md).

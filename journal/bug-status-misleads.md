@@ -30,5 +30,4 @@ None.
 
 ## Rejected or left open
 
-Only the answering node's certificate is checked, and not etcd's client certificate. A wrong clock and overcommitted space
-are not reported. In a partial partition, a serving volume can still be `unknown`, which is critical.
+Overcommitted space is not reported. [Clocks, other certificates and partial partitions](bug-status-misses-clocks-and-certificates.md) followed later.

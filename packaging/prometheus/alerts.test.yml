@@ -206,6 +206,18 @@ tests:
             exp_annotations:
               summary: The certificate of a expires within 30 days.
 
+  - interval: 1m
+    input_series:
+      - { series: 'qvol_client_certificate_expiry_timestamp_seconds{instance="a",role="etcd-client"}', values: '2592090x3' }
+    alert_rule_test:
+      - { alertname: QvolClientCertificateExpiring, eval_time: 0m }
+      - alertname: QvolClientCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { role: etcd-client, severity: warning }
+            exp_annotations:
+              summary: A certificate of the role etcd-client expires within 30 days.
+
   - interval: 15s
     input_series:
       - { series: 'qvol_volume_without_voters{instance="a",volume="vm"}', values: 1x20 }

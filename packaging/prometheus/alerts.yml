@@ -119,3 +119,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 30 days.
+
+      - alert: QvolClientCertificateExpiring
+        expr: min by (role) (qvol_client_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A certificate of the role {{ $labels.role }} expires within 30 days.

@@ -12,6 +12,7 @@ use axum::{
 };
 use qvol_catalog::Operation;
 use qvol_core::{Call, HostCall, VolumeCall, VolumeId, VolumeSelector, VolumeState};
+use qvol_transport::frame::WIRE_VERSION;
 use serde::{Deserialize, de::DeserializeOwned};
 use utoipa::{
     IntoParams, OpenApi,
@@ -27,8 +28,8 @@ use crate::{
 /// Long enough for a takeover, after which the new controller answers.
 const VOLUME_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Within the 10 s that Prometheus gives a scrape by default.
-const SCRAPE_SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
+/// In the reply to `GET /v1/node`. Release 0.1.0 does not send it.
+pub(crate) const WIRE_VERSION_HEADER: &str = "qvol-wire-version";
 
 type Shared = State<Arc<Service>>;
 type JsonResult<T> = ApiResult<Json<T>>;
@@ -240,7 +241,7 @@ impl Service {
             &survey,
             node,
             self.catalog.get_health().into(),
-            self.credentials.get_expiry(),
+            &self.credentials.list_expiries(),
         ))
     }
 }
@@ -249,15 +250,17 @@ impl Service {
 #[utoipa::path(get, path = "/metrics", responses((status = OK, description = "Success", body = String)))]
 async fn get_metrics(State(service): Shared) -> impl IntoResponse {
     let cluster = &service.cluster;
-    let (host, catalog, volumes_without_voters) = tokio::join!(
-        cluster.get_host_status(cluster.node.get_node_id()),
-        cluster.get_catalog(),
-        tokio::time::timeout(SCRAPE_SURVEY_TIMEOUT, metrics::list_volumes_without_voters(cluster))
-    );
+    let (host, catalog) =
+        tokio::join!(cluster.get_host_status(cluster.node.get_node_id()), cluster.get_catalog());
+    let catalog = catalog.unwrap_or_default();
+    let volumes_without_voters = match &host {
+        Some(host) => voter_watch::list_volumes_without_voters(cluster, &catalog, host).await,
+        None => Vec::new(),
+    };
     let snapshot = metrics::Snapshot {
         host,
-        catalog: catalog.unwrap_or_default(),
-        volumes_without_voters: volumes_without_voters.into_iter().flatten().flatten().collect(),
+        catalog,
+        volumes_without_voters,
         event_loop: (service.get_loop_metrics)(),
         store: service.catalog.get_health(),
         certificate_expiry: service.credentials.get_expiry(),
@@ -281,10 +284,11 @@ async fn get_latency(State(service): Shared) -> Json<Vec<LatencySample>> {
 
 /// This node's name. It answers only if the node's event loop does.
 #[utoipa::path(get, path = "/v1/node", responses((status = OK, description = "Success", body = String, content_type = "application/json")))]
-async fn get_node(State(service): Shared) -> JsonResult<String> {
+async fn get_node(State(service): Shared) -> ApiResult<impl IntoResponse> {
     let catalog = service.cluster.get_catalog().await?;
     let node = service.cluster.node.get_node_id();
-    Ok(Json(catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone())))
+    let name = catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone());
+    Ok(([(WIRE_VERSION_HEADER, WIRE_VERSION.to_string())], Json(name)))
 }
 
 /// The CAs that this node uses, and the certificates of the clients that are connected to it.
@@ -414,6 +418,9 @@ async fn start_move(
             "{} holds no replica of {name} that votes; see `qvol volume show {name}`",
             request.from
         )));
+    }
+    if to.is_none() && moves::try_answering_targets(&service.cluster, &volume, from).await? {
+        return Ok(());
     }
     service.call_controller(volume, "move", VolumeCall::Move { from, to }).await
 }

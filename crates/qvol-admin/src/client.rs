@@ -10,14 +10,14 @@ use std::{
     time::Duration,
 };
 
-use axum::http::{Method, Request, header};
+use axum::http::{Method, Request, Response, header};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1;
+use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
 use qvol_core::VolumeSelector;
-use qvol_transport::set_silence_timeout;
+use qvol_transport::{frame::WIRE_VERSION, set_silence_timeout};
 use rustls::{ClientConfig, pki_types::ServerName};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -27,7 +27,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{commands::CommandTarget, *};
+use crate::{api::WIRE_VERSION_HEADER, commands::CommandTarget, *};
 
 /// The number of addresses being tried doubles after each such interval without an answer.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(80);
@@ -41,6 +41,12 @@ const LIVENESS_INTERVAL: Duration = Duration::from_secs(2);
 type Connection = http1::SendRequest<Full<Bytes>>;
 type TransportError = Box<dyn Error + Send + Sync>;
 type TransportResult<T> = Result<T, TransportError>;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it runs another release, without wire version {WIRE_VERSION}: see the changelog's upgrade steps"
+)]
+struct OtherRelease;
 
 pub struct Client {
     /// `None` only while the client is dropped.
@@ -246,7 +252,12 @@ impl Client {
         let mut can_retry = is_read;
         loop {
             let (address, mut connection) = self.connect_to_any().await?;
-            let exchange = exchange_json(&mut connection, method.clone(), path, body.clone());
+            let exchange = async {
+                decode_response(
+                    send_request(&mut connection, method.clone(), path, body.clone()).await?,
+                )
+                .await
+            };
             let outcome = tokio::select! {
                 outcome = limit_time(time_limit, exchange) => outcome,
                 error = self.wait_for_silence(address) => Err(error),
@@ -281,10 +292,15 @@ impl Client {
                     self.preferred_index.store(index, Ordering::Relaxed);
                     return Ok((&self.addresses[index], connection));
                 }
-                Err(error) => failures.push(format!("{}: {error}", self.addresses[index])),
+                Err(error) => failures.push((index, error)),
             }
         }
-        failures.truncate(3);
+        // The error of a node that runs says more than that of a closed port.
+        failures.sort_by_key(|(_, error)| !error.is::<OtherRelease>());
+        let describe_failure = |(index, error): &(usize, TransportError)| {
+            format!("{}: {error}", self.addresses[*index])
+        };
+        let failures = Vec::from_iter(failures.iter().take(3).map(describe_failure));
         Err(ApiError::unavailable(format!(
             "no node answers at the config's {} admin addresses ({}); check that the nodes run \
              and that the credentials belong to this cluster",
@@ -318,7 +334,13 @@ impl Client {
         let stream = self.open_stream(address).await?;
         let (mut connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
-        exchange_json::<String>(&mut connection, Method::GET, "/v1/node", Bytes::new()).await??;
+        let response = send_request(&mut connection, Method::GET, "/v1/node", Bytes::new()).await?;
+        let version = response.headers().get(WIRE_VERSION_HEADER).cloned();
+        decode_response::<String>(response).await??;
+        // Such a node takes every upgraded host for dead, and runs commands by its own rules.
+        if version.is_none_or(|version| version != WIRE_VERSION.to_string()) {
+            return Err(OtherRelease.into());
+        }
         Ok(connection)
     }
 }
@@ -365,13 +387,12 @@ async fn limit_time<T>(
     timeout(limit, future).await.map_err(|_| format!("no answer within {limit:?}"))?
 }
 
-/// The outer error is the connection's, and the inner one the server's.
-async fn exchange_json<T: DeserializeOwned>(
+async fn send_request(
     connection: &mut Connection,
     method: Method,
     path: &str,
     body: Bytes,
-) -> TransportResult<ApiResult<T>> {
+) -> TransportResult<Response<Incoming>> {
     let request = Request::builder()
         .method(method)
         .uri(path)
@@ -380,7 +401,13 @@ async fn exchange_json<T: DeserializeOwned>(
         .body(Full::new(body))?;
     let describe_error = |error: hyper::Error| error.source().unwrap_or(&error).to_string();
     connection.ready().await.map_err(describe_error)?;
-    let response = connection.send_request(request).await.map_err(describe_error)?;
+    Ok(connection.send_request(request).await.map_err(describe_error)?)
+}
+
+/// The outer error is the connection's, and the inner one the server's.
+async fn decode_response<T: DeserializeOwned>(
+    response: Response<Incoming>,
+) -> TransportResult<ApiResult<T>> {
     let status = response.status();
     let body = response.into_body().collect().await?.to_bytes();
     if status.is_success() {

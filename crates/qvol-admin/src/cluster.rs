@@ -10,6 +10,7 @@ use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use qvol_catalog::{Catalog, StoreState};
 use qvol_core::{
     Call, CallError, CallResult, CatalogCopy, HostCall, HostStatus, NodeClient, NodeId, Reply,
+    compute_name_hash,
 };
 use tokio::{
     sync::Semaphore,
@@ -96,10 +97,13 @@ impl Cluster {
     }
 
     fn build_survey(&self, catalog: CatalogCopy, answers: BTreeMap<NodeId, HostStatus>) -> Survey {
+        Survey { catalog, is_catalog_current: self.is_catalog_current(), answers }
+    }
+
+    /// Whether the node follows a store that is up and repaired.
+    pub fn is_catalog_current(&self) -> bool {
         let store = self.catalog.get_health();
-        let is_catalog_current =
-            store.state == StoreState::Available && !store.is_repairing && !store.is_sync_deferred;
-        Survey { catalog, is_catalog_current, answers }
+        store.state == StoreState::Available && !store.is_repairing && !store.is_sync_deferred
     }
 
     /// Returns the replies of the `nodes` that answer in time.
@@ -165,7 +169,9 @@ impl Cluster {
                 Ok(Reply::Location(location)) => {
                     Arc::make_mut(&mut catalog.volumes).insert(name.to_owned(), location);
                 }
-                Err(CallError::NotFound) => return Err(ApiError::volume_not_found(name)),
+                Err(CallError::NotFound) if self.is_name_unused(&catalog, name).await => {
+                    return Err(ApiError::volume_not_found(name));
+                }
                 _ => {}
             }
         }
@@ -186,6 +192,17 @@ impl Cluster {
         }
         let volume = survey.find_volume(name)?;
         Ok((survey, volume))
+    }
+
+    /// Confirms a lookup's refusal, which may rest on a store that was restored unnoticed. A volume
+    /// starts on two hosts that are not draining, so one silent host hides none.
+    async fn is_name_unused(&self, catalog: &CatalogCopy, name: &str) -> bool {
+        let hosts = catalog.hosts.iter().filter(|(_, host)| !host.is_draining);
+        let nodes = Vec::from_iter(hosts.map(|(node, _)| *node));
+        let call = HostCall::FindReplicas([compute_name_hash(name)].into());
+        let replies = self.ask_hosts(&nodes, call).await;
+        replies.len() + 1 >= nodes.len()
+            && replies.values().all(|reply| matches!(reply, Reply::Replicas(it) if it.is_empty()))
     }
 
     /// Makes all `calls` at once, and reports their outcomes by host name.

@@ -3,12 +3,12 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use qvol_core::{
-    ClosedListener, HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT, REPLICA_COUNT,
-    ReplicaCondition, ShardState, VolumeState,
+    CertificateExpiry, ClosedListener, HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT,
+    REPLICA_COUNT, ReplicaCondition, ShardState, VolumeState,
 };
 
 use crate::{paths::PathFaults, survey::Survey, *};
@@ -20,7 +20,7 @@ pub fn build_status(
     survey: &Survey,
     node: String,
     store: StoreReport,
-    certificate_expiry: SystemTime,
+    own_expiries: &[CertificateExpiry],
 ) -> StatusReport {
     let volumes = survey.list_volumes();
     let hosts = survey.list_hosts(&volumes);
@@ -60,7 +60,8 @@ pub fn build_status(
     problems.extend(hosts.iter().filter_map(risks::diagnose_space));
     problems.extend(risks::diagnose_racks(current.iter().map(|volume| &volume.report), &hosts));
     problems.extend(risks::diagnose_isolation(&node, &hosts));
-    problems.extend(risks::diagnose_certificate(&node, certificate_expiry));
+    problems.extend(risks::diagnose_certificates(survey, &node, own_expiries));
+    problems.extend(risks::diagnose_clocks(survey));
     qualify_actions(&mut problems);
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
     resyncs.sort_by_key(|resync| !resync.progress.is_running);
@@ -95,7 +96,7 @@ impl Problem {
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | LeftoverVolume
-            | VolumeDegraded | NodeIsolated | DiskSpaceLow | CertificateExpiring
+            | VolumeDegraded | NodeIsolated | DiskSpaceLow | CertificateExpiring | ClockWrong
             | MajorityInOneRack => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
         };
@@ -332,7 +333,7 @@ pub fn diagnose_drain(host: &HostReport, hosts: &[HostReport]) -> Option<Problem
             format!("{cause}, of leftover volumes that have no majority to move them"),
             "delete those volumes as `qvol status` says, if nothing in them is needed".into(),
         )
-    } else if member_count == 0 && host.state == HostState::Unreachable {
+    } else if member_count == 0 && !host.has_listed_replicas() {
         (
             ProblemKind::DrainBlocked,
             format!("{cause}, which may have the only intact copy of a block"),

@@ -11,6 +11,7 @@ use crate::{
 pub fn describe_disk(status: &HostStatus) -> DiskReport {
     let copied = status.replicas.iter().filter(|r| r.condition == ReplicaCondition::Copied);
     DiskReport {
+        is_available: status.has_all_disks(),
         boot_number: status.boot_number,
         marker: status.marker,
         copied_replica_count: copied.count(),

@@ -19,6 +19,7 @@ mod latency;
 mod listener;
 mod maintenance;
 mod metrics;
+mod moves;
 mod names;
 mod page;
 mod paths;
@@ -34,6 +35,7 @@ mod survey;
 mod surveyed_volume;
 mod uri;
 mod usage;
+mod voter_watch;
 
 pub use certificates::{CertificateReport, ConnectedClient};
 pub use client::Client;

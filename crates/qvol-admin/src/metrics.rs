@@ -14,38 +14,9 @@ use prometheus_client::{
 use qvol_catalog::{StoreHealth, StoreState};
 use qvol_core::{
     CatalogCopy, HostStatus, LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, MemberState,
-    REPLICA_COUNT, ReplicaCondition, VolumeState,
+    ReplicaCondition, VolumeState,
 };
-
-use crate::{ApiResult, ReplicaFault, ReplicaReport, ReplicaRole, ReplicaState, cluster::Cluster};
-
-/// Returns the names of the volumes that have no intact voter left to report their outage. Only the
-/// hosts with the lowest ids survey the cluster for that: one more than a volume has voters.
-pub async fn list_volumes_without_voters(cluster: &Cluster) -> ApiResult<Vec<String>> {
-    let catalog = cluster.get_catalog().await?;
-    let mut reporters =
-        catalog.hosts.iter().filter(|(_, it)| !it.is_draining).take(REPLICA_COUNT + 1);
-    if !reporters.any(|(node, _)| *node == cluster.node.get_node_id()) {
-        return Ok(Vec::new());
-    }
-    let survey = cluster.survey_all().await?;
-    // A node that reaches no other host is probably the one that is cut off.
-    let volumes = if survey.answers.len() > 1 { survey.list_volumes() } else { Vec::new() };
-    let can_vote = |it: &ReplicaReport| {
-        it.role == ReplicaRole::Voter
-            && it.state != ReplicaState::Unreachable
-            && matches!(it.fault, None | Some(ReplicaFault::Full))
-    };
-    let mut names = Vec::new();
-    for group in survey.group_by_name(&volumes) {
-        let current = group.volumes.iter().filter(|it| {
-            !group.is_leftover(it) && !catalog.has_lost_name(&it.report.name, it.location.volume)
-        });
-        let reports = current.map(|it| &it.report).filter(|it| !it.replicas.iter().any(can_vote));
-        names.extend(reports.map(|report| report.name.clone()));
-    }
-    Ok(names)
-}
+use qvol_transport::credentials::Role;
 
 #[derive(Debug)]
 pub struct Snapshot {
@@ -230,6 +201,13 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
         ),
         ("diverged", count_replicas(|condition| *condition == ReplicaCondition::Diverged)),
     ];
+    let clients = host.certificate_expiries.iter().filter(|it| it.role != Role::Host.as_str());
+    writer.write_gauges(
+        "client_certificate_expiry_timestamp_seconds",
+        "When the certificate for etcd, or the first of a role's connected clients, expires.",
+        "role",
+        clients.map(|it| (&*it.role, it.unix_time as f64)),
+    )?;
     writer.write_gauges("replicas", "Replicas on this host.", "condition", conditions)?;
     #[rustfmt::skip]
     let gauges = [

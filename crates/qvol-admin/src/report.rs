@@ -104,8 +104,17 @@ pub struct HostReport {
     pub disk: Option<DiskReport>,
 }
 
+impl HostReport {
+    /// Whether the counts include the replicas that only the host itself knows of.
+    pub fn has_listed_replicas(&self) -> bool {
+        self.disk.is_some_and(|disk| disk.is_available)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DiskReport {
+    /// False while the disk is not open or hangs. The host then cannot list its replicas.
+    pub is_available: bool,
     /// Identifies this start of the node on this disk.
     pub boot_number: u64,
     /// `separate_file_system`, `same_file_system` as the data directory, or `unwritable`.
@@ -292,6 +301,7 @@ pub enum ProblemKind {
     ReplacementSuspended,
     StoreUnavailable,
     CertificateExpiring,
+    ClockWrong,
     WriterDisplaced,
     TooManyFences,
     ReplicaRetained,

@@ -1,17 +1,16 @@
 //! Conditions that harm no volume yet, or that limit what this node's report is worth.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::SystemTime,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use qvol_core::{REPLICA_COUNT, VolumeState};
+use qvol_core::{CertificateExpiry, REPLICA_COUNT, VolumeState};
 
-use crate::*;
+use crate::{latency::get_unix_time, survey::Survey, *};
 
 const MIN_FREE_PERCENT: u64 = 10;
 /// As in the alert rule QvolCertificateExpiring.
 const MIN_CERTIFICATE_DAY_COUNT: u64 = 30;
+/// Far above the duration of a survey.
+const MAX_CLOCK_OFFSET_SECONDS: u64 = 60;
 
 pub fn diagnose_space(host: &HostReport) -> Option<Problem> {
     let free_percent = host.free_bytes?.checked_div(host.capacity_bytes? / 100)?;
@@ -62,16 +61,56 @@ pub fn diagnose_isolation(node: &str, hosts: &[HostReport]) -> Option<Problem> {
     })
 }
 
-pub fn diagnose_certificate(node: &str, expiry: SystemTime) -> Option<Problem> {
-    let day_count = expiry.duration_since(SystemTime::now()).unwrap_or_default().as_secs() / 86_400;
-    (day_count < MIN_CERTIFICATE_DAY_COUNT).then(|| {
-        Problem::new(
-            ProblemKind::CertificateExpiring,
-            format!("host {node}"),
-            format!(
-                "its certificate expires in {day_count} days, and those of other hosts may too"
-            ),
-            "renew them (runbook: QvolCertificateExpiring)".into(),
-        )
-    })
+/// Reports each certificate once, however many hosts see it. `own_expiries` are those of the answering
+/// `node`, which include the caller's.
+pub fn diagnose_certificates(
+    survey: &Survey,
+    node: &str,
+    own_expiries: &[CertificateExpiry],
+) -> Vec<Problem> {
+    let reported = survey.answers.values().map(|it| (&*it.host.name, &*it.certificate_expiries));
+    let reported = reported.chain([(node, own_expiries)]);
+    let mut expiries =
+        Vec::from_iter(reported.flat_map(|(host, all)| all.iter().map(move |it| (it, host))));
+    expiries.sort_by_key(|(it, host)| (&it.role, &it.name, it.unix_time, *host));
+    expiries.dedup_by_key(|(it, _)| (&it.role, &it.name));
+    let problems =
+        expiries.into_iter().filter_map(|(CertificateExpiry { role, name, unix_time }, host)| {
+            let state = match unix_time.checked_sub(get_unix_time()).map(|seconds| seconds / 86_400)
+            {
+                Some(MIN_CERTIFICATE_DAY_COUNT..) => return None,
+                Some(day_count) => format!("expires in {day_count} days"),
+                None => "has expired".into(),
+            };
+            Some(Problem::new(
+                ProblemKind::CertificateExpiring,
+                format!("host {host}"),
+                format!("the {role} certificate {name:?} {state}"),
+                "renew it (runbook: QvolCertificateExpiring)".into(),
+            ))
+        });
+    problems.collect()
+}
+
+/// Compares each host's clock with the median of those that answered.
+pub fn diagnose_clocks(survey: &Survey) -> Vec<Problem> {
+    let mut hosts = Vec::from_iter(survey.answers.values());
+    hosts.sort_by_key(|host| host.unix_time);
+    let Some(median) = hosts.get(hosts.len() / 2) else { return Vec::new() };
+    let problems = hosts.iter().filter_map(|host| {
+        let seconds = host.unix_time.abs_diff(median.unix_time);
+        let direction = if host.unix_time < median.unix_time { "behind" } else { "ahead of" };
+        (seconds > MAX_CLOCK_OFFSET_SECONDS).then(|| {
+            Problem::new(
+                ProblemKind::ClockWrong,
+                format!("host {}", host.host.name),
+                format!(
+                    "its clock is {seconds} s {direction} that of {}, the median",
+                    median.host.name
+                ),
+                "check NTP there; a clock that is far ahead refuses valid certificates".into(),
+            )
+        })
+    });
+    problems.collect()
 }

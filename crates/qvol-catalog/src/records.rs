@@ -177,7 +177,7 @@ pub struct ReplicaReport {
 pub struct HostReport {
     pub free_bytes: u64,
     pub capacity_bytes: u64,
-    /// Without pending replicas, and sorted by volume id.
+    /// Without pending replicas, and sorted by volume id. In the store, diverged ones come first.
     pub replicas: Vec<ReplicaReport>,
     /// In the store, only those that the catalog still lists.
     pub deleted_volumes: BTreeSet<VolumeId>,

@@ -89,8 +89,9 @@ pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};
 pub use shard::{RecordError, Shard, ShardOptions, VersionList};
 pub use status::{
-    AttachmentStatus, ClosedListener, Counters, HostStatus, MemberState, MemberStatus,
-    ReplicaCondition, ReplicaStatus, ResyncStatus, ShardState, VolumeState, VolumeStatus,
+    AttachmentStatus, CertificateExpiry, ClosedListener, Counters, HostStatus, MemberState,
+    MemberStatus, ReplicaCondition, ReplicaStatus, ResyncStatus, ShardState, VolumeState,
+    VolumeStatus,
 };
 pub use storage::{
     DiskSpace, Priority, Progress, Query, QueryResult, REQUEST_COST, RecordKey, Storage,

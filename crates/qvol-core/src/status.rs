@@ -35,6 +35,9 @@ pub struct HostStatus {
     pub path_faults: Vec<crate::paths::PathFault>,
     pub closed_listeners: Vec<ClosedListener>,
     pub counters: Counters,
+    /// The host's wall clock, in seconds since 1970.
+    pub unix_time: u64,
+    pub certificate_expiries: Vec<CertificateExpiry>,
 }
 
 impl HostStatus {
@@ -47,6 +50,16 @@ impl HostStatus {
     pub fn has_all_disks(&self) -> bool {
         self.shards.values().all(|state| *state == ShardState::Running)
     }
+}
+
+/// A certificate of a host, or of one of its connected clients.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CertificateExpiry {
+    /// The role in the certificate, or `etcd-client`.
+    pub role: String,
+    pub name: String,
+    /// In seconds since 1970.
+    pub unix_time: u64,
 }
 
 /// An optional listener that the node cannot open, and keeps trying to.

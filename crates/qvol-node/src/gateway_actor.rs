@@ -5,7 +5,7 @@ use std::{
     ops::ControlFlow,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use qvol_core::{CatalogCopy, Event, Gateway, GatewayOptions, LoopMetrics};
@@ -102,6 +102,9 @@ impl GatewayActor {
     fn handle_requests(&mut self) {
         let requests = self.handle.0.take_requests();
         self.gateway.set_closed_listeners(requests.closed_listeners.into_values().collect());
+        if let Some(expiries) = requests.certificate_expiries {
+            self.gateway.set_certificate_expiries(expiries);
+        }
         if let Some(listener) = requests.nbd_listener {
             if let Some(fallback) = &mut self.fallback {
                 fallback.share_tcp_listener(&listener);
@@ -178,6 +181,7 @@ impl GatewayActor {
             self.next_housekeeping_time = now + HOUSEKEEPING_INTERVAL;
             self.clients.run_housekeeping(&mut self.gateway);
             self.gateway.set_duplicate_peers(router.list_duplicate_peers(instant));
+            self.gateway.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
         }
         self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
         self.handle.0.set_duplicate(router.is_refused_as_duplicate(instant));

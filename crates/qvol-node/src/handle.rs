@@ -12,7 +12,9 @@ use std::{
 };
 
 use mio::Waker;
-use qvol_core::{Call, CallError, CallResult, ClosedListener, LoopMetrics, NodeClient, NodeId};
+use qvol_core::{
+    Call, CallError, CallResult, CertificateExpiry, ClosedListener, LoopMetrics, NodeClient, NodeId,
+};
 
 /// Bounds the queued calls, and separately those in progress. A status query calls every host.
 pub(crate) const MAX_CALL_COUNT: usize = 16_384;
@@ -47,6 +49,7 @@ pub(crate) struct Requests {
     pub calls: VecDeque<QueuedCall>,
     pub is_shutdown_requested: bool,
     pub nbd_listener: Option<TcpListener>,
+    pub certificate_expiries: Option<Vec<CertificateExpiry>>,
     /// All of them, by setting.
     pub closed_listeners: BTreeMap<String, ClosedListener>,
 }
@@ -113,6 +116,12 @@ impl Handle {
             }
             None => listeners.remove(setting),
         };
+        self.wake_loop();
+    }
+
+    /// Sets the certificates that the status reports.
+    pub fn set_certificate_expiries(&self, expiries: Vec<CertificateExpiry>) {
+        self.lock_mailbox().requests.certificate_expiries = Some(expiries);
         self.wake_loop();
     }
 

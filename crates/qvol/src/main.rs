@@ -6,6 +6,7 @@ mod credentials;
 mod dev;
 mod files;
 mod runtime;
+mod store_files;
 
 use std::{path::PathBuf, process::ExitCode};
 

@@ -228,3 +228,61 @@ fn service_user_can_reach_what_join_creates_under_a_strict_umask() {
     assert_eq!(["host", "host/credentials", "host/disks"].map(get_mode), [0o755; 3]);
     assert_eq!(["host/disks/0", "host/credentials/host/key.pem"].map(get_mode), [0o700, 0o600]);
 }
+
+#[test]
+fn status_names_the_expiring_certificates_of_other_hosts_and_of_clients() {
+    let _permit = acquire_cluster_permit();
+    let mut deployment = Deployment::create();
+    deployment.start_nodes();
+    for (authority, role, name, directory) in [
+        ("admin/credentials/ca", Role::Host, "gamma", "gamma/credentials/host"),
+        ("admin/credentials/ca", Role::Admin, "alice", "admin/credentials/admin"),
+        ("etcd-ca", Role::Host, "etcd", "gamma/credentials/etcd"),
+    ] {
+        let mut authority = Authority::open(&deployment.get_path(authority)).unwrap();
+        authority.set_certificate_lifetime(5 * 86_400 + 3600);
+        authority.issue(role, name, &[], &deployment.get_path(directory)).unwrap();
+    }
+    // Only the seeds alpha and beta answer the command.
+    wait_until("status names the three certificates", || {
+        let text = deployment.run("admin", &["status", "--all"]);
+        ["host certificate \"gamma\"", "admin certificate \"alice\"", "etcd/cert.pem\""]
+            .iter()
+            .all(|name| text.contains(&format!("{name} expires in 5 days")))
+    });
+}
+
+#[test]
+fn join_renews_the_etcd_files_that_it_created_and_never_mixes_a_key_pair() {
+    let deployment = Deployment::create();
+    let config_path = deployment.get_path("admin/qvol.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    // This leads to a directory beside each machine's own.
+    fs::write(config_path, config.replace("credentials/etcd/", "credentials/../../shared/"))
+        .unwrap();
+    let authority = Authority::open(&deployment.get_path("etcd-ca")).unwrap();
+    let issue_pair = |directory| {
+        authority.issue(Role::Host, "etcd", &[], &deployment.get_path(directory)).unwrap();
+        fs::read_to_string(deployment.get_path(directory).join("cert.pem")).unwrap()
+    };
+    let installed_path = deployment.get_path("machine/shared/cert.pem");
+    fs::create_dir_all(deployment.get_path("machine/alpha/credentials")).unwrap();
+    for _ in 0..2 {
+        let expected = issue_pair("shared");
+        run_command(&mut deployment.build_join_command("machine/alpha", "alpha"));
+        assert_contains(&fs::read_to_string(&installed_path).unwrap(), &expected);
+    }
+    let own_certificate = issue_pair("machine/shared");
+    run_command(&mut deployment.build_join_command("machine/alpha", "alpha"));
+    assert_eq!(fs::read_to_string(&installed_path).unwrap(), own_certificate);
+
+    let key_path = deployment.get_path("machine/shared/key.pem");
+    fs::remove_file(&key_path).unwrap();
+    let error = run_failing_command(&mut deployment.build_join_command("machine/alpha", "alpha"));
+    assert_contains(&error, "certificate for etcd is unusable");
+    assert!(!key_path.exists());
+
+    let mut init = deployment.build_command("other", &["init", "--etcd=https://etcd.invalid:2379"]);
+    init.args(["--etcd-ca-file=etcd/ca-cert.pem", "--etcd-certificate-file=etcd/cert.pem"]);
+    assert_contains(&run_failing_command(init.arg("--etcd-key-file=shared/key.pem")), "unusable");
+}

@@ -1,5 +1,6 @@
 """The inputs of the rules in packaging/alerts.yml match a real problem, and only that."""
 
+import itertools
 import json
 import statistics
 import time
@@ -57,6 +58,22 @@ def volume_without_voters():
     check_promise(
         series, f"after 30 s without a voter, the critical series are {series}"
     )
+
+
+@register_case()
+def volume_without_voters_beside_last_hosts():
+    """Two hosts that never had the volume are left. Each pair of the five takes that turn."""
+    cluster, members = DevCluster(8, {"wal_size": "8MiB"}), ["node6", "node7", "node8"]
+    cluster.create_volume(nodes=members)
+    time.sleep(3)
+    cluster.kill_nodes(*cluster.nodes)
+    for survivors in itertools.combinations(list(cluster.nodes)[:5], 2):
+        cluster.start_nodes(*survivors)
+        series = wait_until(
+            lambda: list_exceeded_series(cluster, {"qvol_volume_without_voters": 0}), 10
+        )
+        check_promise(series, f"beside {survivors}, the alert's series are {series}")
+        cluster.kill_nodes(*survivors)
 
 
 @register_case()

@@ -8,7 +8,7 @@ from pathlib import Path
 from harness.blocks import build_blocks
 from harness.dev_cluster import DevCluster
 from harness.disks import revert_snapshot, take_snapshot
-from harness.processes import run_command
+from harness.processes import build_injection_prefix, run_command
 from harness.verdicts import check_promise, register_case, require_condition
 
 
@@ -100,10 +100,8 @@ def return_from_copy_to_original(variant):
     )
 
 
-@register_case()
-def diverged_copy_beside_its_replacement():
-    """A rollback is found late. With three hosts, node1 keeps its diverged copy and gets the new replica."""
-    cluster = DevCluster()
+def create_diverged_copy(cluster):
+    """A rollback is found late, so that node1 keeps a diverged copy of `disk`."""
     cluster.create_volume(size="16MiB")
     with cluster.connect_at_controller() as client:
         client.write_block(0, "old")
@@ -131,6 +129,13 @@ def diverged_copy_beside_its_replacement():
         "the divergence",
     )
     cluster.wait_until_healthy()
+
+
+@register_case()
+def diverged_copy_beside_its_replacement():
+    """With three hosts, node1 keeps its diverged copy and gets the new replica."""
+    cluster = DevCluster()
+    create_diverged_copy(cluster)
     result = cluster.try_cli("volume recover disk --from node1 --yes --json")
     check_promise(
         result.returncode == 0, f"the runbook's `recover` says {result.text!r}"
@@ -139,3 +144,32 @@ def diverged_copy_beside_its_replacement():
         "node1", f"disk:{json.loads(result.stdout)['new_volume_id']}"
     )
     check_promise(label == "new", f"the recovered volume gave {label!r}")
+
+
+@register_case("dead_host", "closed_disk", "emptied_store")
+def drain_of_diverged_copy(fault):
+    """Only the host's last report in the store shows the copy, or nothing does."""
+    cluster = DevCluster(4, options="--store etcd")
+    create_diverged_copy(cluster)
+    etcdctl = ["etcdctl", "--endpoints", cluster.store["endpoints"][0]]
+    require_condition(
+        lambda: "diverged" in run_command(*etcdctl, "get", "--prefix", "/qvol/").stdout,
+        30,
+        "node1's report",
+    )
+    cluster.stop_nodes("node1")
+    if fault == "closed_disk":
+        path = cluster.nodes["node1"].data_directory / "cluster-id"
+        prefix = build_injection_prefix(path, "read", "1+")
+        cluster.start_nodes("node1", prefix=prefix, wait=False)
+        require_condition(
+            lambda: "disk_unavailable" in cluster.list_problem_kinds(), 20, "node1"
+        )
+    elif fault == "emptied_store":
+        run_command(*etcdctl, "del", "--prefix", "/qvol/")
+        time.sleep(5)
+    result = cluster.try_cli("host drain node1", timeout=90)
+    check_promise(
+        "holds no replica" not in result.text and "keep its disk" in result.text,
+        f"the drain of the host with the diverged copy says {result.text!r}",
+    )

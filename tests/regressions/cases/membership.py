@@ -8,7 +8,7 @@ from harness.dev_cluster import DevCluster
 from harness.guest import Guest
 from harness.nbd_client import HandshakeRefused, NbdClient
 from harness.processes import run_command
-from harness.verdicts import BugShown, register_case, wait_until
+from harness.verdicts import BugShown, check_promise, register_case, wait_until
 
 
 @register_case()
@@ -62,3 +62,23 @@ def renewal_from_backup_of_withdrawn_ca():
     )
     wait_until(lambda: guest.get_current_wait() > 31, 42)
     guest.check_service(0, 30)
+
+
+@register_case()
+def invitation_from_within_rotation():
+    """Each invitation of a rotation is used again after its last step."""
+    cluster = Deployment()
+    invitations = {}
+    for step in ("prepare", "activate", "finish"):
+        cluster.run_cli(f"cert rotate-ca {step}")
+        for name in cluster.nodes:
+            cluster.join_host(name)
+        cluster.signal_nodes(signal.SIGHUP, *cluster.nodes)
+        invitations[step] = cluster.create_invitation("node2")
+    command = cluster.build_host_command("node2", "join")
+    accepted = [
+        step
+        for step, invitation in invitations.items()
+        if run_command(*command, input=invitation, check=False).returncode == 0
+    ]
+    check_promise(accepted == ["finish"], f"join accepts the invitations of {accepted}")

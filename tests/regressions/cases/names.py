@@ -5,7 +5,13 @@ import threading
 import time
 
 from harness.dev_cluster import DevCluster
-from harness.verdicts import Skipped, check_promise, register_case, require_condition
+from harness.verdicts import (
+    Skipped,
+    check_promise,
+    register_case,
+    require_condition,
+    wait_until,
+)
 
 FIRST_HOSTS, LAST_HOSTS = ("node1", "node2", "node3"), ("node4", "node5", "node6")
 
@@ -75,8 +81,8 @@ def plain_name_without_store(fault):
     check_promise(label != "deleted", f"the plain name on node2 gave {label!r}")
 
 
-@register_case()
-def paused_hosts_after_unnoticed_store_restore():
+def restore_store_beside_paused_hosts():
+    """Only the paused hosts know `disk`. node4 was down since before its creation."""
     cluster = DevCluster(4)
     time.sleep(3)
     cluster.stop_nodes("node4")
@@ -90,6 +96,30 @@ def paused_hosts_after_unnoticed_store_restore():
     backup.backup(store)
     cluster.start_nodes("node4")
     time.sleep(2)
+    return cluster
+
+
+@register_case()
+def api_after_unnoticed_store_restore():
+    cluster = restore_store_beside_paused_hosts()
+    status, body = cluster.call_api("GET", "/v1/volumes/disk", via="node4")
+    check_promise(
+        status == 503, f"for the live volume, the API answers {status} {body}"
+    )
+    cluster.signal_nodes(signal.SIGCONT, "node1", "node2")
+    require_condition(
+        lambda: cluster.show_volume(via="node4").get("controller"), 30, "a controller"
+    )
+    # No name is known to be unused until the store is repaired.
+    is_refused = wait_until(
+        lambda: cluster.call_api("GET", "/v1/volumes/other", via="node4")[0] == 404, 40
+    )
+    check_promise(is_refused, f"with one host down, a typo has {is_refused=}")
+
+
+@register_case()
+def paused_hosts_after_unnoticed_store_restore():
+    cluster = restore_store_beside_paused_hosts()
     threading.Timer(3, cluster.signal_nodes, (signal.SIGCONT, *FIRST_HOSTS)).start()
     label = cluster.try_read_label("node4")
     check_promise(

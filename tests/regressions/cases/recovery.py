@@ -137,3 +137,20 @@ def recover_from_unnoticed_bad_table(location):
         f"`recover` says {result.text!r}, and a read of an intact block gave {outcome}",
     )
     cluster.wait_until_healthy()
+
+
+@register_case()
+def recover_without_room_for_a_copy():
+    """node4 is up and not full, but has less room than the volume's data takes."""
+    cluster = DevCluster(4, {"wal_size": "16MiB", "node4.capacity": "100MiB"})
+    cluster.create_volume()
+    cluster.fill_volume("node1", 96)
+    cluster.wait_until_healthy()
+    time.sleep(4)
+    cluster.kill_nodes("node2", "node3")
+    cluster.retry_cli("volume recover disk --dry-run")
+    result = cluster.try_cli("volume recover disk --yes", timeout=60)
+    check_promise(
+        "Its writes block" in result.text,
+        f"after at most 60 s, `recover` says {result.text[-300:]!r}",
+    )

@@ -9,6 +9,7 @@ from harness.dev_cluster import DevCluster
 from harness.disks import XFS_DISK
 from harness.nbd_client import WRITE
 from harness.processes import run_command
+from harness.routed_cluster import RoutedCluster
 from harness.verdicts import check_promise, register_case, wait_until
 
 
@@ -85,3 +86,18 @@ def failed_idle_disk():
     run_command("xfs_io", "-x", "-c", "shutdown", cluster.disks["node3"].mount_point)
     kinds = wait_until(cluster.list_problem_kinds, 40, 2)
     check_promise(kinds, f"within 40 s of the failure, status has the problems {kinds}")
+
+
+@register_case()
+def partial_partition():
+    """node1 has no direct path to the volume's hosts. node2 reaches all hosts."""
+    cluster, members = RoutedCluster(5), ["node3", "node4", "node5"]
+    cluster.create_volume(nodes=members)
+    cluster.wait_until_healthy()
+    cluster.impair_paths("node1", members)
+    time.sleep(5)
+    status = cluster.query_json("status", via="node1")
+    kinds = [problem["kind"] for problem in status["problems"]]
+    check_promise(
+        kinds == ["path_failing"], f"{status['node']} reports the problems {kinds}"
+    )

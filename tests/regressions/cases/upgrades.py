@@ -184,3 +184,20 @@ def pending_create():
     check_promise(
         result.returncode == 0, f"a create after the deletion says {result.text!r}"
     )
+
+
+@register_case()
+def command_line_beside_old_seed():
+    """The first seed still runs 0.1.0, and reaches no upgraded host."""
+    cluster = Deployment(4, program="QVOL_OLD")
+    cluster.create_volume(nodes=["node2", "node3", "node4"], size="16MiB")
+    cluster.upgrade_nodes("node2", "node3", "node4")
+    cluster.wait_until_healthy(via="node2")
+    counts = cluster.query_json("status")["volumes"]
+    check_promise(counts["healthy"] == 1, f"status counts the volumes as {counts}")
+    cluster.stop_nodes("node2", "node3", "node4")
+    result = cluster.try_cli("status")
+    check_promise(
+        result.returncode != 0 and "another release" in result.text,
+        f"with only the old node up, status says {result.text!r}",
+    )

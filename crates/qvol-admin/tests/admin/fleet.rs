@@ -67,6 +67,8 @@ impl Fleet {
                 path_faults: Vec::new(),
                 closed_listeners: Vec::new(),
                 incidents: Vec::new(),
+                unix_time: 1_800_000_000,
+                certificate_expiries: Vec::new(),
                 counters: Counters::default(),
             };
             (get_node_id(index), status)
@@ -172,6 +174,7 @@ impl Fleet {
                     HostCall::GetStatus
                         | HostCall::GetBriefStatus
                         | HostCall::GetListing(_)
+                        | HostCall::FindReplicas(_)
                         | HostCall::ListCopies(_)
                 ) =>
             {

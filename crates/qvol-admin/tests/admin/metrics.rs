@@ -26,6 +26,11 @@ fn scrape_node_with_every_fault() -> String {
     fleet.add_volume("fine", [0, 1, 2]);
     fleet.add_volume("busy", [0, 1, 2]);
     fleet.get_controller("busy").usage = Some(build_usage(20, 4096));
+    fleet.get_host(0).certificate_expiries.push(qvol_core::CertificateExpiry {
+        role: "etcd-client".into(),
+        name: "cert.pem".into(),
+        unix_time: 1_800_000_000,
+    });
     fleet.get_host(0).attachments.push(AttachmentStatus {
         volume: config.volume,
         name: config.name.clone(),

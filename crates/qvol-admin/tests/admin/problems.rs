@@ -99,9 +99,9 @@ fn hung_disk_degrades_its_volumes_and_shows_in_the_metrics() {
 
 #[test]
 fn volume_without_an_intact_voter_shows_in_the_metrics() {
-    let mut fleet = build_fleet([1, 2, 3]);
+    let mut fleet = build_fleet([0, 1, 2]);
     fleet.remove_controller("vm");
-    (1..4).for_each(|index| fleet.get_replica(index, "vm").condition = ReplicaCondition::Copied);
+    (0..3).for_each(|index| fleet.get_replica(index, "vm").condition = ReplicaCondition::Copied);
     assert_contains(&scrape_metrics(fleet), r#"qvol_volume_without_voters{volume="vm"} 1"#);
 }
 
@@ -135,4 +135,28 @@ fn errors_of_the_router_have_a_kind() {
         let reply = run_command(server.build_admin_request(path).args(["--request", method]));
         assert_eq!(serde_json::from_str::<Value>(&reply).unwrap()["kind"], expected_kind);
     }
+}
+
+#[test]
+fn wrong_clock_is_blamed_on_its_host() {
+    for (offset, expected) in [(-90, "90 s behind"), (90, "90 s ahead")] {
+        let mut fleet = Fleet::new(3);
+        let time = &mut fleet.get_host(2).unix_time;
+        *time = time.wrapping_add_signed(offset);
+        let problem = find_problem(fleet, "clock_wrong");
+        assert_contains(&problem, "host host2");
+        assert_contains(&problem, expected);
+    }
+}
+
+#[test]
+fn scrape_of_a_healthy_cluster_asks_one_other_host() {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("own", [0, 1, 2]);
+    fleet.add_volume("other", [1, 2, 3]);
+    let server = TestServer::start(fleet);
+    run_command(&mut server.build_read_only_request("/metrics"));
+    let calls = server.lock_fleet().calls.clone();
+    let is_remote = |call: &&Call| matches!(call, Call::Host(node, _) if *node != get_node_id(0));
+    assert_eq!(calls.iter().filter(is_remote).count(), 1, "{calls:?}");
 }

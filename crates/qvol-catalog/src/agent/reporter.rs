@@ -110,6 +110,8 @@ fn corrects_listing(report: &HostReport, stored: &HostReport, catalog: &CatalogC
 
 fn build_report(catalog: &CatalogCopy, status: &HostStatus) -> HostReport {
     let mut report = HostReport::from(status);
+    // Only this report shows a diverged replica while the host is down.
+    report.replicas.sort_by_key(|replica| replica.state != ReplicaState::Diverged);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
     if !report.deleted_volumes.is_empty() {
         let listed = catalog.volumes.values().map(|location| location.volume);

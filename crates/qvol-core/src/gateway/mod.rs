@@ -30,9 +30,10 @@ use self::{
     rivals::Rivals, shard_calls::ShardCalls, timers::Timers,
 };
 use crate::{
-    CallResult, CatalogCopy, Channel, ClientCheck, ClientId, CloseKind, ClosedListener,
-    ConnectionId, Endpoint, HostInfo, Incident, IoError, IoReply, IoRequest, MachineId, Message,
-    NodeId, OpenError, OpenedVolume, Part, Settings, Slot, VolumeId, VolumeSelector, Weight,
+    CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, CloseKind,
+    ClosedListener, ConnectionId, Endpoint, HostInfo, Incident, IoError, IoReply, IoRequest,
+    MachineId, Message, NodeId, OpenError, OpenedVolume, Part, Settings, Slot, VolumeId,
+    VolumeSelector, Weight,
     clock::Clock,
     context::Context,
     discovery::{directory::Directory, search::Overlay},
@@ -120,6 +121,9 @@ pub struct Gateway {
     timers: Timers,
     duplicate_peers: Vec<NodeId>,
     closed_listeners: Vec<ClosedListener>,
+    certificate_expiries: Vec<CertificateExpiry>,
+    /// The seconds by which the wall clock has been set forward since the start.
+    clock_step_seconds: i64,
     clock: Clock,
 }
 
@@ -158,6 +162,8 @@ impl Gateway {
             timers: Timers::default(),
             duplicate_peers: Vec::new(),
             closed_listeners: Vec::new(),
+            certificate_expiries: Vec::new(),
+            clock_step_seconds: 0,
             clock: Clock::new(start_time),
         }
     }
@@ -360,6 +366,16 @@ impl Gateway {
     /// Only sets what the status reports.
     pub fn set_closed_listeners(&mut self, listeners: Vec<ClosedListener>) {
         self.closed_listeners = listeners;
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_certificate_expiries(&mut self, expiries: Vec<CertificateExpiry>) {
+        self.certificate_expiries = expiries;
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_wall_clock(&mut self, unix_time: u64) {
+        self.clock_step_seconds = unix_time.wrapping_sub(self.context.unix_time).cast_signed();
     }
 
     /// Replaces [`GatewayOptions::slots`], when a shard has been started or stopped.

@@ -117,7 +117,7 @@ pub(super) fn parse_authority_name(der: &[u8]) -> Result<String, String> {
     Ok(get_common_name(certificate.subject()))
 }
 
-fn get_common_name(name: &X509Name<'_>) -> String {
+pub(super) fn get_common_name(name: &X509Name<'_>) -> String {
     get_first_text(name.iter_common_name()).unwrap_or_default().to_owned()
 }
 

@@ -5,10 +5,12 @@
 //! layout that libnbd and QEMU read.
 
 mod authority;
+mod external;
 mod files;
 mod identity;
 mod peer;
 mod permission;
+mod succession;
 mod tls;
 
 use std::{
@@ -18,6 +20,7 @@ use std::{
     time::SystemTime,
 };
 
+use qvol_core::CertificateExpiry;
 use rustls::{
     RootCertStore,
     pki_types::{CertificateDer, UnixTime},
@@ -27,9 +30,11 @@ use rustls::{
 
 pub use self::{
     authority::Authority,
+    external::{check_key_pair, parse_expiry},
     identity::{Identity, Role},
     peer::{ConnectedPeer, PeerCertificate},
     permission::Permission,
+    succession::is_outdated,
 };
 use self::{identity::Leaf, peer::PeerTable};
 
@@ -103,7 +108,12 @@ impl Snapshot {
 
         let chain = files::read_certificates(&certificate_path)?;
         client_verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map_err(
-            |error| reject_certificate(format!("{error} under {CA_CERTIFICATE_FILE}; reissue it")),
+            |error| {
+                let now = time::OffsetDateTime::now_utc().date();
+                reject_certificate(format!(
+                    "{error} under {CA_CERTIFICATE_FILE}; reissue it, or correct the clock if today is not {now}"
+                ))
+            },
         )?;
         let leaf = identity::parse_certificate(&chain[0]).map_err(reject_certificate)?;
         let certified_key = CertifiedKey::from_der(chain, files::read_key(&key_path)?, &provider)
@@ -130,17 +140,6 @@ impl Snapshot {
             client_verifier,
         })
     }
-}
-
-/// Returns the Unix time at which the newest CA in `directory` expires. All CAs have the same lifetime,
-/// so it orders two bundles by age.
-pub fn read_authority_expiry(directory: &Path) -> Result<i64, CredentialsError> {
-    let path = directory.join(CA_CERTIFICATE_FILE);
-    files::read_certificates(&path)?.iter().try_fold(0, |expiry, der| {
-        let (_, certificate) = x509_parser::parse_x509_certificate(der)
-            .map_err(|error| CredentialsError::invalid_file(&path, error))?;
-        Ok(certificate.validity().not_after.timestamp().max(expiry))
-    })
 }
 
 /// One process's certificate, key and trusted CAs. Clones, and every TLS config built from them,
@@ -183,6 +182,22 @@ impl Credentials {
     /// Returns the time at which the certificate expires.
     pub fn get_expiry(&self) -> SystemTime {
         self.get_snapshot().leaf.expiry
+    }
+
+    /// Returns the expiry of this certificate, and the earliest of each other role's connected peers.
+    pub fn list_expiries(&self) -> Vec<CertificateExpiry> {
+        let own = self.get_identity();
+        let mut peers = self.list_connected_peers();
+        peers.retain(|peer| peer.identity.role != own.role);
+        peers.sort_by_key(|peer| (peer.identity.role.as_str(), peer.expiry));
+        peers.dedup_by_key(|peer| peer.identity.role);
+        let peers = peers.into_iter().map(|peer| (peer.identity, peer.expiry));
+        let expiries = peers.chain([(own, self.get_expiry())]).map(|(identity, time)| {
+            let unix_time =
+                time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+            CertificateExpiry { role: identity.role.to_string(), name: identity.name, unix_time }
+        });
+        expiries.collect()
     }
 
     /// Returns the name of the CA that signed the certificate.

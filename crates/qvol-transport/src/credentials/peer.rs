@@ -15,6 +15,7 @@ pub struct ConnectedPeer {
     pub identity: Identity,
     /// The name of the CA that signed its certificate.
     pub authority: String,
+    pub expiry: SystemTime,
     pub address: IpAddr,
     /// The volume that an NBD client has open.
     pub volume: Option<String>,
@@ -58,6 +59,7 @@ impl Credentials {
         let peer = ConnectedPeer {
             identity,
             authority,
+            expiry,
             address,
             volume: volume.map(Into::into),
             trusted_authorities: Vec::new(),

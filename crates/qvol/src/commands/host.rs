@@ -2,13 +2,17 @@
 
 use anyhow::{Context, bail, ensure};
 use qvol_admin::{
-    Client, ExactCopyRequest, HostReport, HostSelection, HostState, ProblemKind,
-    ResyncLimitsRequest, StopVerdict, diagnose_drain,
+    Client, ExactCopyRequest, HostReport, HostSelection, ProblemKind, ResyncLimitsRequest,
+    StopVerdict, diagnose_drain,
 };
 use qvol_catalog::IntentKind;
 
 use super::admin::*;
 use crate::{config::Config, credentials::connect_client};
+
+/// The host's report in the store can be outdated, or lost with the store.
+const UNVERIFIED_DRAIN_EFFECT: &str = "is drained, and is a member of no volume. It could not list its \
+    replicas, so keep its disk if it may hold a diverged one (runbook: QvolReplicaDiverged)";
 
 #[derive(clap::Args)]
 pub struct HostArgs {
@@ -94,7 +98,12 @@ impl HostArgs {
                         find_host(&client.list_hosts()?, &name)?,
                         "is draining; see `qvol host list`",
                     ),
-                    _ => (wait_for_drain(&client, &name)?, "is drained and holds no replica"),
+                    _ => match wait_for_drain(&client, &name)? {
+                        host if host.has_listed_replicas() => {
+                            (host, "is drained and holds no replica")
+                        }
+                        host => (host, UNVERIFIED_DRAIN_EFFECT),
+                    },
                 };
                 output.print_report(&host, |_| format!("{name} {effect}"))
             }
@@ -183,7 +192,7 @@ fn wait_for_drain(client: &Client, name: &str) -> anyhow::Result<HostReport> {
             bail!("{name} cannot finish {}; {}", problem.cause, problem.action);
         }
         // The flag is briefly clear when a host that was drained in its absence returns.
-        let is_unconfirmed = host.replica_count == 0 && host.state == HostState::Unreachable;
+        let is_unconfirmed = host.replica_count == 0 && !host.has_listed_replicas();
         if is_unconfirmed || (!host.is_draining && host.replica_count > 0) {
             let mut intents = client.list_intents()?.into_iter();
             let drain = intents.find(|it| it.kind == IntentKind::Drain && it.name == name);

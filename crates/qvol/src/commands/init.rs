@@ -47,9 +47,11 @@ impl InitArgs {
         let text = self.build_config_text()?;
         let config = Config::parse(&text, &path)?;
         let etcd_files = [self.etcd_ca_file, self.etcd_certificate_file, self.etcd_key_file];
-        for (source, destination) in etcd_files.iter().flatten().zip(config.store.list_tls_files())
-        {
-            write_atomically(destination, &read_text(source)?, PRIVATE_MODE)?;
+        let texts = etcd_files.iter().flatten().map(|path| read_text(path));
+        let texts = texts.collect::<anyhow::Result<Vec<_>>>()?;
+        crate::store_files::check_texts(&texts)?;
+        for (text, destination) in texts.iter().zip(config.store.list_tls_files()) {
+            write_atomically(destination, text, PRIVATE_MODE)?;
         }
         create_authority(&config)?;
         write_atomically(&path, &text, PUBLIC_MODE)?;

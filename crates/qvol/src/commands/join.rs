@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use qvol_transport::credentials::{
-    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role, read_authority_expiry,
+    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role, is_outdated,
 };
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, Table, value};
@@ -19,6 +19,7 @@ use crate::{
     credentials::{open_authority, read_identity},
     files::{self, PRIVATE_MODE, PUBLIC_MODE},
     runtime::disk,
+    store_files,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -122,6 +123,7 @@ impl JoinArgs {
         let staging_directory = tempfile::tempdir()?;
         invitation.write_credentials(staging_directory.path())?;
         let identity = Credentials::load(staging_directory.path())?.get_identity();
+        let store_files = store_files::plan_installation(&config, &invitation.store_tls_files)?;
 
         let host_directory = config.get_credentials_directory(Role::Host);
         let certificate_path = host_directory.join(CERTIFICATE_FILE);
@@ -134,10 +136,9 @@ impl JoinArgs {
                  change that, drain the node, then delete {} and empty its data directory",
                 host_directory.display()
             );
-            let expiry = read_authority_expiry(staging_directory.path())?;
             ensure!(
-                read_authority_expiry(&host_directory).ok() <= Some(expiry),
-                "the invitation predates this host's newest CA, and would cut the host off; invite it \
+                !is_outdated(staging_directory.path(), &host_directory)?,
+                "the invitation predates this host's last step of a CA rotation, and could cut the host off; invite it \
                  from the current credentials/ca, or delete {} to return to the older CA",
                 host_directory.join(CA_CERTIFICATE_FILE).display()
             );
@@ -147,22 +148,8 @@ impl JoinArgs {
             disk::format_if_empty(host, &identity)?;
         }
 
-        let config_directory = config.path.parent().unwrap_or(&config.path);
-        for (path, pem) in
-            config.store.list_tls_files().into_iter().zip(&invitation.store_tls_files)
-        {
-            // Other programs may use it, as they do the system's CA bundle.
-            let is_outside =
-                !path.strip_prefix(config_directory).is_ok_and(|it| !it.starts_with(".."));
-            if is_outside && path.try_exists()? {
-                eprintln!(
-                    "Keeping {}, which is outside {}.",
-                    path.display(),
-                    config_directory.display()
-                );
-                continue;
-            }
-            files::write_atomically(path, pem, PRIVATE_MODE)?;
+        for (path, pem) in store_files {
+            files::write_atomically(path, &pem, PRIVATE_MODE)?;
             files::chown_to_service_user(path)?;
         }
         // The machine with the CA holds the original, which may be newer than the invitation's copy.

@@ -14,7 +14,7 @@ use qvol_transport::{
 use tokio::sync::oneshot;
 
 use crate::{
-    config::{Config, NodeConfig},
+    config::{Config, NodeConfig, StoreConfig},
     runtime::{
         self, Supervisor,
         cache_directory::{load_machine_id, prepare_cache_directory},
@@ -22,10 +22,12 @@ use crate::{
         listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
     },
+    store_files,
 };
 
 /// A node whose disk hangs or fails reports that it is ready after this time, or systemd would kill it.
 const MAX_READY_DELAY: Duration = Duration::from_secs(30);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -119,8 +121,14 @@ impl NodeArgs {
             }
         };
         let open_nbd_port = open_nbd_port(nbd_address, node.clone());
+        let expiries = publish_expiries(node.clone(), credentials.clone(), config.store.clone());
         Supervisor { node, credentials, log_monitor }.spawn(async {
-            tokio::join!(serve_admin, open_nbd_port, report_readiness(start_receiver, identity));
+            tokio::join!(
+                serve_admin,
+                open_nbd_port,
+                expiries,
+                report_readiness(start_receiver, identity)
+            );
         })?;
 
         process.run()?;
@@ -138,6 +146,19 @@ fn open_nbd_port(address: Option<SocketAddr>, node: Handle) -> impl Future<Outpu
         if let Some(listener) = listener {
             node.add_nbd_listener(listener.await);
         }
+    }
+}
+
+/// Another thread reads etcd's certificate, so that a hung disk does not starve the watchdog.
+async fn publish_expiries(node: Handle, credentials: Credentials, store: StoreConfig) {
+    loop {
+        let store = store.clone();
+        let store_expiry =
+            tokio::task::spawn_blocking(move || store_files::read_expiry(&store)).await;
+        let mut expiries = credentials.list_expiries();
+        expiries.extend(store_expiry.ok().flatten());
+        node.set_certificate_expiries(expiries);
+        tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
     }
 }
 

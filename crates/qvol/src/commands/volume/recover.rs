@@ -13,6 +13,8 @@ use super::SelectorArgs;
 use crate::commands::admin::*;
 
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(60);
+/// A host that is up can still refuse a replica, or never complete it.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct RecoverArgs {
@@ -76,8 +78,8 @@ impl RecoverArgs {
     }
 }
 
-/// Waits until the recovered volume serves and, unless `allows_single_copy`, until it has three voters
-/// or no host is left that could take one. Returns the number of voters.
+/// Waits until the recovered volume serves and, unless `allows_single_copy`, until it has three voters,
+/// no host is left that could take one, or no copy advances. Returns the number of voters.
 fn wait_for_voters(
     client: &Client,
     selector: &VolumeSelector,
@@ -86,6 +88,7 @@ fn wait_for_voters(
     let name = &selector.name;
     eprintln!("Copying {name} to other hosts. Interrupting this command does not end that.");
     let mut served_at = Instant::now();
+    let (mut max_progress, mut advanced_at) = ((0, 0), served_at);
     poll_until(|| {
         let volume = client.get_selected_volume(selector).ok();
         let Some(volume) = volume.filter(|volume| volume.controller.is_some()) else {
@@ -97,13 +100,20 @@ fn wait_for_voters(
         };
         served_at = Instant::now();
         let voter_count = volume.replicas.iter().filter(|it| it.role == ReplicaRole::Voter).count();
+        let resyncs = volume.replicas.iter().filter_map(|replica| replica.resync);
+        let progress =
+            (voter_count, resyncs.map(|it| it.scanned_bytes + it.copied_bytes).sum::<u64>());
+        if progress > max_progress {
+            (max_progress, advanced_at) = (progress, served_at);
+        }
         let is_candidate = |host: &HostReport| {
             host.state == HostState::Up && volume.replicas.iter().all(|it| it.node != host.name)
         };
         let is_final = allows_single_copy
+            || advanced_at.elapsed() > PROGRESS_TIMEOUT
             || (!volume.is_moving
                 && (voter_count >= REPLICA_COUNT
-                    || !client.list_hosts()?.iter().any(is_candidate)));
+                    || client.list_hosts().is_ok_and(|hosts| !hosts.iter().any(is_candidate))));
         Ok(is_final.then_some(voter_count))
     })
 }

@@ -182,6 +182,11 @@ pub trait Storage {
         false
     }
 
+    /// Returns the newest entry that a commit has applied. Only a storage that can have a mutation gap needs this.
+    fn get_last_committed_entry(&self, _replica: ReplicaId) -> Option<(Epoch, LogIndex)> {
+        None
+    }
+
     /// Sets the priority of the entries, repairs, staged data and queries that follow.
     fn set_priority(&mut self, _priority: Priority) {}
     /// Returns the cost of `operation`, its deferred work included. See [`REQUEST_COST`].

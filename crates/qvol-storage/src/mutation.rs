@@ -233,6 +233,8 @@ pub enum ReplicaMutation {
     EndSalvage,
     /// Only in a checkpoint.
     RestoreWriteCounts(WriteCounts),
+    /// Only in a checkpoint. See [`qvol_core::Storage::get_last_committed_entry`].
+    RestoreLastCommittedEntry(Epoch, LogIndex),
 }
 
 impl Mutation {

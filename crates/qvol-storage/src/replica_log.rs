@@ -19,6 +19,7 @@ pub struct ReplicaLog {
     pub tail: BTreeMap<LogIndex, (Epoch, Change)>,
     pub damage: Option<String>,
     pub has_mutation_gap: bool,
+    pub last_committed_entry: Option<(Epoch, LogIndex)>,
     /// A write, or a read of metadata, has failed all its retries. This is not durable.
     pub has_lasting_io_error: bool,
     /// A deleted replica is written back like any other until its deletion is durable.
@@ -37,7 +38,8 @@ impl ReplicaLog {
 
     fn pop_committed_change(&mut self) -> Option<Change> {
         let entry = self.tail.first_entry().filter(|e| *e.key() <= self.progress.commit_index)?;
-        let (_, change) = entry.remove();
+        let (epoch, change) = entry.remove();
+        self.last_committed_entry = self.last_committed_entry.max(Some((epoch, change.version)));
         self.progress.insert_applied(change.version..change.version.saturating_add(1));
         Some(change)
     }
@@ -74,7 +76,11 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
             ReplicaMutation::Create | ReplicaMutation::Delete => {}
             ReplicaMutation::MarkDamaged(reason) => _ = self.damage.get_or_insert(reason),
             ReplicaMutation::RestoreMutationGap => self.has_mutation_gap = true,
+            ReplicaMutation::RestoreLastCommittedEntry(epoch, index) => {
+                self.last_committed_entry = Some((epoch, index));
+            }
             ReplicaMutation::ClearDamage => {
+                self.last_committed_entry = None;
                 (self.damage, self.has_mutation_gap) = (None, false);
                 self.has_lasting_io_error = false;
                 self.apply_to_layout(mutation);
@@ -109,6 +115,9 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
         let mut mutations = vec![ReplicaMutation::Create, progress];
         mutations.extend(self.damage.clone().map(ReplicaMutation::MarkDamaged));
         mutations.extend(self.has_mutation_gap.then_some(ReplicaMutation::RestoreMutationGap));
+        if let Some((epoch, index)) = self.last_committed_entry {
+            mutations.push(ReplicaMutation::RestoreLastCommittedEntry(epoch, index));
+        }
         for (epoch, change) in self.tail.values().cloned().collect::<Vec<_>>() {
             self.reserve_placement(&change, next_generation);
             mutations.push(ReplicaMutation::Append(epoch, change));

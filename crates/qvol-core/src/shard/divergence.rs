@@ -14,8 +14,15 @@ impl Replica {
         if is_unverifiable && config.rollbacks.is_unarchived(self.id) {
             return true;
         }
-        // A gap may have taken a later config, and left the commits that followed it.
-        if !disk.storage.has_mutation_gap(self.id) && own.is_diverged_from(config, commit_index) {
+        // A gap may have taken a later config, and left the commits that followed it. So only an
+        // entry of an epoch that `own` knows can be compared.
+        let comparable_index = if disk.storage.has_mutation_gap(self.id) {
+            let entry = disk.storage.get_last_committed_entry(self.id);
+            entry.filter(|(epoch, index)| own.find_epoch(*index) == Some(*epoch)).map(|it| it.1)
+        } else {
+            Some(commit_index)
+        };
+        if comparable_index.is_some_and(|index| own.is_diverged_from(config, index)) {
             return true;
         }
         // A stale replica is otherwise indistinguishable from one that has the lost writes.

@@ -164,6 +164,10 @@ impl Storage for ObservedStorage {
         self.backend.end_salvage(replica);
     }
 
+    fn get_last_committed_entry(&self, replica: ReplicaId) -> Option<(Epoch, LogIndex)> {
+        self.backend.get_last_committed_entry(replica)
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.backend.has_mutation_gap(replica)
     }

@@ -120,8 +120,7 @@ fn a_replaced_holder_is_kept_although_the_history_no_longer_reaches_its_commits(
     });
 }
 
-#[test]
-fn a_holder_that_has_lost_a_wal_batch_is_kept_on_the_evidence_of_its_host() {
+fn check_holder_with_wal_damage_is_kept(has_evidence: bool) {
     let mut damaged_count = 0;
     for seed in 0..12 {
         let storage = StorageKind::Engine;
@@ -132,11 +131,24 @@ fn a_holder_that_has_lost_a_wal_batch_is_kept_on_the_evidence_of_its_host() {
         write_via(cluster, B, Y);
         cluster.remove_rules(&isolation);
         replace_a_with_d(cluster);
+        if !has_evidence {
+            outlast_evidence_of_a(cluster, 6);
+        }
         (0..4).for_each(|_| _ = cluster.damage_directory(A, Damage::WalRot));
         assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged), "seed {seed}");
         damaged_count += usize::from(cluster.get_counters(A).replicas_lost > 1);
     }
     assert!(damaged_count > 0);
+}
+
+#[test]
+fn a_holder_that_has_lost_a_wal_batch_is_kept() {
+    check_holder_with_wal_damage_is_kept(false);
+}
+
+#[test]
+fn a_holder_that_has_lost_a_wal_batch_is_kept_on_the_evidence_of_its_host() {
+    check_holder_with_wal_damage_is_kept(true);
 }
 
 #[test]

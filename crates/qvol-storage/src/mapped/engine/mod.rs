@@ -481,6 +481,10 @@ impl<D: Disk> Storage for MappedEngine<D> {
         }
     }
 
+    fn get_last_committed_entry(&self, replica: ReplicaId) -> Option<(Epoch, LogIndex)> {
+        self.store.state.get_replica(replica)?.last_committed_entry
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.store.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }

@@ -48,6 +48,8 @@ def missed_discard(variant):
         is_healthy,
         f"the volume is not healthy after 120 s: {is_full()=}, {received_bytes=}",
     )
+    # 60 s at the configured rate, however busy the machine is.
+    check_promise(received_bytes < 60 * 8 * MIB, f"the resyncs took {received_bytes=}")
 
 
 @register_case("stale_neighbours", "complete_neighbours")

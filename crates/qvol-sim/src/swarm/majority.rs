@@ -50,14 +50,10 @@ impl Run {
                 Some(_) if self.world.get_config(volume).is_deleted => break,
                 Some(_) => self.world.remove_client(client),
                 None => {
-                    let config = self.world.get_config(volume);
-                    let awaits_second_voter =
-                        config.voters.len() < config.min_write_voter_count.into();
                     let is_trusted = |member| self.damage.is_trusted(&self.world, member);
                     break assert!(
                         !self.has_majority(volume, is_trusted)
                             || self.world.get_config(volume).is_deleted
-                            || awaits_second_voter
                             || self.may_wait_for_intact_copy(volume),
                         "volume{volume} has a majority, and is not writable"
                     );
@@ -73,7 +69,8 @@ impl Run {
         let mut hosts: Vec<_> = self.world.list_hosts().collect();
         self.rng.shuffle(&mut hosts);
         let config = self.world.get_config(volume);
-        for host in hosts.clone() {
+        let all_hosts = hosts.clone();
+        for &host in &all_hosts {
             if config.has_quorum(|member| {
                 let index = self.world.get_node_index(member.node);
                 index != host
@@ -82,6 +79,12 @@ impl Run {
             }) {
                 hosts.retain(|other| *other != host);
             }
+        }
+        // A recovered volume takes writes only once it has a second voter.
+        if hosts.len() < config.min_write_voter_count.into() {
+            let learners = config.get_members().map(|it| self.world.get_node_index(it.node));
+            let second_host = learners.chain(all_hosts).find(|host| !hosts.contains(host));
+            hosts.extend(second_host);
         }
         hosts
     }

@@ -8,7 +8,7 @@ use super::Run;
 use crate::{VolumeIndex, from_millis};
 
 /// The promise: a host finds any volume that has a majority within this time.
-const OPEN_TIMEOUT: Duration = from_millis(5000);
+pub(super) const OPEN_TIMEOUT: Duration = from_millis(5000);
 
 impl Run {
     pub(super) fn check_names(&mut self) {
@@ -21,11 +21,11 @@ impl Run {
                 namesakes.split_off(1).into_iter().for_each(|other| self.force_deletion(other));
             }
             if let Some(&expected) = namesakes.first() {
-                let opened = self.open_name(volume);
-                assert!(
-                    opened == Some(expected) || (opened.is_none() && self.is_superseded(expected)),
-                    "the name of volume{volume} opens {opened:?}, not volume{expected}"
-                );
+                let mut opened = self.open_name(volume);
+                if opened.is_none() && self.delete_abandoned_successors(expected) {
+                    opened = self.open_name(volume);
+                }
+                assert_eq!(opened, Some(expected), "the name of volume{volume} leads elsewhere");
             }
         }
         for volume in self.world.list_volumes() {
@@ -35,12 +35,27 @@ impl Run {
         }
     }
 
-    /// Whether a volume that was recovered from `volume` has lost its majority, and was never deleted.
-    /// The name then stays in conflict until the operator deletes its copies.
-    fn is_superseded(&self, volume: VolumeIndex) -> bool {
-        let mut origins =
-            self.abandoned_volumes.iter().filter_map(|other| self.world.get_volume(*other).origin);
-        origins.any(|origin| origin.volume == volume)
+    /// A volume that was recovered from `volume` and has lost its majority keeps the name in conflict,
+    /// until the operator deletes it. Returns whether there was one.
+    fn delete_abandoned_successors(&mut self, volume: VolumeIndex) -> bool {
+        let mut successors = self.abandoned_volumes.clone();
+        successors.retain(|other| {
+            self.world.get_volume(*other).origin.is_some_and(|origin| origin.volume == volume)
+        });
+        successors.iter().for_each(|successor| self.apply_tombstone(*successor));
+        !successors.is_empty()
+    }
+
+    fn apply_tombstone(&mut self, volume: VolumeIndex) {
+        let id = self.world.get_volume(volume).id;
+        for host in self.world.list_hosts() {
+            let result = self.world.call_host(host, HostCall::TombstoneVolume(id));
+            assert!(result.is_ok(), "the tombstone call returned {result:?}");
+        }
+    }
+
+    pub(super) fn has_namesake(&self, volume: VolumeIndex) -> bool {
+        self.world.list_volumes().any(|other| other != volume && self.has_same_name(other, volume))
     }
 
     pub(super) fn has_same_name(&self, first: VolumeIndex, second: VolumeIndex) -> bool {
@@ -96,10 +111,7 @@ impl Run {
             self.run_for(crate::from_millis(600));
         }
         if !is_known && self.damage.count_losses() >= 2 {
-            for host in self.world.list_hosts() {
-                let result = self.world.call_host(host, HostCall::TombstoneVolume(id));
-                assert!(result.is_ok(), "the tombstone call returned {result:?}");
-            }
+            self.apply_tombstone(volume);
         }
         self.world.wait_until_replica_count(volume, 0);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qvol_core::{HostCall, IoError};
 
-use super::{Fault, Repair, Run, WRITABLE_TIMEOUT};
+use super::{Fault, Repair, Run, WRITABLE_TIMEOUT, names::OPEN_TIMEOUT};
 use crate::{
     Access, ClientIdentity, ClientIndex, Outcome, SECTOR_SIZE, StorageKind, VolumeIndex,
     commands::CommandKind, from_millis, random::Draw,
@@ -118,7 +118,10 @@ impl Run {
             let node = self.draw_node();
             let target =
                 self.world.add_client_as(node, volume, ClientIdentity { machine, ..identity });
-            self.world.run_until(WRITABLE_TIMEOUT, |world| world.is_connected(target));
+            // A name that several volumes have had may need a search, which has its own limit.
+            if !identity.is_pinned && self.has_namesake(volume) {
+                self.world.run_until(OPEN_TIMEOUT, |world| world.is_connected(target));
+            }
             let start_time = self.world.get_time();
             self.world.check_success(target, Access::Write, 0..1);
             let delay = self.world.get_time() - start_time;
@@ -212,10 +215,9 @@ impl Run {
                 }),
                 // A plain client can find a smaller volume under its name.
                 IoError::OutOfRange => volume.is_some_and(|volume| {
-                    let is_namesake = |other| other != volume && self.has_same_name(other, volume);
                     request.sectors.end * SECTOR_SIZE > self.world.get_volume(volume).size_bytes
                         && !self.world.get_identity(request.client).is_pinned
-                        && self.world.list_volumes().any(is_namesake)
+                        && self.has_namesake(volume)
                 }),
             };
             assert!(is_expected, "request {index} failed with {error:?}");

@@ -142,10 +142,8 @@ fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
     assert!(blocked_count.get() > 16, "{blocked_count:?}");
 }
 
-#[test]
-fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
-    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
-    let mut cluster = Cluster::new(options, 16 * 4096);
+/// Recovers the volume from C, whose table or map is damaged. Returns that replica.
+fn recover_from_damaged_table(cluster: &mut Cluster) -> Member {
     let client = cluster.attach_writer(A);
     cluster.write(client, X);
     for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
@@ -165,6 +163,37 @@ fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
     let command = ReplicaCommand { expected, action, is_cancelled: false };
     let outcome = cluster.call_host(C, HostCall::CommandReplica(command));
     assert_eq!(outcome, Ok(Reply::Outcome(CommandOutcome::Done)));
+    source
+}
+
+/// An expected failure. See `journal/bug-recovery-copies-corrupt-range.md`.
+#[test]
+#[should_panic(expected = "the recovered volume is not writable")]
+fn a_large_volume_is_writable_after_a_recovery_from_a_copy_that_lost_its_map() {
+    let mut options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    options.engine.layout = qvol_storage::Layout::Mapped;
+    let mut cluster = Cluster::new(options, 1 << 40);
+    cluster.link_conditions.latency = [from_millis(2); 3];
+    // These give the map a root that covers the whole volume.
+    let client = cluster.attach_writer(A);
+    (0..1 << 28).step_by(1 << 18).for_each(|block| _ = cluster.write(client, block));
+    cluster.remove_client(client);
+    let source = recover_from_damaged_table(&mut cluster);
+    assert!(cluster.inspect_blocks(source, 512)[511].is_corrupt());
+    let volume = cluster.find_volume(VolumeId(7)).unwrap();
+    let client = cluster.add_pinned_client(C, volume);
+    let write = cluster.start_write(client, X);
+    cluster.run_for(TIMEOUT);
+    assert!(cluster.is_connected(client));
+    assert!(cluster.get_request(write).outcome.is_some(), "the recovered volume is not writable");
+    cluster.finish_write(write);
+}
+
+#[test]
+fn a_recovery_leaves_no_corrupt_block_past_the_end_of_the_volume() {
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    let source = recover_from_damaged_table(&mut cluster);
     let blocks = cluster.inspect_blocks(source, 512);
     assert!(blocks[X as usize].is_corrupt());
     assert_eq!(blocks[16..].iter().find(|block| block.is_corrupt()), None);

@@ -19,6 +19,8 @@ const DEVICE: DeviceCosts = DeviceCosts {
 };
 /// A light commit takes that disk up to 0.5 ms.
 const DEVICE_LATENCY: Duration = from_micros(250);
+/// A light commit takes up to 0.2 ms.
+const SHORT_LATENCY: Duration = from_micros(100);
 const LIGHT_WRITES: Load =
     Load { interval: from_millis(10), ..Load::random(Access::Write, 4 * KIB, 1) };
 const LIGHT_READS: Load = Load { access: Access::Read, ..LIGHT_WRITES };
@@ -71,12 +73,19 @@ struct Neighbors {
 
 impl Neighbors {
     fn start() -> Self {
+        Self::start_on(DEVICE, DEVICE_LATENCY)
+    }
+
+    fn start_on(costs: DeviceCosts, latency: Duration) -> Self {
         let mut cluster = start_cluster(5, 32 * MIB);
         let nodes = [LIGHT_NODES, HEAVY_NODES].concat();
         let mut guests = Guest::start_all(&mut cluster, VOLUME_BYTES, &nodes);
         guests[LIGHT_NODES.len() - 1..].iter().for_each(|guest| guest.fill_volume(&mut cluster));
         cluster.run_for(5 * SECOND);
-        set_costs(&mut cluster, &[A, B, C], DEVICE);
+        for node in [A, B, C] {
+            cluster
+                .set_disk_conditions(node, DiskConditions { costs, latency, ..Default::default() });
+        }
         for (guest, load) in guests.iter_mut().zip([LIGHT_WRITES; 3].iter().chain([&LIGHT_READS])) {
             guest.load = Some(*load);
             cluster.run_for(from_micros(2500));
@@ -120,8 +129,8 @@ impl Neighbors {
         );
         println!("{summary}");
         self.cluster.check_no_request_failed();
-        assert!(p99 <= 2 * quiet_p99 + from_millis(2), "{summary}");
         assert!(max_latency < from_millis(100), "{summary}");
+        assert!(p99 <= 2 * quiet_p99 + from_millis(2), "the p99 misses its target: {summary}");
     }
 
     /// Checks the light guests, and that the load alone causes no takeover, skip or resync. Returns
@@ -130,7 +139,7 @@ impl Neighbors {
     fn check_beside(&mut self, loads: [Load; 4]) -> Vec<f64> {
         let reaction_counts = count_reactions(&mut self.cluster);
         self.set_loads(loads.map(Some));
-        let period = self.run_for(SECOND * 3 / 4);
+        let period = self.run_for(SECOND * 3 / 2);
         self.check_light_guests(&period);
         assert_eq!(count_reactions(&mut self.cluster), reaction_counts);
         self.list_heavy_rates(&(period.start + SECOND / 4..period.end))
@@ -175,6 +184,26 @@ fn light_guests_are_isolated_from_zeroing() {
 }
 
 #[test]
+fn light_guests_are_isolated_from_large_writes_that_fill_a_link() {
+    let mut neighbors = Neighbors::start();
+    neighbors.cluster.link_conditions.bytes_per_second = 500 * MIB;
+    neighbors.check_beside([LARGE_WRITES; 4]);
+}
+
+#[test]
+fn light_guests_are_isolated_from_large_writes_on_a_disk_with_short_commits() {
+    Neighbors::start_on(DEVICE, SHORT_LATENCY).check_beside([LARGE_WRITES; 4]);
+}
+
+/// An expected failure. See `journal/bug-slow-device-misses-isolation-target.md`.
+#[test]
+#[should_panic(expected = "the p99 misses its target")]
+fn light_guests_are_isolated_from_large_writes_on_a_disk_of_300_mib_per_second() {
+    let costs = DeviceCosts { mebibyte_time: SECOND / 300, ..DEVICE };
+    Neighbors::start_on(costs, SHORT_LATENCY).check_beside([LARGE_WRITES; 4]);
+}
+
+#[test]
 fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
     let mut neighbors = Neighbors::start();
     neighbors.set_loads([LARGE_WRITES, LARGE_WRITES, DEEP_WRITES, LARGE_READS].map(Some));
@@ -182,7 +211,7 @@ fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
     neighbors.cluster.cut_power(C);
     neighbors.run_for(SECOND / 2);
     neighbors.cluster.start_node(C);
-    let end = neighbors.run_for(2 * SECOND).end;
+    let end = neighbors.run_for(SECOND * 3 / 2).end;
     neighbors.check_light_guests(&(start..end));
     assert!(neighbors.cluster.get_counters(C).resync_bytes_received > 4 * MIB);
 }
@@ -265,9 +294,13 @@ fn a_slow_majority_serves_45_volumes_at_depth_16_within_10_s_across_a_restart() 
     assert!(measure_slow_majority(16, true) < 10 * SECOND);
 }
 
+/// An expected failure, but only between 10 and 30 s. See `journal/bug-large-writes-wait-for-slow-disk.md`.
 #[test]
-fn a_slow_majority_serves_45_volumes_at_depth_128_within_30_s() {
-    assert!(measure_slow_majority(128, false) < 30 * SECOND);
+#[should_panic(expected = "a write waits over 10 s")]
+fn a_slow_majority_serves_45_volumes_at_depth_128_within_10_s() {
+    let longest_wait = measure_slow_majority(128, false);
+    assert!(longest_wait < 30 * SECOND, "{longest_wait:?}");
+    assert!(longest_wait < 10 * SECOND, "a write waits over 10 s: {longest_wait:?}");
 }
 
 /// B falls behind and is not slow enough to be skipped. Then the quorum needs it.

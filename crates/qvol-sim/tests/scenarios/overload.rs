@@ -89,7 +89,7 @@ fn large_tails_cause_no_takeover_loop_when_a_majority_returns() {
     const TAIL_BYTES: u64 = 4 << 20;
     // A tail is sent as recovered entries, and again when the frontend repeats its writes. A controller
     // on B must first receive both, and then hands over to A.
-    for (first_candidate, max_factor) in [(A, 2.5), (B, 6.0)] {
+    for (first_candidate, max_factor, max_epoch_count) in [(A, 2.5, 2), (B, 6.0, 5)] {
         let options = WorldOptions { host_count: 3, skips_entry_checks: true, ..build_options() };
         let mut cluster = Cluster::new(options, 4096);
         let guests = Guest::start_all(&mut cluster, TAIL_BYTES, &[A; 30]);
@@ -111,6 +111,8 @@ fn large_tails_cause_no_takeover_loop_when_a_majority_returns() {
         cluster.remove_rules(&[rule]);
         cluster.run_until(TIMEOUT - from_millis(1200), is_finished);
         cluster.check_no_request_failed();
+        let epoch_count = guests.iter().map(|guest| cluster.count_epochs(guest.volume)).max();
+        assert!(epoch_count <= Some(max_epoch_count), "n{first_candidate} first: {epoch_count:?}");
         let envelopes = links.iter().flat_map(|rule| cluster.get_matches(*rule));
         let sent_bytes: usize = envelopes.map(|envelope| envelope.message.estimate_bytes()).sum();
         let factor = sent_bytes as f64 / (guests.len() as u64 * TAIL_BYTES) as f64;

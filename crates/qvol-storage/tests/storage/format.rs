@@ -197,9 +197,17 @@ fn committed_entry_in_a_torn_batch_of_format_1_is_not_served_although_its_block_
 #[test]
 fn torn_checkpoint_of_a_released_format_is_not_used_although_its_blocks_collide() {
     for (version, copy) in (1..=3).flat_map(|version| [(version, 0), (version, 1)]) {
-        let mut disk = load_sample(version, 0);
-        replace_with_colliding_block(&mut disk, FileId::Checkpoint(copy), 4096);
-        assert_sample(&mut Harness::open(disk.clone(), EngineOptions::for_simulation()), version);
+        let (mut disk, file) = (load_sample(version, 0), FileId::Checkpoint(copy));
+        replace_with_colliding_block(&mut disk, file, 4096);
+        // A stop during the write of the first copy leaves the torn one with the higher number.
+        let (mut stopped_disk, mut frame) = (disk.clone(), disk.read_file(file));
+        // The header starts with the checkpoint's number.
+        edit_metadata(&mut frame, |metadata| metadata[24] += 1);
+        stopped_disk.overwrite_bytes(file, 0, &frame);
+        for disk in [disk.clone(), stopped_disk] {
+            let harness = Harness::open(disk, EngineOptions::for_simulation());
+            assert_sample(&mut harness.restart(|_| {}), version);
+        }
         // Without the WAL's first batch, nothing shows which copy of the tail entry is torn.
         disk.overwrite_bytes(FileId::Wal, 0, &[0; 512]);
         let harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});

@@ -78,13 +78,15 @@ fn a_write_outlasts_any_number_of_handshakes_during_its_probe() {
     open_client();
     let request = encode_write(0, 1, 4096);
     client.send_bytes(&request);
+    let mut reply = Vec::new();
     for &byte in &request[..8] {
-        client.receive_bytes(1);
+        reply.extend(client.receive_bytes(1));
         open_client();
         // The start of a request that is never completed.
         client.send_bytes(&[byte]);
     }
-    assert_eq!(client.receive_bytes(8), request[8..16]);
+    reply.extend(client.receive_bytes(8));
+    assert_eq!(reply[4..], [&[0; 4], &request[8..16]].concat());
     assert_eq!(open_client().read_block(0), 1);
 }
 

@@ -1,0 +1,10 @@
+# Heavy neighbours on a slow device push a light guest past its p99 target (open)
+
+**Found by** the simulator's isolation scenarios, which then [moved to a faster device](flow-control.md). A [review](changed-tests.md) restored one.
+
+**Symptom.** On a device of 300 MiB/s the limit is 3.3 ms: twice the quiet p99, plus 2 ms. A light guest's p99 is 6.2 ms beside large writes or discards,
+6.8 ms beside zeroing, and 3.9 ms beside deep queues. No request waited over 9 ms.
+
+**Cause.** One merged write of 1 MiB takes that device 3.3 ms. This is a speed target, and no tuning was tried.
+
+**Test.** The expected failure `light_guests_are_isolated_from_large_writes_on_a_disk_of_300_mib_per_second`, in the simulator.

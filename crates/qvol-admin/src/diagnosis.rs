@@ -8,7 +8,7 @@ use std::{
 
 use qvol_core::{
     CertificateExpiry, ClosedListener, HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT,
-    REPLICA_COUNT, ReplicaCondition, ShardState, VolumeState,
+    MarkerState, REPLICA_COUNT, ReplicaCondition, ShardState, VolumeState,
 };
 
 use crate::{paths::PathFaults, survey::Survey, *};
@@ -264,7 +264,8 @@ fn diagnose_hosts(hosts: &[HostReport]) -> Vec<Problem> {
     let mut problems = Vec::new();
     for (rack, hosts) in racks {
         let is_down = hosts.iter().all(|host| host.state == HostState::Unreachable);
-        if is_down && !rack.is_empty() && hosts.len() > 1 {
+        let is_retired = hosts.iter().all(|host| diagnose_host(host).is_none());
+        if is_down && !is_retired && !rack.is_empty() && hosts.len() > 1 {
             let problem = Problem::new(
                 ProblemKind::HostUnreachable,
                 format!("rack {rack}"),
@@ -363,6 +364,7 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
         let cause = match state {
             ShardState::Running => continue,
             ShardState::Opening => "is not open yet",
+            ShardState::Hung if status.marker == MarkerState::Unwritable => continue,
             ShardState::Hung => "hangs",
         };
         problems.push(Problem::new(

@@ -10,7 +10,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc::{self, SyncSender},
     },
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, SystemTime},
 };
 
@@ -118,6 +118,20 @@ impl MarkerWriter {
             self.saved = None;
             self.save_marker(DiskMarker { position, is_clean_stop: false });
         }
+    }
+
+    /// Writes the marker again, and syncs it on a new thread, which returns whether that worked. A write
+    /// to the page cache alone succeeds on a failed device.
+    pub fn start_probe(&mut self) -> Option<JoinHandle<bool>> {
+        let position = self.saved.as_ref()?.0;
+        self.save_marker(DiskMarker { position, is_clean_stop: false });
+        let (file, failure_flag) = (self.saved.as_ref()?.1.clone(), self.has_sync_failed.clone());
+        let probe = move || {
+            let has_failed = file.sync_and_verify().is_err();
+            // Linux reports an error to only one of two concurrent syncs of a descriptor.
+            !(failure_flag.fetch_or(has_failed, Ordering::Relaxed) || has_failed)
+        };
+        thread::Builder::new().name("marker-probe".into()).spawn(probe).ok()
     }
 
     /// The shard must send nothing after this.

@@ -6,10 +6,11 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    thread::JoinHandle,
     time::Duration,
 };
 
-use qvol_core::{Message, ReplicaReply, Shard, Storage};
+use qvol_core::{Endpoint, HostCall, Message, ReplicaReply, Shard, Storage};
 use qvol_transport::{LinkEvent, LinkMetrics, Links};
 
 use crate::{
@@ -57,6 +58,8 @@ impl ShardMonitor {
 pub(crate) struct ShardActor<S> {
     shard: Shard<S>,
     marker_writer: Option<MarkerWriter>,
+    /// A [`HostCall::SyncDisks`] and its sender, held until the marker's disk has completed a write.
+    marker_probe: Option<(JoinHandle<bool>, Endpoint, Message)>,
     monitor: Arc<ShardMonitor>,
     /// Called once the gateway has been sent the shard's state.
     on_serving: Option<Box<dyn FnOnce()>>,
@@ -71,13 +74,25 @@ impl<S: Storage> ShardActor<S> {
         on_serving: Box<dyn FnOnce()>,
     ) -> Self {
         let (on_serving, next_metrics_time) = (Some(on_serving), Duration::ZERO);
-        Self { shard, marker_writer, monitor, on_serving, next_metrics_time }
+        Self { shard, marker_writer, marker_probe: None, monitor, on_serving, next_metrics_time }
     }
 
     /// Records the clean stop, and closes the disk. The links must be closed.
     pub fn finish(self) {
         if let Some((writer, position)) = self.marker_writer.zip(self.shard.get_disk_position()) {
             writer.save_clean_stop(position);
+        }
+    }
+
+    fn handle_message(&mut self, from: Endpoint, message: Message) {
+        match (&message, &mut self.marker_writer) {
+            (Message::CallHost { call: HostCall::SyncDisks, .. }, Some(writer)) => {
+                // The sender repeats a call that is dropped.
+                if self.marker_probe.is_none() {
+                    self.marker_probe = writer.start_probe().map(|probe| (probe, from, message));
+                }
+            }
+            _ => self.shard.handle_message(from, message),
         }
     }
 
@@ -138,8 +153,13 @@ impl<S: Storage> Actor for ShardActor<S> {
             self.next_metrics_time = iteration.uptime + METRICS_INTERVAL;
             self.run_periodic_tasks(links);
         }
+        if let Some((probe, from, message)) = self.marker_probe.take_if(|it| it.0.is_finished())
+            && probe.join().unwrap_or(false)
+        {
+            self.shard.handle_message(from, message);
+        }
         links.receive(iteration.instant, |event| match event {
-            LinkEvent::Message { from, message } => self.shard.handle_message(from, message),
+            LinkEvent::Message { from, message } => self.handle_message(from, message),
             LinkEvent::Down { peer, channel } => self.shard.handle_link_down(peer, channel),
             LinkEvent::Up { .. } => {}
         });

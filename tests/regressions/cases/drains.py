@@ -5,6 +5,8 @@ import time
 
 from harness.deployment import Deployment, read_store, run_etcdctl
 from harness.dev_cluster import DevCluster
+from harness.disks import XFS_DISK, LoopDisk
+from harness.guest import Guest
 from harness.network import isolate_node, restart_with_own_group
 from harness.processes import read_log, run_command
 from harness.verdicts import (
@@ -236,3 +238,16 @@ def error_of_blocked_drain():
         intent["last_error"],
         f"after 30 s, the drain's last_error on {via} is {intent['last_error']!r}",
     )
+
+
+@register_case()
+def host_with_failed_state_disk():
+    disk = LoopDisk(**XFS_DISK)
+    cluster = DevCluster(4, {"node3.state_directory": str(disk.mount_point)})
+    cluster.create_volume()
+    Guest(cluster.nodes["node1"].nbd_socket)
+    run_command("xfs_io", "-x", "-c", "shutdown", disk.mount_point)
+    time.sleep(10)
+    check_drain_ends(cluster, "node3", 90)
+    assert "node3" not in cluster.list_replica_hosts()
+    assert cluster.get_metrics("node3")["qvol_disk_unavailable"] == 1

@@ -8,12 +8,13 @@ from harness.deployment import Deployment, read_store
 from harness.dev_cluster import DevCluster
 from harness.disks import XFS_DISK
 from harness.guest import Guest
+from harness.nbd_client import NbdClient
 from harness.network import restart_behind_proxies
 from harness.processes import read_log, run_command
 from harness.qemu import QemuIo, is_successful
 from harness.routed_cluster import RoutedCluster
 from harness.systemd_host import SystemdHost
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import BugShown, check_promise, register_case, wait_until
 
 
 @register_case()
@@ -35,6 +36,24 @@ def disk_mounted_late():
     mount_time = time.monotonic()
     wait_until(lambda: guest.get_current_wait() < 1, 45)
     guest.check_service(mount_time, 10)
+
+
+@register_case()
+def boot_without_disk():
+    """The host's guest has a volume on other hosts."""
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+    host.join_cluster()
+    cluster.create_volume()
+    host.power_off()
+    host.remove_disk()
+    host.boot_system()
+    try:
+        NbdClient(host.socket_path, "disk", 30).write_block(0)
+    except (TimeoutError, ConnectionError) as error:
+        raise BugShown(f"the guest's write gave {error!r}") from error
+    assert "disk_unavailable" in cluster.list_problem_kinds()
+    assert not host.run_shell("ls -A /var/lib/qvol")
 
 
 @register_case()

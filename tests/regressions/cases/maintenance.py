@@ -4,7 +4,7 @@ import time
 
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
-from harness.disks import XFS_DISK
+from harness.disks import VOLATILE_DISK, XFS_DISK, LoopDisk
 from harness.guest import Guest
 from harness.network import (
     format_ports,
@@ -112,3 +112,22 @@ def rotation_after_drain_of_dead_host():
     result = cluster.try_cli("cert rotate-ca activate", timeout=60)
     assert result.returncode == 0 or "node4" in result.text, result.text
     check_promise(result.returncode == 0, f"`activate` says {result.text!r}")
+
+
+@register_case()
+def stop_beside_failed_state_disk():
+    """The device of node3's `state_directory` returns EIO while the volume is idle."""
+    disk = LoopDisk(**VOLATILE_DISK)
+    cluster = DevCluster(3, {"node3.state_directory": str(disk.mount_point)})
+    cluster.create_volume()
+    client = cluster.connect_client()
+    client.write_block(0)
+    time.sleep(12)
+    disk.send_command("cut")
+    time.sleep(15)
+    result = cluster.try_cli("host ok-to-stop node2")
+    if result.returncode == 0:
+        cluster.stop_nodes("node2")
+    time.sleep(5)
+    outcome = client.try_write_block(1)
+    check_promise(outcome == "done", f"after {result.text!r}, a write gave {outcome}")

@@ -160,3 +160,14 @@ fn scrape_of_a_healthy_cluster_asks_one_other_host() {
     let is_remote = |call: &&Call| matches!(call, Call::Host(node, _) if *node != get_node_id(0));
     assert_eq!(calls.iter().filter(is_remote).count(), 1, "{calls:?}");
 }
+
+#[test]
+fn rack_that_was_drained_and_stopped_is_no_problem() {
+    let mut fleet = Fleet::new(22);
+    for index in 20..22 {
+        fleet.get_host(index).host.is_draining = true;
+        fleet.silence_host(index);
+    }
+    let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+    assert!(problems.iter().all(|it| it.subject == "store"), "{problems:?}");
+}

@@ -7,8 +7,8 @@ use std::{
 };
 
 use crate::{
-    DiskHeartbeat, Epoch, Incarnation, Location, NodeId, ReplicaId, ReplicaStatus, SearchTarget,
-    ShardState, ShardUpdate, Slot, VolumeConfig, VolumeId,
+    DiskHeartbeat, Epoch, Incarnation, Location, MarkerState, NodeId, ReplicaId, ReplicaStatus,
+    SearchTarget, ShardState, ShardUpdate, Slot, VolumeConfig, VolumeId,
     context::Context,
     gateway::resolution::RIVAL_TIMEOUT,
     protocol::updates::{DiskSummary, ReplicaSummary},
@@ -179,6 +179,7 @@ impl LocalShards {
     pub fn list_states(&self, context: &Context) -> BTreeMap<Slot, ShardState> {
         let get_state = |view: &Option<ShardView>| match view {
             None => ShardState::Opening,
+            Some(view) if view.disk.marker == MarkerState::Unwritable => ShardState::Hung,
             Some(view) if view.is_running(context) && !view.disk.is_hung => ShardState::Running,
             Some(_) => ShardState::Hung,
         };

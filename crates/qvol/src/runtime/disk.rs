@@ -12,6 +12,7 @@ use qvol_storage::{AnyEngine, DiskError, FileDisk, OpenError};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
 
+use super::mounts;
 use crate::{config::NodeConfig, files};
 
 /// Names the cluster whose replicas the directory holds.
@@ -23,16 +24,27 @@ pub struct DataDirectory {
     pub may_format: bool,
 }
 
+impl DataDirectory {
+    /// Asks for the mounts of pid 1, since a new mount may not reach the service's namespace. The node
+    /// then refuses the empty directory, and its restart finds the disk.
+    fn is_unmounted(&self) -> bool {
+        let directory = &self.config.data_directory;
+        !directory.join(CLUSTER_FILE).exists()
+            && mounts::lacks_disk(directory, "/proc/1/mounts").unwrap_or(false)
+    }
+}
+
 impl DiskOpener for DataDirectory {
     type Storage = AnyEngine<FileDisk>;
 
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
-        let engine = open_storage(&self.config, self.cluster, self.may_format).map_err(
-            |error| match error.downcast_ref().is_some_and(is_device_failure) {
-                true => DiskOpenError::Unavailable(error.into()),
-                false => DiskOpenError::Refused(error.into()),
-            },
-        )?;
+        let engine =
+            open_storage(&self.config, self.cluster, self.may_format).map_err(|error| {
+                match error.downcast_ref().is_some_and(is_device_failure) || self.is_unmounted() {
+                    true => DiskOpenError::Unavailable(error.into()),
+                    false => DiskOpenError::Refused(error.into()),
+                }
+            })?;
         let descriptor = engine.get_disk().as_raw_fd();
         Ok((engine, Some(descriptor)))
     }

@@ -5,6 +5,7 @@ pub mod disk;
 mod heap;
 pub mod listeners;
 pub mod logging;
+pub mod mounts;
 mod supervisor;
 
 use std::{

@@ -11,4 +11,4 @@ A probe from `status` was rejected, because no alert would see it.
 
 **Test.** `status.failed_idle_disk`, which was an expected failure.
 
-**Cost.** One small write every 20 s on an idle disk. A disk whose writes fail for over 10 s now loses its replicas when idle too.
+**Cost.** An idle disk gets one small write every 20 s, and the checkpoint that follows any write. A disk whose writes fail for over 10 s now loses its replicas when idle too.

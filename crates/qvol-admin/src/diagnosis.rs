@@ -324,7 +324,7 @@ pub fn diagnose_drain(host: &HostReport, hosts: &[HostReport]) -> Option<Problem
     let (kind, cause, action) = if host.diverged_replica_count == host.replica_count {
         (
             ProblemKind::DrainBlocked,
-            format!("{cause}, which have diverged and hold writes that their volumes lack"),
+            format!("{cause}, which have diverged and may hold writes that their volumes lack"),
             "keep its disk until they are recovered or deleted (runbook: QvolReplicaDiverged)"
                 .into(),
         )
@@ -407,8 +407,8 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
         problems.push(Problem::new(
             ProblemKind::ReplicaDiverged,
             format!("volume {name}"),
-            format!("the replica on {node} holds acknowledged writes that the volume lacks"),
-            "a disk was rolled back; check the guest's data (runbook: QvolReplicaDiverged)".into(),
+            format!("the replica on {node} may hold acknowledged writes that the volume lacks"),
+            "a disk may have been rolled back; check the guest's data (runbook: QvolReplicaDiverged)".into(),
         ));
     }
     problems.extend(status.incidents.iter().map(|incident| diagnose_incident(status, incident)));

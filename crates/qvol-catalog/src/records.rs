@@ -18,6 +18,8 @@ pub const FORMAT_VERSION: u32 = 2;
 pub const IDENTITY_KEY: &str = "identity";
 /// Holds the [`Identity::history`] whose repair from the replicas has finished.
 pub const REPAIRED_KEY: &str = "repaired";
+/// Exists once every [`Tombstone::Abandoned`] of format version 1 is under [`ABANDONED_PREFIX`] too.
+pub const MIGRATED_TOMBSTONES_KEY: &str = "migrated-tombstones";
 /// Holds the name of the host that runs the reconciler, which rewrites it to renew its lease.
 pub const LEADER_KEY: &str = "leader";
 /// What every node syncs.

@@ -251,3 +251,24 @@ def host_with_failed_state_disk():
     check_drain_ends(cluster, "node3", 90)
     assert "node3" not in cluster.list_replica_hosts()
     assert cluster.get_metrics("node3")["qvol_disk_unavailable"] == 1
+
+
+@register_case()
+def replaced_host_returns_after_two_more_replacements():
+    """No disk is rolled back. Three voters are replaced while down, and the controller moves 20 times."""
+    cluster = DevCluster(6)
+    cluster.create_volume(nodes=["node1", "node2", "node6"])
+    cluster.fill_volume("node6", 1)
+    cluster.fill_volume("node1", 1)
+    time.sleep(4)
+    for source, target in (("node6", "node3"), ("node3", "node4"), ("node4", "node5")):
+        cluster.stop_nodes(source)
+        cluster.restart_nodes("node1")
+        cluster.write_block("node1")
+        cluster.retry_cli(f"volume move disk --from {source} --to {target}")
+        for name in ["node2", "node1"] * (10 if source == "node6" else 0):
+            cluster.connect_at_controller(name).disconnect()
+    cluster.start_nodes("node6")
+    time.sleep(15)
+    kinds = cluster.list_problem_kinds()
+    check_promise("replica_diverged" not in kinds, f"status has {kinds}")

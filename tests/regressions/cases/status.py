@@ -7,7 +7,7 @@ from harness.blocks import MIB
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
 from harness.disks import XFS_DISK
-from harness.nbd_client import WRITE
+from harness.nbd_client import READ, WRITE
 from harness.processes import run_command
 from harness.routed_cluster import RoutedCluster
 from harness.verdicts import check_promise, register_case, wait_until
@@ -101,3 +101,23 @@ def partial_partition():
     check_promise(
         kinds == ["path_failing"], f"{status['node']} reports the problems {kinds}"
     )
+
+
+@register_case()
+def corrupt_data_after_takeover():
+    cluster = DevCluster()
+    cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    for name in cluster.nodes:
+        cluster.corrupt_block(name)
+    cluster.restart_nodes(*cluster.nodes)
+
+    def is_reported():
+        return "data_corrupt" in cluster.list_problem_kinds()
+
+    with cluster.connect_at_controller("node1") as client:
+        assert client.try_request(READ, 0, 4096) == "EIO" and is_reported()
+    client = cluster.connect_at_controller("node2")
+    check_promise(wait_until(is_reported, 10), "the new controller's data_corrupt")
+    client.write_block(0)
+    assert wait_until(lambda: not is_reported(), 10)

@@ -92,6 +92,29 @@ pub(super) async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Fa
     Ok(())
 }
 
+/// Publishes the abandonments of format version 1, which wrote only a tombstone.
+pub(super) async fn migrate_tombstones(context: &Rc<Context>) -> Result<(), Failure> {
+    if context.io.get_entry(MIGRATED_TOMBSTONES_KEY).await?.is_some() {
+        return Ok(());
+    }
+    let mut abandoned = Vec::new();
+    let visit = |entry: Entry| {
+        if let Some(tombstone @ Tombstone::Abandoned { .. }) = decode(&entry)
+            && let Ok(volume) = entry.key[DELETED_PREFIX.len()..].parse()
+        {
+            abandoned.push((volume, tombstone));
+        }
+    };
+    context.io.list_entries(DELETED_PREFIX, PAGE_SIZE, visit).await?;
+    for (volume, tombstone) in abandoned {
+        if context.io.get_entry(&format!("{ABANDONED_PREFIX}{volume}")).await?.is_none() {
+            write_tombstone(context, volume, &tombstone).await?;
+        }
+    }
+    let writes = vec![(MIGRATED_TOMBSTONES_KEY.into(), Some(encode(&true)))];
+    Ok(context.committer.commit(Transaction { guards: Vec::new(), writes }).await?)
+}
+
 /// Frees the name if `volume` still has it, and ends a create or delete of `volume` that waits.
 pub(super) async fn write_tombstone(
     context: &Rc<Context>,

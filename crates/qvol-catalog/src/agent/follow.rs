@@ -13,8 +13,8 @@ use futures::{
 use qvol_core::{Call, HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
 
 use super::{
-    context::Context, deletion::write_tombstone, io::Failure, survey::STRAGGLER_DELAY,
-    sync::PAGE_SIZE, volume_index::VolumeIndex,
+    context::Context, io::Failure, survey::STRAGGLER_DELAY, sync::PAGE_SIZE,
+    volume_index::VolumeIndex,
 };
 use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 
@@ -41,6 +41,7 @@ pub(super) async fn follow_replicas(
         .collect();
     let mut entries: BTreeMap<String, Option<Entry>> = names;
     let cached = context.io.get_local_catalog().await?;
+    let is_repaired = context.syncer.state.borrow().is_repaired;
     let visit = |entry: Entry| {
         let name = entry.key[VOLUME_PREFIX.len()..].to_owned();
         let index = &context.surveyor.state.borrow().volumes;
@@ -48,7 +49,9 @@ pub(super) async fn follow_replicas(
         let record = plan_record(index, &name, stored.as_ref(), false, None);
         // A rival's tombstone may be in the store alone.
         let is_settled = |record: &VolumeRecord| {
-            record.rivals.is_empty() && !cached.has_lost_name(&name, record.volume)
+            record.rivals.is_empty()
+                && !cached.has_lost_name(&name, record.volume)
+                && (is_repaired || !cached.rivals.contains_key(&name))
         };
         if record == stored && record.as_ref().is_none_or(is_settled) {
             entries.remove(&name);
@@ -126,8 +129,8 @@ pub(super) async fn update_record(
     result
 }
 
-/// During a repair, returns the cached record of `name` if the name would otherwise return to a volume
-/// that this node has seen lose it. The successor's hosts may only be down.
+/// During a repair, returns the record of `name` with what only this node's cache knows: which volumes
+/// have lost the name, and to which. The hosts of either may only be down.
 async fn find_lost_record(
     context: &Context,
     name: &str,
@@ -138,9 +141,15 @@ async fn find_lost_record(
     }
     let cached = context.io.get_local_catalog().await.ok()?;
     let owner = plan_record(&context.surveyor.state.borrow().volumes, name, stored, false, None)?;
-    let successor = cached.find_listed_successor(name, owner.volume)?.clone();
-    let rivals = cached.rivals.get(name).cloned().unwrap_or_default();
-    Some(VolumeRecord { rivals, ..VolumeRecord::from_location(successor) })
+    let mut rivals = cached.rivals.get(name).cloned().unwrap_or_default();
+    if let Some(successor) = cached.find_listed_successor(name, owner.volume) {
+        return Some(VolumeRecord { rivals, ..VolumeRecord::from_location(successor.clone()) });
+    }
+    let is_listed = cached.volumes.get(name).is_some_and(|listed| listed.volume == owner.volume);
+    (is_listed && !rivals.is_empty()).then(|| {
+        rivals.extend_from_slice(&owner.rivals);
+        VolumeRecord { rivals, ..owner }
+    })
 }
 
 /// Returns the volume that a handshake on this node would open under `name`.
@@ -161,12 +170,6 @@ async fn read_tombstones(
     let tombstones = context.io.execute(request).await?.entries;
     for entry in &tombstones {
         let Some(&volume) = volumes.get(&entry.key) else { continue };
-        // Format version 1 did not publish an abandonment to the nodes' catalogs.
-        if let Some(tombstone @ Tombstone::Abandoned { .. }) = decode(entry)
-            && context.io.get_entry(&format!("{ABANDONED_PREFIX}{volume}")).await?.is_none()
-        {
-            write_tombstone(context, volume, &tombstone).await?;
-        }
         context.surveyor.state.borrow_mut().volumes.mark_released(volume);
     }
     Ok(())

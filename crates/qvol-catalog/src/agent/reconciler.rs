@@ -14,7 +14,7 @@ use qvol_core::{HostCall, REPLICA_COUNT};
 
 use super::{
     context::Context,
-    deletion::restore_abandonments,
+    deletion::{migrate_tombstones, restore_abandonments},
     drain::restore_drain_intents,
     follow::follow_replicas,
     intent::list_intents,
@@ -90,6 +90,7 @@ struct Reconciler {
     /// The head revision, survey version and names being created at the last complete comparison.
     followed: Option<(Revision, u64, BTreeSet<String>)>,
     has_truncated_report: bool,
+    has_migrated_tombstones: bool,
     next_reachability_check_time: Duration,
     /// When to compact, and to which revision.
     next_compaction: Option<(Duration, Revision)>,
@@ -139,6 +140,10 @@ impl Reconciler {
         }
         self.merge_status_records(context).await?;
         let is_repaired = context.syncer.state.borrow().is_repaired;
+        if is_repaired && !self.has_migrated_tombstones {
+            migrate_tombstones(context).await?;
+            self.has_migrated_tombstones = true;
+        }
         // The status records may be as old as a backup, so a new reconciler asks the hosts.
         if !is_repaired || self.followed.is_none() {
             context.surveyor.survey_hosts(Duration::ZERO).await?;

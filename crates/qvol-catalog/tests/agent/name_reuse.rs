@@ -108,6 +108,51 @@ fn repair_keeps_the_name_for_a_recovered_volume_whose_hosts_are_down() {
 }
 
 #[test]
+fn repair_keeps_a_rival_whose_hosts_are_down() {
+    let mut cluster = Cluster::new(7);
+    cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, VolumeId(7));
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.store = MemoryStore::default();
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = cluster.list_volumes()["disk"].clone();
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts((0..7).filter(|index| record.nodes.contains(&get_node_id(*index))));
+    cluster.start_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+#[test]
+fn abandonment_of_format_version_1_protects_the_name() {
+    let mut cluster = Cluster::new(7);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(0..7);
+    let tombstone = records::Tombstone::Abandoned { name: "disk".into() };
+    cluster.write_store(vec![
+        (format!("{}{volume}", records::DELETED_PREFIX), serde_json::to_string(&tombstone).ok()),
+        (format!("{}disk", records::VOLUME_PREFIX), None),
+        (records::MIGRATED_TOMBSTONES_KEY.into(), None),
+    ]);
+    // No report names the old volume.
+    let statuses = cluster.store.list_values(records::STATUS_PREFIX);
+    cluster.write_store(statuses.map(|(key, _)| (key.to_owned(), None)).collect());
+    cluster.start_hosts([0, 4, 5, 6]);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts(NEW_HOSTS);
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(from_secs(10));
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+#[test]
 fn restore_does_not_undo_an_abandonment() {
     let mut cluster = Cluster::new(7);
     let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;

@@ -252,6 +252,7 @@ impl Replica {
         self.record.promised = epoch;
         (self.resync, self.large_promise_count) = (None, 0);
         self.lease.start_epoch(context, epoch);
+        self.reset_rechecks();
     }
 
     fn handle_prepare(

@@ -296,8 +296,12 @@ impl<S: Storage> ReplicaSet<S> {
             Some(QueryOwner::Peer { node, address, token, is_complete, scan_bytes }) => {
                 self.needs_admission |= scan_bytes.is_some();
                 let replica =
-                    self.replicas.get(&address.replica).filter(|replica| replica.is_intact());
+                    self.replicas.get_mut(&address.replica).filter(|replica| replica.is_intact());
                 let (Some(replica), Ok(result)) = (replica, result) else { return };
+                if let QueryResult::Blocks(runs) = &result {
+                    // The controller's repair may fail, and its successor must learn of them too.
+                    replica.record_repairs(&mut self.disk, 0..0, runs);
+                }
                 if let QueryResult::Changes { runs, .. } = &result {
                     replica.report_corrupt_blocks(context, runs);
                     let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;

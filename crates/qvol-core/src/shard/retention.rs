@@ -112,7 +112,12 @@ impl Replica {
         }
     }
 
-    /// Takes the result of a scrub of `scanned`. Its corrupt blocks are rechecked until they are repaired.
+    /// Has the next recheck come at once, because a new controller knows no corrupt block.
+    pub fn reset_rechecks(&mut self) {
+        self.repair.backoff.reset();
+    }
+
+    /// Takes the result of a scrub of `scanned`, or of a read. Its corrupt blocks are rechecked until they are repaired.
     pub fn record_repairs(
         &mut self,
         disk: &mut Disk<impl Storage>,

@@ -200,7 +200,7 @@ fn wait_for_drain(client: &Client, name: &str) -> anyhow::Result<HostReport> {
             let diverged = drain.map(|drain| drain.diverged_volumes).unwrap_or_default();
             ensure!(
                 !is_unconfirmed || diverged.is_empty(),
-                "{name} last reported diverged replicas of {}, with writes that those volumes lack; \
+                "{name} last reported diverged replicas of {}, perhaps with writes that those volumes lack; \
                  keep its disk (runbook: QvolReplicaDiverged)",
                 join_names(&diverged)
             );

@@ -73,3 +73,32 @@ def rollback_beside_running_witness():
         )
         cluster.kill_nodes(*cluster.nodes)
         shutil.rmtree(cluster.directory)
+
+
+@register_case()
+def takeovers_beside_diverged_replica():
+    """node2's machine is rolled back, and goes on with node3. node1 returns with writes that they lack."""
+    rates = {"resync_min_rate": "2MiB", "resync_max_rate": "2MiB"}
+    cluster = DevCluster(3, {"wal_size": "8MiB", **rates})
+    cluster.create_volume()
+    cluster.fill_volume("node1", 64)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("node2", "node3")
+    node = cluster.nodes["node2"]
+    snapshot = take_snapshot(node.data_directory, node.state_directory)
+    cluster.start_nodes("node2")
+    for index in range(5):
+        cluster.write_block("node1", "new", index=index)
+    time.sleep(2)
+    cluster.kill_nodes("node1", "node2")
+    revert_snapshot(snapshot)
+    cluster.start_nodes("node2", "node3")
+    cluster.write_block("node2", "other", index=5)
+    time.sleep(3)
+    cluster.start_nodes("node1")
+    time.sleep(5)
+    first_count = len(cluster.search_logs("controller on"))
+    assert first_count > 0
+    time.sleep(15)
+    takeover_count = len(cluster.search_logs("controller on")) - first_count
+    check_promise(takeover_count < 3, f"{takeover_count=} in 15 s")

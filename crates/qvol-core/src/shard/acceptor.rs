@@ -178,7 +178,7 @@ impl Replica {
             }
             // The controller does without this replica, and replaces it if it has a majority.
             ReplicaRequest::Configure(config) if self.is_diverged_from(disk, &config) => {
-                self.doubt.record_contradiction();
+                self.doubt.record_contradiction(config.version.epoch);
                 return Some(ReplicaReply::Lost);
             }
             ReplicaRequest::Configure(config) => {
@@ -198,6 +198,10 @@ impl Replica {
                     commit_index,
                     Query::Blocks(blocks),
                 );
+            }
+            // `NeedsConfig` would tell the controller that the replica is intact again.
+            _ if !is_adopted && self.doubt.is_contradicted_by(epoch) => {
+                return Some(ReplicaReply::Lost);
             }
             _ if !is_adopted => return Some(ReplicaReply::NeedsConfig),
             ReplicaRequest::Append { entry, commit_index } => {

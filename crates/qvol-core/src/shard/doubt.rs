@@ -16,7 +16,7 @@ enum Origin {
 pub(super) struct Doubt {
     origin: Origin,
     is_damaged: bool,
-    is_contradicted: bool,
+    contradicting_epoch: Option<Epoch>,
     needs_comparison: bool,
 }
 
@@ -25,7 +25,7 @@ impl Doubt {
         Self {
             origin: Origin::Created,
             is_damaged: false,
-            is_contradicted: false,
+            contradicting_epoch: None,
             needs_comparison: false,
         }
     }
@@ -64,16 +64,20 @@ impl Doubt {
     /// Whether a newer config's history lacks the replica's commits. That config may yet lose to a
     /// majority.
     pub fn is_contradicted(&self) -> bool {
-        self.is_contradicted
+        self.contradicting_epoch.is_some()
     }
 
-    pub fn record_contradiction(&mut self) {
-        self.is_contradicted = true;
+    pub fn is_contradicted_by(&self, epoch: Epoch) -> bool {
+        self.contradicting_epoch == Some(epoch)
+    }
+
+    pub fn record_contradiction(&mut self, epoch: Epoch) {
+        self.contradicting_epoch = self.contradicting_epoch.max(Some(epoch));
     }
 
     /// The replica's own history goes on: its controller makes progress, or it adopts a config.
     pub fn clear_contradiction(&mut self) {
-        self.is_contradicted = false;
+        self.contradicting_epoch = None;
     }
 
     /// A config has shown a rollback, so the replica may hold writes that the other voters lack.

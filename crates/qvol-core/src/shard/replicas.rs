@@ -188,7 +188,7 @@ impl Replicas {
         for replica in self.values_mut() {
             if replica.is_diverged_from(disk, config) {
                 context.needs_update |= !replica.doubt.is_contradicted();
-                replica.doubt.record_contradiction();
+                replica.doubt.record_contradiction(config.version.epoch);
                 if location.is_committed && !config.has_member(replica.id) {
                     replica.set_condition(context, disk, ReplicaCondition::Diverged);
                 }

@@ -26,11 +26,14 @@ a page of the ring with other data has it. So a tear goes unnoticed if it left z
 It also kept the blocks of a visibly torn batch that passed their CRC32Cs. The same test cut the power under 0.1.0, and read another block's
 data once the other replicas had committed such an entry. Now one failed block invalidates all data in its unproven batch, and peers repair it.
 
-**Left.** If the other two replicas committed the entry, the holder of a torn copy whose blocks all collide may apply it before any
-copy arrives. It then compares itself with the other voters, which reports the difference but cannot repair it. A torn copy is also accepted if the
+A third version covers an entry that the other two replicas have committed, which the holder of a torn copy applied before any copy arrived.
+The mark now stays with the block in the table, and every block of an unproven batch has one. The controller compares the copies of such a block
+before it answers, as for [a block of zeroes](bug-linear-block-checksum.md), and repairs the torn one.
+
+**Left.** A torn copy is also accepted if the
 same power cut tore the only other one visibly. Damage that destroys the last batch's first sector still looks like a batch that was never written.
 
-**Tests.** The `last_batch_of_format_1` tests in `format.rs`, and `unconfirmed_copy_is_intact_only_if_a_quorum_may_have_had_it`.
+**Tests.** The regression case `torn_upgrade.entry_that_other_voters_committed.colliding`, the `last_batch_of_format_1` tests in `format.rs`, and `unconfirmed_copy_is_intact_only_if_a_quorum_may_have_had_it`.
 
 **Cost.** At the upgrade from 0.1.0 with a host down, a volume waits for that host if only one of the other two has an unconfirmed entry.
 If the host is gone for good, that volume needs `recover`.

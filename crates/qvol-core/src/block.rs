@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockChecksum, Checksums, Epoch, LogIndex};
@@ -15,6 +16,7 @@ pub const MAX_ENTRY_BLOCKS: u64 = 64;
 /// [`BLOCK_SIZE`], for arithmetic on offsets.
 pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 pub(crate) const MAX_VOLUME_BLOCKS: u64 = crate::MAX_VOLUME_BYTES / BLOCK_BYTES;
+const ZERO_BLOCK: &[u8] = &[0; BLOCK_SIZE];
 
 /// Returns the blocks that the bytes `offset..offset + length` touch.
 pub(crate) fn get_covering_blocks(offset: u64, length: u64) -> Range<u64> {
@@ -28,6 +30,17 @@ pub(crate) fn is_overlapping(left: &Range<u64>, right: &Range<u64>) -> bool {
 /// Whether `blocks` is not empty, and fits in the largest volume.
 pub(crate) fn is_valid_range(blocks: &Range<u64>) -> bool {
     !blocks.is_empty() && blocks.end <= MAX_VOLUME_BLOCKS
+}
+
+/// Joins the closest ranges of `blocks` until at most `max_count` are left.
+pub(crate) fn limit_range_count(blocks: &mut RangeSet<u64>, max_count: usize) {
+    if blocks.len() > max_count {
+        let neighbors = blocks.iter().zip(blocks.iter().skip(1));
+        let mut gaps: Vec<_> = neighbors.map(|(left, right)| left.end..right.start).collect();
+        gaps.sort_by_key(|gap| gap.end - gap.start);
+        gaps.truncate(blocks.len() - max_count);
+        blocks.extend(gaps);
+    }
 }
 
 /// Whole blocks with one checksum each, computed once where the data enters the cluster.
@@ -96,7 +109,7 @@ impl Operation {
     /// Whether the write comes from a last WAL batch of data directory version 1, and its checksums
     /// cannot tell whether that batch was torn. Only the other replicas' copies can.
     pub fn is_unconfirmed(&self) -> bool {
-        matches!(self, Self::Write { data, .. } if data.checksums.iter().any(|it| *it != it.to_confirmed()))
+        matches!(self, Self::Write { data, .. } if data.checksums.iter().any(|it| *it == it.to_unconfirmed()))
     }
 
     /// Whether the range is valid, and a write has all of its data.
@@ -170,15 +183,15 @@ impl From<Entry> for BlockRun {
 }
 
 impl BlockRun {
-    /// Returns the highest version of `block` in `runs`, intact if any copy of it is. A corrupt block
-    /// wins over an older one, which must never be served in its stead.
+    /// Returns the highest version of `block` in `runs`, intact and confirmed if any copy of it is.
+    /// A corrupt block wins over an older one, which must never be served in its stead.
     pub(crate) fn find_newest<'a>(
         runs: impl Iterator<Item = &'a Self>,
         block: u64,
     ) -> Option<Self> {
         let candidates = runs.filter(|run| run.get_blocks().contains(&block));
-        let newest = candidates.max_by_key(|run| (run.version, !run.is_corrupt()))?;
-        Some(newest.slice(block..block + 1))
+        let candidates = candidates.map(|run| run.slice(block..block + 1));
+        candidates.max_by_key(|run| (run.version, !run.is_corrupt(), !run.is_unconfirmed()))
     }
 
     pub fn get_blocks(&self) -> Range<u64> {
@@ -186,21 +199,38 @@ impl BlockRun {
     }
 
     pub fn get_payload_bytes(&self) -> usize {
-        if let BlockContent::Data(data) = &self.content { data.bytes.len() } else { 0 }
+        self.get_data().map_or(0, |data| data.bytes.len())
     }
 
-    /// Returns the run with new checksums, if zeroes would pass the legacy checksum of a block that
-    /// has other data.
+    /// Whether a block's legacy checksum cannot show that it is intact, so that only other copies can:
+    /// it is from a last WAL batch of data directory version 1, or the device may have zeroed it.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.list_legacy_blocks()
+            .any(|(checksum, block)| checksum != checksum.to_confirmed() || block == ZERO_BLOCK)
+    }
+
+    /// Returns the run with new checksums, if it is confirmed and zeroes would pass a legacy one.
     pub fn renew_weak_checksums(&self) -> Option<Self> {
-        const ZERO_BLOCK: &[u8] = &[0; BLOCK_SIZE];
-        let BlockContent::Data(data) = &self.content else { return None };
-        let is_weak = |(checksum, block): (&BlockChecksum, &[u8])| {
-            checksum.is_legacy() && block != ZERO_BLOCK && checksum.is_matched_by(ZERO_BLOCK)
+        let is_weak = self.list_legacy_blocks().any(|(it, _)| it.is_matched_by(ZERO_BLOCK));
+        (is_weak && !self.is_unconfirmed()).then(|| self.renew_checksums())
+    }
+
+    pub(crate) fn renew_checksums(&self) -> Self {
+        let content = match &self.content {
+            BlockContent::Data(data) => BlockContent::Data(BlockData::new(data.bytes.clone())),
+            other => other.clone(),
         };
-        data.checksums.iter().zip(data.bytes.chunks(BLOCK_SIZE)).any(is_weak).then(|| Self {
-            content: BlockContent::Data(BlockData::new(data.bytes.clone())),
-            ..*self
-        })
+        Self { content, ..*self }
+    }
+
+    pub(crate) fn get_data(&self) -> Option<&BlockData> {
+        if let BlockContent::Data(data) = &self.content { Some(data) } else { None }
+    }
+
+    fn list_legacy_blocks(&self) -> impl Iterator<Item = (BlockChecksum, &[u8])> {
+        (self.get_data().into_iter())
+            .flat_map(|data| data.checksums.iter().copied().zip(data.bytes.chunks(BLOCK_SIZE)))
+            .filter(|(checksum, _)| checksum.is_legacy())
     }
 
     pub fn is_corrupt(&self) -> bool {

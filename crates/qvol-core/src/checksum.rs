@@ -24,6 +24,8 @@ impl BlockChecksum {
     const XXH3: u8 = 1;
     /// See [`crate::Operation::is_unconfirmed`].
     const UNCONFIRMED_CRC32C: u8 = 2;
+    /// Of any other write in a last WAL batch of version 1. Reads compare its copies; a takeover does not.
+    const UNPROVEN_CRC32C: u8 = 3;
 
     pub fn compute(block: &[u8]) -> Self {
         Self::from_parts(Self::XXH3, XxHash3_64::oneshot(block) as u32)
@@ -38,9 +40,9 @@ impl BlockChecksum {
         Self(u64::from(kind) << u32::BITS | u64::from(value))
     }
 
-    /// Returns the kind and the value to store for a committed block.
+    /// Returns the kind and the value.
     pub fn to_parts(self) -> (u8, u32) {
-        (if self.is_legacy() { Self::CRC32C } else { Self::XXH3 }, self.0 as u32)
+        ((self.0 >> u32::BITS) as u8, self.0 as u32)
     }
 
     pub fn is_matched_by(self, block: &[u8]) -> bool {
@@ -57,9 +59,13 @@ impl BlockChecksum {
         Self::from_parts(Self::UNCONFIRMED_CRC32C, self.0 as u32)
     }
 
+    /// `self` must be a legacy checksum.
+    pub fn to_unproven(self) -> Self {
+        Self::from_parts(Self::UNPROVEN_CRC32C, self.0 as u32)
+    }
+
     pub(crate) fn to_confirmed(self) -> Self {
-        let (kind, value) = self.to_parts();
-        Self::from_parts(kind, value)
+        Self::from_parts(if self.is_legacy() { Self::CRC32C } else { Self::XXH3 }, self.0 as u32)
     }
 }
 

@@ -14,8 +14,11 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use qvol_core::{DiskEvidence, DiskMarker, DiskPosition, MarkerState, WalIdentity};
+use qvol_core::{
+    DiskEvidence, DiskMarker, DiskPosition, MarkerState, WalIdentity, compute_checksum,
+};
 use qvol_transport::durable_files;
+use serde::{Deserialize, Serialize};
 
 use crate::MarkerOptions;
 
@@ -25,7 +28,34 @@ const MARKER_BYTES: usize = 512;
 /// A power loss can lose this much of a marker's advance. An older marker is still true.
 const SYNC_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Reads the markers and the WAL's identity. A marker that does not parse counts as missing, which
+#[derive(Serialize, Deserialize)]
+struct StoredMarker {
+    #[serde(flatten)]
+    marker: DiskMarker,
+    /// The CRC32C of `marker` as JSON. Builds with data directory version 2 or 3 wrote none.
+    checksum: Option<u32>,
+}
+
+fn encode_marker(marker: DiskMarker) -> io::Result<Vec<u8>> {
+    let checksum = Some(compute_checksum(&serde_json::to_vec(&marker)?));
+    let mut bytes = serde_json::to_vec(&StoredMarker { marker, checksum })?;
+    bytes.resize(MARKER_BYTES - 1, b' ');
+    bytes.push(b'\n');
+    Ok(bytes)
+}
+
+fn decode_marker(bytes: &[u8]) -> io::Result<DiskMarker> {
+    let StoredMarker { marker, checksum } = serde_json::from_slice(bytes)?;
+    let expected = compute_checksum(&serde_json::to_vec(&marker)?);
+    match checksum {
+        Some(stored) if stored != expected => {
+            Err(io::Error::other(format!("its checksum is {stored}, and not {expected}")))
+        }
+        _ => Ok(marker),
+    }
+}
+
+/// Reads the markers and the WAL's identity. A damaged marker counts as missing, which
 /// causes doubt. One that cannot be read is an error, since a start would overwrite it.
 pub fn load_evidence(options: &MarkerOptions) -> io::Result<DiskEvidence> {
     let markers = read_markers(&options.directory).map_err(|error| {
@@ -53,7 +83,7 @@ fn read_markers(directory: &Path) -> io::Result<Vec<DiskMarker>> {
     for entry in entries {
         let path = entry?.path();
         if path.extension().is_some_and(|other| other == EXTENSION) {
-            match serde_json::from_slice(&fs::read(&path)?) {
+            match decode_marker(&fs::read(&path)?) {
                 Ok(marker) => markers.push(marker),
                 Err(error) => tracing::warn!(path = %path.display(), %error, "a marker is damaged"),
             }
@@ -154,9 +184,7 @@ impl MarkerWriter {
 
     fn write_marker(&mut self, marker: DiskMarker) -> io::Result<()> {
         let position = marker.position;
-        let mut bytes = serde_json::to_vec(&marker)?;
-        bytes.resize(MARKER_BYTES - 1, b' ');
-        bytes.push(b'\n');
+        let bytes = encode_marker(marker)?;
         let file = match self.saved.take() {
             Some((saved, file))
                 if (saved.disk, saved.boot_number) == (position.disk, position.boot_number) =>
@@ -201,5 +229,29 @@ impl MarkerFile {
         let (opened, named) = (self.handle.metadata()?, fs::metadata(&self.path)?);
         let is_same_file = (opened.dev(), opened.ino()) == (named.dev(), named.ino());
         is_same_file.then_some(()).ok_or_else(|| ErrorKind::NotFound.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_yields_another_marker() {
+        let position = DiskPosition {
+            disk: qvol_core::DiskId(u64::MAX),
+            boot_number: 1234,
+            incarnation: <_>::default(),
+            position: 5678,
+        };
+        let marker = DiskMarker { position, is_clean_stop: false };
+        let bytes = encode_marker(marker).unwrap();
+        assert_eq!(decode_marker(&bytes).unwrap(), marker);
+        assert_eq!(decode_marker(&serde_json::to_vec(&marker).unwrap()).unwrap(), marker);
+        for bit in 0..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode_marker(&damaged).ok().is_none_or(|it| it == marker), "bit {bit}");
+        }
     }
 }

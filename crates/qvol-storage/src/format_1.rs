@@ -144,7 +144,7 @@ fn list_weak_checksums(bytes: &[u8]) -> HashSet<BlockChecksum> {
     shared_checksums.collect()
 }
 
-/// Leaves it to a takeover to decide whether the doubtful payloads of an unproven batch are torn.
+/// Leaves it to the other replicas' copies to decide whether the payloads of an unproven batch are torn.
 fn mark_unconfirmed_payloads(
     frame: &mut Frame<wal::BatchHeader>,
     weak_checksums: &HashSet<BlockChecksum>,
@@ -160,9 +160,13 @@ fn mark_unconfirmed_payloads(
             blocks.for_each(|(block, checksum)| invalidate_block(block, *checksum));
             (payload.bytes, payload.is_damaged) = (buffer.freeze(), true);
         }
-        if has_defect || payload.checksums.iter().any(|checksum| weak_checksums.contains(checksum))
-        {
-            payload.checksums.iter_mut().for_each(|checksum| *checksum = checksum.to_unconfirmed());
+        let is_weak = payload.checksums.iter().any(|checksum| weak_checksums.contains(checksum));
+        for checksum in &mut payload.checksums {
+            *checksum = if has_defect || is_weak {
+                checksum.to_unconfirmed()
+            } else {
+                checksum.to_unproven()
+            };
         }
     }
 }

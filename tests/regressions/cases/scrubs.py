@@ -3,8 +3,16 @@
 import resource
 import time
 
-from harness.blocks import build_block, build_blocks, find_content
+from harness.blocks import (
+    BLOCK_SIZE,
+    build_block,
+    build_blocks,
+    find_content,
+    overwrite_file,
+)
+from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
+from harness.processes import get_program
 from harness.verdicts import check_promise, register_case, wait_until
 
 
@@ -63,3 +71,27 @@ def requested_scrub_without_descriptors():
         30,
     )
     check_promise(is_repaired, f"within 30 s of an accepted scrub, {is_repaired=}")
+
+
+@register_case("read", "scrub")
+def zeroed_legacy_block(variant):
+    """0.1.0 has written a block with the CRC32C of zeroes, and a block of zeroes. node1's device zeroes the first."""
+    cluster = Deployment(program="QVOL_OLD")
+    cluster.create_volume(size="64MiB")
+    with cluster.connect_at_controller() as client:
+        client.write(0, build_block("data", 0) + bytes(BLOCK_SIZE))
+    path, offset = cluster.find_block("node1")
+    time.sleep(2)
+    cluster.stop_nodes(*cluster.nodes)
+    overwrite_file(path, offset, bytes(BLOCK_SIZE))
+    cluster.program = get_program()
+    cluster.start_nodes(*cluster.nodes)
+    client = cluster.connect_at_controller()
+    if variant == "scrub":
+        cluster.wait_until_healthy()
+        cluster.retry_cli("volume scrub disk")
+    else:
+        labels = [client.read_label(index % 2) for index in range(20)]
+        check_promise(labels == ["data", "zeroes"] * 10, f"the reads gave {labels}")
+    is_repaired = wait_until(lambda: find_content([path], build_block("data", 0)), 20)
+    check_promise(is_repaired, "node1's block is not repaired within 20 s")

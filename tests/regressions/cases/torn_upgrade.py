@@ -1,4 +1,4 @@
-"""No block of a visibly torn last WAL batch of 0.1.0 is served after the upgrade."""
+"""No block of a torn last WAL batch of 0.1.0 is served after the upgrade."""
 
 import signal
 import time
@@ -15,7 +15,7 @@ from harness.processes import get_program
 from harness.verdicts import Skipped, check_promise, log_message, register_case
 
 
-@register_case("torn", "control")
+@register_case("torn", "colliding", "control")
 def entry_that_other_voters_committed(variant):
     """node2 and node3 commit a write of two blocks. A power cut tears it on node1."""
     cluster = Deployment(program="QVOL_OLD")
@@ -36,6 +36,9 @@ def entry_that_other_voters_committed(variant):
     if variant == "torn":
         # The write ends after one sector of data. The rest of the ring is on its first lap.
         overwrite_file(wal_path, match[1] + 512, bytes(32 * BLOCK_SIZE))
+    elif variant == "colliding":
+        # The ring keeps the blocks of its previous lap, which have the same CRC32C.
+        overwrite_file(wal_path, match[1], build_blocks("old", range(2)))
     cluster.program = get_program()
     cluster.start_nodes(*cluster.nodes)
     client = cluster.connect_at_controller("node1")

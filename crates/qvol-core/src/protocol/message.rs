@@ -295,7 +295,7 @@ pub enum ReplicaReply {
     ScanRefused {
         token: u64,
     },
-    /// These blocks fail their checksum here.
+    /// These blocks fail their checksum here, or are [unconfirmed](BlockRun::is_unconfirmed).
     Corrupt(Range<u64>),
     /// A scrub has just read the whole replica, and no block is corrupt.
     Verified,

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     BlockContent, BlockRun, Endpoint, MAX_ENTRY_BLOCKS, Query, ReplicaAddress, ReplicaCondition,
     ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition,
-    flow::Backoff, is_overlapping, is_valid_range,
+    block::limit_range_count, flow::Backoff, is_overlapping, is_valid_range,
 };
 
 /// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
@@ -148,13 +148,7 @@ impl Replica {
             blocks.remove(old);
         }
         blocks.extend(list_corrupt_blocks(runs));
-        if blocks.len() > MAX_RANGE_COUNT {
-            let neighbors = blocks.iter().zip(blocks.iter().skip(1));
-            let mut gaps: Vec<_> = neighbors.map(|(left, right)| left.end..right.start).collect();
-            gaps.sort_by_key(|gap| gap.end - gap.start);
-            gaps.truncate(blocks.len() - MAX_RANGE_COUNT);
-            blocks.extend(gaps);
-        }
+        limit_range_count(&mut blocks, MAX_RANGE_COUNT);
         if blocks != self.record.corrupt_blocks {
             self.record.corrupt_blocks = blocks;
             self.save(disk);

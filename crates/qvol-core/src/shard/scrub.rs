@@ -290,13 +290,17 @@ impl Scrubber {
         if replica.repair.copy_count == copy_count {
             replica.record_repairs(disk, job.blocks.start..next_block, &runs);
         }
+        let address = replica.get_address();
+        for run in runs.iter().filter(|run| run.is_unconfirmed()) {
+            let reply = ReplicaReply::Corrupt(run.get_blocks());
+            context.send(address.epoch, Message::FromReplica(address, reply));
+        }
         let renewed_runs = Vec::from_iter(runs.iter().filter_map(BlockRun::renew_weak_checksums));
         if !renewed_runs.is_empty() && !disk.storage.get_space().is_full {
             // A disk that refuses them gets them from the next scrub.
             _ = disk.storage.repair_blocks(job.replica, renewed_runs);
         }
         let peer = job.peer_offset.and_then(|offset| replica.find_scrub_peer(context, offset));
-        let address = replica.get_address();
         let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
         context.counters.scrubbed_bytes += bytes;
         let rate = match job.is_requested {

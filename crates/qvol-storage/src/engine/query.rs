@@ -446,8 +446,8 @@ fn concatenate_data(pieces: &[Piece]) -> Bytes {
 fn append_runs(runs: &mut Vec<BlockRun>, pieces: &[Piece], get_data: impl Fn(&[Piece]) -> Bytes) {
     // A map of the mapped layout stores one kind of checksum for each run.
     let get_key = |Piece { block, .. }: &Piece| {
-        let is_legacy = get_checksum(block).map(BlockChecksum::is_legacy);
-        (block.version, mem::discriminant(&block.content), is_legacy)
+        let checksum_kind = get_checksum(block).map(|checksum| checksum.to_parts().0);
+        (block.version, mem::discriminant(&block.content), checksum_kind)
     };
     for run in pieces.chunk_by(|left, right| get_key(left) == get_key(right)) {
         let content = match run[0].block.content {

@@ -107,7 +107,7 @@ impl Run {
                 Content::Data { address: Some(next_address), checksums: more, bytes: next_bytes },
             ) if is_adjacent(*address + checksums.len() as u64, *next_address)
                 && next.blocks.end - self.blocks.start <= MAX_ENTRY_BLOCKS
-                && checksums[0].is_legacy() == more[0].is_legacy()
+                && checksums[0].to_parts().0 == more[0].to_parts().0
                 && bytes.is_empty()
                 && next_bytes.is_empty() =>
             {

@@ -178,16 +178,18 @@ fn legacy_block_with_a_renewed_checksum_is_corrupt_once_the_device_zeroes_it() {
     assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [1]);
 }
 
-/// An expected failure. See `journal/bug-linear-block-checksum.md`.
+/// One disk cannot tell it from a block that the guest zeroed. `scrubs.zeroed_legacy_block` reads it.
 #[test]
-#[should_panic(expected = "the zeroed block is served")]
-fn legacy_block_that_the_device_zeroes_before_a_scrub_is_corrupt() {
+fn legacy_block_that_the_device_zeroes_before_a_scrub_is_unconfirmed() {
     let mut harness = create_checkpointed();
     harness.apply(FIRST, build_legacy_write(0..4, 2)).unwrap();
     harness.checkpoint();
     let (file, offset) = harness.locate_data(FIRST, 1, Side::A);
     harness.get_disk_mut().overwrite_bytes(file, offset, &[0; 4096]);
-    assert!(list_corrupt_blocks(&mut harness, 0..4) == [1], "the zeroed block is served");
+    let run = harness.read(FIRST, 0..4).remove(0);
+    let is_unconfirmed = |block: &u64| run.slice(*block..block + 1).is_unconfirmed();
+    assert_eq!(Vec::from_iter((0..4).filter(is_unconfirmed)), [1]);
+    assert_eq!(run.renew_weak_checksums(), None);
 }
 
 repeat_on_mapped_layout! {

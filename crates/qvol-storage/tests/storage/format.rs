@@ -182,16 +182,14 @@ fn zero_block_in_the_last_batch_of_format_1_needs_no_confirmation() {
     assert_eq!((entry.index, entry.operation.is_unconfirmed()), (4, false));
 }
 
-/// An expected failure. See `journal/bug-migration-trusted-last-batch.md`.
+/// One disk cannot tell it from a whole block. `torn_upgrade.entry_that_other_voters_committed` reads it.
 #[test]
-#[should_panic(expected = "the torn block is served")]
-fn committed_entry_in_a_torn_batch_of_format_1_is_not_served_although_its_block_collides() {
+fn committed_entry_in_a_torn_batch_of_format_1_stays_unconfirmed_if_its_block_collides() {
     let mut disk = load_sample(1, 0);
     let offset = find_last_payload(&disk);
     replace_with_colliding_block(&mut disk, FileId::Wal, offset);
-    let run = Harness::open(disk, EngineOptions::for_simulation()).read(FIRST, 0..1).remove(0);
-    let whole = BlockContent::Data(convert_to_legacy(build_data(0..1, 4)));
-    assert!([whole, BlockContent::Corrupt].contains(&run.content), "the torn block is served");
+    let mut harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});
+    assert!(harness.read(FIRST, 0..1)[0].is_unconfirmed(), "the torn block is served");
 }
 
 #[test]

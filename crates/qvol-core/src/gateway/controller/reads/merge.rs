@@ -17,13 +17,41 @@ pub(super) fn find_run(runs: &[BlockRun], block: u64) -> Option<&BlockRun> {
     runs.get(runs.partition_point(|run| run.get_blocks().end <= block))
 }
 
-/// Returns the newest version of each of `blocks`, which each of `replies` covers.
+/// The newest version of each block, as one run for each.
+pub(super) struct MergedRuns {
+    pub runs: Vec<BlockRun>,
+    /// Whether a block is [unconfirmed](BlockRun::is_unconfirmed), and has no second copy.
+    pub lacks_second_copy: bool,
+}
+
+/// Merges `replies`, each of which covers `blocks`. Among unconfirmed copies a majority decides, and
+/// without one the block is corrupt.
 pub(super) fn merge_runs<'a>(
     replies: impl Iterator<Item = &'a [BlockRun]> + Clone,
     blocks: Range<u64>,
-) -> Vec<BlockRun> {
+) -> MergedRuns {
     let list_runs = |block| replies.clone().filter_map(move |runs| find_run(runs, block));
-    blocks.filter_map(|block| BlockRun::find_newest(list_runs(block), block)).collect()
+    let mut runs =
+        Vec::from_iter(blocks.filter_map(|block| BlockRun::find_newest(list_runs(block), block)));
+    let mut lacks_second_copy = false;
+    for run in runs.iter_mut().filter(|run| run.is_unconfirmed()) {
+        let copies = list_runs(run.first_block)
+            .filter(|copy| copy.version == run.version && !copy.is_corrupt());
+        let copies = Vec::from_iter(copies.map(|copy| copy.slice(run.get_blocks())));
+        let has_majority = |copy: &&BlockRun| {
+            2 * copies.iter().filter(|other| has_equal_data(copy, other)).count() > copies.len()
+        };
+        run.content = copies
+            .iter()
+            .find(has_majority)
+            .map_or(BlockContent::Corrupt, |copy| copy.content.clone());
+        lacks_second_copy |= copies.len() == 1;
+    }
+    MergedRuns { runs, lacks_second_copy }
+}
+
+pub(super) fn has_equal_data(left: &BlockRun, right: &BlockRun) -> bool {
+    left.get_data().map(|data| &data.bytes) == right.get_data().map(|data| &data.bytes)
 }
 
 /// Returns the bytes `range` of `runs`, which cover it and are not corrupt.
@@ -62,4 +90,42 @@ pub(super) fn cut_extents(extents: &[Extent], range: Range<u64>) -> Vec<Extent> 
         result.push(Extent { length: range.end - range.start, is_zero: false });
     }
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BLOCK_SIZE, BlockChecksum, BlockData};
+
+    fn build_copy(byte: u8, checksum: BlockChecksum) -> BlockRun {
+        let data =
+            BlockData { bytes: vec![byte; BLOCK_SIZE].into(), checksums: vec![checksum].into() };
+        BlockRun { first_block: 0, block_count: 1, version: 1, content: BlockContent::Data(data) }
+    }
+
+    #[test]
+    fn unconfirmed_copy_loses_to_a_confirmed_one_or_to_a_majority() {
+        let checksum = BlockChecksum::compute_legacy(&[0; BLOCK_SIZE]);
+        let [zeroed, confirmed] = [0, 1].map(|byte| build_copy(byte, checksum));
+        let [whole, torn] = [1, 2].map(|byte| build_copy(byte, checksum.to_unconfirmed()));
+        let corrupt = BlockRun { content: BlockContent::Corrupt, ..whole };
+        let older = BlockRun { version: 0, content: BlockContent::Zero, ..whole };
+        for (mut copies, expected, lacks_second_copy) in [
+            (vec![&zeroed, &confirmed], &confirmed, false),
+            (vec![&torn, &torn, &confirmed], &confirmed, false),
+            (vec![&torn, &whole, &whole], &whole, false),
+            (vec![&torn, &whole, &older], &corrupt, false),
+            (vec![&zeroed, &zeroed], &zeroed, false),
+            (vec![&zeroed, &older, &corrupt], &zeroed, true),
+        ] {
+            for _ in 0..copies.len() {
+                copies.rotate_left(1);
+                let merged = merge_runs(copies.iter().map(|run| std::slice::from_ref(*run)), 0..1);
+                assert_eq!(
+                    (&merged.runs[0], merged.lacks_second_copy),
+                    (expected, lacks_second_copy)
+                );
+            }
+        }
+    }
 }

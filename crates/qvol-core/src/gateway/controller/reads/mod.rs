@@ -20,13 +20,14 @@ use super::{
 };
 use crate::{
     AttachmentId, BlockContent, BlockData, BlockRun, IoError, IoReply, MAX_ENTRY_BLOCKS, Member,
-    Patch, Query, QueryResult, ReadKind, context::Context, flow::Exchange, get_covering_blocks,
-    is_overlapping,
+    Patch, Query, QueryResult, ReadKind, block::limit_range_count, context::Context,
+    flow::Exchange, get_covering_blocks, is_overlapping,
 };
 
 /// Beyond these, a read is dropped: its frontend retries, and the next scrub finds a block again.
 const MAX_READ_COUNT: usize = 4096;
 const MAX_READ_COUNT_FOR_REPAIR: usize = 1024;
+const MAX_FAILED_RANGE_COUNT: usize = 1024;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct ClientRead {
@@ -65,7 +66,7 @@ pub(super) struct Reads {
     held: Vec<HeldReply>,
     finished_patches: Vec<FinishedPatch>,
     failed_count: u64,
-    /// The blocks of those reads that have not been read or overwritten since.
+    /// The corrupt blocks of those reads that have not been read or overwritten since.
     failed_blocks: rangemap::RangeSet<u64>,
 }
 
@@ -174,7 +175,7 @@ impl Reads {
                 break;
             }
             let query = Query::Blocks(first_block..end.min(first_block + MAX_ENTRY_BLOCKS));
-            let purpose = Purpose::Repair { suspects, started_at: context.now };
+            let purpose = Purpose::Repair { suspects };
             self.start_read(context, replication, query, purpose);
         }
     }
@@ -190,7 +191,7 @@ impl Reads {
         let commit_index = replication.get_log().get_commit_index();
         let mut read = Read::new(context, config.clone(), commit_index, query, purpose);
         let member = match read.purpose {
-            Purpose::Repair { suspects, .. } => Some(suspects[0]),
+            Purpose::Repair { suspects } => Some(suspects[0]),
             _ => choose_member(context, replication, Exchange::Read, &read.asked),
         };
         if let Some(member) = member {
@@ -270,14 +271,12 @@ impl Reads {
             Some(Outcome::Outdated) => {
                 self.start_read(context, replication, read.query, read.purpose)
             }
-            Some(Outcome::Corrupt) => {
+            Some(Outcome::Corrupt(corrupt_blocks)) => {
                 let (volume, blocks) = (&read.config.name, read.get_blocks());
                 tracing::error!(volume, ?blocks, "every copy of a block is corrupt");
                 self.failed_count += 1;
-                const MAX_FAILED_RANGE_COUNT: usize = 1024;
-                if self.failed_blocks.len() < MAX_FAILED_RANGE_COUNT && !blocks.is_empty() {
-                    self.failed_blocks.insert(blocks);
-                }
+                self.failed_blocks.extend(corrupt_blocks);
+                limit_range_count(&mut self.failed_blocks, MAX_FAILED_RANGE_COUNT);
                 self.finish_read(read.purpose, Err(IoError::Corrupt));
             }
             None => {
@@ -366,7 +365,7 @@ impl Reads {
         let group = replication.get_group();
         let is_abandoned = match read.purpose {
             Purpose::Client { attachment, .. } => !sessions.contains(attachment),
-            Purpose::Repair { started_at, .. } => context.get_elapsed(started_at) > REPAIR_TIMEOUT,
+            Purpose::Repair { .. } => context.get_elapsed(read.started_at) > REPAIR_TIMEOUT,
             Purpose::Patch { .. } => false,
         };
         if is_abandoned {

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use super::merge::{find_run, is_exact_cover, merge_runs};
+use super::merge::{MergedRuns, find_run, has_equal_data, is_exact_cover, merge_runs};
 use crate::{
     AttachmentId, BlockRun, LogIndex, Member, Patch, Query, ReplicaRequest, VolumeConfig,
     context::Context,
@@ -12,6 +12,8 @@ use crate::{
 
 /// How long a read of a corrupt block waits for the retained replicas, whose hosts may never return.
 const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a read of an unconfirmed block waits for a reachable member's copy.
+const SECOND_COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
@@ -26,13 +28,13 @@ pub(super) enum Purpose {
     /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
     Patch { number: u64, patch: Patch },
     /// Goes on until `suspects` have answered: the member that reported corruption, or two that differ.
-    Repair { suspects: [Member; 2], started_at: Duration },
+    Repair { suspects: [Member; 2] },
 }
 
 pub(super) enum Outcome {
     Intact(Vec<BlockRun>),
-    /// Every copy of the newest version of a block is corrupt.
-    Corrupt,
+    /// Every copy of the newest version of these blocks is corrupt.
+    Corrupt(Vec<Range<u64>>),
     /// A corrupt version is above the read's commit index, so other members may have it in their tails.
     Outdated,
 }
@@ -53,7 +55,7 @@ pub(super) struct Read {
     /// A quorum of this config held every write through `commit_index` before any member was asked.
     pub config: Arc<VolumeConfig>,
     pub asked: Vec<Member>,
-
+    pub started_at: Duration,
     pub asked_at: Duration,
     replies: Vec<MemberReply>,
     retained_asked_at: Option<Duration>,
@@ -81,7 +83,7 @@ impl Read {
             commit_index,
             config,
             asked: Vec::new(),
-
+            started_at: context.now,
             asked_at: context.now,
             replies: Vec::new(),
             retained_asked_at: None,
@@ -139,7 +141,7 @@ impl Read {
         if is_complete
             && self.replies.is_empty()
             && !matches!(self.purpose, Purpose::Repair { .. })
-            && !runs.iter().any(BlockRun::is_corrupt)
+            && !runs.iter().any(|run| run.is_corrupt() || run.is_unconfirmed())
         {
             return Some(Outcome::Intact(runs));
         }
@@ -157,27 +159,40 @@ impl Read {
     pub fn merge_replies(&mut self, context: &mut Context, group: &Group) -> Option<Outcome> {
         let has_all_writes = self.replies.iter().any(|reply| reply.is_complete)
             || self.config.has_quorum(|member| self.has_reply(member));
-        let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects, .. }
+        let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects }
             if !suspects.iter().all(|member| self.has_reply(*member)));
         if !has_all_writes || lacks_suspect {
             return None;
         }
-        let merged =
+        let MergedRuns { runs: mut merged, lacks_second_copy } =
             merge_runs(self.replies.iter().map(|reply| &reply.runs[..]), self.get_blocks());
         let has_answered = |it: &Follower| it.is_lost() || self.has_reply(it.get_member());
-        let newest_corrupt =
-            merged.iter().filter(|run| run.is_corrupt()).map(|run| run.version).max();
-        if newest_corrupt.is_some()
-            && (!group.get_followers().iter().all(has_answered)
-                || self.ask_retained(context, group))
+        let has_all_replies = group.get_followers().iter().all(has_answered);
+        let needs_more_copies = match self.purpose {
+            Purpose::Repair { .. } => merged.iter().any(BlockRun::is_unconfirmed),
+            _ => lacks_second_copy,
+        };
+        if needs_more_copies
+            && context.get_elapsed(self.started_at) < SECOND_COPY_TIMEOUT
+            && group.get_followers().iter().any(|it| !has_answered(it) && it.is_reachable(context))
         {
             return None;
+        }
+        let newest_corrupt =
+            merged.iter().filter(|run| run.is_corrupt()).map(|run| run.version).max();
+        if newest_corrupt.is_some() && (!has_all_replies || self.ask_retained(context, group)) {
+            return None;
+        }
+        for run in merged.iter_mut().filter(|run| has_all_replies && run.is_unconfirmed()) {
+            *run = run.renew_checksums();
         }
         self.send_repairs(context, group, &merged);
         Some(match newest_corrupt {
             None => Outcome::Intact(merged),
             Some(version) if version > self.commit_index => Outcome::Outdated,
-            Some(_) => Outcome::Corrupt,
+            Some(_) => Outcome::Corrupt(
+                merged.iter().filter(|run| run.is_corrupt()).map(BlockRun::get_blocks).collect(),
+            ),
         })
     }
 
@@ -202,17 +217,24 @@ impl Read {
 
     fn send_repairs(&self, context: &mut Context, group: &Group, merged: &[BlockRun]) {
         for reply in &self.replies {
+            let (mut repairs, mut has_defect) = (Vec::new(), false);
             // Each run of `merged` is one block.
-            let is_repair = |run: &&BlockRun| {
-                let is_defective = |stored: &BlockRun| {
-                    let is_claimed = reply.is_complete && run.version <= self.commit_index;
-                    stored.is_corrupt() || (is_claimed && stored.version < run.version)
-                };
-                !run.is_corrupt()
-                    && find_run(&reply.runs, run.first_block).is_some_and(is_defective)
-            };
-            let repairs: Vec<BlockRun> = merged.iter().filter(is_repair).cloned().collect();
-            if !repairs.is_empty() {
+            for run in merged.iter().filter(|run| !run.is_corrupt()) {
+                let Some(stored) = find_run(&reply.runs, run.first_block) else { continue };
+                let stored = stored.slice(run.get_blocks());
+                let is_claimed = reply.is_complete && run.version <= self.commit_index;
+                let is_confirmation = stored.version == run.version
+                    && stored.is_unconfirmed()
+                    && !run.is_unconfirmed();
+                if stored.is_corrupt()
+                    || (is_claimed && stored.version < run.version)
+                    || is_confirmation
+                {
+                    has_defect |= !is_confirmation || !has_equal_data(&stored, run);
+                    repairs.push(run.clone());
+                }
+            }
+            if has_defect {
                 let host = context.directory.get_host_name(reply.member.node);
                 tracing::warn!(
                     volume = self.config.name,
@@ -220,6 +242,8 @@ impl Read {
                     blocks = ?self.get_blocks(),
                     "repairing corrupt or outdated blocks"
                 );
+            }
+            if !repairs.is_empty() {
                 group.send_request(context, reply.member, ReplicaRequest::Repair(repairs));
             }
         }

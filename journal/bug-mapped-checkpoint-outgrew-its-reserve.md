@@ -16,4 +16,5 @@ A checkpoint's file also reserves at least 320 KiB, which holds the largest entr
 
 **Left.** A full disk has no spare region. So it takes overwrites only if a checkpoint has room for 4 MiB of tail for each replica, and else
 they get ENOSPC as before (the expected failure `full_disks.mapped_overwrite_beside_many_replicas`). The checkpoint still waits for free space if
-another program fills the file system while the tails exceed `wal_size / 4` and the spare regions. Storing long tails in the data files would end both.
+another program fills the file system while the tails exceed `wal_size / 4` and the spare regions (the expected failure
+`mapped_space::checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system`). Storing long tails in the data files would end both.

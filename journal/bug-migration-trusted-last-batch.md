@@ -37,3 +37,5 @@ same power cut tore the only other one visibly. Damage that destroys the last ba
 
 **Cost.** At the upgrade from 0.1.0 with a host down, a volume waits for that host if only one of the other two has an unconfirmed entry.
 If the host is gone for good, that volume needs `recover`.
+The expected failure `upgrade_majorities.colliding_write_and_one_lost_host` shows that. The two live hosts have the same state whether the entry is whole and
+acknowledged, or torn: to keep it may serve wrong data, and to drop it may lose a write.

@@ -75,7 +75,11 @@ impl Host {
 
 fn build_append(epoch: Epoch, index: LogIndex) -> ReplicaRequest {
     let operation = Operation::Zero { first_block: 0, block_count: 1 };
-    ReplicaRequest::Append { entry: Entry { epoch, index, operation }, commit_index: 0 }
+    ReplicaRequest::Append {
+        entry: Entry { epoch, index, operation },
+        commit_index: 0,
+        is_space_short: false,
+    }
 }
 
 fn check_only_one_volume_stops(expected: &str, violate: impl Fn(&mut Host, &VolumeConfig)) {

@@ -117,7 +117,12 @@ impl Read {
             }
             (&mut ReadStage::Probing { retry_delay }, result) => {
                 self.probe_count = if result.is_ok() { self.probe_count + 1 } else { 0 };
-                if !is_blocking || self.probe_count < MIN_PROBE_COUNT {
+                // A peer repairs an unreadable block, but an unreadable table costs the whole replica.
+                let is_final = match self.subject.is_metadata {
+                    true => is_blocking && self.probe_count >= MIN_PROBE_COUNT,
+                    false => self.probe_count > 0,
+                };
+                if !is_final {
                     self.stage = ReadStage::Sleeping;
                     return ControlFlow::Continue(Request::Sleep { duration: retry_delay });
                 }
@@ -161,10 +166,8 @@ impl Read {
         Request::Read { file: FileId::Wal, offset: 0, buffer: Buffer::new(BLOCK_SIZE) }
     }
 
-    /// A peer repairs an unreadable block, but an unreadable table costs the whole replica.
     fn get_retry_delay(&self) -> Option<Duration> {
-        let long_delays = if self.subject.is_metadata { LONG_RETRY_DELAYS } else { &[] };
-        SHORT_RETRY_DELAYS.iter().chain(long_delays).nth(self.failure_count as usize).copied()
+        SHORT_RETRY_DELAYS.iter().chain(LONG_RETRY_DELAYS).nth(self.failure_count as usize).copied()
     }
 }
 

@@ -47,6 +47,9 @@ pub struct Replica {
     pub may_have_block_file: [bool; 2],
     /// By side: blocks that are still to be punched. Whatever writes to one removes it first.
     pub unused_blocks: [RangeSet<u64>; 2],
+    /// The same for discarded extents that had no table page, and so at most the data of large writes that a
+    /// crash cut off. They are punched in ranges of any length, and no checkpoint lists them.
+    pub discarded_holes: [RangeSet<u64>; 2],
     /// Blocks of which some are unused, but that `unused_blocks` had no room to list.
     pub unexamined_blocks: RangeSet<u64>,
     /// A write that was to bypass the WAL failed, so data in memory may not be on its side yet.
@@ -212,7 +215,8 @@ impl Replica {
     /// Records that `blocks` are about to be written on `side`.
     pub fn use_blocks(&mut self, side: Side, blocks: Range<u64>) {
         self.may_have_block_file[side as usize] = true;
-        self.unused_blocks[side as usize].remove(blocks);
+        self.unused_blocks[side as usize].remove(blocks.clone());
+        self.discarded_holes[side as usize].remove(blocks);
     }
 
     /// Keeps the write-back of generations before `generation` from using `blocks` on `side`.

@@ -387,3 +387,45 @@ def overwrites_in_sparse_extents():
         replies = client.run_requests(requests, depth)
         failed_count += sum(reply.errno != 0 for reply in replies)
     check_promise(not failed_count, f"{failed_count} of 1,600 overwrites failed")
+
+
+@register_case(timeout=400)
+def discards_of_skipped_writes():
+    """node3 is full and gets no data. It gets each discard, which takes a new table page."""
+    cluster = DevCluster(
+        3,
+        {"wal_size": "8MiB", "node3.wal_size": "4MiB"},
+        disk={"size": 64 * MIB},
+        disk_nodes=["node3"],
+    )
+    cluster.create_volume(size="256GiB")
+    cluster.create_volume("other")
+    cluster.fill_volume("node1", 2, "other")
+    client = cluster.connect_client(timeout=35)
+    other = cluster.connect_client("node1", "other", timeout=35)
+    offset = 0
+    for _ in range(3):
+        while not cluster.get_metrics("node3")["qvol_disk_full"]:
+            client.write(offset, b"f" * MIB)
+            offset += MIB
+            time.sleep(0.02)
+        time.sleep(4)
+    for batch in range(60):
+        offsets = [2 * GIB + (batch * 1000 + it) * MIB for it in range(1000)]
+        client.complete_requests([(WRITE, it, b"t" * BLOCK_SIZE) for it in offsets])
+        client.complete_requests([(TRIM, it, BLOCK_SIZE) for it in offsets])
+    time.sleep(20)
+    cluster.kill_nodes("node2")
+    time.sleep(3)
+    outcomes = {
+        "overwrite": other.try_write_block(0),
+        "discard": other.try_request(TRIM, MIB, MIB),
+    }
+    cluster.start_nodes("node2")
+    client.complete_requests([(TRIM, it * GIB, GIB) for it in range(256)])
+    is_healthy = wait_until(lambda: cluster.show_volume()["state"] == "healthy", 60, 1)
+    check_promise(
+        set(outcomes.values()) == {"done"} and is_healthy,
+        f"another volume got {outcomes}. 60 s after a discard of the whole volume, "
+        f"{is_healthy=}",
+    )

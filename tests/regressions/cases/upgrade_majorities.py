@@ -68,3 +68,17 @@ def upgrade_in_place_causes_no_doubt(action):
         label == "old" and not doubts,
         f"a read gave {label!r}, and the logs have {doubts}",
     )
+
+
+@register_case()
+def colliding_write_and_one_lost_host():
+    """node1 and node2 acknowledge a block with the CRC32C of zeroes under 0.1.0 and crash. node2 never returns."""
+    cluster = Deployment(program="QVOL_OLD")
+    cluster.create_volume(size="64MiB")
+    client = cluster.connect_at_controller()
+    client.write_block(0, "old")
+    cluster.stop_nodes("node3")
+    time.sleep(2)
+    client.write_block(0, "new")
+    cluster.kill_nodes("node1", "node2")
+    check_upgraded_majority(cluster, "node1", "node3")

@@ -189,6 +189,8 @@ pub enum ReplicaRequest {
     Append {
         entry: Entry,
         commit_index: LogIndex,
+        /// The commit needs a full member, which then takes any discard.
+        is_space_short: bool,
     },
     /// The controller's repeated state. Answered by [`ReplicaReply::Report`].
     Lease(Box<Lease>),

@@ -71,7 +71,7 @@ fn get_max_config_counter(config: &VolumeConfig) -> u64 {
 fn get_max_request_counter(request: &ReplicaRequest) -> u64 {
     match request {
         ReplicaRequest::Configure(config) => get_max_config_counter(config),
-        ReplicaRequest::Append { entry, commit_index } => entry.index.max(*commit_index),
+        ReplicaRequest::Append { entry, commit_index, .. } => entry.index.max(*commit_index),
         ReplicaRequest::Lease(lease) => lease.commit_index,
         ReplicaRequest::Query { commit_index, .. } | ReplicaRequest::Scan { commit_index, .. } => {
             *commit_index

@@ -204,8 +204,8 @@ impl Replica {
                 return Some(ReplicaReply::Lost);
             }
             _ if !is_adopted => return Some(ReplicaReply::NeedsConfig),
-            ReplicaRequest::Append { entry, commit_index } => {
-                return self.handle_append(context, disk, entry, commit_index);
+            ReplicaRequest::Append { entry, commit_index, is_space_short } => {
+                return self.handle_append(context, disk, entry, commit_index, is_space_short);
             }
             ReplicaRequest::Lease(lease) => return self.handle_lease(context, disk, *lease),
             ReplicaRequest::Confirm { round } => return Some(ReplicaReply::Confirmed { round }),
@@ -432,6 +432,7 @@ impl Replica {
         disk: &mut Disk<impl Storage>,
         entry: Entry,
         commit_index: LogIndex,
+        is_space_short: bool,
     ) -> Option<ReplicaReply> {
         let index = entry.index;
         let VolumeConfig { version, epoch_history: history, .. } =
@@ -455,7 +456,9 @@ impl Replica {
             return None;
         }
         if !self.holds_entry(disk, &entry) {
-            let result = if entry.epoch == self.record.promised {
+            // A refusal would only cost a takeover, which recovers the entry.
+            let is_needed_discard = is_space_short && entry.operation.get_payload_bytes() == 0;
+            let result = if entry.epoch == self.record.promised && !is_needed_discard {
                 disk.storage.append_entry(self.id, entry)
             } else {
                 disk.storage.append_recovered_entry(self.id, entry)

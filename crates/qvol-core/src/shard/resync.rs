@@ -272,9 +272,14 @@ impl Replica {
             true => Ok(()),
             false => disk.storage.repair_blocks(self.id, runs),
         };
+        let is_lasting = |result| matches!(result, Ok(()) | Err(StorageError::NoSpace));
         match store_runs(runs) {
             Ok(()) => resync.copied_bytes += payload_bytes as u64,
-            Err(StorageError::NoSpace) if !is_learner && store_runs(discards).is_ok() => {
+            // One by one, since those that free no data may be refused too.
+            Err(StorageError::NoSpace)
+                if !is_learner
+                    && discards.into_iter().all(|run| is_lasting(store_runs(vec![run]))) =>
+            {
                 resync.refused_block.get_or_insert(resync.cursor.next_block);
             }
             Err(_) => return resync.postpone(context),

@@ -21,6 +21,8 @@ use crate::{
 
 /// No larger than a guest's read, for which a light guest may have to wait too.
 const CHUNK_BYTES: u32 = (MAX_ENTRY_BLOCKS * BLOCK_BYTES) as u32;
+/// A requested scrub's chunks grow up to this while it is below the minimum resync rate.
+const MAX_CHUNK_BYTES: u32 = 4 * CHUNK_BYTES;
 /// The pause before each pass. It keeps the scrubber out of a boot storm, and small hosts idle.
 const PASS_DELAY: Duration = Duration::from_secs(300);
 /// The time that repairs get before their chunk is scanned again.
@@ -42,6 +44,7 @@ struct ScrubJob {
     /// voter, each pair of three is compared once.
     peer_offset: Option<usize>,
     timeout_count: u8,
+    chunk_started_at: Option<Duration>,
     /// Queries in a row that the storage was too busy for.
     busy_count: u64,
     /// Comparisons in a row that found outdated blocks.
@@ -60,6 +63,7 @@ impl ScrubJob {
             is_verification: false,
             peer_offset,
             timeout_count: 0,
+            chunk_started_at: None,
             busy_count: 0,
             retry_count: 0,
             defect_count: None,
@@ -167,6 +171,7 @@ impl Scrubber {
         let is_expired = |(_, step): &mut (ScrubJob, Step)| matches!(step, Step::Comparing { started_at, .. } if context.get_elapsed(*started_at) > COMPARISON_TIMEOUT);
         if let Some((mut job, _)) = self.running.take_if(is_expired) {
             job.timeout_count += 1;
+            job.chunk_started_at = None;
             job.peer_offset.take_if(|_| job.timeout_count >= MAX_TIMEOUT_COUNT);
             self.resume_job(job);
         }
@@ -182,8 +187,8 @@ impl Scrubber {
     }
 }
 
-fn build_query(blocks: Range<u64>) -> Query {
-    Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes: CHUNK_BYTES }
+fn build_query(blocks: Range<u64>, max_bytes: u32) -> Query {
+    Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes }
 }
 
 impl Replica {
@@ -209,7 +214,8 @@ impl Replica {
             let (first_block, complete_index) = (blocks.start, disk.get_indexes(self.id).1);
             let owner =
                 QueryOwner::Comparison { node, address, token, first_block, complete_index };
-            disk.start_query(context, self.id, self.get_weight(), build_query(blocks), owner);
+            let query = build_query(blocks, MAX_CHUNK_BYTES);
+            disk.start_query(context, self.id, self.get_weight(), query, owner);
         }
     }
 }
@@ -225,7 +231,7 @@ impl Scrubber {
         if self.running.is_some() || !self.budget.is_available(context.now) {
             return;
         }
-        let Some(job) = self.jobs.pop_front() else {
+        let Some(mut job) = self.jobs.pop_front() else {
             if context.get_elapsed(self.idle_since) > PASS_DELAY
                 && context.settings.scrub_rate.as_u64() > 0
             {
@@ -255,11 +261,15 @@ impl Scrubber {
         }
         let (copy_count, complete_index) =
             (replica.repair.copy_count, disk.get_indexes(replica.id).1);
+        let previous_start = job.chunk_started_at.replace(context.now).filter(|_| job.is_requested);
+        let chunk_time = previous_start.map_or(Duration::ZERO, |at| context.get_elapsed(at));
+        let min_rate = disk.get_resync_limits(context).min_rate.as_u64();
+        let max_bytes = (min_rate as f64 * chunk_time.as_secs_f64()) as u32;
         if disk.start_query(
             context,
             job.replica,
             replica.get_weight(),
-            build_query(blocks),
+            build_query(blocks, max_bytes.clamp(CHUNK_BYTES, MAX_CHUNK_BYTES)),
             QueryOwner::Scrubber,
         ) {
             self.budget.postpone(context.now);

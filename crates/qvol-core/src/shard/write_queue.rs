@@ -118,7 +118,9 @@ impl WriteQueue {
             return;
         }
         let mut ticket = Ticket::new(flow, 0, ENTRY_OVERHEAD_BYTES, now);
-        if let Work::Request { request: ReplicaRequest::Append { entry, commit_index }, .. } = &work
+        if let Work::Request {
+            request: ReplicaRequest::Append { entry, commit_index, .. }, ..
+        } = &work
         {
             if !self.held_entries.insert((replica, entry.index)) {
                 return;

@@ -457,3 +457,25 @@ fn a_frontend_fences_the_writer_that_a_recovery_has_missed() {
     let write = cluster.start_write(client, X);
     assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NotWriter));
 }
+
+/// An expected failure. See `journal/bug-undecided-delete-keeps-replicas.md`.
+#[test]
+#[should_panic(expected = "the deleted volume keeps its replicas")]
+fn a_delete_that_all_voters_have_stored_ends_although_two_are_then_in_doubt() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let command = plan_command(cluster, A, DELETE_UNUSED);
+    let members = [A, B, C].map(|node| cluster.get_member(node));
+    cluster.intercept(Action::Drop, ANY, ANY, match_reply!(Ack { .. }));
+    cluster.start_volume_call(A, VOLUME, VolumeCall::Command(command));
+    let is_stored =
+        |world: &World, member| world.get_adopted_config(member).is_some_and(|it| it.is_deleted);
+    cluster.run_until(TIMEOUT, |world| members.iter().all(|member| is_stored(world, *member)));
+    cluster.run_for(from_millis(100));
+    cluster.crash(A);
+    [B, C].into_iter().for_each(|node| cluster.copy_directory(node));
+    cluster.remove_all_rules();
+    cluster.restore_all();
+    cluster.run_for(from_millis(60_000));
+    let is_removed = members.iter().all(|member| cluster.get_progress(*member).is_none());
+    assert!(is_removed, "the deleted volume keeps its replicas");
+}

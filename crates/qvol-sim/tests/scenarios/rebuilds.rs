@@ -11,7 +11,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const REPLACE_DELAY: Duration = Duration::from_secs(20);
 
 /// The blocks differ, since the model disk stores a run of equal ones as one.
-fn fill_volume(cluster: &mut Cluster, client: ClientIndex, size_bytes: u64) {
+pub fn fill_volume(cluster: &mut Cluster, client: ClientIndex, size_bytes: u64) {
     for start in (0..size_bytes / 512).step_by(512) {
         let request = cluster.submit(client, Access::Write, start..start + 512);
         cluster.finish_write(request);

@@ -266,6 +266,9 @@ fn no_replaced_voter_is_dropped_because_too_many_are_retained() {
             assert!(config.has_voter(outgoing) || config.get_retained(outgoing).is_some());
         }
         assert_eq!(cluster.get_config(VOLUME).retained.len(), 16);
+        let events = &cluster.get_config(VOLUME).events;
+        let is_wait = |description: &str| description.contains("16 replicas are retained");
+        assert!(events.last().is_some_and(|event| is_wait(&event.description)), "{events:?}");
         cluster.write(client, X);
         cluster
             .run_until(REPAIR_TIMEOUT, |world| world.get_config(VOLUME).outgoing_voter.is_none());

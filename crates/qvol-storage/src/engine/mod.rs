@@ -415,7 +415,9 @@ impl<D: Disk> Storage for Engine<D> {
 
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         let payload_bytes = entry.operation.get_payload_bytes() as u64;
-        if payload_bytes > 0 && !self.has_space_for(payload_bytes) {
+        if payload_bytes == 0 {
+            self.check_discard(replica, entry.operation.get_blocks())?;
+        } else if !self.has_space_for(payload_bytes) {
             self.check_overwrite(replica, entry.operation.get_blocks())?;
         }
         self.append_recovered_entry(replica, entry)
@@ -455,8 +457,11 @@ impl<D: Disk> Storage for Engine<D> {
     ) -> Result<(), StorageError> {
         self.admit_changes(replica)?;
         if self.estimate_space().is_full {
-            for run in runs.iter().filter(|run| run.get_payload_bytes() > 0) {
-                self.check_overwrite(replica, run.get_blocks())?;
+            for run in &runs {
+                match run.get_payload_bytes() {
+                    0 => self.check_discard(replica, run.get_blocks())?,
+                    _ => self.check_overwrite(replica, run.get_blocks())?,
+                }
             }
         }
         // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.

@@ -24,11 +24,14 @@ const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Below this many reserves of free space, a guest's `ENOSPC` is a greater risk than its latency.
 const MIN_PACED_RESERVE_COUNT: u64 = 4;
+/// For each step. A hole takes about as long as any short range.
+const MAX_HOLE_COUNT: usize = 32;
 
 struct RunningPunch {
     replica: ReplicaId,
     side: Side,
     byte_ranges: Vec<Range<u64>>,
+    is_hole: bool,
 }
 
 #[derive(Default)]
@@ -167,11 +170,15 @@ impl<D: Disk> Engine<D> {
     fn start_punch(&mut self, step: FreeStep) -> bool {
         while let Some(id) = self.reclaimer.choose_replica() {
             let replica = self.state.get_replica(id);
-            let unused = Side::BOTH.into_iter().find_map(|side| {
-                Some((side, &replica?.unused_blocks[side as usize]))
-                    .filter(|(_, set)| !set.is_empty())
+            let find_side = |sets: &[RangeSet<u64>; 2]| {
+                Side::BOTH.into_iter().find(|side| !sets[*side as usize].is_empty())
+            };
+            let next = replica.and_then(|replica| {
+                let is_hole = find_side(&replica.unused_blocks).is_none();
+                let sets = if is_hole { &replica.discarded_holes } else { &replica.unused_blocks };
+                find_side(sets).map(|side| (side, &sets[side as usize], is_hole))
             });
-            let Some((side, unused)) = unused else {
+            let Some((side, unused, is_hole)) = next else {
                 self.reclaimer.replicas.remove(&id);
                 self.reclaimer.punch_failures.remove(&id);
                 if replica.is_some_and(|replica| replica.has_blocks_to_examine()) {
@@ -179,11 +186,13 @@ impl<D: Disk> Engine<D> {
                 }
                 continue;
             };
-            let ranges = step.take_ranges(
-                unused.iter().map(|blocks| blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES),
-            );
+            let ranges = unused.iter().map(|it| it.start * BLOCK_BYTES..it.end * BLOCK_BYTES);
+            let ranges = match is_hole {
+                true => ranges.take(MAX_HOLE_COUNT).collect(),
+                false => step.take_ranges(ranges),
+            };
             self.reclaimer.running_punch =
-                Some(RunningPunch { replica: id, side, byte_ranges: ranges.clone() });
+                Some(RunningPunch { replica: id, side, byte_ranges: ranges.clone(), is_hole });
             self.reclaimer.is_removal_next = true;
             self.io
                 .start(Purpose::Punch, Request::Punch { file: FileId::Blocks(id, side), ranges });
@@ -212,10 +221,14 @@ impl<D: Disk> Engine<D> {
             self.reclaimer.retry_time = self.now + RETRY_DELAY;
         } else if let Some(replica) = self.state.replicas.get_mut(&punch.replica) {
             for bytes in punch.byte_ranges {
-                let unused_bytes = &mut self.reclaimer.unused_bytes;
-                *unused_bytes = unused_bytes.saturating_sub(bytes.end - bytes.start);
                 let blocks = bytes.start / BLOCK_BYTES..bytes.end / BLOCK_BYTES;
-                replica.unused_blocks[punch.side as usize].remove(blocks);
+                if punch.is_hole {
+                    replica.discarded_holes[punch.side as usize].remove(blocks);
+                } else {
+                    let unused_bytes = &mut self.reclaimer.unused_bytes;
+                    *unused_bytes = unused_bytes.saturating_sub(bytes.end - bytes.start);
+                    replica.unused_blocks[punch.side as usize].remove(blocks);
+                }
             }
             if replica.unused_blocks.iter().all(RangeSet::is_empty) {
                 self.space.request_measurement();

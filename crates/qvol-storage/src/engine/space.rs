@@ -9,7 +9,10 @@ use qvol_core::{DiskSpace, ReplicaId, StorageError};
 
 use super::{Engine, Purpose};
 use crate::{
-    Disk, DiskError, DiskResult, FileId, Request, Response, overlay::Content, replica::MissingPage,
+    Disk, DiskError, DiskResult, FileId, Request, Response,
+    overlay::Content,
+    replica::MissingPage,
+    table::{PAGE_BLOCKS, get_pages},
 };
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
@@ -88,6 +91,33 @@ impl<D: Disk> Engine<D> {
                 self.prefetch_table(id, page);
                 Err(StorageError::Busy)
             }
+        }
+    }
+
+    /// Once half of the reserve is used, refuses a discard that takes a new table page and frees no data.
+    pub(super) fn check_discard(
+        &self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+    ) -> Result<(), StorageError> {
+        let replica = self.state.get_healthy_replica(id).ok_or(StorageError::Unavailable)?;
+        if self.estimate_space().free_bytes >= self.get_reserve_bytes() / 2 {
+            return Ok(());
+        }
+        let has_entries = |pages: Range<u64>| {
+            let blocks = pages.start * PAGE_BLOCKS..pages.end.saturating_mul(PAGE_BLOCKS);
+            replica.summary.find_stored_page(pages.start).is_some_and(|page| page < pages.end)
+                || replica
+                    .overlays
+                    .iter()
+                    .any(|(_, it)| it.blocks.range(blocks.clone()).next().is_some())
+        };
+        let is_aligned =
+            blocks.start.is_multiple_of(PAGE_BLOCKS) && blocks.end.is_multiple_of(PAGE_BLOCKS);
+        if is_aligned || has_entries(get_pages(&blocks)) {
+            Ok(())
+        } else {
+            Err(StorageError::NoSpace)
         }
     }
 

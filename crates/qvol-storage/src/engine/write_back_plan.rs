@@ -141,6 +141,7 @@ impl ExtentPlan {
         }
         let unused_blocks =
             Side::BOTH.map(|side| self.find_unused_blocks(replica, side, pages, &moved_blocks));
+        let holes = Side::BOTH.map(|side| self.find_discarded_holes(replica, side));
         let (mut requests, mut used_blocks) = (Vec::new(), Vec::new());
         self.update_stored_pages(pages);
         for run in writes.chunk_by(|left, right| left.0 == right.0 && left.1 + 1 == right.1) {
@@ -160,6 +161,11 @@ impl ExtentPlan {
             replica.unexamined_blocks.remove(blocks);
         }
         replica.add_unused_blocks(unused_blocks, max_unused_range_count);
+        for (listed, holes) in replica.discarded_holes.iter_mut().zip(holes) {
+            if listed.len() < max_unused_range_count {
+                listed.extend(holes);
+            }
+        }
         requests
     }
 
@@ -230,10 +236,7 @@ impl ExtentPlan {
             return unused;
         }
         if self.summary.stored_pages != 0 {
-            let zeroed_pages = self.zeroed_pages.iter().map(|(pages, _)| pages);
-            unused.extend(
-                zeroed_pages.map(|pages| pages.start * PAGE_BLOCKS..pages.end * PAGE_BLOCKS),
-            );
+            unused.extend(self.list_zeroed_blocks());
         }
         let examined = get_written_back_overlay(replica).list_examined_ranges(self.get_blocks());
         // An examined page that is not stored can have left data only if it was discarded as a whole.
@@ -250,12 +253,32 @@ impl ExtentPlan {
         let indexes: Vec<_> = moved_blocks.iter().cloned().flatten().filter(is_unused).collect();
         let runs = indexes.chunk_by(|left, right| left + 1 == *right);
         unused.extend(runs.map(|run| run[0]..run[0] + run.len() as u64));
+        self.remove_reserved_blocks(replica, side, &mut unused);
+        unused
+    }
+
+    fn find_discarded_holes(&self, replica: &Replica, side: Side) -> RangeSet<u64> {
+        let mut holes = RangeSet::new();
+        if self.summary.stored_pages == 0 && replica.may_have_block_file[side as usize] {
+            holes.extend(self.list_zeroed_blocks());
+            self.remove_reserved_blocks(replica, side, &mut holes);
+        }
+        holes
+    }
+
+    fn list_zeroed_blocks(&self) -> impl Iterator<Item = Range<u64>> {
+        self.zeroed_pages
+            .iter()
+            .map(|(pages, _)| pages.start * PAGE_BLOCKS..pages.end * PAGE_BLOCKS)
+    }
+
+    /// Removes what a later generation has reserved on `side`.
+    fn remove_reserved_blocks(&self, replica: &Replica, side: Side, blocks: &mut RangeSet<u64>) {
         for (_, overlay) in &replica.overlays[1..] {
             list_overlaps(&overlay.reservations, self.get_blocks())
                 .filter(|(_, reserved_side)| *reserved_side == side)
-                .for_each(|(reserved, _)| unused.remove(reserved));
+                .for_each(|(reserved, _)| blocks.remove(reserved));
         }
-        unused
     }
 
     fn push_zeroed_page(&mut self, page: u64, version: LogIndex) {

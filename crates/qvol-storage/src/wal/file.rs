@@ -66,7 +66,14 @@ impl OldWal {
         let old_bytes = if is_usable { ring.capacity } else { self.file_length };
         // The write-back comes before the WAL shrinks, and can add a table page for each block.
         let write_back_bytes = if is_usable && self.has_dirty_changes { 3 * old_bytes } else { 0 };
-        let capacity = choose_wal_bytes(disk, configured_bytes, old_bytes, write_back_bytes)?;
+        let is_new = ring.capacity == 0 && replayed.state.replicas.is_empty();
+        let capacity = match choose_wal_bytes(disk, configured_bytes, old_bytes, write_back_bytes) {
+            // The replicas of a lost WAL are needed for repairs, and only a running node can delete them.
+            Err(OpenError::NotEnoughSpace { free_bytes, .. }) if !is_new => {
+                check_wal_bytes((free_bytes / 2).clamp(MIN_WAL_BYTES, configured_bytes))?
+            }
+            result => result?,
+        };
         if capacity != configured_bytes {
             tracing::warn!(
                 capacity,

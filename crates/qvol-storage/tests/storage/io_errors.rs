@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, time::Duration};
 
-use qvol_core::{BlockContent, Query, Storage, StorageError};
+use qvol_core::{BlockContent, Query, QueryResult, Storage, StorageError};
 use qvol_storage::{
     DiskError, EngineOptions, FileId, Layout, Request, SectorDefect, Side, SimulatedDisk,
 };
@@ -255,7 +255,48 @@ fn failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable()
     assert_eq!(assert_damage(harness.restart(|_| {}), &[]).get_tail(FIRST)[1], entry);
 }
 
+#[test]
+fn block_is_not_corrupt_while_the_whole_device_fails_reads_for_some_seconds() {
+    let mut disk = create_checkpointed().engine.into_disk();
+    disk.lose_power();
+    let is_failing = Cell::new(false);
+    let filter =
+        |request: &Request| fail_if(is_failing.get() && matches!(request, Request::Read { .. }));
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    let expected = harness.read(FIRST, 0..1)[0].version;
+    is_failing.set(true);
+    harness.start_query(0, FIRST, Query::Blocks(2..3));
+    harness.run_for(Duration::from_secs(8));
+    assert!(harness.results.is_empty(), "{:?}", harness.results);
+    is_failing.set(false);
+    harness.run_for(Duration::from_secs(3));
+    let (_, Ok(QueryResult::Blocks(runs))) = harness.results.remove(0) else { panic!("no blocks") };
+    assert_eq!((runs[0].version, runs[0].is_corrupt()), (expected, false));
+}
+
+/// An expected failure. See `journal/bug-intermittent-errors-stall-disk.md`.
+#[test]
+#[should_panic(expected = "the other replica's writes took")]
+fn intermittent_write_errors_of_one_replica_stall_the_others_for_under_3_s() {
+    let mut disk = create_busy_disk();
+    let mut write_count = 0;
+    let filter = |request: &Request| {
+        let is_affected = matches!(request, Request::Write { file: FileId::Blocks(FIRST, _), .. });
+        write_count += u32::from(is_affected);
+        fail_if(is_affected && write_count % 7 == 0)
+    };
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    (0..19).for_each(|index| harness.write(FIRST, 200 + 2 * index..201 + 2 * index, 2));
+    let start_time = harness.now;
+    (2..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
+    let duration = harness.now - start_time;
+    assert!(duration < Duration::from_secs(3), "the other replica's writes took {duration:?}");
+}
+
 repeat_on_mapped_layout! {
+    block_is_not_corrupt_while_the_whole_device_fails_reads_for_some_seconds,
     one_failed_request_at_any_point_of_a_start_costs_nothing,
     unreadable_sector_of_the_wal_costs_at_most_the_blocks_in_it,
     unreadable_block_is_the_only_corrupt_one_of_its_read,

@@ -334,6 +334,29 @@ fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
     assert_eq!(harness.restart(|_| {}).get_tail(SECOND), tail);
 }
 
+/// An expected failure. See `journal/bug-mapped-checkpoint-outgrew-its-reserve.md`.
+#[test]
+#[should_panic(expected = "the checkpoint waits for space")]
+fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system() {
+    let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
+    LAYOUT.set(Layout::Mapped);
+    let mut harness = Harness::create(options);
+    harness.write(FIRST, 0..1, 1);
+    harness.checkpoint();
+    // 3 MiB for each of them, which is within a replica's limit.
+    for replica in (10..14).map(qvol_core::ReplicaId) {
+        harness.create_replica(replica).unwrap();
+        for index in 1..=12 {
+            harness.append_entry(replica, build_entry(index, build_write(0..64, index))).unwrap();
+        }
+    }
+    let used_bytes = harness.get_disk().get_used_bytes();
+    harness.get_disk_mut().set_capacity(used_bytes);
+    harness.request_sync();
+    harness.run_for(Duration::from_secs(30));
+    assert!(harness.get_backlog_bytes() == 0, "the checkpoint waits for space");
+}
+
 #[test]
 fn start_on_a_full_file_system_writes_back_a_long_wal() {
     let (wal_bytes, min_bypass_blocks) = (32 * MIB, u64::MAX);

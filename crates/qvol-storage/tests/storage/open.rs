@@ -66,6 +66,26 @@ fn file_of_another_user_fails_the_start_and_damages_nothing() {
     open_harness(directory.path(), MAY_FORMAT).assert_data(FIRST, 0..4, 1);
 }
 
+#[test]
+fn missing_wal_is_replaced_on_a_disk_with_less_room_than_a_new_directory_needs() {
+    let options = EngineOptions { wal_bytes: 4 << 20, ..EngineOptions::for_simulation() };
+    for free_bytes in [2 << 20, 9 << 20] {
+        let mut harness = Harness::create(options);
+        harness.write(FIRST, 0..4, 1);
+        harness.checkpoint();
+        let mut disk = harness.engine.into_disk();
+        disk.remove_file(FileId::Wal);
+        disk.set_capacity(disk.get_used_bytes() + free_bytes);
+        let mut harness = Harness::open(disk, options);
+        assert!(harness.damaged.contains(&FIRST));
+        harness.assert_data(FIRST, 0..4, 1);
+        harness.delete_replica(FIRST);
+        harness.sync();
+        assert!(!harness.restart(|_| {}).list_replicas().contains(&FIRST));
+    }
+}
+
 repeat_on_mapped_layout! {
+    missing_wal_is_replaced_on_a_disk_with_less_room_than_a_new_directory_needs,
     file_of_another_user_fails_the_start_and_damages_nothing,
 }

@@ -7,7 +7,7 @@ use qvol_storage::{DiskError, EngineOptions, FileId, Request, SimulatedDisk};
 
 use crate::{
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, SECOND, build_zero},
+    harness::{FIRST, Harness, SECOND, build_data, build_zero},
     io_errors::fail_if,
 };
 
@@ -130,4 +130,24 @@ fn allocated_bytes_are_exact_after_whole_pages_are_discarded() {
     harness.apply(FIRST, build_zero(start..start + PAGE_BLOCKS)).unwrap();
     harness.checkpoint();
     assert_eq!(harness.get_allocated_bytes(FIRST), 8 * BLOCK_BYTES);
+}
+
+#[test]
+fn discard_frees_a_large_write_that_a_crash_cut_off_before_its_batch() {
+    let mut harness = Harness::create(EngineOptions::for_simulation());
+    harness.write(FIRST, 0..1, 1);
+    harness.checkpoint();
+    let (used_bytes, data) = (harness.get_disk().get_used_bytes(), build_data(0..64, 2));
+    while !harness.stage_data(FIRST, 1 << 16, &data) {
+        harness.run_step();
+    }
+    let mut harness = harness.restart(|_| {});
+    assert!(harness.get_disk().get_used_bytes() >= used_bytes + (256 << 10));
+    let start_time = harness.now;
+    harness.apply(FIRST, build_zero(1 << 14..1 << 24)).unwrap();
+    harness.checkpoint();
+    assert!(harness.get_disk().get_used_bytes() < used_bytes + (64 << 10));
+    let duration = harness.now - start_time;
+    assert!(duration < Duration::from_secs(5), "the discard of 64 GiB took {duration:?}");
+    harness.assert_data(FIRST, 0..1, 1);
 }

@@ -293,6 +293,17 @@ impl Membership {
                 },
             );
         }
+        if Self::lacks_retention_room(group, learner) {
+            let host = context.directory.get_host_name(learner.node);
+            let description = format!(
+                "the learner on {host} waits until its corrupt blocks are repaired or overwritten, \
+                 because {MAX_RETAINED_COUNT} replicas are retained"
+            );
+            if group.get_config().events.last().is_none_or(|it| it.description != description) {
+                replication.propose_config(context, Some(description), |_| {});
+            }
+            return;
+        }
         let outgoing_voter = self.choose_outgoing_voter(context, group, learner);
         if self.must_await_return(context, group, learner, outgoing_voter) {
             return;
@@ -306,10 +317,7 @@ impl Membership {
         };
         // Without a durable config the learner would have no vote after a power loss.
         let has_config = follower.get_config_version().epoch == group.get_epoch();
-        if has_config
-            && follower.is_complete(context)
-            && has_majority(&next_voters, has_all_writes)
-            && !Self::lacks_retention_room(group, learner)
+        if has_config && follower.is_complete(context) && has_majority(&next_voters, has_all_writes)
         {
             replication.propose_config(context, None, |config| {
                 config.learners.clear();

@@ -183,7 +183,8 @@ impl Replication {
         let member = self.group.get_followers()[follower_index].get_member();
         // The later entries of a member that is behind would look like holes.
         let commit_index = self.log.get_commit_index().min(entry.index);
-        let request = ReplicaRequest::Append { entry, commit_index };
+        let is_space_short = self.group.is_space_short(context);
+        let request = ReplicaRequest::Append { entry, commit_index, is_space_short };
         let is_deferred = self.deferral.get_member() == Some(member);
         let send = if is_deferred { Context::defer } else { Context::send };
         send(context, member.into(), Message::for_member(volume, epoch, member, request));

@@ -40,3 +40,7 @@ By reasoning: vouching for every TCP writer after a crash too. After a power los
 
 The record of a clean stop kept dead writers, and was [replaced](bug-client-records-never-expire.md) by evidence from the client's kernel. The claim above that no rule satisfies both was wrong.
 Any writer can be displaced while its node is down, and is then fenced.
+
+An independent model-run test of the operator's tools found the same loss through an upgrade, because earlier releases saved no connections. A node without that file now takes the
+half-closed connections to its listener from the kernel. Each stands for every client at its address, so after that one start a dead guest can keep the role while an idle neighbour has not reconnected.
+The test is `writer_role.idle_tcp_guest_without_saved_connections`.

@@ -18,6 +18,11 @@ pub struct RequestHeader {
 }
 
 impl RequestHeader {
+    /// Whether the request may change the volume.
+    pub fn is_write(&self) -> bool {
+        matches!(self.command_type, CMD_WRITE | CMD_TRIM | CMD_WRITE_ZEROES)
+    }
+
     /// Returns `None` if `bytes` is shorter than a header.
     fn parse(bytes: &[u8]) -> Result<Option<Self>, ProtocolError> {
         let Some(mut bytes) = bytes.get(..REQUEST_HEADER_BYTES) else { return Ok(None) };
@@ -123,21 +128,30 @@ impl Session {
 
     /// Whether the undecoded part of `input` is complete requests followed by NBD_CMD_DISC.
     pub fn has_queued_disconnect(&self, input: &Input) -> bool {
+        self.list_queued_headers(input).any(|header| header.command_type == CMD_DISC)
+    }
+
+    /// Whether `input` holds a write, or the rest of one, before any NBD_CMD_DISC.
+    pub fn has_queued_write(&self, input: &Input) -> bool {
+        let queued = self.list_queued_headers(input).take_while(|it| it.command_type != CMD_DISC);
+        self.partial_write.into_iter().chain(queued).any(|header| header.is_write())
+    }
+
+    fn list_queued_headers<'a>(
+        &self,
+        input: &'a Input,
+    ) -> impl Iterator<Item = RequestHeader> + 'a {
         let mut unread = input.get_unread();
         let mut payload_bytes = match self.partial_write {
             Some(header) => header.get_payload_bytes() - input.payload.len() as u64,
             None => input.skip_bytes,
         };
-        while let Some(rest) = unread.get(payload_bytes as usize..)
-            && let Ok(Some(header)) = RequestHeader::parse(rest)
-        {
-            if header.command_type == CMD_DISC {
-                return true;
-            }
-            unread = &rest[REQUEST_HEADER_BYTES..];
-            payload_bytes = header.get_payload_bytes();
-        }
-        false
+        std::iter::from_fn(move || {
+            let rest = unread.get(payload_bytes as usize..)?;
+            let header = RequestHeader::parse(rest).ok()??;
+            (unread, payload_bytes) = (&rest[REQUEST_HEADER_BYTES..], header.get_payload_bytes());
+            Some(header)
+        })
     }
 
     fn continue_write(&mut self, header: RequestHeader, input: &mut Input) -> Decoded {

@@ -24,4 +24,4 @@ pub use error::ConnectionError;
 pub use keepalive::set_silence_timeout;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links, Router};
 pub use pending::PendingConnections;
-pub use tcp_info::{read_drop_count, read_tcp_info};
+pub use tcp_info::{limit_retransmit_interval, read_drop_count, read_tcp_info};

@@ -3,6 +3,7 @@
 use std::{
     io,
     os::fd::{AsFd, AsRawFd},
+    time::Duration,
 };
 
 #[expect(unsafe_code)]
@@ -29,6 +30,21 @@ pub fn read_drop_count(socket: impl AsFd) -> io::Result<u32> {
         libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, value, &mut length)
     } {
         0 => Ok(counters[libc::SK_MEMINFO_DROPS as usize]),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Limits the backoff of retransmissions and of window probes. Fails before Linux 6.15.
+#[expect(unsafe_code)]
+pub fn limit_retransmit_interval(socket: impl AsFd, interval: Duration) -> io::Result<()> {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let millis = interval.as_millis() as libc::c_int;
+    let (descriptor, value) = (socket.as_fd().as_raw_fd(), (&raw const millis).cast());
+    let length = size_of_val(&millis) as libc::socklen_t;
+    // SAFETY: the kernel reads `length` bytes of `millis`.
+    match unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) }
+    {
+        0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
 }

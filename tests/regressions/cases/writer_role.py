@@ -222,6 +222,26 @@ def idle_tcp_guest_outlasts_old_connection_in_kernel():
 
 
 @register_case()
+def idle_tcp_guest_without_saved_connections():
+    """Earlier releases did not save them, so this is the start after an upgrade."""
+    cluster = DevCluster()
+    cluster.create_volume()
+    guest = Qemu(cluster.get_qemu_arguments("--node node1 --tcp"))
+    guest.complete_io("aio_write 0 4k")
+    time.sleep(1)
+    cluster.stop_nodes("node1")
+    [path] = (cluster.directory / "state/node1").glob("*/nbd-connections")
+    path.unlink()
+    cluster.start_nodes("node1")
+    outcome = cluster.try_write_block("node2", timeout=8)
+    output = guest.run_io("aio_write 0 4k")
+    check_promise(
+        outcome != "done" and is_successful(output),
+        f"a rival's write gave {outcome}, and the guest's {output!r}",
+    )
+
+
+@register_case()
 def second_guest_with_same_options_on_other_node():
     cluster = DevCluster()
     cluster.create_volume()

@@ -194,6 +194,7 @@ impl Connection {
         let Phase::Serving(requests) = &self.phase else { return false };
         let is_finishing = match requests.wait {
             Wait::Disconnect => requests.has_writes(),
+            _ if self.is_draining => self.has_unfinished_writes(),
             _ => self.stream.has_hung_up(),
         };
         let is_changed =
@@ -202,6 +203,12 @@ impl Connection {
             node.set_finishing_writes(requests.id, is_finishing);
         }
         is_changed
+    }
+
+    /// Whether a write is pending, or waits in the input.
+    fn has_unfinished_writes(&self) -> bool {
+        self.get_requests()
+            .is_some_and(|it| it.has_writes() || it.session.has_queued_write(&self.input))
     }
 
     /// Another connection of `client` has asked for the volume, and may replace this one.
@@ -267,6 +274,9 @@ impl Connection {
             let received_bytes = self.stream.receive(self.input.get_receive_buffer())?;
             budget.charge_call(received_bytes);
             self.turn_bytes += received_bytes;
+            if let Phase::Serving(requests) = &mut self.phase {
+                requests.has_client_progress |= received_bytes > 0;
+            }
             has_turn = budget.has_room();
             if received_bytes > 0 && self.silence.record_input() {
                 self.report_silence(node, false);
@@ -472,6 +482,7 @@ impl Connection {
                 budget.charge_call(sent_bytes);
                 if let Phase::Serving(requests) = &mut self.phase {
                     requests.probe.record_output(now);
+                    requests.has_client_progress = true;
                 }
             }
             match result {
@@ -510,11 +521,11 @@ impl Connection {
         self.input.release_capacity();
         self.output.release_capacity();
         self.stream.release_capacity();
+        let has_only_reads = self.is_draining && !self.has_unfinished_writes();
         if let Phase::Serving(requests) = &mut self.phase {
             requests.count_second();
             // Nobody could receive the replies, and the volume may never give them.
-            if requests.wait == Wait::Disconnect
-                && !requests.has_writes()
+            if (has_only_reads || (requests.wait == Wait::Disconnect && !requests.has_writes()))
                 && self.stream.probe_close()
             {
                 return Err(CloseReason::Disconnected);

@@ -12,20 +12,27 @@ use std::{
 };
 
 use libc::{
-    BPF_ABS, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LEN, BPF_LSH, BPF_MISC, BPF_RET,
-    BPF_RSH, BPF_TAX, BPF_X,
+    BPF_ABS, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN, BPF_LSH, BPF_MISC,
+    BPF_RET, BPF_RSH, BPF_TAX, BPF_X,
 };
 use socket2::{SockFilter, SockRef};
 
 use super::resets::AddressPair;
 
 /// Values of the column `st` in `/proc/net/tcp`.
+const FIN_WAIT_1: u8 = 4;
 pub const FIN_WAIT_2: u8 = 5;
 pub const TIME_WAIT: u8 = 6;
 
+/// An opcode, the instructions to skip if a comparison fails, and an operand.
+type Instruction = (u32, u8, u32);
+const LOAD_FLAGS: Instruction = (BPF_LD | BPF_B | BPF_ABS, 0, 13);
+const DROP: Instruction = (BPF_RET, 0, 0);
+const ACCEPT: Instruction = (BPF_RET, 0, u32::MAX);
+
 /// This kernel's TCP connections.
 pub struct KernelConnections {
-    states: BTreeMap<(String, String), u8>,
+    states: BTreeMap<AddressPair, u8>,
 }
 
 impl KernelConnections {
@@ -34,32 +41,52 @@ impl KernelConnections {
         let text = String::from_iter(["tcp", "tcp6"].map(read_file).into_iter().flatten());
         let parse_line = |line: &str| {
             let mut fields = line.split_whitespace().skip(1);
-            let addresses = (fields.next()?.to_owned(), fields.next()?.to_owned());
+            let addresses = (parse_address(fields.next()?)?, parse_address(fields.next()?)?);
             Some((addresses, u8::from_str_radix(fields.next()?, 16).ok()?))
         };
         Self { states: text.lines().filter_map(parse_line).collect() }
     }
 
-    pub fn find_state(&self, (local, remote): AddressPair) -> Option<u8> {
-        self.states.get(&(format_address(local), format_address(remote))).copied()
+    pub fn find_state(&self, pair: AddressPair) -> Option<u8> {
+        let remove_scope = |address: SocketAddr| SocketAddr::new(address.ip(), address.port());
+        self.states.get(&(remove_scope(pair.0), remove_scope(pair.1))).copied()
+    }
+
+    /// Returns the connections to `listener` that only this side has closed.
+    pub fn list_half_closed(&self, listener: SocketAddr) -> impl Iterator<Item = AddressPair> {
+        let is_own = move |local: SocketAddr| {
+            local.port() == listener.port()
+                && (listener.ip().is_unspecified() || local.ip() == listener.ip())
+        };
+        let own = self.states.iter().filter(move |((local, _), state)| {
+            is_own(*local) && [FIN_WAIT_1, FIN_WAIT_2].contains(state)
+        });
+        own.map(|(pair, _)| *pair)
     }
 }
 
-fn format_address(address: SocketAddr) -> String {
-    let octets = match address.ip() {
-        IpAddr::V4(ip) => ip.octets().to_vec(),
-        IpAddr::V6(ip) => ip.octets().to_vec(),
+/// `text` has the address as hexadecimal words in this machine's byte order, a colon and the port.
+fn parse_address(text: &str) -> Option<SocketAddr> {
+    let (words, port) = text.split_once(':')?;
+    let value = u128::from_str_radix(words, 16).ok()?;
+    let get_word = |index: usize| ((value >> (32 * index)) as u32).to_ne_bytes();
+    let ip = match words.len() {
+        8 => IpAddr::from(get_word(0)),
+        _ => IpAddr::from(<[u8; 16]>::try_from([3, 2, 1, 0].map(get_word).as_flattened()).ok()?),
     };
-    let words = octets.as_chunks().0.iter().map(|it| format!("{:08X}", u32::from_ne_bytes(*it)));
-    format!("{}:{:04X}", String::from_iter(words), address.port())
+    Some(SocketAddr::new(ip, u16::from_str_radix(port, 16).ok()?))
+}
+
+/// Makes `socket` drop and count each SYN. It would otherwise take a new connection from the listener.
+pub fn drop_syns(socket: &OwnedFd) -> io::Result<()> {
+    attach_filter(socket, &[LOAD_FLAGS, (BPF_JMP | BPF_JSET, 1, 0x02), DROP, ACCEPT])
 }
 
 /// Makes `socket` drop and count each ACK without data, which it would answer with a reset. A request
 /// or a FIN still gets its reset.
 pub fn drop_bare_acks(socket: &OwnedFd) -> io::Result<()> {
-    // Each is an opcode, the instructions to skip if a comparison fails, and an operand.
     let instructions = [
-        (BPF_LD | BPF_B | BPF_ABS, 0, 13), // The TCP flags.
+        LOAD_FLAGS,
         (BPF_JMP | BPF_JEQ, 7, 0x10),
         (BPF_LD | BPF_B | BPF_ABS, 0, 12), // The header's length.
         (BPF_ALU | BPF_RSH, 0, 4),
@@ -67,12 +94,15 @@ pub fn drop_bare_acks(socket: &OwnedFd) -> io::Result<()> {
         (BPF_MISC | BPF_TAX, 0, 0),
         (BPF_LD | BPF_LEN, 0, 0),
         (BPF_JMP | BPF_JEQ | BPF_X, 1, 0),
-        (BPF_RET, 0, 0),
-        (BPF_RET, 0, u32::MAX),
+        DROP,
+        ACCEPT,
     ];
-    let filter =
-        instructions.map(|(code, skip, value)| SockFilter::new(code as u16, 0, skip, value));
-    SockRef::from(socket).attach_filter(&filter)
+    attach_filter(socket, &instructions)
+}
+
+fn attach_filter(socket: &OwnedFd, instructions: &[Instruction]) -> io::Result<()> {
+    let build = |&(code, skip, value): &Instruction| SockFilter::new(code as u16, 0, skip, value);
+    SockRef::from(socket).attach_filter(&Vec::from_iter(instructions.iter().map(build)))
 }
 
 #[cfg(test)]
@@ -80,6 +110,17 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    #[cfg(target_endian = "little")]
+    fn addresses_of_both_families_parse() {
+        for (text, expected) in [
+            ("0100007F:2A39", "127.0.0.1:10809"),
+            ("B80D0120000000000000000001000000:0050", "[2001:db8::1]:80"),
+        ] {
+            assert_eq!(parse_address(text), expected.parse().ok());
+        }
+    }
 
     #[test]
     fn the_kernel_shows_whether_a_client_has_closed_its_end() {

@@ -16,6 +16,7 @@ mod stream;
 mod turns;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, VecDeque},
     io, mem,
     net::TcpListener,
@@ -45,6 +46,7 @@ use self::{
     listener::{Accepted, Listener, ListenerSocket},
     origin::OriginLookups,
     probe::PROBE_POLL_INTERVAL,
+    requests::Requests,
     resets::Resets,
     silence::MIN_CHECK_INTERVAL,
     turns::Turns,
@@ -333,21 +335,27 @@ impl Clients {
         }
     }
 
-    /// Returns one stalled connection to close for each that is starved of memory.
+    /// Returns one stalled connection to close for each that is starved of memory, if that helps it.
     fn select_evictions(&self) -> Vec<usize> {
         let serving = (self.connections.iter())
             .filter_map(|(index, connection)| Some((index, connection.get_requests()?)));
-        let starved =
-            serving.clone().filter(|(_, requests)| requests.find_starved_bytes().is_some());
+        let starved = serving.clone().filter_map(|(_, it)| Some((it, it.find_starved_bytes()?)));
         let mut stalled = Vec::from_iter(
             serving.filter(|(_, requests)| requests.get_stalled_seconds() >= MIN_EVICTION_SECONDS),
         );
         // Those that wait for their volumes go last, and only if the whole budget stays short.
         let is_host_full =
-            starved.clone().any(|(_, it)| it.get_starved_seconds() >= MIN_EVICTION_SECONDS);
+            starved.clone().any(|(it, _)| it.get_starved_seconds() >= MIN_EVICTION_SECONDS);
         stalled.retain(|(_, requests)| is_host_full || requests.is_idle());
-        stalled.sort_by_key(|(_, requests)| !requests.is_idle());
-        stalled.into_iter().take(starved.count()).map(|(index, _)| index).collect()
+        stalled.sort_by_key(|(_, it)| (!it.is_idle(), Reverse(it.account.get_held_bytes())));
+        let select_victim = |(Requests { account, .. }, bytes): (&Requests, usize)| {
+            let (is_host_full, key) = (account.is_host_full(bytes), account.get_volume_key());
+            let position = stalled
+                .iter()
+                .position(|(_, it)| is_host_full || it.account.get_volume_key() == key)?;
+            Some(stalled.remove(position).0)
+        };
+        starved.filter_map(select_victim).collect()
     }
 
     pub fn check_clients(&mut self, check: ClientCheck, node: &mut Gateway) {

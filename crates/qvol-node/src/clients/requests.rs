@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qvol_core::{
     BLOCK_SIZE, ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics,
-    Segment,
+    Segment, flow::MAX_LIGHT_BYTES,
 };
 use qvol_nbd::{
     Command, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
@@ -50,7 +50,8 @@ impl LivenessCheck {
     }
 
     fn decide_admission(self, account: &Account, bytes: usize) -> Verdict {
-        let is_locked_out = account.needs_reserve(bytes) && account.is_reserve_locked();
+        let is_locked_out = account.has_predecessor(bytes)
+            || (account.needs_reserve(bytes) && account.is_reserve_locked());
         match self.is_missing(account, bytes) {
             true if self == Self::Due => Verdict::CheckLiveness,
             false if account.can_admit(bytes) && !is_locked_out => Verdict::Admit,
@@ -90,8 +91,11 @@ pub struct Requests {
     /// The volume was deleted before the handshake, so every request fails.
     is_deleted: bool,
     liveness_check: LivenessCheck,
-    /// For how long the connection has held more than a regular request and completed none.
+    /// For how long the connection has completed no request, while it has held more than a regular one,
+    /// or its client has neither read nor sent what it holds.
     stalled_seconds: u32,
+    /// The client has read or sent something in this second.
+    pub has_client_progress: bool,
     /// For how long the next request has found the whole budget short.
     starved_seconds: u32,
 }
@@ -110,6 +114,7 @@ impl Requests {
             is_deleted,
             liveness_check: if is_deleted { LivenessCheck::Needless } else { LivenessCheck::Due },
             stalled_seconds: 0,
+            has_client_progress: false,
             starved_seconds: 0,
         }
     }
@@ -124,9 +129,7 @@ impl Requests {
     }
 
     pub fn has_writes(&self) -> bool {
-        let is_write =
-            |command_type| !matches!(command_type, wire::CMD_READ | wire::CMD_BLOCK_STATUS);
-        self.pending.iter().any(|(_, pending)| is_write(pending.header.command_type))
+        self.pending.iter().any(|(_, pending)| pending.header.is_write())
     }
 
     /// Whether a request that is charged `bytes` can start, or can start its liveness check.
@@ -150,7 +153,9 @@ impl Requests {
         // The rest waits for the client: unsent replies, and a request that is partly received.
         let client_bytes = self.account.get_held_bytes().saturating_sub(charges.clone().sum());
         let is_oversized = charges.fold(client_bytes, usize::max) > MAX_REGULAR_REQUEST_BYTES;
-        self.stalled_seconds = if is_oversized { self.stalled_seconds + 1 } else { 0 };
+        let is_paused =
+            !std::mem::take(&mut self.has_client_progress) && client_bytes > MAX_LIGHT_BYTES;
+        self.stalled_seconds = if is_oversized || is_paused { self.stalled_seconds + 1 } else { 0 };
         let is_starved = self.find_starved_bytes().is_some_and(|it| self.account.is_host_full(it));
         self.starved_seconds = if is_starved { self.starved_seconds + 1 } else { 0 };
         if self.liveness_check == LivenessCheck::Passed {
@@ -168,6 +173,8 @@ impl Requests {
 
     pub fn update_account(&mut self, output: &Output) {
         self.account.set_held_bytes(self.charged_bytes + output.len());
+        let waiting_bytes = if let Wait::Budget(bytes) = self.wait { Some(bytes) } else { None };
+        self.account.set_waiting_request(waiting_bytes);
     }
 
     /// Starts the requests in `input` that the budget admits, and sets `wait`.
@@ -281,6 +288,7 @@ impl Requests {
         let PendingRequest { header, start_time, charged_bytes, .. } =
             self.pending.remove(cookie as usize);
         self.charged_bytes -= charged_bytes;
+        self.account.record_latency(charged_bytes, now - start_time);
         if let Some(metrics) = select_metrics(metrics, &header) {
             if result.is_ok() {
                 metrics.latency.record(now - start_time);

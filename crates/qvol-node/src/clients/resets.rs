@@ -27,7 +27,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::half_closed::{FIN_WAIT_2, KernelConnections, TIME_WAIT, drop_bare_acks};
+use super::half_closed::{FIN_WAIT_2, KernelConnections, TIME_WAIT, drop_bare_acks, drop_syns};
 
 pub const CONNECTION_FILE: &str = "nbd-connections";
 
@@ -37,6 +37,8 @@ const MAX_ATTEMPT_COUNT: usize = 128;
 const MAX_LOST_COUNT: usize = 8192;
 /// By then the client's default keepalive has ended the connection.
 const RESET_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
+/// A client that needs no reset is forgotten after this many attempts without an answer.
+const MAX_UNANSWERED_COUNT: u8 = 10;
 const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The local and the remote address of a connection.
@@ -51,7 +53,7 @@ pub fn get_address_pair(socket: impl AsFd) -> Option<AddressPair> {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Record {
     pair: AddressPair,
-    /// Only for a client with an ID.
+    /// Only for a client with an ID. Without an ID, it stands for every client at that address.
     owner: Option<(ClientId, VolumeSelector)>,
     /// The client's kernel has acknowledged the close.
     is_half_closed: bool,
@@ -70,6 +72,7 @@ struct LostConnection {
     /// It has an owner, and this kernel may still have its end.
     is_in_kernel: bool,
     client_state: ClientState,
+    unanswered_count: u8,
 }
 
 impl Table {
@@ -80,6 +83,7 @@ impl Table {
                 attempted_at: None,
                 is_in_kernel: record.owner.is_some(),
                 client_state: ClientState::Unknown,
+                unanswered_count: 0,
                 record,
             };
             self.lost.insert(lost.record.pair, lost);
@@ -103,13 +107,20 @@ impl Table {
     }
 
     fn finish_attempt(&mut self, pair: AddressPair, socket: OwnedFd) {
-        // The client's kernel has answered that it has no such connection.
-        if sockopt::socket_error(&socket) == Ok(Err(Errno::CONNREFUSED)) {
+        let Some(lost) = self.lost.get_mut(&pair) else { return };
+        let has_dropped = read_drop_count(&socket).is_ok_and(|count| count > 0);
+        if lost.record.is_half_closed {
+            (lost.client_state, lost.unanswered_count) = match has_dropped {
+                true => (ClientState::Running, 0),
+                false => (ClientState::Unknown, lost.unanswered_count + 1),
+            };
+        }
+        // The client's kernel has answered that it has no such connection, or has reused its port.
+        if sockopt::socket_error(&socket) == Ok(Err(Errno::CONNREFUSED))
+            || (has_dropped && !lost.record.is_half_closed)
+            || lost.unanswered_count >= MAX_UNANSWERED_COUNT
+        {
             self.lost.remove(&pair);
-        } else if let Some(lost) = self.lost.get_mut(&pair).filter(|it| it.record.is_half_closed) {
-            let has_answer = read_drop_count(&socket).is_ok_and(|count| count > 0);
-            lost.client_state =
-                if has_answer { ClientState::Running } else { ClientState::Unknown };
         }
     }
 
@@ -167,7 +178,10 @@ impl Resets {
         client: &ClientId,
         is_volume: impl Fn(&VolumeSelector) -> bool,
     ) -> ClientState {
-        let is_own = |(owner, volume): &(_, _)| owner == client && is_volume(volume);
+        let is_own = |(owner, volume): &(ClientId, _)| match owner.has_id() {
+            true => owner == client && is_volume(volume),
+            false => owner.is_on_same_machine(client),
+        };
         let table = lock_table(&self.table);
         let own = table.lost.values().filter(|lost| lost.record.owner.as_ref().is_some_and(is_own));
         let states = own.map(|lost| lost.client_state).filter(|it| *it != ClientState::Unknown);
@@ -182,7 +196,10 @@ fn run_resets(
     changes: &Receiver<()>,
 ) {
     let mut saved_records = path.map(load_records).unwrap_or_default();
-    saved_records.iter().for_each(|record| lock_table(table).add_lost(record.clone()));
+    let unsaved = (!path.is_some_and(Path::exists)).then(|| list_unsaved_records(listener));
+    for record in saved_records.iter().cloned().chain(unsaved.into_iter().flatten()) {
+        lock_table(table).add_lost(record);
+    }
     let (mut attempts, mut next_attempt_time) = (Vec::new(), Instant::now());
     loop {
         let now = Instant::now();
@@ -232,8 +249,9 @@ fn send_syn(listener: &TcpListener, record: &Record) -> io::Result<OwnedFd> {
     let family = if local.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
-    if record.is_half_closed {
-        drop_bare_acks(&socket)?;
+    match record.is_half_closed {
+        true => drop_bare_acks(&socket)?,
+        false => drop_syns(&socket)?,
     }
     sockopt::set_socket_reuseaddr(&socket, true)?;
     sockopt::set_socket_reuseport(&socket, true)?;
@@ -245,6 +263,16 @@ fn send_syn(listener: &TcpListener, record: &Record) -> io::Result<OwnedFd> {
         Ok(()) | Err(Errno::INPROGRESS) => Ok(socket),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Earlier releases saved no connections.
+fn list_unsaved_records(listener: &TcpListener) -> Vec<Record> {
+    let Ok(address) = listener.local_addr() else { return Vec::new() };
+    let build_record = |pair: AddressPair| {
+        let owner = ClientId::Remote { address: pair.1.ip().to_canonical(), label: None };
+        Record { pair, owner: Some((owner, VolumeSelector::default())), is_half_closed: false }
+    };
+    KernelConnections::read_table().list_half_closed(address).map(build_record).collect()
 }
 
 fn load_records(path: &Path) -> Vec<Record> {

@@ -2,7 +2,7 @@
 
 use std::{io, os::fd::AsFd, time::Duration};
 
-use qvol_transport::{read_tcp_info, set_silence_timeout};
+use qvol_transport::{limit_retransmit_interval, read_tcp_info, set_silence_timeout};
 use rustix::net::sockopt;
 
 /// The shortest that Linux allows.
@@ -14,6 +14,8 @@ pub const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
     set_silence_timeout(socket, CLOSE_TIMEOUT)?;
+    // A closed window gets no keepalive, only probes with a backoff of up to two minutes.
+    limit_retransmit_interval(socket, KEEPALIVE_INTERVAL).ok();
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?)
 }
@@ -48,7 +50,8 @@ impl SilenceMonitor {
             Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
         // A closed window is probed at growing intervals, and one probe may still be on its way.
         let is_unanswered = info.tcpi_probes >= 2 || info.tcpi_retransmits >= 1;
-        let is_silent = quiet_time >= timeout && is_unanswered;
+        // Before Linux 6.15 the next of those may be minutes away.
+        let is_silent = quiet_time >= timeout && (is_unanswered || quiet_time >= CLOSE_TIMEOUT);
         // The user timeout would also end a connection whose window stays closed.
         let is_paused = info.tcpi_backoff > 0 && !is_unanswered;
         if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {

@@ -104,7 +104,7 @@ pub enum FenceKind {
     /// A former writer.
     #[default]
     Displaced,
-    /// A former writer whose guest has migrated, so that no further client inherits the fence.
+    /// A former writer whose guest has migrated. Nobody inherits the fence while that guest has the role.
     Migrated,
     /// The client never wrote, and may be the target of a fenced client's migration.
     Inherited,

@@ -186,3 +186,15 @@ fn an_idle_guest_yields_to_a_migration_and_not_to_a_second_start() {
         });
     }
 }
+
+#[test]
+fn a_source_that_outlives_its_target_passes_its_fence_on() {
+    run_scenario_with(build_options(), |cluster| {
+        start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+        let first_target = start_writer(cluster, B, build_qemu(B, Origin::Migration));
+        cluster.remove_client(first_target);
+        cluster.run_for(from_millis(1000));
+        let second_target = connect_as(cluster, C, build_qemu(C, Origin::Migration));
+        check_write_is_refused(cluster, second_target);
+    });
+}

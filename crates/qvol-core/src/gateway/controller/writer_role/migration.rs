@@ -56,8 +56,12 @@ fn build_inherited_fence(
     if !client.has_id() || config.writer.as_ref().is_some_and(|it| it.has_client(client)) {
         return None;
     }
+    // If its target has died, a source can be resumed, and can migrate again.
+    let is_target_writing = (config.list_writing_clients().iter())
+        .any(|it| it.get_origin() == Origin::Migration && it.shares_id_with(client));
     let sources = config.fenced_clients.iter().filter(|fence| {
-        matches!(fence.kind, FenceKind::Displaced | FenceKind::Inherited)
+        fence.kind != FenceKind::WritesOnly
+            && !(fence.kind == FenceKind::Migrated && is_target_writing)
             && client.may_be_target_of(&fence.client)
             && is_source(&fence.client)
     });

@@ -52,6 +52,8 @@ pub(crate) struct Context {
     /// The process started with replicas on its disks.
     pub is_restarted: bool,
     pub is_stopping: bool,
+    /// See [`crate::Gateway::is_overloaded`].
+    pub is_overloaded: bool,
     pub events: VecDeque<Event>,
     /// Messages to this gateway, which are handled within the same poll.
     pub loopback: VecDeque<Message>,
@@ -88,7 +90,7 @@ impl Context {
             commit_times: Vec::new(),
             is_restarted: false,
             is_stopping: false,
-
+            is_overloaded: false,
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             deferred: DeferredMessages::default(),

@@ -29,6 +29,11 @@ pub(crate) const READER_SETTLE_TIME: Duration = from_millis(500);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
 
+/// Returns the interval of a thread's ticks.
+pub(crate) fn get_tick_interval(is_overloaded: bool) -> Duration {
+    if is_overloaded { LEASE_INTERVAL } else { SLOW_TICK }
+}
+
 /// Returns how long a lease lasts if its holder counts as failed after `failure_timeout`.
 pub(crate) fn get_lease_duration(failure_timeout: Duration, is_idle: bool) -> Duration {
     failure_timeout + if is_idle { IDLE_LEASE_INTERVAL } else { Duration::ZERO }

@@ -246,6 +246,7 @@ impl Actor for GatewayActor {
         self.gateway.poll();
         self.update_addresses(links);
         self.handle_gateway_events(links);
+        links.set_overloaded(self.gateway.is_overloaded());
         links.flush(instant);
         let client_timeout = self.clients.flush(&mut self.gateway, uptime);
         self.handle.0.count_iteration();

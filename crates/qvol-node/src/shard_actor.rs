@@ -163,6 +163,7 @@ impl<S: Storage> Actor for ShardActor<S> {
             LinkEvent::Down { peer, channel } => self.shard.handle_link_down(peer, channel),
             LinkEvent::Up { .. } => {}
         });
+        links.set_overloaded(self.shard.is_overloaded());
         // Replies go first, because a submission to the disk can block.
         self.shard.start_poll();
         self.monitor.poll_micros.store(self.shard.get_poll_time().as_micros() as u64, Relaxed);

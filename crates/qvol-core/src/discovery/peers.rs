@@ -5,16 +5,18 @@ use std::{
     time::Duration,
 };
 
-use crate::NodeId;
+use crate::{Heartbeat, NodeId, timing::IDLE_LEASE_INTERVAL};
 
 /// Heartbeats come once a second, or every two seconds from an idle host.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Hash)]
 struct Peer {
-    /// When the last heartbeat came, or when the host became a peer.
-    heard_at: Duration,
+    /// The host is down after this time, unless a heartbeat comes.
+    deadline: Duration,
     free_bytes: Option<u64>,
+    /// The last heartbeat to the host had [`Heartbeat::may_skip_next`], and none was skipped since.
+    may_skip_heartbeat: bool,
 }
 
 /// The hosts that share a volume with this node.
@@ -29,17 +31,36 @@ impl Peers {
     pub fn set_nodes(&mut self, nodes: &BTreeSet<NodeId>, now: Duration) {
         self.peers.retain(|node, _| nodes.contains(node));
         for node in nodes {
-            self.peers.entry(*node).or_insert(Peer { heard_at: now, free_bytes: None });
+            self.peers.entry(*node).or_insert(Peer {
+                deadline: now + DOWN_TIMEOUT,
+                free_bytes: None,
+                may_skip_heartbeat: false,
+            });
         }
         if self.is_mass_outage(now) {
             self.mass_outage_at = Some(now);
         }
     }
 
-    pub fn record_heartbeat(&mut self, node: NodeId, free_bytes: u64, now: Duration) {
+    pub fn record_heartbeat(&mut self, node: NodeId, heartbeat: &Heartbeat, now: Duration) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            *peer = Peer { heard_at: now, free_bytes: Some(free_bytes) };
+            peer.deadline =
+                now + DOWN_TIMEOUT + IDLE_LEASE_INTERVAL * heartbeat.may_skip_next.into();
+            peer.free_bytes = Some(heartbeat.free_bytes);
         }
+    }
+
+    pub fn record_sent_heartbeat(&mut self, node: NodeId, may_skip_next: bool) {
+        self.peers.entry(node).and_modify(|peer| peer.may_skip_heartbeat = may_skip_next);
+    }
+
+    /// Returns whether `node` has been told that this heartbeat may be left out.
+    pub fn take_skipped_heartbeat(&mut self, node: NodeId) -> bool {
+        self.peers.get_mut(&node).is_some_and(|peer| std::mem::take(&mut peer.may_skip_heartbeat))
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.peers.len()
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
@@ -47,7 +68,7 @@ impl Peers {
     }
 
     pub fn is_down(&self, node: NodeId, now: Duration) -> bool {
-        self.peers.get(&node).is_some_and(|peer| now > peer.heard_at + DOWN_TIMEOUT)
+        self.peers.get(&node).is_some_and(|peer| now > peer.deadline)
     }
 
     pub fn get_free_bytes(&self, node: NodeId) -> Option<u64> {

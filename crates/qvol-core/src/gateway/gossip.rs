@@ -11,6 +11,7 @@ use crate::{
 /// Each peer gets a heartbeat in one of this many lease rounds, so once a second. A host whose state is
 /// unchanged sends one only with the idle leases.
 pub(super) const HEARTBEAT_ROUNDS: u32 = 4;
+const MIN_REPLACE_DELAY_FOR_SKIPPING: Duration = Duration::from_secs(20);
 /// A node with fewer peers than this may not hear of changes through them, so it also asks random hosts.
 const MIN_PEER_COUNT: usize = 4;
 const RANDOM_HOST_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,7 +35,7 @@ pub(super) fn is_turn_of(node: NodeId, rounds: &RangeInclusive<u64>, round_count
 }
 
 impl Gateway {
-    pub(super) fn send_heartbeats(&mut self, rounds: &RangeInclusive<u64>, is_saving_cpu: bool) {
+    pub(super) fn send_heartbeats(&mut self, rounds: &RangeInclusive<u64>) {
         let host_count = self.context.directory.get_catalog().hosts.len() as u32;
         let random_host_interval = RANDOM_HOST_INTERVAL
             .max(RANDOM_HOST_INTERVAL_PER_HOST * if self.is_host() { host_count } else { 0 });
@@ -53,10 +54,15 @@ impl Gateway {
             (self.gossip.state, self.gossip.state_changed_at) = (state, context.now);
         }
         let has_changed = context.get_elapsed(self.gossip.state_changed_at) < IDLE_LEASE_INTERVAL;
-        let round_count =
-            if has_changed && !is_saving_cpu { HEARTBEAT_ROUNDS } else { IDLE_LEASE_ROUNDS };
+        let round_count = if has_changed && !context.is_overloaded {
+            HEARTBEAT_ROUNDS
+        } else {
+            IDLE_LEASE_ROUNDS
+        };
         for node in peers.iter().filter(|node| is_turn_of(**node, rounds, round_count)) {
-            self.send_heartbeat(*node);
+            if !self.context.peers.take_skipped_heartbeat(*node) || !self.context.is_overloaded {
+                self.send_heartbeat(*node);
+            }
         }
         let context = &mut self.context;
         if peers.len() < MIN_PEER_COUNT
@@ -74,13 +80,18 @@ impl Gateway {
         let disks = self.shards.list_heartbeats(node);
         let is_known = !disks.is_empty() && disks.iter().all(|disk| disk.is_checked);
         let running_disks = self.shards.list_running_disks(context);
+        // A mass outage has to be noticed well within `replace_delay`.
+        let may_skip_next = context.is_overloaded
+            && context.settings.replace_delay >= MIN_REPLACE_DELAY_FOR_SKIPPING;
         let heartbeat = Heartbeat {
+            may_skip_next,
             disks,
             introduction: context.directory.get_own_host().filter(|_| !is_known).cloned(),
             host_digest: context.directory.get_host_digest(),
             is_to_peer: context.peers.contains(node),
             free_bytes: running_disks.map(|(_, disk)| disk.space.free_bytes).sum(),
         };
+        context.peers.record_sent_heartbeat(node, may_skip_next);
         context.send(node, Message::Heartbeat(Box::new(heartbeat)));
     }
 
@@ -122,7 +133,7 @@ impl Gateway {
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeId, heartbeat: &Heartbeat) {
         let context = &mut self.context;
-        context.peers.record_heartbeat(from, heartbeat.free_bytes, context.now);
+        context.peers.record_heartbeat(from, heartbeat, context.now);
         if let Some(host) = &heartbeat.introduction {
             context.directory.merge_host(from, host);
         }

@@ -12,6 +12,7 @@ mod invitations;
 mod local_shards;
 mod lookup;
 mod name_queries;
+mod overload;
 mod path_faults;
 mod resolution;
 mod rivals;
@@ -222,6 +223,11 @@ impl Gateway {
                 }
             }
         }
+    }
+
+    /// Whether the host is short of CPU, and therefore reduces its periodic work.
+    pub fn is_overloaded(&self) -> bool {
+        self.context.is_overloaded
     }
 
     pub fn pop_event(&mut self) -> Option<Event> {

@@ -51,6 +51,7 @@ impl Gateway {
             hosts: context.directory.get_catalog().hosts.clone(),
             stopped_volumes: context.incidents.list_stopped_volumes(),
             witnesses,
+            is_overloaded: context.is_overloaded,
             commit_ages: context
                 .commit_times
                 .iter()

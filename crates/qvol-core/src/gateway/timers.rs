@@ -1,10 +1,11 @@
 //! The gateway's tick and deadlines, and the elections that it starts.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use super::{
     Gateway,
     gossip::{HEARTBEAT_ROUNDS, is_turn_of},
+    overload::OverloadDetector,
 };
 use crate::{
     Epoch, Message, VolumeConfig, VolumeId,
@@ -12,16 +13,14 @@ use crate::{
     flow::SchedulingDelay,
     gateway::candidate::Candidate,
     gateway::controller::Controller,
-    timing::{IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK},
+    timing::{IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK, get_tick_interval},
 };
 
 /// Invitations come from frontends, so their number needs a bound.
 const MAX_CANDIDATE_COUNT: usize = 1 << 16;
-/// In a mass outage and for this long afterwards, a node with at least this scheduling delay sends two
-/// rounds of leases and heartbeats as one. They and their answers are most of the packets, and the hosts
-/// that return need the CPU. At other times a starved controller needs every lease to keep its volumes.
-const RECOVERY_DURATION: Duration = Duration::from_secs(20);
-const MIN_STARVED_DELAY: Duration = Duration::from_millis(3);
+/// From this scheduling delay on, volumes in use get a lease in every round even on an overloaded host.
+/// Only those leases show a member how late this host is, and so lengthen its failure timeout.
+const SEVERE_SCHEDULING_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Timers {
@@ -29,8 +28,10 @@ pub(super) struct Timers {
     next_lease_at: Duration,
     lease_round: u64,
     scheduling_delay: SchedulingDelay,
-    /// The leases and heartbeats of the next round have been sent with the last.
-    is_next_round_sent: bool,
+    overload: OverloadDetector,
+    /// The last turn of idle leases and heartbeats, and how far the clock was behind the uptime then.
+    last_turn: u64,
+    paused_time: Duration,
 }
 
 impl Gateway {
@@ -44,7 +45,10 @@ impl Gateway {
             return;
         }
         self.timers.scheduling_delay.record_lateness(now - self.get_next_tick());
-        self.timers.next_tick_at = now + SLOW_TICK;
+        let (delay, peer_count) = (self.timers.scheduling_delay, self.context.peers.get_count());
+        let is_overloaded = self.timers.overload.update(delay.get_mean(), peer_count, now);
+        self.context.is_overloaded = is_overloaded;
+        self.timers.next_tick_at = now + get_tick_interval(is_overloaded);
         let is_lease_due = now >= self.timers.next_lease_at;
         self.update_shards(false);
         let context = &mut self.context;
@@ -60,7 +64,7 @@ impl Gateway {
         self.frontend.tick(context, is_lease_due);
         self.lookups.is_dirty = true;
         self.recheck_handshakes();
-        self.overlay.set_scheduling_delay(self.timers.scheduling_delay.get_mean());
+        self.overlay.set_scheduling_delay(delay.estimate_delay(is_overloaded));
         self.advance_broadcasts();
         self.advance_calls(None);
         self.run_elections();
@@ -87,19 +91,27 @@ impl Gateway {
         }
     }
 
+    /// Returns the turns that this round serves: one, and more after a pause. The peers' clocks have not
+    /// paused, and another pause as long must not let an idle lease expire.
+    fn take_turns(&mut self) -> RangeInclusive<u64> {
+        let paused_time = self.clock.get_uptime().saturating_sub(self.context.now);
+        let pause = paused_time - std::mem::replace(&mut self.timers.paused_time, paused_time);
+        let missed_count = (2 * pause.as_millis()).div_ceil(LEASE_INTERVAL.as_millis());
+        let first_turn = self.timers.last_turn + 1;
+        self.timers.last_turn += (1 + missed_count).min(IDLE_LEASE_ROUNDS.into()) as u64;
+        first_turn..=self.timers.last_turn
+    }
+
     fn run_lease_round(&mut self, round: u64) {
-        if !std::mem::take(&mut self.timers.is_next_round_sent) {
-            let is_saving_cpu = self.timers.scheduling_delay.get_mean() >= MIN_STARVED_DELAY
-                && self.context.peers.is_replacement_suspended(self.context.now, RECOVERY_DURATION);
-            self.timers.is_next_round_sent = is_saving_cpu;
-            let rounds = round..=round + u64::from(is_saving_cpu);
-            for controller in self.controllers.values_mut() {
-                controller.renew_leases(&mut self.context, |node| {
-                    is_turn_of(node, &rounds, IDLE_LEASE_ROUNDS)
-                });
-            }
-            self.send_heartbeats(&rounds, is_saving_cpu);
+        let turns = self.take_turns();
+        let prefers_idle_leases = self.context.is_overloaded
+            && self.timers.scheduling_delay.get_mean() < SEVERE_SCHEDULING_DELAY;
+        for controller in self.controllers.values_mut() {
+            controller.renew_leases(&mut self.context, prefers_idle_leases, |node| {
+                is_turn_of(node, &turns, IDLE_LEASE_ROUNDS)
+            });
         }
+        self.send_heartbeats(&turns);
         if round.is_multiple_of(HEARTBEAT_ROUNDS.into()) {
             self.update_shards(true);
             self.shard_calls.remove_abandoned(&self.context);

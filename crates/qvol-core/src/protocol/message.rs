@@ -114,6 +114,8 @@ pub struct Heartbeat {
     pub free_bytes: u64,
     /// The sender shares a volume with the receiver, and takes it for down without its heartbeats.
     pub is_to_peer: bool,
+    /// The sender is overloaded, and may leave out its next heartbeat.
+    pub may_skip_next: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

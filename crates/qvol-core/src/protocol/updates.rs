@@ -72,4 +72,6 @@ pub struct GatewayUpdate {
     pub(crate) witnesses: Vec<(NodeId, Vec<DiskPosition>)>,
     /// How long ago each recent write of the gateway's controllers started, and was committed.
     pub(crate) commit_ages: Vec<[Duration; 2]>,
+    /// See [`crate::Gateway::is_overloaded`].
+    pub(crate) is_overloaded: bool,
 }

@@ -13,7 +13,7 @@ use crate::{
     Channel, DiskEvidence, DiskPosition, Endpoint, GatewayUpdate, Incident, MarkerState, Message,
     NodeId, RecordError, ReplicaReply, Reply, Settings, ShardUpdate, Slot, Storage,
     clock::Clock,
-    timing::{HOUSEKEEPING_INTERVAL, SLOW_TICK},
+    timing::{HOUSEKEEPING_INTERVAL, get_tick_interval},
 };
 
 #[derive(Clone, Debug)]
@@ -45,6 +45,7 @@ pub struct Shard<S> {
     /// These leave before other messages, so that the gateway knows of a change before its reply.
     updates: VecDeque<ShardUpdate>,
     marker_state: MarkerState,
+    is_overloaded: bool,
     next_tick_at: Duration,
     next_housekeeping_at: Duration,
 }
@@ -68,6 +69,7 @@ impl<S: Storage> Shard<S> {
             publisher: Publisher::default(),
             updates: VecDeque::new(),
             marker_state: MarkerState::default(),
+            is_overloaded: false,
             next_tick_at: Duration::ZERO,
             next_housekeeping_at: HOUSEKEEPING_INTERVAL,
         };
@@ -86,6 +88,11 @@ impl<S: Storage> Shard<S> {
 
     pub fn get_deadline(&self) -> Duration {
         self.clock.to_uptime(self.next_tick_at.min(self.set.get_deadline()))
+    }
+
+    /// Returns what the gateway last reported of [`crate::Gateway::is_overloaded`].
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
     }
 
     /// Returns for how long polling, instead of sleeping, would shorten a guest's wait.
@@ -234,7 +241,8 @@ impl<S: Storage> Shard<S> {
         if context.now < self.next_tick_at {
             return;
         }
-        (context.needs_update, self.next_tick_at) = (true, context.now + SLOW_TICK);
+        context.needs_update = true;
+        self.next_tick_at = context.now + get_tick_interval(self.is_overloaded);
         self.set.tick();
         self.rollback_check.tick(context);
         let ReplicaSet { disk, replicas, scrubber, .. } = &mut self.set;
@@ -287,7 +295,7 @@ impl<S: Storage> Shard<S> {
 
     fn apply_gateway_update(&mut self, update: GatewayUpdate) {
         let context = &mut self.context;
-        context.hosts = update.hosts;
+        (context.hosts, self.is_overloaded) = (update.hosts, update.is_overloaded);
         context.incidents.set_stopped_elsewhere(update.stopped_volumes);
         let has_commits = !update.commit_ages.is_empty();
         for ages in update.commit_ages {

@@ -17,6 +17,7 @@ const SAMPLE_BYTES: usize = 12 << 10;
 /// At this interval one of the data links whose kernel reports a long round trip carries an echo. On a
 /// lightly used link that figure is mostly the peer's delayed acknowledgement.
 const DELAY_ECHO_INTERVAL: Duration = Duration::from_millis(250);
+const OVERLOADED_INTERVAL_FACTOR: u32 = 5;
 /// A single wait for a CPU can take this many times the mean.
 const CPU_WAIT_FACTOR: u32 = 4;
 /// Ends a connection that a proxy acknowledges and does not forward. As long as for a handshake, and
@@ -33,6 +34,7 @@ pub(super) struct Paths {
     sampled_at: Option<Instant>,
     delay_echo_sent_at: Option<Instant>,
     scheduling_delay: SchedulingDelay,
+    is_overloaded: bool,
     faults: Arc<[PathFault]>,
 }
 
@@ -46,6 +48,7 @@ impl Paths {
             sampled_at: None,
             delay_echo_sent_at: None,
             scheduling_delay: SchedulingDelay::default(),
+            is_overloaded: false,
             faults: Arc::default(),
         }
     }
@@ -64,7 +67,12 @@ impl Paths {
     }
 
     pub fn get_scheduling_delay(&self) -> Duration {
-        self.scheduling_delay.get_mean()
+        self.scheduling_delay.estimate_delay(self.is_overloaded)
+    }
+
+    /// Lengthens the interval of a periodic check on an overloaded host.
+    fn scale_interval(&self, interval: Duration) -> Duration {
+        if self.is_overloaded { interval * OVERLOADED_INTERVAL_FACTOR } else { interval }
     }
 
     /// Returns how much of a round trip the wait of this thread and the peer's for a CPU can explain.
@@ -119,15 +127,21 @@ impl Links {
         &self.paths.faults
     }
 
+    /// Takes [`qvol_core::Gateway::is_overloaded`], which makes checks and probes less frequent.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.paths.is_overloaded = is_overloaded;
+    }
+
     /// Must follow each write.
     pub(super) fn schedule_path_check(&mut self) {
-        self.paths.next_check_time.get_or_insert(self.now + CHECK_INTERVAL);
+        let interval = self.paths.scale_interval(CHECK_INTERVAL);
+        self.paths.next_check_time.get_or_insert(self.now + interval);
     }
 
     pub(super) fn run_path_checks(&mut self) {
         if let Some(due_time) = self.paths.next_check_time.take_if(|time| *time <= self.now) {
             self.paths.scheduling_delay.record_lateness(self.now - due_time);
-            self.paths.selector.set_scheduling_delay(self.paths.scheduling_delay.get_mean());
+            self.paths.selector.set_scheduling_delay(self.paths.get_scheduling_delay());
             self.check_connections();
             self.paths.has_selector_input |= self.paths.selector_deadline.is_some();
         }
@@ -169,14 +183,20 @@ impl Links {
                 }
             }
         }
-        if self.paths.sampled_at.is_none_or(|at| self.now >= at + SAMPLE_INTERVAL)
+        if self
+            .paths
+            .sampled_at
+            .is_none_or(|at| self.now >= at + self.paths.scale_interval(SAMPLE_INTERVAL))
             && let Some((_, index)) = sample_candidates.into_iter().min()
         {
             self.paths.sampled_at = Some(self.now);
             echoes.retain(|other| *other != index);
             self.send_echo(index, SAMPLE_BYTES);
         }
-        if self.paths.delay_echo_sent_at.is_none_or(|at| self.now >= at + DELAY_ECHO_INTERVAL)
+        if self
+            .paths
+            .delay_echo_sent_at
+            .is_none_or(|at| self.now >= at + self.paths.scale_interval(DELAY_ECHO_INTERVAL))
             && let Some((_, index)) = delay_candidates.into_iter().min()
         {
             self.paths.delay_echo_sent_at = Some(self.now);

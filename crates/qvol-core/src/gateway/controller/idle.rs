@@ -2,11 +2,14 @@
 //!
 //! Frequent leases only make a failover fast, and nobody waits for one while no other node's frontend
 //! has the volume open. A member that is asked for the volume cuts its lease to the usual length.
+//!
+//! An overloaded host uses the same leases for volumes in use. Their failover then starts only when a
+//! frontend asks a member for the volume.
 
 use std::time::Duration;
 
-use super::replication::{Follower, Replication};
-use crate::{NodeId, context::Context};
+use super::replication::Replication;
+use crate::{NodeId, context::Context, timing::RETRANSMIT_INTERVAL};
 
 /// How long a volume has to be without work.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
@@ -15,17 +18,25 @@ const IDLE_DELAY: Duration = Duration::from_millis(500);
 pub(super) struct Activity {
     /// When the volume last had work, or a reason for frequent leases.
     active_at: Duration,
+    /// The host is overloaded, so a complete member gets idle leases even if the volume has work.
+    prefers_idle_leases: bool,
 }
 
 impl Activity {
     pub fn new(now: Duration) -> Self {
-        Self { active_at: now }
+        Self { active_at: now, prefers_idle_leases: false }
+    }
+
+    pub fn set_prefers_idle_leases(&mut self, prefers_idle_leases: bool) {
+        self.prefers_idle_leases = prefers_idle_leases;
     }
 
     /// Returns to a lease in every round.
     pub fn record(&mut self, replication: &mut Replication, now: Duration) {
-        if std::mem::replace(&mut self.active_at, now) + IDLE_DELAY <= now {
-            replication.set_idle(false, now);
+        let was_inactive = std::mem::replace(&mut self.active_at, now) + IDLE_DELAY <= now;
+        if was_inactive && !self.prefers_idle_leases {
+            (0..replication.get_group().get_followers().len())
+                .for_each(|index| replication.set_idle(index, false, now));
         }
     }
 
@@ -42,25 +53,35 @@ impl Activity {
             self.record(replication, context.now);
         }
         let followers = replication.get_group().get_followers();
-        let was_idle = followers.iter().all(Follower::is_idle);
         // Only an answer since the last activity shows that a member is still there.
-        let may_idle = context.get_elapsed(self.active_at) >= IDLE_DELAY
+        let is_inactive = context.get_elapsed(self.active_at) >= IDLE_DELAY
             && followers.iter().all(|follower| follower.get_heard_at() > Some(self.active_at));
-        replication.set_idle(may_idle, context.now);
-        for (index, follower) in replication.get_group().get_followers().iter().enumerate() {
-            if !was_idle || is_idle_lease_due(follower.get_member().node) {
+        // Reports show whether a late commit is queued at the members.
+        let may_idle_in_use = self.prefers_idle_leases
+            && is_stable(context, replication)
+            && replication.get_log().get_commit_delay(context) < RETRANSMIT_INTERVAL;
+        for index in 0..followers.len() {
+            let follower = &replication.get_group().get_followers()[index];
+            let (was_idle, node) = (follower.is_idle(), follower.get_member().node);
+            let is_idle = is_inactive || (may_idle_in_use && follower.may_stay_silent(context));
+            replication.set_idle(index, is_idle, context.now);
+            if !(was_idle && is_idle) || is_idle_lease_due(node) {
                 replication.send_lease(context, index);
             }
         }
     }
 }
 
+fn is_stable(context: &Context, replication: &Replication) -> bool {
+    replication.has_progress(context)
+        && !context.is_stopping
+        && !replication.get_group().is_changing_members()
+}
+
 /// Whether the members know all that a lease could tell them.
 fn is_settled(context: &Context, replication: &Replication) -> bool {
     let (group, commit_index) = (replication.get_group(), replication.get_log().get_commit_index());
-    replication.has_progress(context)
-        && !context.is_stopping
-        && !group.is_changing_members()
+    is_stable(context, replication)
         && group.get_followers().iter().all(|follower| {
             follower.is_complete(context) && follower.get_complete_index() >= commit_index
         })

@@ -132,7 +132,7 @@ impl Controller {
 
     /// Whether the lease rounds are the only ticks that the controller needs.
     pub fn is_idle(&self) -> bool {
-        self.get_followers().iter().all(Follower::is_idle)
+        self.get_followers().iter().all(Follower::is_idle) && !self.is_busy()
     }
 
     /// Whether a write is queued or uncommitted.
@@ -636,8 +636,10 @@ impl Controller {
     pub fn renew_leases(
         &mut self,
         context: &mut Context,
+        prefers_idle_leases: bool,
         is_idle_lease_due: impl Fn(NodeId) -> bool,
     ) {
+        self.activity.set_prefers_idle_leases(prefers_idle_leases);
         let is_in_use = self.is_busy() || self.sessions.has_remote(context);
         self.activity.renew_leases(context, &mut self.replication, is_in_use, is_idle_lease_due);
     }

@@ -27,6 +27,8 @@ pub(crate) struct Follower {
     heard_at: Option<Duration>,
     /// The member gets idle leases, and so answers less often.
     is_idle: bool,
+    /// `heard_at` was advanced when the idle leases ended, and no reply has come since.
+    is_heard_at_adjusted: bool,
     pub(super) report: Option<ReplicaReport>,
     is_lost: bool,
     /// From the first to the last intact answer to a lease, since the member last reported its loss.
@@ -50,6 +52,7 @@ impl Follower {
             config_backoff: Backoff::default(),
             heard_at: None,
             is_idle: false,
+            is_heard_at_adjusted: false,
             report: None,
             is_lost: false,
             intact_period: None,
@@ -139,6 +142,7 @@ impl Follower {
 
     /// Takes a reply that accepts this epoch.
     pub(super) fn record_reply(&mut self, context: &mut Context, is_report: bool) {
+        self.is_heard_at_adjusted = false;
         // Other replies come at any time, so they tell something only if they end a long silence.
         if let Some(previous_at) = self.heard_at.replace(context.now).filter(|_| !self.is_idle)
             && (is_report || context.get_elapsed(previous_at) > LEASE_INTERVAL)
@@ -159,7 +163,14 @@ impl Follower {
     pub(super) fn set_idle(&mut self, is_idle: bool, now: Duration) {
         if std::mem::replace(&mut self.is_idle, is_idle) && !is_idle {
             self.heard_at = self.heard_at.map(|at| now.min(at + IDLE_LEASE_INTERVAL));
+            self.is_heard_at_adjusted = true;
         }
+    }
+
+    /// Whether the member needs nothing from a lease, and has answered since its last idle period. Each
+    /// such period excuses a silence, so a dead member must not get a second.
+    pub fn may_stay_silent(&self, context: &Context) -> bool {
+        self.is_complete(context) && !self.is_heard_at_adjusted
     }
 
     pub fn is_full(&self) -> bool {

@@ -55,7 +55,7 @@ impl Log {
     }
 
     /// Returns how long the first uncommitted entry has been the first.
-    pub(super) fn get_commit_delay(&self, context: &Context) -> Duration {
+    pub fn get_commit_delay(&self, context: &Context) -> Duration {
         let since = self.entries.front().map(|pending| pending.appended_at.max(self.committed_at));
         since.map_or(Duration::ZERO, |since| context.get_elapsed(since))
     }

@@ -438,10 +438,9 @@ impl Replication {
         self.group.send_request(context, follower.get_member(), request);
     }
 
-    /// Gives every follower idle leases from now on, or the usual ones.
-    pub fn set_idle(&mut self, is_idle: bool, now: Duration) {
-        let followers = self.group.get_followers_mut().iter_mut();
-        followers.for_each(|follower| follower.set_idle(is_idle, now));
+    /// Gives the follower idle leases from now on, or the usual ones.
+    pub fn set_idle(&mut self, follower_index: usize, is_idle: bool, now: Duration) {
+        self.group.get_followers_mut()[follower_index].set_idle(is_idle, now);
     }
 
     /// Commits the proposed config if a quorum has stored it, and tells the members that it omits.

@@ -31,7 +31,7 @@ pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
 
 /// Returns the interval of a thread's ticks.
 pub(crate) fn get_tick_interval(is_overloaded: bool) -> Duration {
-    if is_overloaded { LEASE_INTERVAL } else { SLOW_TICK }
+    if is_overloaded { LEASE_INTERVAL / 2 } else { SLOW_TICK }
 }
 
 /// Returns how long a lease lasts if its holder counts as failed after `failure_timeout`.

@@ -443,8 +443,8 @@ impl Links {
     }
 
     fn schedule_maintenance(&mut self, time: Instant) {
-        self.next_maintenance_time =
-            self.next_maintenance_time.min(time.max(self.now + MIN_MAINTENANCE_INTERVAL));
+        let earliest_time = self.now + self.paths.scale_interval(MIN_MAINTENANCE_INTERVAL);
+        self.next_maintenance_time = self.next_maintenance_time.min(time.max(earliest_time));
     }
 
     fn run_maintenance(&mut self) {

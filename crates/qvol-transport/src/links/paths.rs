@@ -71,7 +71,7 @@ impl Paths {
     }
 
     /// Lengthens the interval of a periodic check on an overloaded host.
-    fn scale_interval(&self, interval: Duration) -> Duration {
+    pub fn scale_interval(&self, interval: Duration) -> Duration {
         if self.is_overloaded { interval * OVERLOADED_INTERVAL_FACTOR } else { interval }
     }
 

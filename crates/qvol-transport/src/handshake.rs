@@ -20,6 +20,7 @@ use crate::{
 const MAX_BUFFERED_BYTES: usize = 32 << 10;
 
 /// The TLS configs of peer links.
+#[derive(Clone)]
 pub struct PeerConfigs {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,

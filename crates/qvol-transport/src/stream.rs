@@ -52,7 +52,9 @@ struct Session {
 
 pub struct Stream {
     socket: TcpStream,
-    /// Exactly one of `handshake` and `session` is present, until an error.
+    /// Exactly one of `dial`, `handshake` and `session` is present, until an error. A key share costs
+    /// more than a refused dial, so the handshake starts only once TCP has connected.
+    dial: Option<(PeerConfigs, IpAddr)>,
     handshake: Option<Box<Handshake>>,
     session: Option<Box<Session>>,
     partial_record: Vec<u8>,
@@ -68,21 +70,20 @@ pub struct Stream {
 
 impl Stream {
     pub fn connect(address: SocketAddr, configs: &PeerConfigs) -> Result<Self, ConnectionError> {
-        let socket = connect_socket(address)?;
-        let mut client_hello = Vec::new();
-        let handshake = Handshake::start_client(configs, address.ip(), &mut client_hello)?;
-        Ok(Self { unsent: client_hello.into(), ..Self::new(socket, handshake) })
+        let dial = Some((configs.clone(), address.ip()));
+        Ok(Self { dial, ..Self::new(connect_socket(address)?, None) })
     }
 
     pub fn accept(socket: TcpStream, configs: &PeerConfigs) -> Result<Self, ConnectionError> {
         configure_socket(&SockRef::from(&socket))?;
-        Ok(Self::new(socket, Handshake::start_server(configs)?))
+        Ok(Self::new(socket, Some(Handshake::start_server(configs)?)))
     }
 
-    fn new(socket: TcpStream, handshake: Handshake) -> Self {
+    fn new(socket: TcpStream, handshake: Option<Handshake>) -> Self {
         Self {
             socket,
-            handshake: Some(Box::new(handshake)),
+            dial: None,
+            handshake: handshake.map(Box::new),
             session: None,
             partial_record: Vec::new(),
             unsent: Bytes::new(),
@@ -93,7 +94,7 @@ impl Stream {
         }
     }
 
-    /// Ends the session with a relay, and starts one with the host to which that now forwards.
+    /// Sends a ClientHello. That ends any session with a relay, which now forwards to another host.
     pub fn restart_handshake(
         &mut self,
         address: IpAddr,
@@ -148,7 +149,7 @@ impl Stream {
     }
 
     pub fn is_blocked(&self) -> bool {
-        !self.unsent.is_empty()
+        self.dial.is_some() || !self.unsent.is_empty()
     }
 
     /// Whether a message of a volume with a backlog may follow.
@@ -193,8 +194,14 @@ impl Stream {
         Ok((read_bytes, may_hold_more))
     }
 
-    /// Retries the bytes that the socket refused earlier.
-    pub fn write_unsent(&mut self) -> io::Result<()> {
+    /// Starts the handshake of a dial, or retries the bytes that the socket refused earlier.
+    pub fn write_unsent(&mut self) -> Result<(), ConnectionError> {
+        if let Some((configs, address)) = self.dial.take() {
+            return match self.socket.take_error()? {
+                Some(error) => Err(error.into()),
+                None => self.restart_handshake(address, &configs),
+            };
+        }
         self.activity = self.activity.max(Activity::Bytes);
         let written_bytes = write_available(&self.socket, &self.unsent)?;
         self.unsent.advance(written_bytes);

@@ -45,7 +45,6 @@ pub struct Shard<S> {
     /// These leave before other messages, so that the gateway knows of a change before its reply.
     updates: VecDeque<ShardUpdate>,
     marker_state: MarkerState,
-    is_overloaded: bool,
     next_tick_at: Duration,
     next_housekeeping_at: Duration,
 }
@@ -69,7 +68,6 @@ impl<S: Storage> Shard<S> {
             publisher: Publisher::default(),
             updates: VecDeque::new(),
             marker_state: MarkerState::default(),
-            is_overloaded: false,
             next_tick_at: Duration::ZERO,
             next_housekeeping_at: HOUSEKEEPING_INTERVAL,
         };
@@ -92,7 +90,7 @@ impl<S: Storage> Shard<S> {
 
     /// Returns what the gateway last reported of [`crate::Gateway::is_overloaded`].
     pub fn is_overloaded(&self) -> bool {
-        self.is_overloaded
+        self.context.is_overloaded
     }
 
     /// Returns for how long polling, instead of sleeping, would shorten a guest's wait.
@@ -242,7 +240,7 @@ impl<S: Storage> Shard<S> {
             return;
         }
         context.needs_update = true;
-        self.next_tick_at = context.now + get_tick_interval(self.is_overloaded);
+        self.next_tick_at = context.now + get_tick_interval(context.is_overloaded);
         self.set.tick();
         self.rollback_check.tick(context);
         let ReplicaSet { disk, replicas, scrubber, .. } = &mut self.set;
@@ -295,7 +293,7 @@ impl<S: Storage> Shard<S> {
 
     fn apply_gateway_update(&mut self, update: GatewayUpdate) {
         let context = &mut self.context;
-        (context.hosts, self.is_overloaded) = (update.hosts, update.is_overloaded);
+        (context.hosts, context.is_overloaded) = (update.hosts, update.is_overloaded);
         context.incidents.set_stopped_elsewhere(update.stopped_volumes);
         let has_commits = !update.commit_ages.is_empty();
         for ages in update.commit_ages {

@@ -47,6 +47,8 @@ pub(super) struct Context {
     pub latency_samples: Vec<LatencySample>,
     /// The gateway should learn of a change before the next slow tick.
     pub needs_update: bool,
+    /// See [`crate::Gateway::is_overloaded`].
+    pub is_overloaded: bool,
     /// A serial writer is waiting for this shard, or is about to be.
     pub poll_until: Duration,
     outbox: VecDeque<(Endpoint, Message)>,
@@ -74,6 +76,7 @@ impl Context {
             hosts: Arc::default(),
             latency_samples: Vec::new(),
             needs_update: true,
+            is_overloaded: false,
             poll_until: Duration::ZERO,
             outbox: VecDeque::new(),
             loopback: VecDeque::new(),

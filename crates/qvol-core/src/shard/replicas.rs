@@ -238,6 +238,10 @@ impl Replicas {
 
     /// Gives the controller of an idle `volume` one `failure_timeout` to show that it is there.
     pub fn shorten_idle_lease(&mut self, context: &mut Context, volume: VolumeId) {
+        // Most queries then only mean that an answer is late, and each would cost three more packets.
+        if context.is_overloaded {
+            return;
+        }
         for replica in self.values_mut().filter(|it| it.record.volume == volume && it.is_intact()) {
             let address = replica.get_address();
             if replica.lease.shorten_if_idle(context, address.epoch) {

@@ -3,8 +3,8 @@
 //! Frequent leases only make a failover fast, and nobody waits for one while no other node's frontend
 //! has the volume open. A member that is asked for the volume cuts its lease to the usual length.
 //!
-//! An overloaded host uses the same leases for volumes in use. Their failover then starts only when a
-//! frontend asks a member for the volume.
+//! An overloaded host uses the same leases for volumes in use. Their failover can then take
+//! `IDLE_LEASE_INTERVAL` longer.
 
 use std::time::Duration;
 

@@ -401,7 +401,11 @@ impl Attachment {
             return;
         }
         let has_status = self.status_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT);
-        if !has_status {
+        // An overloaded host is most likely late itself.
+        let may_wait = context.is_overloaded
+            && self.epoch.is_some()
+            && context.get_elapsed(self.path_at) < context.settings.failure_timeout;
+        if !has_status && !may_wait {
             context.routes.add_hint(&VolumeLocation::from(&*self.config), context.now);
             // The volume may have moved off every member that this attachment knows.
             let listed = context.directory.get_catalog().volumes.get(&self.config.name);

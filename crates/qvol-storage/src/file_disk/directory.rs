@@ -29,6 +29,13 @@ pub struct Directory {
     pub handle: File,
 }
 
+impl Drop for Directory {
+    fn drop(&mut self) {
+        // A close would leave the lock to the ring's asynchronous teardown, and to any child before its exec.
+        _ = self.handle.unlock();
+    }
+}
+
 impl Directory {
     pub fn open(path: &Path, may_format: bool) -> Result<Self, OpenError> {
         let handle = File::options()
@@ -183,4 +190,22 @@ fn is_out_of_space(error: &io::Error) -> bool {
 pub fn punch_hole(file: &File, offset: u64, length: u64) -> io::Result<()> {
     let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
     Ok(rustix::io::retry_on_intr(|| fallocate(file, flags, offset, length))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropped_directory_is_unlocked_although_its_descriptor_has_a_duplicate() {
+        let temporary = tempfile::TempDir::new().unwrap();
+        let handle = File::open(temporary.path()).unwrap();
+        let _duplicate = handle.try_clone().unwrap();
+        let directory = Directory { path: temporary.path().into(), handle };
+        directory.acquire_lock().unwrap();
+        let other = File::open(temporary.path()).unwrap();
+        assert!(other.try_lock().is_err());
+        drop(directory);
+        other.try_lock().unwrap();
+    }
 }

@@ -121,7 +121,7 @@ impl OpenFile {
 /// Files stay open until they are removed, or until `max_open_count` others were used later. Direct
 /// writes report their own errors, so closing a file loses none.
 pub struct Files {
-    directory: Directory,
+    pub directory: Directory,
     capacity_limit: Option<u64>,
     /// The event loop takes this lock too, so it is never held during a system call.
     open_files: Mutex<HashMap<FileId, Arc<OpenFile>>>,

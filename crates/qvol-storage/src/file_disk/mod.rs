@@ -52,19 +52,20 @@ pub struct FileDisk {
 impl FileDisk {
     pub fn open(path: &Path, options: FileDiskOptions) -> Result<Self, OpenError> {
         let directory = Directory::open(path, options.may_format)?;
+        let files = Arc::new(Files::new(directory, options.capacity_limit));
+        let directory = &files.directory;
         let event_fd = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)
             .map_err(|cause| directory.build_error("creating an eventfd", cause.into()))?;
         let ring = match options.backend {
             Backend::Threads => None,
             Backend::IoUring => Some(
-                Ring::new(&event_fd, &directory.handle)
+                Ring::new(&event_fd, files.clone())
                     .map_err(|cause| directory.build_error("setting up io_uring", cause))?,
             ),
-            Backend::Auto => Ring::new(&event_fd, &directory.handle)
+            Backend::Auto => Ring::new(&event_fd, files.clone())
                 .inspect_err(|error| tracing::info!(%error, "using threads instead of io_uring"))
                 .ok(),
         };
-        let files = Arc::new(Files::new(directory, options.capacity_limit));
         let event_fd = Arc::new(event_fd);
         let workers = Workers::new(files.clone(), event_fd.clone());
         Ok(Self { ring, workers, files, event_fd, completions: VecDeque::new() })

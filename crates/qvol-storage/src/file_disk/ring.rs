@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
     io,
     os::fd::{AsRawFd, OwnedFd},
     sync::{
@@ -42,10 +41,12 @@ struct Operation {
 pub struct Ring {
     ring: IoUring,
     operations: Slab<Operation>,
+    /// Keeps the directory locked while an operation may run.
+    files: Arc<Files>,
 }
 
 impl Ring {
-    pub fn new(event_fd: &OwnedFd, directory_lock: &File) -> io::Result<Self> {
+    pub fn new(event_fd: &OwnedFd, files: Arc<Files>) -> io::Result<Self> {
         let mut builder = IoUring::builder();
         builder.setup_cqsize(COMPLETION_QUEUE_LENGTH).setup_coop_taskrun().setup_taskrun_flag();
         // With deferred task work (Linux 6.1), a completion wakes the thread only through `event_fd`.
@@ -55,8 +56,8 @@ impl Ring {
         ring.submitter().register_eventfd(event_fd.as_raw_fd())?;
         // A ring outlives a killed process until its writes finish. Holding the lock that long
         // keeps those writes from landing after the next process has read the files.
-        ring.submitter().register_files(&[directory_lock.as_raw_fd()])?;
-        Ok(Self { ring, operations: Slab::new() })
+        ring.submitter().register_files(&[files.directory.handle.as_raw_fd()])?;
+        Ok(Self { ring, operations: Slab::new(), files })
     }
 
     /// Queues `request`, or returns it if a worker thread has to run it.
@@ -167,11 +168,14 @@ impl Drop for Ring {
                 Ok(_) if self.ring.completion().len() >= self.operations.len() => break,
                 Ok(_) => {}
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(_) => return std::mem::forget(std::mem::take(&mut self.operations)),
+                Err(_) => {
+                    return std::mem::forget((
+                        std::mem::take(&mut self.operations),
+                        self.files.clone(),
+                    ));
+                }
             }
         }
-        // The ring itself is torn down asynchronously; release the directory's lock now.
-        _ = self.ring.submitter().unregister_files();
     }
 }
 

@@ -147,14 +147,23 @@ fn plain_clients_on_one_frontend_share_the_role_across_its_restart() {
 
 #[test]
 fn a_write_that_a_proxy_held_does_not_replace_a_newer_one() {
+    check_held_write_is_dropped(build_proxied_client(), false, PROMPT);
+}
+
+#[test]
+fn a_write_on_a_guests_silent_connection_does_not_replace_a_newer_one() {
+    check_held_write_is_dropped(build_tcp_guest(1, 10), true, WRITER_TIMEOUT + PROMPT);
+}
+
+fn check_held_write_is_dropped(identity: ClientIdentity, is_silent: bool, max_wait: Duration) {
     for (next_node, is_released) in [(A, false), (B, false), (A, true), (B, true)] {
         run_scenario(|cluster| {
-            let guest = start_writer(cluster, A, build_proxied_client());
-            let old_connection = cluster.hold_connection(guest, false).unwrap();
+            let guest = start_writer(cluster, A, identity);
+            let old_connection = cluster.hold_connection(guest, is_silent).unwrap();
             let old_write = cluster.start_write(guest, X);
             cluster.reconnect_client(guest, next_node);
             let (value, duration) = write_with_resends(cluster, guest, X);
-            assert!(duration < PROMPT);
+            assert!(duration < max_wait, "{duration:?}");
             if is_released {
                 cluster.disconnect_client(guest);
                 cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).has_writer());

@@ -1,0 +1,70 @@
+# Verdicts on changed tests
+
+An independent model-run review, by a reader who made none of these changes. "Right" and "wrong" judge the old test.
+
+## Changes since 63c5d30
+
+| Change | Verdict | Reason, and what holds now |
+|---|---|---|
+| The swarm excused a recovered volume with one voter | Wrong, but the replacement checked nothing | One copy must not acknowledge. A second host now runs, and the write must succeed in 10 s |
+| The swarm reused a dead TCP writer's ID | Right | It hid [a bug](bug-client-records-never-expire.md). Restored with its fix |
+| `write_held_by_a_proxy_…` and two scenarios no longer let a pinned guest write beside its own open connection | Conflicts with one writer | The server [cannot tell](bug-second-connection-from-one-address-refused.md) that from a second guest. The old demand is an expected failure in `ordinary_clients`. No scenario checked a pinned guest's late write any more: `a_write_on_a_guests_silent_connection_…` does |
+| The fifth probe no longer closes a connection | Wrong | It required [a bug](bug-probes-harm-live-connections.md). The replacement ignored the reply's error field, and now checks it |
+| A full mapped disk may refuse overwrites | Right | The expected failure `full_disks.mapped_overwrite_beside_many_replicas` shows it. `full_disks.overwrites.mapped` requires the ordinary case |
+| The torn old checkpoint lost its case with the higher number | Right | That is what a stop leaves. Restored, and it passes |
+| Tails may be sent 6 times, not 2.5, if the other member takes over | Wrong | That controller first receives the tails, and then hands over: 4.7 times. The first case keeps 2.5. The loop itself was not checked, so epochs are now bounded too |
+| The audit's `recover` has `--without-store` and `--allow-single-copy` | Wrong | The first is the new interface. Without the second the command waits for a third voter, which is paused, and the paused node's admin connection expired in 2 of 5 runs. `operations.rs` covers the default |
+| The checker's held write, and its unit test | Wrong | The new rule forbids a superset |
+| `full_resyncs.missed_discard`: 120 s, not 60 | Right in substance | It takes 366 MB, or 44 s at its rate, in 7 of 7 runs. The case now also bounds the bytes to 60 s of that rate, which a busy machine does not change |
+| `full_resyncs.rebuild_from_shared_sources`: 56 MiB, not 48 | Wrong | At 48 the set-up's create is refused for lack of space. Those hosts still fill |
+| The filler file's truncation is synced | Wrong | A fault of the fixture. Seeds, limits and assertions are the same |
+| A migration's rival is QEMU, not a raw client | Wrong | Its older connection is closed, as for any client with an ID. It must still get EPERM after it reconnects |
+| Two migration targets have `-incoming` | Wrong | Real ones do. The [other trace](bug-migration-lifts-fence-after-crash.md) is an expected failure |
+| A missing or unwritable marker causes doubt. Rollback tests rewind it, and fixtures are declared exact | Wrong | It required [a bug](bug-marker-error-admits-restored-backup.md). A rewound marker shows no more than none did, and the `upgrade` cases start old data with no declaration |
+| A full majority fails a write to a new block, not an overwrite. The WAL is resized at once. A bad last batch of format 1 gives a corrupt block. A lost map page needs both copies damaged | Wrong | Each required a bug that is fixed, and asserts the new behaviour as exactly |
+| The simulated operator removes two unusable checkpoints | Wrong | A start must not overwrite what it cannot read. It happens only after that start has failed |
+| Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
+
+## Earlier changes
+
+| # | Change | Verdict | Reason, and what holds now |
+|---|---|---|---|
+| B1 | 0406652: a holder with a WAL gap needs a witness | Right | Restored, and [fixed](bug-holder-with-wal-gap-is-deleted.md) |
+| B2 | a48dfb3: no scenario with full links, and a longer resync | Right | Both restored. They pass, the first with 3.1 ms against 4.3 |
+| B3 | Isolation on a faster device, with slower commits and shorter loads | Right | Loads last 1.5 s again. Commits of 0.2 ms pass. 300 MiB/s is an [expected failure](bug-slow-device-misses-isolation-target.md) |
+| B4 | 3dca56f: `declare-exact` before a deletion is checked | Wrong | With two voters in doubt and no host that knows the commit, nothing may delete data. Every replica must still go |
+| B5 | 6cd942d: rot in both checkpoints, and a move after a clean stop | Wrong | Both copies hold a tail's only blocks, and an earlier start's marker says nothing of this stop. A corrupt read still needs a second host's loss |
+| B6 | 88ed4b5: a migration's 2.5 s leave out the handshake | Right, with one exception | The handshake counts again. Only a plain name that several volumes have had gets 5 s for it, where it had 10: seed 25002460 searched for 3 s |
+| | 20 s for a scrub; `OutOfRange` beside a namesake; gaps are zeroed | Wrong | The first only waits for damage to show. The second needs a request past the opened volume's end. The gaps are terabytes that no client wrote |
+| B7 | 05f2b96: a name may stay refused beside an abandoned successor | Wrong, but the replacement checked nothing | The successor may have newer writes. The operator now deletes it, and the name must then open |
+| B8 | 35ecd19: a fault of its source's disk can undo a recovery | Wrong | One copy cannot survive its disk. Writes and the command [now wait](bug-recovered-volume-acknowledges-one-copy.md) for more. 4 of 6,000 seeds used this |
+| B9 | 6c32e7c: *superseded*, not *failed* | Wrong | A restored source cannot tell a refusal from an undone success. The command must have no effect |
+| B10 | 5242380: the ledger's view of commits and declarations | Wrong | A commit outlives a disk's loss, which is stricter. A declaration that is not durable can be lost |
+| B11 | The audit hangs a disk without waiting for its controller | Wrong | That return backs off for up to 64 s by design. The audit does not always draw the case, so it rests on `hung_shards.rs` and `faults/host_disk.rs` |
+| B12 | The audit runs alone | Wrong | The time bounds assume disks that keep up. What a busy disk showed is D1 |
+| B13 | The recorder drains its socket | Wrong | The wait was in the recorder |
+| B14 | Storage tests wait for a dropped disk's lock | Wrong | A worker may still write. But see D6 |
+| B15 | `qvol check` writes through one connection with an ID | Wrong | Such an export offers no multi-connection. Depth and rate are kept |
+| B16 | A standalone frontend gets 2 s on defective paths | No older test | It is the target for a dead controller |
+| B17 | A slow majority at depth 128 gets 30 s | Right | 10 s is an expected failure, at 24 s. Over 30 s still fails |
+| B18 | Five set-ups | Wrong | Races in the tests. Assertions are the same or stricter |
+| B19 | The soak's limits on growth | Wrong | They counted live replicas and worker threads. The idle limit became stricter. Judged from [the audit's record](audit.md), with no new soak |
+| B20 | Waits after replacements; only live blocks are corrupted | Wrong | The nemesis had taken a majority. The leak that showed has its own case, `space.crashes_during_large_writes` |
+| B21 | A wait for a rotten block's copy; takeovers in 200 ms | Wrong | No other answer is right, and an invitation can be in flight. None of 6,000 seeds needed the first |
+| B22 | The herd's control | Wrong | It bounds the run without admission. The product's limit is unchanged |
+
+Still too loose: any rival excuses EPERM in the simulator, and any planned full disk excuses ENOSPC.
+
+## Intermittent failures
+
+| # | Failure | Cause |
+|---|---|---|
+| D1 | The audit beside a background load | Seed 27 is the [slow scrub](bug-requested-scrub-crawls.md). Seed 26 is untraced. Neither was rerun |
+| D2 | The audit's slow disk | Not intermittent: [large writes wait](bug-large-writes-wait-for-slow-disk.md) |
+| D3 | The fleet's `outage` starts a replacement | D3TEXT |
+| D4 | `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | Gone: the seeds 0 to 25 pass, with at most 9.1 s |
+| D5 | Fresh seeds | D5TEXT |
+| D6 | `Locked` after a disk was dropped | It showed again, in `second_node_on_a_directory_is_refused`, with no request in flight. The lock ended only with the last duplicate of its descriptor, which probably a child of another test held before its exec. A dropped directory now unlocks explicitly, and a unit test holds such a duplicate. The other three are B18 |
+| D7 | The stalls bench near 100 ms | Not traced |
+| D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |
+| D9 | `recreate_volume` hangs | Its NBD calls have no timeout, so a blocked volume hangs the audit where it should fail it. Not changed |

@@ -61,9 +61,9 @@ Still too loose: any rival excuses EPERM in the simulator, and any planned full 
 |---|---|---|
 | D1 | The audit beside a background load | Seed 27 is the [slow scrub](bug-requested-scrub-crawls.md). Seed 26 is untraced. Neither was rerun |
 | D2 | The audit's slow disk | Not intermittent: [large writes wait](bug-large-writes-wait-for-slow-disk.md) |
-| D3 | The fleet's `outage` starts a replacement | D3TEXT |
+| D3 | The fleet's `outage` starts a replacement | The scenario races with its own `replace_delay` of 8 s: the second loss comes 4 s after the first, and takes 4 s to notice. A replacement of the first rack is then correct. Not changed |
 | D4 | `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | Gone: the seeds 0 to 25 pass, with at most 9.1 s |
-| D5 | Fresh seeds | D5TEXT |
+| D5 | Fresh seeds | 2 of 6,000 stall [after a recovery](bug-recovery-copies-corrupt-range.md) |
 | D6 | `Locked` after a disk was dropped | It showed again, in `second_node_on_a_directory_is_refused`, with no request in flight. The lock ended only with the last duplicate of its descriptor, which probably a child of another test held before its exec. A dropped directory now unlocks explicitly, and a unit test holds such a duplicate. The other three are B18 |
 | D7 | The stalls bench near 100 ms | Not traced |
 | D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |

@@ -150,7 +150,10 @@ def diverged_copy_beside_its_replacement():
 def drain_of_diverged_copy(fault):
     """Only the host's last report in the store shows the copy, or nothing does."""
     cluster = DevCluster(4, options="--store etcd")
+    cluster.stop_nodes("node4")  # As a witness, it could reveal the rollback in time.
     create_diverged_copy(cluster)
+    cluster.start_nodes("node4")
+    cluster.wait_for_hosts()
     etcdctl = ["etcdctl", "--endpoints", cluster.store["endpoints"][0]]
     require_condition(
         lambda: "diverged" in run_command(*etcdctl, "get", "--prefix", "/qvol/").stdout,

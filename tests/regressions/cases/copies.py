@@ -128,7 +128,6 @@ def create_diverged_copy(cluster):
         20,
         "the divergence",
     )
-    cluster.wait_until_healthy()
 
 
 @register_case()
@@ -136,6 +135,7 @@ def diverged_copy_beside_its_replacement():
     """With three hosts, node1 keeps its diverged copy and gets the new replica."""
     cluster = DevCluster()
     create_diverged_copy(cluster)
+    cluster.wait_until_healthy()
     result = cluster.try_cli("volume recover disk --from node1 --yes --json")
     check_promise(
         result.returncode == 0, f"the runbook's `recover` says {result.text!r}"
@@ -154,6 +154,7 @@ def drain_of_diverged_copy(fault):
     create_diverged_copy(cluster)
     cluster.start_nodes("node4")
     cluster.wait_for_hosts()
+    cluster.wait_until_healthy()
     etcdctl = ["etcdctl", "--endpoints", cluster.store["endpoints"][0]]
     require_condition(
         lambda: "diverged" in run_command(*etcdctl, "get", "--prefix", "/qvol/").stdout,

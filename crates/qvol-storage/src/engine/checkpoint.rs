@@ -84,6 +84,10 @@ impl Checkpointer {
         }
     }
 
+    pub fn must_retry(&self) -> bool {
+        self.running.as_ref().is_none_or(|running| running.must_retry)
+    }
+
     pub fn get_running_generation(&self) -> Option<Generation> {
         self.running.as_ref().and(self.closed.front()).map(|closed| closed.generation)
     }
@@ -146,7 +150,7 @@ impl<D: Disk> Engine<D> {
 
     /// Writes the checkpoint after its write-back is done and synced.
     pub(super) fn finish_write_back(&mut self) {
-        if self.checkpointer.running.as_ref().is_none_or(|running| running.must_retry) {
+        if self.checkpointer.must_retry() {
             self.checkpointer.has_unrecorded_writes = true;
             return self.abort_checkpoint();
         }

@@ -16,6 +16,7 @@ use super::{
     Engine, Purpose,
     query::VerifiedPage,
     sparse::list_sparse_ranges,
+    write_back_failures::WriteRetry,
     write_back_plan::{ExtentPlan, get_written_back_overlay},
     write_back_sync::UnsyncedFiles,
 };
@@ -44,6 +45,8 @@ pub struct WriteBackIo {
     synced_file: Option<FileId>,
     /// The read of a page that is not stored, for its write count. It may fail.
     pub is_unused_page: bool,
+    /// Set for the writes of a write-back that follows a failed one.
+    retry: Option<Box<WriteRetry>>,
 }
 
 impl WriteBackIo {
@@ -56,6 +59,7 @@ impl WriteBackIo {
             file: None,
             synced_file: None,
             is_unused_page: false,
+            retry: None,
         }
     }
 }
@@ -227,8 +231,11 @@ impl<D: Disk> Engine<D> {
         }
         let queue_depth = self.get_write_back_queue_depth();
         while self.get_write_back().in_flight_count < queue_depth
-            && let Some((io, request)) = self.pop_write_back_request()
+            && let Some((mut io, request)) = self.pop_write_back_request()
         {
+            if self.checkpointer.has_unrecorded_writes && io.retry.is_none() {
+                io.retry = WriteRetry::new(&request).map(Box::new);
+            }
             self.get_write_back().in_flight_count += 1;
             // A write would recreate the file of a deleted replica.
             let exists = self.state.replicas.contains_key(&io.replica);
@@ -334,11 +341,19 @@ impl<D: Disk> Engine<D> {
         self.advance_job(job_key);
     }
 
-    pub(super) fn finish_write_back_io(&mut self, io: WriteBackIo, result: DiskResult) {
+    pub(super) fn finish_write_back_io(&mut self, mut io: WriteBackIo, result: DiskResult) {
         if io.job_key.is_none() && self.get_write_back().is_syncing() {
             self.earn_credit_for_sync();
         }
         self.get_write_back().in_flight_count -= 1;
+        if let Err(error @ DiskError::Failed(_)) = &result
+            && !self.checkpointer.must_retry()
+            && self.state.needs_intact_files(io.replica)
+            && let Some(request) = io.retry.as_mut().and_then(|retry| retry.try_again(self.now))
+        {
+            self.handle_write_failure(error);
+            return self.get_write_back().queue.push_front((io, request));
+        }
         if let Some(job_key) = io.job_key.filter(|_| io.is_unused_page) {
             let job = &mut self.get_write_back().jobs[job_key];
             if let (Ok(Response::Data(unused)), Some(page)) =

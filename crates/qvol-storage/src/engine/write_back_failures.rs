@@ -5,13 +5,55 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
+use bytes::Bytes;
 use qvol_core::ReplicaId;
 
-use crate::{FileId, io::FailureStreak};
+use crate::{FileId, Request, io::FailureStreak};
 
 /// An error is the replica's own once one request has failed in this many attempts in a row, if other
 /// files worked between them. Sporadic errors of the device hit each attempt somewhere else.
 const MIN_LOCAL_ATTEMPT_COUNT: u32 = 4;
+
+const MAX_WRITE_RETRY_COUNT: u32 = 16;
+/// A failing device can take seconds for each error.
+const WRITE_RETRY_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Repeats a write at once. Otherwise no attempt with many writes would survive sporadic errors.
+/// A direct write without a sync reports no error but its own, so its repetition hides no loss.
+pub struct WriteRetry {
+    file: FileId,
+    offset: u64,
+    buffers: Vec<Bytes>,
+    failure_count: u32,
+    first_failure_time: Option<Duration>,
+}
+
+impl WriteRetry {
+    pub fn new(request: &Request) -> Option<Self> {
+        let Request::Write { file, offset, buffers, is_durable: false } = request else {
+            return None;
+        };
+        Some(Self {
+            file: *file,
+            offset: *offset,
+            buffers: buffers.clone(),
+            failure_count: 0,
+            first_failure_time: None,
+        })
+    }
+
+    /// Follows a failure. Returns the request, unless it has failed too often or for too long.
+    pub fn try_again(&mut self, now: Duration) -> Option<Request> {
+        self.failure_count += 1;
+        let deadline = *self.first_failure_time.get_or_insert(now) + WRITE_RETRY_TIMEOUT;
+        (self.failure_count <= MAX_WRITE_RETRY_COUNT && now < deadline).then(|| Request::Write {
+            file: self.file,
+            offset: self.offset,
+            buffers: self.buffers.clone(),
+            is_durable: false,
+        })
+    }
+}
 
 /// Identifies a request across attempts: its file, if it has one, and its first block.
 pub type RequestLocation = (Option<FileId>, u64);

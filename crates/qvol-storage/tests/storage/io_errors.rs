@@ -275,9 +275,7 @@ fn block_is_not_corrupt_while_the_whole_device_fails_reads_for_some_seconds() {
     assert_eq!((runs[0].version, runs[0].is_corrupt()), (expected, false));
 }
 
-/// An expected failure. See `journal/bug-intermittent-errors-stall-disk.md`.
 #[test]
-#[should_panic(expected = "the other replica's writes took")]
 fn intermittent_write_errors_of_one_replica_stall_the_others_for_under_3_s() {
     let mut disk = create_busy_disk();
     let mut write_count = 0;
@@ -293,6 +291,9 @@ fn intermittent_write_errors_of_one_replica_stall_the_others_for_under_3_s() {
     (2..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
     let duration = harness.now - start_time;
     assert!(duration < Duration::from_secs(3), "the other replica's writes took {duration:?}");
+    harness.checkpoint();
+    assert_eq!(harness.damaged, []);
+    (0..19).for_each(|index| harness.assert_data(FIRST, 200 + 2 * index..201 + 2 * index, 2));
 }
 
 repeat_on_mapped_layout! {

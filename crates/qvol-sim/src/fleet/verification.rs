@@ -22,6 +22,14 @@ impl Fleet {
         });
         // Until a lease has carried the last commit index to every replica.
         self.run_for(from_millis(600));
+        // A controller that has just moved counts no member as complete until it has a report.
+        self.wait_until(from_millis(10), from_millis(500), |fleet| {
+            let mut statuses = fleet.list_volume_statuses().into_iter();
+            statuses.all(|status| {
+                status
+                    .is_some_and(|it| it.members.iter().any(|it| it.state == MemberState::Complete))
+            })
+        });
         let statuses = self.list_volume_statuses().into_iter().enumerate();
         statuses.map(|(volume, it)| self.verify_volume(volume, it.expect("a controller"))).sum()
     }

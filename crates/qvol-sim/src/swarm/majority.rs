@@ -1,9 +1,14 @@
 //! The second phase of a run: with only a smallest quorum running, a write must succeed in time.
 
+use std::time::Duration;
+
 use super::{Run, WRITABLE_TIMEOUT};
 use crate::{
     Access, NodeIndex, Outcome, SECTOR_SIZE, SECTORS_PER_BLOCK, VolumeIndex, World, random::Draw,
 };
+
+/// A volume that seeks its second voter may wait this long for each host that has just stopped.
+const ALLOCATION_TIME: Duration = Duration::from_secs(3);
 
 impl Run {
     pub(super) fn check_majority_is_writable(&mut self) {
@@ -33,12 +38,26 @@ impl Run {
                     .for_each(|client| self.world.remove_client(client));
             }
         }
+        // A handover to a node gives the role to its only client, and a reader then keeps it.
+        let config = self.world.get_config(volume).clone();
+        let has_role = |client: &mut _| {
+            let id = self.world.get_client_id(*client);
+            config.writer.as_ref().is_some_and(|writer| writer.has_client(&id))
+        };
+        for reader in Vec::from_iter(self.readers.extract_if(.., has_role)) {
+            self.world.remove_client(reader);
+        }
+        let mut timeout = WRITABLE_TIMEOUT;
+        if config.voters.len() < config.min_write_voter_count.into() {
+            let stopped_count = self.world.list_hosts().filter(|it| !nodes.contains(it)).count();
+            timeout += ALLOCATION_TIME * stopped_count as u32;
+        }
         let node = self.rng.draw_item(&nodes);
         let mut client = kept.unwrap_or_else(|| self.add_idle_client(node, volume));
         let start_time = self.world.get_time();
         loop {
             let request = self.world.submit(client, Access::Write, 0..8);
-            let remaining = WRITABLE_TIMEOUT.saturating_sub(self.world.get_time() - start_time);
+            let remaining = timeout.saturating_sub(self.world.get_time() - start_time);
             let get_outcome =
                 |world: &World| world.get_request(world.find_last_attempt(request)).outcome.clone();
             self.world.try_run_until(remaining, |world| get_outcome(world).is_some());

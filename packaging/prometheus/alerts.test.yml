@@ -49,7 +49,7 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, condition: diverged, severity: critical }
             exp_annotations:
-              summary: A replica on a holds acknowledged writes that its volume lacks.
+              summary: A replica on a may hold acknowledged writes that its volume lacks.
 
   - interval: 1m
     input_series:

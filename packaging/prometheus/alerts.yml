@@ -31,7 +31,7 @@ groups:
         expr: qvol_replicas{condition="diverged"} > 0
         labels: { severity: critical }
         annotations:
-          summary: A replica on {{ $labels.instance }} holds acknowledged writes that its volume lacks.
+          summary: A replica on {{ $labels.instance }} may hold acknowledged writes that its volume lacks.
 
       - alert: QvolIncident
         expr: qvol_incidents > 0

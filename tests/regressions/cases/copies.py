@@ -124,7 +124,7 @@ def create_diverged_copy(cluster):
             client.write_block(index)
     cluster.start_nodes("node1")
     require_condition(
-        lambda: "holds acknowledged writes" in cluster.try_cli("status").text,
+        lambda: "replica_diverged" in cluster.list_problem_kinds(),
         20,
         "the divergence",
     )

@@ -13,10 +13,13 @@ new probe after 512 foreign writes. A connection has four probe bytes until its 
 - Scattered writes soon touch every region, so a request in progress also has a *clean range*, from its next piece to the first foreign write after it.
   Evictions shorten it, and it is exact. A request therefore needs one probe, plus one for each real overlap.
 
-The cost is up to 40 KiB for each volume with several connections on one node.
+A test of that fix closed connections in two more ways. Another connection's many TRIMs displaced the clean range, so a connection now displaces its own first.
+And five WRITE_ZEROES in progress each took a probe before any reply, so a TCP connection now runs those of over 1 MiB with NO_HOLE one at a time.
+
+The cost is that lost parallelism, which was not measured, and up to 40 KiB for each volume with several connections on one node.
 
 **Tests.** `ordinary_clients.write_zeroes_beside_second_connection.tcp` and `write_before_disconnect_beside_second_connection.other_writes` fail without the fix.
-The unit tests of `recent_writes.rs` compare it with a full history, and count the probes.
+So does `late_writes.write_zeroes_beside_other_connections`. The unit tests of `recent_writes.rs` compare it with a full history, and count the probes.
 
 **Still open.** A client that sends a write and `NBD_CMD_DISC` and closes at once cannot be probed. Its write is dropped if an evicted foreign write shares its region.
 Only a history of every block could tell that from a late write, at 32 MiB for each connection and TiB. Dropping a write that nobody acknowledged is the safe side.

@@ -1,5 +1,6 @@
 """The writes of a closed connection take effect in order, or never."""
 
+import random
 import shlex
 import socket
 import time
@@ -14,9 +15,9 @@ from harness.blocks import (
 )
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
-from harness.nbd_client import WRITE, NbdClient
+from harness.nbd_client import FLAG_NO_HOLE, TRIM, WRITE, WRITE_ZEROES, NbdClient
 from harness.network import Proxy, set_firewall_rules
-from harness.processes import run_command
+from harness.processes import run_command, start_thread
 from harness.verdicts import check_promise, register_case, require_condition
 
 
@@ -156,3 +157,38 @@ def write_before_disconnect_takes_effect():
         label == "newer",
         f"the block reads as {label!r} after a write of 'newer' and NBD_CMD_DISC",
     )
+
+
+@register_case("staggered", "trims", core_count=2)
+def write_zeroes_beside_other_connections(variant):
+    """The TCP connections of one client write distinct blocks of one region."""
+    cluster, results = DevCluster(), []
+    cluster.create_volume(size="1TiB")
+    address = cluster.get_tcp_address("node1")
+    client, *others = [NbdClient(address, "disk", 100) for _ in range(7)]
+    client.write(client.size - 4096, b"x" * 4096)
+
+    def build_request(index):
+        if index == 0 or variant != "trims":
+            block = 230_000 + index * 2048 + random.randrange(2048)
+            return WRITE, block * 4096, b"x" * 4096
+        return TRIM, (index * 100_000 + random.randrange(60) * 2) * MIB, 256 << 10
+
+    def send_requests(index):
+        while not results:
+            requests = [build_request(index) for _ in range(1024)]
+            others[index].complete_requests(requests, 256)
+
+    other_count, request_count = (6, 1) if variant == "trims" else (3, 8)
+    threads = [start_thread(send_requests, it) for it in range(other_count)]
+    time.sleep(2)
+    try:
+        for index in range(request_count):
+            client.send_request(WRITE_ZEROES, index * 64 * MIB, 48 * MIB, FLAG_NO_HOLE)
+            time.sleep(0.15)
+        results += [client.receive_reply().errno for _ in range(request_count)]
+    except OSError as error:
+        results.append(error)
+    for thread in threads:
+        thread.join()
+    check_promise(not any(results), f"WRITE_ZEROES gave {results}")

@@ -452,7 +452,13 @@ impl Connection {
             .map_err(|error| Refusal::Unknown(format!("volume \"{}\": {error}", self.volume)));
         match self.handshake.answer_open(result, &mut self.output) {
             Ok(Some(session)) => {
-                let requests = Requests::new(id, session, account, deleted_size.is_some());
+                let requests = Requests::new(
+                    id,
+                    session,
+                    account,
+                    self.client.is_remote(),
+                    deleted_size.is_some(),
+                );
                 self.phase = Phase::Serving(Box::new(requests));
                 self.waited_seconds = 0;
                 Ok(())

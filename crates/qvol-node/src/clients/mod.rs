@@ -277,7 +277,7 @@ impl Clients {
         self.schedule(index);
         let Connection { phase, output, .. } = &mut self.connections[index];
         if let Phase::Serving(requests) = phase
-            && let Some(request) =
+            && let Some((cookie, request)) =
                 requests.complete_request(cookie, result, output, &mut self.metrics, now)
         {
             requests.submit_request(cookie, request, node);

@@ -1,6 +1,6 @@
 //! The requests of one connection, from their admission to their replies.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use qvol_core::{
     BLOCK_SIZE, ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics,
@@ -86,6 +86,10 @@ pub struct Requests {
     pub probe: Probe,
     /// Keyed by the cookie given to the node, because a client may reuse its own.
     pending: Slab<PendingRequest>,
+    /// A TCP connection's write-zeroes of several parts, of which only the first has started. Each may
+    /// need a probe, and only a reply renews the probe bytes.
+    serial_cookies: VecDeque<u64>,
+    is_remote: bool,
     /// The charges of the pending requests and of the one being received.
     charged_bytes: usize,
     /// The volume was deleted before the handshake, so every request fails.
@@ -101,7 +105,13 @@ pub struct Requests {
 }
 
 impl Requests {
-    pub fn new(id: ConnectionId, session: Session, account: Account, is_deleted: bool) -> Self {
+    pub fn new(
+        id: ConnectionId,
+        session: Session,
+        account: Account,
+        is_remote: bool,
+        is_deleted: bool,
+    ) -> Self {
         let (wait, probe) = (Wait::Input, Probe::default());
         Self {
             id,
@@ -110,6 +120,8 @@ impl Requests {
             wait,
             probe,
             pending: Slab::new(),
+            serial_cookies: VecDeque::new(),
+            is_remote,
             charged_bytes: 0,
             is_deleted,
             liveness_check: if is_deleted { LivenessCheck::Needless } else { LivenessCheck::Due },
@@ -258,7 +270,15 @@ impl Requests {
                 return self.session.put_error(&header, errno, message, output);
             }
         };
+        let is_serial = self.is_remote && pending.unwritten_zero_bytes > 0;
         let cookie = self.pending.insert(pending) as u64;
+        if is_serial {
+            self.serial_cookies.push_back(cookie);
+            if self.serial_cookies.len() > 1 {
+                self.pending[cookie as usize].unwritten_zero_bytes = length;
+                return;
+            }
+        }
         self.submit_request(cookie, request, node);
     }
 
@@ -268,7 +288,7 @@ impl Requests {
         }
     }
 
-    /// Queues the reply, or returns the next part of the request, to submit under the same cookie.
+    /// Queues the reply, if the request has ended. Returns the next part to submit, with its cookie.
     pub fn complete_request(
         &mut self,
         cookie: u64,
@@ -276,14 +296,14 @@ impl Requests {
         output: &mut Output,
         metrics: &mut LoopMetrics,
         now: Duration,
-    ) -> Option<IoRequest> {
+    ) -> Option<(u64, IoRequest)> {
         if cookie == LIVENESS_CHECK_COOKIE {
             self.liveness_check = LivenessCheck::Passed;
         }
         let pending = self.pending.get_mut(cookie as usize)?;
         self.stalled_seconds = 0;
         if result.is_ok() && pending.unwritten_zero_bytes > 0 {
-            return Some(pending.take_zero_write());
+            return Some((cookie, pending.take_zero_write()));
         }
         let PendingRequest { header, start_time, charged_bytes, .. } =
             self.pending.remove(cookie as usize);
@@ -316,7 +336,9 @@ impl Requests {
                 self.session.put_error(&header, convert_error(error), &error.to_string(), output);
             }
         }
-        None
+        self.serial_cookies.pop_front_if(|first| *first == cookie)?;
+        let next_cookie = *self.serial_cookies.front()?;
+        Some((next_cookie, self.pending[next_cookie as usize].take_zero_write()))
     }
 }
 

@@ -94,7 +94,9 @@ impl RecentWrites {
         };
         if !blocks.is_empty() {
             if self.clean_ranges.len() == MAX_CLEAN_RANGE_COUNT {
-                self.clean_ranges.pop_front();
+                // A connection's many requests must not displace another's only one.
+                let own = self.clean_ranges.iter().position(|it| it.connection == connection);
+                self.clean_ranges.remove(own.unwrap_or(0));
             }
             self.clean_ranges.push_back(CleanRange { connection, blocks, since_sequence });
         }

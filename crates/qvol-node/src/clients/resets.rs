@@ -197,6 +197,10 @@ fn run_resets(
 ) {
     let mut saved_records = path.map(load_records).unwrap_or_default();
     let unsaved = (!path.is_some_and(Path::exists)).then(|| list_unsaved_records(listener));
+    // The kernel's table lists every socket of the machine, so a later start must not read it again.
+    if let Some(path) = path.filter(|_| unsaved.as_ref().is_some_and(Vec::is_empty)) {
+        save_records(path, &[]);
+    }
     for record in saved_records.iter().cloned().chain(unsaved.into_iter().flatten()) {
         lock_table(table).add_lost(record);
     }
@@ -293,4 +297,19 @@ fn save_records(path: &Path, records: &[Record]) -> bool {
         tracing::warn!(path = %path.display(), %error, "cannot save the NBD connections");
     }
     result.is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn start_without_connections_saves_an_empty_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("nbd-connections");
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (_, changes) = mpsc::sync_channel(1);
+        run_resets(&listener, Some(&path), &Mutex::default(), &changes);
+        assert_eq!(fs::read_to_string(&path).unwrap(), "[]");
+    }
 }

@@ -13,4 +13,5 @@ They spend the WAL's free space sooner and still miss 10 s, so they were not kep
 **Left to try.** Leave staged payloads out of the credit. That also changes the bounds on the write-back and on memory, and does not help a block that is overwritten again
 before a side is free.
 
-**Test.** The case `stalls.slow_disk_in_only_majority.all_writers`, an expected failure.
+**Test.** The case `stalls.slow_disk_in_only_majority.all_writers`, an expected failure. So is the simulator's
+`a_slow_majority_serves_45_volumes_at_depth_128_within_10_s`, where 4 KiB writes wait 24 s.

@@ -6,7 +6,7 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 
 | Change | Verdict | Reason, and what holds now |
 |---|---|---|
-| The swarm excused a recovered volume with one voter | Wrong, but the replacement checked nothing | One copy must not acknowledge. A second host now runs, and the write must succeed in 10 s |
+| The swarm excused a recovered volume with one voter | Wrong, but the replacement checked nothing | One copy must not acknowledge. A second host now runs, and the write must succeed in 10 s, plus 3 s for each stopped host that the controller may ask first. The flat 10 s of the first attempt failed the seeds 26002117 and 26004895 for that reason |
 | The swarm reused a dead TCP writer's ID | Right | It hid [a bug](bug-client-records-never-expire.md). Restored with its fix |
 | `write_held_by_a_proxy_…` and two scenarios no longer let a pinned guest write beside its own open connection | Conflicts with one writer | The server [cannot tell](bug-second-connection-from-one-address-refused.md) that from a second guest. The old demand is an expected failure in `ordinary_clients`. No scenario checked a pinned guest's late write any more: `a_write_on_a_guests_silent_connection_…` does |
 | The fifth probe no longer closes a connection | Wrong | It required [a bug](bug-probes-harm-live-connections.md). The replacement ignored the reply's error field, and now checks it |
@@ -23,6 +23,8 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | A missing or unwritable marker causes doubt. Rollback tests rewind it, and fixtures are declared exact | Wrong | It required [a bug](bug-marker-error-admits-restored-backup.md). A rewound marker shows no more than none did, and the `upgrade` cases start old data with no declaration |
 | A full majority fails a write to a new block, not an overwrite. The WAL is resized at once. A bad last batch of format 1 gives a corrupt block. A lost map page needs both copies damaged | Wrong | Each required a bug that is fixed, and asserts the new behaviour as exactly |
 | The simulated operator removes two unusable checkpoints | Wrong | A start must not overwrite what it cannot read. It happens only after that start has failed |
+| Two expected failures of the storage now require an unconfirmed block, not a corrupt one | Wrong | One disk cannot decide. `scrubs.zeroed_legacy_block` and `torn_upgrade` check what a client reads |
+| `qvol_volume_without_voters` is scraped from a host of the volume | Wrong | [Other hosts report it now](bug-voterless-alert-depends-on-four-hosts.md), and a case on real processes covers that |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes
@@ -53,6 +55,8 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | B21 | A wait for a rotten block's copy; takeovers in 200 ms | Wrong | No other answer is right, and an invitation can be in flight. None of 6,000 seeds needed the first |
 | B22 | The herd's control | Wrong | It bounds the run without admission. The product's limit is unchanged |
 
+The reviewer changed three checks after their failures, and no second reader has judged those: the 3 s above, and the two under D3 and D5.
+
 Still too loose: any rival excuses EPERM in the simulator, and any planned full disk excuses ENOSPC.
 
 ## Intermittent failures
@@ -61,9 +65,10 @@ Still too loose: any rival excuses EPERM in the simulator, and any planned full 
 |---|---|---|
 | D1 | The audit beside a background load | Seed 27 is the [slow scrub](bug-requested-scrub-crawls.md). Seed 26 is untraced. Neither was rerun |
 | D2 | The audit's slow disk | Not intermittent: [large writes wait](bug-large-writes-wait-for-slow-disk.md) |
-| D3 | The fleet's `outage` starts a replacement | The scenario races with its own `replace_delay` of 8 s: the second loss comes 4 s after the first, and takes 4 s to notice. A replacement of the first rack is then correct. Not changed |
+| D3 | The fleet's `outage` starts a replacement | The scenario races with its own `replace_delay` of 8 s: the second loss comes 4 s after the first, and takes 4 s to notice. A replacement of the first rack is then correct. That is by reading: none of 8 seeds on 120 hosts started one |
+| | Its final check finds no complete replica | Seed 2 on 120 hosts. A new controller counts none until it has a report. The check now waits up to 0.5 s for one, and that seed passes |
 | D4 | `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | Gone: the seeds 0 to 25 pass, with at most 9.1 s |
-| D5 | Fresh seeds | 2 of 6,000 stall [after a recovery](bug-recovery-copies-corrupt-range.md) |
+| D5 | Fresh seeds | 5 of about 12,000 stall [after a recovery](bug-recovery-copies-corrupt-range.md); three were traced, and all are mapped. In 26002757 a handover had named the node of a reader, which then rightly kept the role, so the swarm now stops such a reader as it stops the writers |
 | D6 | `Locked` after a disk was dropped | It showed again, in `second_node_on_a_directory_is_refused`, with no request in flight. The lock ended only with the last duplicate of its descriptor, which probably a child of another test held before its exec. A dropped directory now unlocks explicitly, and a unit test holds such a duplicate. The other three are B18 |
 | D7 | The stalls bench near 100 ms | Not traced |
 | D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |

@@ -208,7 +208,9 @@ def restart_with_fences(nemesis: Nemesis, volume: str) -> None:
     nemesis.end_fault(nemesis.killable_nodes)
     nemesis.hold_faults(0)
     recorder.stop_requests(first)
-    nemesis.run_until_success("volume", "handover", volume, "--to", frontends[0])
+    # `--to` is refused as ambiguous if that node has a reader with an ID.
+    client_id = get_export(first).partition("@")[2]
+    nemesis.run_until_success("volume", "handover", volume, "--client", client_id)
     with recorder.lock:
         recorder.append_event("unfence", first.name)
         nemesis.displaced_clients.remove(first)

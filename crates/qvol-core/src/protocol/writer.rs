@@ -53,6 +53,9 @@ pub struct Writer {
 pub struct Reader {
     pub client: ClientId,
     pub attachment: AttachmentId,
+    /// Its frontend has restarted, and has no sign of it. It is then no target of a migration.
+    #[serde(default)]
+    pub is_unseen: bool,
 }
 
 impl Reader {

@@ -39,6 +39,8 @@ const MAX_LOST_COUNT: usize = 8192;
 const RESET_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
 /// A client that needs no reset is forgotten after this many attempts without an answer.
 const MAX_UNANSWERED_COUNT: u8 = 10;
+/// The client then no longer counts as running.
+const SILENT_ATTEMPT_COUNT: u8 = 2;
 const MIN_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The local and the remote address of a connection.
@@ -73,6 +75,8 @@ struct LostConnection {
     is_in_kernel: bool,
     client_state: ClientState,
     unanswered_count: u8,
+    /// Otherwise a firewall may drop the probes.
+    has_answered: bool,
 }
 
 impl Table {
@@ -84,6 +88,7 @@ impl Table {
                 is_in_kernel: record.owner.is_some(),
                 client_state: ClientState::Unknown,
                 unanswered_count: 0,
+                has_answered: false,
                 record,
             };
             self.lost.insert(lost.record.pair, lost);
@@ -108,30 +113,41 @@ impl Table {
 
     fn finish_attempt(&mut self, pair: AddressPair, socket: OwnedFd) {
         let Some(lost) = self.lost.get_mut(&pair) else { return };
+        let is_refused = sockopt::socket_error(&socket) == Ok(Err(Errno::CONNREFUSED));
         let has_dropped = read_drop_count(&socket).is_ok_and(|count| count > 0);
-        if lost.record.is_half_closed {
-            (lost.client_state, lost.unanswered_count) = match has_dropped {
-                true => (ClientState::Running, 0),
-                false => (ClientState::Unknown, lost.unanswered_count + 1),
-            };
-        }
-        // The client's kernel has answered that it has no such connection, or has reused its port.
-        if sockopt::socket_error(&socket) == Ok(Err(Errno::CONNREFUSED))
-            || (has_dropped && !lost.record.is_half_closed)
-            || lost.unanswered_count >= MAX_UNANSWERED_COUNT
-        {
+        let is_answered = is_refused || has_dropped;
+        lost.has_answered |= is_answered;
+        lost.unanswered_count = match is_answered || (lost.is_in_kernel && !lost.has_answered) {
+            true => 0,
+            false => lost.unanswered_count.saturating_add(1),
+        };
+        let is_finished = match (lost.is_in_kernel, lost.record.is_half_closed) {
+            (true, _) => false,
+            (false, true) if has_dropped && !is_refused => {
+                lost.client_state = ClientState::Running;
+                false
+            }
+            (false, true) => is_refused || lost.unanswered_count >= MAX_UNANSWERED_COUNT,
+            // The client's kernel has no such connection, or has reused its port.
+            (false, false) => is_answered,
+        };
+        if is_finished {
             self.lost.remove(&pair);
         }
     }
 
-    /// Returns those that have waited longest for an attempt.
-    fn take_due_records(&mut self, now: Instant) -> Vec<Record> {
+    /// Returns those that have waited longest for an attempt, each with its `is_in_kernel`.
+    fn take_due_records(&mut self, now: Instant) -> Vec<(Record, bool)> {
         self.lost.retain(|_, lost| now < lost.lost_at + RESET_TIMEOUT);
-        let mut due = Vec::from_iter(self.lost.values_mut().filter(|lost| !lost.is_in_kernel));
+        let mut due = Vec::from_iter(
+            self.lost
+                .values_mut()
+                .filter(|lost| !lost.is_in_kernel || lost.client_state == ClientState::Running),
+        );
         due.sort_by_key(|lost| lost.attempted_at);
         due.truncate(MAX_ATTEMPT_COUNT);
         due.iter_mut().for_each(|lost| lost.attempted_at = Some(now));
-        due.into_iter().map(|lost| lost.record.clone()).collect()
+        due.into_iter().map(|lost| (lost.record.clone(), lost.is_in_kernel)).collect()
     }
 }
 
@@ -184,7 +200,10 @@ impl Resets {
         };
         let table = lock_table(&self.table);
         let own = table.lost.values().filter(|lost| lost.record.owner.as_ref().is_some_and(is_own));
-        let states = own.map(|lost| lost.client_state).filter(|it| *it != ClientState::Unknown);
+        let states = own
+            .filter(|lost| lost.unanswered_count < SILENT_ATTEMPT_COUNT)
+            .map(|lost| lost.client_state)
+            .filter(|it| *it != ClientState::Unknown);
         states.max_by_key(|state| *state == ClientState::Running).unwrap_or(ClientState::Unknown)
     }
 }
@@ -217,8 +236,9 @@ fn run_resets(
                 lock_table(table).apply_kernel_states(&connections);
             }
             let due_records = lock_table(table).take_due_records(now);
-            for record @ Record { pair, .. } in &due_records {
-                match send_syn(listener, record) {
+            for (record @ Record { pair, .. }, is_in_kernel) in &due_records {
+                match if *is_in_kernel { probe_machine(*pair) } else { send_syn(listener, record) }
+                {
                     Ok(socket) => attempts.push((*pair, socket)),
                     Err(error) => {
                         tracing::debug!(?pair, %error, "cannot reset an NBD connection");
@@ -247,12 +267,31 @@ fn run_resets(
     }
 }
 
+/// FIN-WAIT-2 outlasts the client's machine. A live one refuses a connection from another port.
+fn probe_machine((mut local, remote): AddressPair) -> io::Result<OwnedFd> {
+    local.set_port(0);
+    let socket = create_socket(local)?;
+    net::bind(&socket, &local)?;
+    start_connection(socket, remote)
+}
+
+fn create_socket(local: SocketAddr) -> io::Result<OwnedFd> {
+    let family = if local.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    Ok(net::socket_with(family, SocketType::STREAM, flags, None)?)
+}
+
+fn start_connection(socket: OwnedFd, remote: SocketAddr) -> io::Result<OwnedFd> {
+    match net::connect(&socket, &remote) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket),
+        Err(error) => Err(error.into()),
+    }
+}
+
 /// Fails while the kernel still has the old connection, and delivers its close itself.
 fn send_syn(listener: &TcpListener, record: &Record) -> io::Result<OwnedFd> {
     let (local, remote) = record.pair;
-    let family = if local.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-    let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
+    let socket = create_socket(local)?;
     match record.is_half_closed {
         true => drop_bare_acks(&socket)?,
         false => drop_syns(&socket)?,
@@ -263,10 +302,8 @@ fn send_syn(listener: &TcpListener, record: &Record) -> io::Result<OwnedFd> {
     sockopt::set_socket_reuseport(listener, true)?;
     let result = net::bind(&socket, &local);
     sockopt::set_socket_reuseport(listener, false)?;
-    match result.and_then(|()| net::connect(&socket, &remote)) {
-        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket),
-        Err(error) => Err(error.into()),
-    }
+    result?;
+    start_connection(socket, remote)
 }
 
 /// Earlier releases saved no connections.

@@ -154,10 +154,14 @@ fn a_successor_starts_beside_a_fenced_guest() {
 fn a_guest_restarts_beside_a_client_with_its_id_that_has_not_written() {
     for (is_tcp, node) in [(false, A), (false, B), (true, B)] {
         run_scenario_with(build_options(), |cluster| {
-            let identity = ClientIdentity::for_guest(1, A, is_tcp);
+            let identity = ClientIdentity {
+                origin: Origin::ColdStart,
+                ..ClientIdentity::for_guest(1, A, is_tcp)
+            };
             let mut guest = start_writer(cluster, A, identity);
             let reader = connect_as(cluster, node, ClientIdentity::for_guest(1, node, is_tcp));
-            for _ in 0..2 {
+            // Over TCP, a second restart looks like a migration from the reader.
+            for _ in 0..if is_tcp { 1 } else { 2 } {
                 cluster.disconnect_client(guest);
                 cluster.run_for(from_millis(100));
                 cluster.read(reader, X);
@@ -197,4 +201,49 @@ fn a_source_that_outlives_its_target_passes_its_fence_on() {
         let second_target = connect_as(cluster, C, build_qemu(C, Origin::Migration));
         check_write_is_refused(cluster, second_target);
     });
+}
+
+#[test]
+fn a_target_beside_a_fence_on_a_silent_node_gets_the_role_only_from_a_writer_that_leaves() {
+    for (is_tcp, is_successors_target) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        run_scenario_with(build_options(), |cluster| {
+            let build_guest = |node, origin| ClientIdentity { is_tcp, ..build_qemu(node, origin) };
+            start_writer(cluster, D, build_guest(D, Origin::ColdStart));
+            cluster.set_paused(D, true);
+            let successor = start_writer(cluster, A, build_guest(A, Origin::ColdStart));
+            let target = connect_as(cluster, B, build_guest(B, Origin::Migration));
+            let write = cluster.start_write(target, X);
+            cluster.check_blocked(write, from_millis(2000));
+            if is_successors_target {
+                cluster.disconnect_client(successor);
+                cluster.run_until(PROMPT, |world| world.get_pending_count(target) == 0);
+                cluster.check_no_request_failed();
+            } else {
+                cluster.run_for(from_millis(10_000));
+                check_fenced(cluster, target);
+                cluster.write(successor, X);
+            }
+            cluster.set_paused(D, false);
+        });
+    }
+}
+
+#[test]
+fn the_role_passes_to_a_target_that_has_not_reconnected() {
+    for is_tcp in [false, true] {
+        run_scenario_with(build_options(), |cluster| {
+            let source = start_writer(cluster, A, ClientIdentity::for_guest(1, A, is_tcp));
+            let target = connect_as(cluster, D, ClientIdentity::for_guest(1, D, is_tcp));
+            cluster.set_lazy_reconnection(target);
+            cluster.run_for(from_millis(1000));
+            cluster.restart(D);
+            cluster.run_for(TIMEOUT);
+            cluster.disconnect_client(source);
+            let rival = cluster.connect(C);
+            check_write_is_refused(cluster, rival);
+            write_with_resends(cluster, target, X);
+        });
+    }
 }

@@ -147,7 +147,7 @@ fn may_delete(
         ));
     }
     let absent = config.readers.iter().find(|reader| !sessions.contains(reader.attachment));
-    if let Some(Reader { client, attachment }) = absent.filter(|_| !is_forced) {
+    if let Some(Reader { client, attachment, .. }) = absent.filter(|_| !is_forced) {
         let frontend = context.directory.get_host_name(attachment.frontend);
         return Err(format!(
             "a reader on {frontend} has not disconnected, and may return ({client})"

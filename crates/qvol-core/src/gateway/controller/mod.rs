@@ -397,7 +397,7 @@ impl Controller {
     ) {
         let (config, attachment) = (self.replication.get_config(), address.attachment);
         if self.sessions.record_report(attachment, report) {
-            self.role.expedite_checks();
+            self.role.expedite_checks(context.now);
         }
         let last_number = self.role.numbering.get_last_number();
         let inheritance = plan_missed_fences(config, attachment, report)

@@ -1,28 +1,76 @@
 //! Makes the role and a fence follow a guest that migrates. Its target is another client with its ID.
 
-use super::{RoleChange, Successor};
+use std::collections::BTreeSet;
+
+use super::{RoleChange, Successor, is_observable};
 use crate::{
-    AttachmentId, ClientId, ConnectionNumber, Epoch, Fence, FenceKind, MAX_COUNTER,
-    MAX_FENCE_COUNT, Origin, VolumeConfig, context::Context,
+    AttachmentId, Claim, ClientId, ConnectionNumber, Epoch, Fence, FenceKind, MAX_COUNTER,
+    MAX_FENCE_COUNT, MachineId, NodeId, Origin, Reader, VolumeConfig, context::Context,
     gateway::controller::sessions::Sessions,
 };
 
-/// Returns the connected client that gets the role when the writer of `config` leaves.
+/// Returns the client that gets the role when the writer of `config` leaves.
 pub(super) fn find_migration_target<'a>(
-    context: &Context,
-    config: &VolumeConfig,
+    config: &'a VolumeConfig,
     sessions: &'a Sessions,
 ) -> Option<Successor<'a>> {
-    let targets = sessions.list_live_clients(context.now).filter(|(.., connected)| {
-        config.list_writing_clients().iter().any(|it| connected.client.may_be_target_of(it))
-            && connected.last_connection.is_some()
-            && !connected.was_refused
-            && config.find_fence(&connected.client).is_none()
+    let is_target = |client: &ClientId| {
+        config.list_writing_clients().iter().any(|it| client.may_be_target_of(it))
+            && config.find_fence(client).is_none()
+    };
+    let targets = sessions.list_reports().flat_map(|(attachment, report)| {
+        let waiting = report
+            .clients
+            .iter()
+            .filter(|it| it.last_connection.is_some() && !it.was_refused && !it.is_silent);
+        waiting.filter(|it| is_target(&it.client)).map(move |it| (attachment, report.machine, it))
     });
-    let (attachment, machine, target) = targets
-        .max_by_key(|(.., it)| (it.client.get_origin() == Origin::Migration, it.last_connection))?;
-    let (client, connection) = (&target.client, target.last_connection);
+    let is_incoming = |client: &ClientId| client.get_origin() == Origin::Migration;
+    let connected = targets
+        .map(|(attachment, machine, it)| (&it.client, attachment, machine, it.last_connection));
+    // A target may have yet to reconnect, or its frontend to report to this controller.
+    let recorded = config.readers.iter().filter(|Reader { client, attachment, is_unseen }| {
+        !is_unseen && !sessions.contains(*attachment) && is_target(client)
+    });
+    let recorded = recorded.map(|it| (&it.client, it.attachment, MachineId::default(), None));
+    let (client, attachment, machine, connection) = connected
+        .chain(recorded)
+        .max_by_key(|(client, .., number)| (is_incoming(client), *number))?;
+    let connection = Some(connection.unwrap_or_default());
     Some(Successor::Client { client, attachment, machine, connection })
+}
+
+/// Whether `client` may have migrated from a fenced guest on which no frontend in `answers` has reported.
+pub(super) fn has_unverified_source(
+    config: &VolumeConfig,
+    client: &ClientId,
+    answers: &BTreeSet<NodeId>,
+) -> bool {
+    config.fenced_clients.iter().any(|fence| {
+        is_source(config, fence, client)
+            && !fence.is_current
+            && is_observable(&fence.client)
+            && fence.attachment.is_some_and(|it| !answers.contains(&it.frontend))
+    })
+}
+
+/// Whether `target` would inherit `fence` if its client were alive.
+fn is_source(config: &VolumeConfig, fence: &Fence, target: &ClientId) -> bool {
+    // If its target has died, a source can be resumed, and can migrate again.
+    let is_guest_writing = || {
+        let mut writers = config.list_writing_clients().iter();
+        writers.any(|it| it.get_origin() == Origin::Migration && it.shares_id_with(target))
+    };
+    target.may_be_target_of(&fence.client)
+        && !(fence.kind == FenceKind::Migrated && is_guest_writing())
+}
+
+/// Fences a claimant whose source stays unverified.
+pub(super) fn fence_claimant(draft: &mut VolumeConfig, claim: &Claim, attachment: AttachmentId) {
+    let target = Target { client: &claim.client, attachment, connection: claim.connection };
+    if let Some(fence) = build_inherited_fence(draft, &target, |_| true) {
+        add_fence(draft, fence);
+    }
 }
 
 /// A client that is not the writer, and could be the target of a migration.
@@ -47,24 +95,17 @@ fn list_connected_targets<'a>(
 }
 
 /// Returns the fence that `target` lacks in `config`, if it may have migrated from a fenced client for
-/// which `is_source` holds.
+/// which `is_alive` holds.
 fn build_inherited_fence(
     config: &VolumeConfig,
     &Target { client, attachment, connection }: &Target<'_>,
-    is_source: impl Fn(&ClientId) -> bool,
+    is_alive: impl Fn(&ClientId) -> bool,
 ) -> Option<Fence> {
     if !client.has_id() || config.writer.as_ref().is_some_and(|it| it.has_client(client)) {
         return None;
     }
-    // If its target has died, a source can be resumed, and can migrate again.
-    let is_target_writing = (config.list_writing_clients().iter())
-        .any(|it| it.get_origin() == Origin::Migration && it.shares_id_with(client));
-    let sources = config.fenced_clients.iter().filter(|fence| {
-        fence.kind != FenceKind::WritesOnly
-            && !(fence.kind == FenceKind::Migrated && is_target_writing)
-            && client.may_be_target_of(&fence.client)
-            && is_source(&fence.client)
-    });
+    let sources = (config.fenced_clients.iter())
+        .filter(|fence| is_source(config, fence, client) && is_alive(&fence.client));
     let is_current = sources.map(|fence| fence.is_current).min()?;
     let epoch = Epoch { number: MAX_COUNTER, ..Epoch::default() };
     let is_needed = config.find_fence(client).is_none_or(|own| own.is_current && !is_current);
@@ -95,15 +136,15 @@ pub(super) fn fence_early_targets(
     sessions: &Sessions,
     last_number: ConnectionNumber,
 ) {
-    let is_source = |client: &ClientId| config.list_writing_clients().contains(client);
+    let is_displaced = |client: &ClientId| config.list_writing_clients().contains(client);
     // The record of a reader outlives its frontend's restart, and a takeover.
-    let recorded = config.readers.iter().map(|reader| Target {
+    let recorded = config.readers.iter().filter(|it| !it.is_unseen).map(|reader| Target {
         client: &reader.client,
         attachment: reader.attachment,
         connection: ConnectionNumber::default(),
     });
     for target in list_connected_targets(context, sessions, last_number).chain(recorded) {
-        if let Some(mut fence) = build_inherited_fence(draft, &target, is_source) {
+        if let Some(mut fence) = build_inherited_fence(draft, &target, is_displaced) {
             if target.client.get_origin() == Origin::Unknown {
                 fence.kind = FenceKind::WritesOnly;
             }

@@ -8,7 +8,7 @@ mod presence;
 mod records;
 mod successor;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 pub(super) use self::{
     migration::plan_inherited_fences,
@@ -16,10 +16,12 @@ pub(super) use self::{
     successor::Successor,
 };
 use self::{
-    migration::{fence_early_targets, find_migration_target},
+    migration::{
+        fence_claimant, fence_early_targets, find_migration_target, has_unverified_source,
+    },
     numbering::Numbering,
     presence::Presence,
-    records::{has_reader_left, may_writer_return},
+    records::{has_reader_left, may_writer_return, update_sighting},
 };
 use super::sessions::Sessions;
 use crate::{
@@ -83,6 +85,9 @@ pub(super) struct WriterRole {
     /// The only frontend whose claims are granted, and until when.
     reservation: Option<(NodeId, Duration)>,
     check_backoff: Backoff,
+    /// The frontends of fences that have answered a check since `expedited_at`.
+    answers: BTreeSet<NodeId>,
+    expedited_at: Duration,
     has_logged_refusal: bool,
 }
 
@@ -93,6 +98,8 @@ impl WriterRole {
             presence: Presence::new(now, None),
             reservation: None,
             check_backoff: Backoff::default(),
+            answers: BTreeSet::new(),
+            expedited_at: now,
             has_logged_refusal: false,
         }
     }
@@ -133,11 +140,43 @@ impl WriterRole {
         };
         for claim in &report.claims {
             let claimant = Claimant { client: &claim.client, attachment, machine: report.machine };
+            if self.must_await_source(context, &change.draft, &claimant, sessions) {
+                if context.get_elapsed(self.expedited_at) > context.settings.writer_wait / 2 {
+                    fence_claimant(&mut change.draft, claim, attachment);
+                    is_changed |= change.draft.fenced_clients != config.fenced_clients;
+                }
+                continue;
+            }
             is_changed |= self.apply_claim(context, &mut change, claimant, claim, has_left);
         }
         let last_number = self.numbering.get_last_number();
         fence_early_targets(context, config, &mut change.draft, sessions, last_number);
         is_changed.then_some(change)
+    }
+
+    /// Whether a migration's target may come from a fenced guest whose frontend is cut off. It then gets
+    /// the role only from a writer with its ID that leaves.
+    fn must_await_source(
+        &self,
+        context: &Context,
+        config: &VolumeConfig,
+        &Claimant { client, .. }: &Claimant<'_>,
+        sessions: &Sessions,
+    ) -> bool {
+        let writers = config.list_writing_clients();
+        let is_beside_guest =
+            writers.iter().any(|it| it.shares_id_with(client)) && !self.presence.is_silent(context);
+        if writers.iter().any(|it| it.may_be(client))
+            || !(client.get_origin() == Origin::Migration || is_beside_guest)
+        {
+            return false;
+        }
+        // A connected source has passed its fence on already.
+        let mut answers = self.answers.clone();
+        answers.extend(
+            sessions.list_live_clients(context.now).map(|(attachment, ..)| attachment.frontend),
+        );
+        has_unverified_source(config, client, &answers)
     }
 
     fn apply_departure(
@@ -234,7 +273,8 @@ impl WriterRole {
             new.clients = draft.displace_writer(last_number, is_kept);
             for fence in &mut draft.fenced_clients[first_index..] {
                 let has_same_id = client.shares_id_with(&fence.client);
-                if has_same_id && old.is_provisional {
+                if has_same_id && old.is_provisional && fence.client.get_origin() == Origin::Unknown
+                {
                     fence.kind = FenceKind::WritesOnly;
                 } else if has_same_id
                     && client.get_origin() == Origin::Migration
@@ -284,7 +324,8 @@ impl WriterRole {
     }
 
     /// Makes [`Self::list_due_checks`] return its clients at once.
-    pub fn expedite_checks(&mut self) {
+    pub fn expedite_checks(&mut self, now: Duration) {
+        (self.answers, self.expedited_at) = (BTreeSet::new(), now);
         self.check_backoff.reset();
     }
 
@@ -337,6 +378,13 @@ impl WriterRole {
         {
             self.presence.record_expected_return(context.now);
         }
+        if config
+            .fenced_clients
+            .iter()
+            .any(|fence| fence.attachment.is_some_and(|it| it.frontend == frontend))
+        {
+            self.answers.insert(frontend);
+        }
         let running = absent.states.iter().filter(|(_, state)| *state == ClientState::Running);
         let running = Vec::from_iter(running.map(|(client, _)| client));
         let last_number = self.numbering.get_last_number();
@@ -350,6 +398,7 @@ impl WriterRole {
         let mut change = RoleChange::new(config);
         let draft = &mut change.draft;
         draft.readers.retain(|reader| !has_reader_left(reader, frontend, absent));
+        draft.readers.iter_mut().for_each(|reader| update_sighting(reader, frontend, absent));
         // The kernel's NBD client keeps the socket of a process that has exited, and only the
         // writer's own frontend sees that socket. Another's proof must not end a sole writer's role.
         let own_frontend = config.writer.as_ref().map(|writer| writer.attachment.frontend);
@@ -425,20 +474,20 @@ impl WriterRole {
         config: &VolumeConfig,
         draft: &mut VolumeConfig,
         successor: Successor<'_>,
-        is_migration: bool,
+        is_provisional: bool,
     ) {
         let Successor::Client { client, attachment, machine, connection } = successor else {
             return;
         };
         let connection = connection.unwrap_or_else(|| self.numbering.issue_number());
         let (clients, grant) = (vec![client.clone()], draft.writer_generation);
-        let is_provisional = is_migration && client.get_origin() == Origin::Unknown;
         self.grant_role(
             draft,
             Writer { attachment, clients, machine, connection, grant, is_provisional },
         );
         // A write that it sent while it could not write may be late. A process's never is.
         if client.get_process().is_none()
+            && !is_provisional
             && (config.is_fenced(client) || config.is_superseded(client, connection))
         {
             self.supersede_connections(draft, [client].into_iter());
@@ -455,7 +504,7 @@ impl WriterRole {
     ) {
         if config.has_writer()
             && !draft.has_writer()
-            && let Some(target) = find_migration_target(context, config, sessions)
+            && let Some(target) = find_migration_target(config, sessions)
         {
             self.reset_for_new_writer(context.now, None);
             self.appoint_client(config, draft, target, true);
@@ -482,7 +531,13 @@ impl WriterRole {
             Successor::Frontend(to) => context.directory.get_host_name(to),
             Successor::Client { client, .. } => format!("client {client}"),
         };
-        draft.fenced_clients.retain(|fence| !is_successor(&fence.client));
+        // A current fence is that of the last writer, or was inherited from it.
+        let is_restored = (config.fenced_clients.iter())
+            .any(|it| it.is_current && it.is_in_effect() && is_successor(&it.client));
+        draft.fenced_clients.retain(|fence| {
+            !(is_successor(&fence.client)
+                || (is_restored && fence.is_current && !fence.is_in_effect()))
+        });
         let displaced = config.list_writing_clients().iter().filter(|member| !is_successor(member));
         check_fence_room(draft, displaced.count())?;
         draft.displace_writer(self.numbering.get_last_number(), is_successor);

@@ -3,8 +3,8 @@
 
 use super::RoleChange;
 use crate::{
-    AbsentClients, AttachmentId, AttachmentReport, ClientId, ClientState, NodeId, Reader,
-    VolumeConfig, Writer, protocol::writer::MAX_READER_COUNT,
+    AbsentClients, AttachmentId, AttachmentReport, ClientId, ClientState, MachineId, NodeId,
+    Reader, VolumeConfig, Writer, protocol::writer::MAX_READER_COUNT,
 };
 
 /// Applies the clients of `report`. `has_session` tells which attachments the controller hears.
@@ -18,17 +18,21 @@ pub(in crate::gateway::controller) fn plan_records(
         other != attachment && (other.frontend == attachment.frontend || !has_session(other))
     };
     let update_reader = |reader: &Reader| {
-        let &Reader { ref client, attachment: old } = reader;
+        let &Reader { ref client, attachment: old, is_unseen } = reader;
         let attachment = match reader.is_confirmed_by(report) {
             false if old == attachment => return None,
             true if is_replaced(old) => attachment,
             _ => old,
         };
-        Some(Reader { client: client.clone(), attachment })
+        Some(Reader {
+            client: client.clone(),
+            attachment,
+            is_unseen: is_unseen && attachment == old,
+        })
     };
     let mut readers = Vec::from_iter(config.readers.iter().filter_map(update_reader));
     for client in config.list_new_readers(attachment, report) {
-        let reader = Reader { client: client.clone(), attachment };
+        let reader = Reader { client: client.clone(), attachment, is_unseen: false };
         if readers.contains(&reader) {
             continue;
         }
@@ -86,13 +90,20 @@ pub(super) fn has_reader_left(reader: &Reader, frontend: NodeId, absent: &Absent
         })
 }
 
+/// Updates [`Reader::is_unseen`] from the answer of `frontend`.
+pub(super) fn update_sighting(reader: &mut Reader, frontend: NodeId, absent: &AbsentClients) {
+    if let Some(state) = find_state(absent, frontend, &reader.client, reader.attachment) {
+        reader.is_unseen = state != ClientState::Running;
+    }
+}
+
 /// Whether the answer of `frontend` shows that only its restart has disconnected `writer`.
 pub(super) fn may_writer_return(writer: &Writer, frontend: NodeId, absent: &AbsentClients) -> bool {
     let is_running = |client| {
         find_state(absent, frontend, client, writer.attachment) == Some(ClientState::Running)
     };
     // A machine that joins under a dead host's name is another frontend.
-    writer.machine == absent.machine
+    [absent.machine, MachineId::default()].contains(&writer.machine)
         && writer.attachment.incarnation != absent.incarnation
         && writer.clients.iter().any(|client| client.has_id() && is_running(client))
 }

@@ -1,0 +1,291 @@
+"""Fences and the writer role, with one TCP source address and optionally one boot id for each node."""
+
+import time
+import uuid
+
+from harness.blocks import MIB
+from harness.dev_cluster import DevCluster
+from harness.network import isolate_node, restart_with_own_group, set_firewall_rules
+from harness.processes import create_directory, run_command
+from harness.qemu import Qemu, is_successful
+from harness.verdicts import (
+    check_promise,
+    log_message,
+    register_case,
+    require_condition,
+)
+
+INCOMING = ("-incoming", "defer")
+
+
+def start_cluster(node_count=4):
+    """A TCP client of nodeN has the source address 127.88.0.N."""
+    settings = {}
+    for number in range(1, node_count + 1):
+        run_command("ip", "address", "add", f"127.88.0.{number}/32", "dev", "lo")
+        settings[f"node{number}.nbd_listen"] = f"127.88.0.{number}:10809"
+    cluster = DevCluster(node_count, settings)
+    cluster.create_volume()
+    return cluster
+
+
+def restart_with_own_boot_id(cluster, name):
+    """The node and its Unix clients then count as another machine."""
+    path = cluster.directory / f"{name}.boot_id"
+    path.write_text(f"{uuid.uuid4()}\n")
+    script = f'mount --bind {path} /proc/sys/kernel/random/boot_id && exec "$@"'
+    node = cluster.nodes[name]
+    node.command_prefix = (
+        "unshare",
+        "-m",
+        "sh",
+        "-c",
+        script,
+        "sh",
+        *node.command_prefix,
+    )
+    cluster.restart_nodes(name)
+
+
+def get_arguments(cluster, node, transport, client_id="vm"):
+    options = f"--node {node} --client-id {client_id}" + " --tcp" * (transport == "tcp")
+    return cluster.get_qemu_arguments(options)
+
+
+def start_guest(cluster, node, transport, *arguments, client_id="vm"):
+    return Qemu(get_arguments(cluster, node, transport, client_id), arguments)
+
+
+def run_migration(source, destination):
+    uri = f"unix:{create_directory()}/migration"
+    destination.execute_command("migrate-incoming", uri=uri)
+    source.execute_command("migrate", uri=uri)
+    require_condition(
+        lambda: destination.execute_command("query-status")["running"],
+        30,
+        "the switchover",
+        0.02,
+    )
+
+
+def migrate_guest(cluster, source, node, transport):
+    destination = start_guest(cluster, node, transport, *INCOMING)
+    run_migration(source, destination)
+    source.quit_process()
+    return destination
+
+
+def log_clients(cluster):
+    volume = cluster.show_volume(via="node1")
+    log_message({key: volume.get(key) for key in ("writing_clients", "fenced_clients")})
+
+
+def read_first_byte(cluster):
+    with cluster.connect_client("node1") as client:
+        return client.read(MIB, 4096)[0]
+
+
+def check_fence(cluster, guest, successor):
+    log_clients(cluster)
+    output = guest.run_io("aio_write -P 3 1M 4k")
+    first_byte = read_first_byte(cluster)
+    successor_output = successor.run_io("aio_write 2M 4k") if successor else None
+    check_promise(
+        "not permitted" in output and first_byte == 2,
+        f"the fenced guest's write gave {output!r}, {first_byte=} (expected 2), "
+        f"{successor_output=}",
+    )
+
+
+@register_case(
+    *(
+        f"{transport}_{fault}"
+        for transport in ("unix", "tcp")
+        for fault in ("partition", "control")
+    )
+)
+def fenced_guest_leaves_unreachable_host(variant):
+    """In the control, the partition ends before the migration."""
+    transport, fault = variant.split("_")
+    cluster = start_cluster()
+    group_id = restart_with_own_group(cluster, "node4")
+    restart_with_own_boot_id(cluster, "node4")
+    guest = start_guest(cluster, "node4", transport)
+    guest.complete_io("aio_write -P 1 1M 4k")
+    # This flushes, as the printed write-cache=off does after each write of a real guest.
+    guest.execute_command("stop")
+    guest.execute_command("cont")
+    isolate_node(cluster, "node4", group_id)
+    successor = start_guest(cluster, "node1", transport)
+    successor.complete_io("aio_write -P 2 1M 4k")
+    if fault == "control":
+        set_firewall_rules()
+        time.sleep(10)
+    log_clients(cluster)
+    check_fence(cluster, migrate_guest(cluster, guest, "node2", transport), successor)
+
+
+@register_case("early_target", "provisional_writer", "control")
+def tcp_fence_outlives_second_migration(variant):
+    """The guest does not write between the migrations. The control has no second one."""
+    cluster = start_cluster()
+    source = start_guest(cluster, "node1", "tcp")
+    source.complete_io("aio_write -P 1 1M 4k")
+    if variant == "provisional_writer":
+        guest = migrate_guest(cluster, source, "node2", "tcp")
+        time.sleep(1)
+        successor = start_guest(cluster, "node3", "tcp")
+        successor.complete_io("aio_write -P 2 1M 4k")
+    else:
+        guest = start_guest(cluster, "node2", "tcp", *INCOMING)
+        cluster.run_cli("volume handover disk")
+        successor = start_guest(cluster, "node3", "tcp", client_id="other")
+        successor.complete_io("aio_write -P 2 1M 4k")
+        successor = successor.quit_process()
+        run_migration(source, guest)
+        source.quit_process()
+    time.sleep(1)
+    log_clients(cluster)
+    if variant != "control":
+        guest = migrate_guest(cluster, guest, "node4", "tcp")
+    check_fence(cluster, guest, successor)
+
+
+@register_case("shutdown", "crash", "control")
+def guest_restarts_beside_unused_destination(variant):
+    cluster = start_cluster()
+    guest = start_guest(cluster, "node1", "unix")
+    guest.complete_io("aio_write 1M 4k")
+    if variant != "control":
+        start_guest(cluster, "node2", "unix", *INCOMING)
+    guest.kill_process() if variant == "crash" else guest.quit_process()
+    time.sleep(2)
+    output = start_guest(cluster, "node1", "unix").run_io("aio_write 1M 4k")
+    log_clients(cluster)
+    check_promise(is_successful(output), f"the restarted guest's write gave {output!r}")
+
+
+@register_case("node_restart", "control")
+def tcp_guest_migrates_to_host_of_aborted_migration(variant):
+    """The first destination dies with its node. The control keeps that node running."""
+    cluster = start_cluster()
+    guest = start_guest(cluster, "node1", "tcp")
+    guest.complete_io("aio_write 1M 4k")
+    aborted = start_guest(cluster, "node4", "tcp", *INCOMING)
+    time.sleep(3)
+    if variant == "node_restart":
+        cluster.kill_nodes("node4")
+    aborted.kill_process()
+    if variant == "node_restart":
+        cluster.start_nodes("node4")
+    time.sleep(5)
+    for node in ("node2", "node4"):
+        source, guest = guest, start_guest(cluster, node, "tcp", *INCOMING)
+        run_migration(source, guest)
+        output = guest.run_io("aio_write 1M 4k")
+        source.quit_process()
+        time.sleep(2)
+        log_clients(cluster)
+        check_promise(is_successful(output), f"the write on {node} gave {output!r}")
+
+
+@register_case("unix", "tcp", "control")
+def guest_is_handed_back_during_migration(variant):
+    """In the control, the destination starts after both handovers."""
+    transport = "tcp" if variant == "tcp" else "unix"
+    cluster = start_cluster()
+    source = start_guest(cluster, "node1", transport)
+    source.complete_io("aio_write 1M 4k")
+    if variant != "control":
+        destination = start_guest(cluster, "node2", transport, *INCOMING)
+    client = cluster.show_volume()["writing_clients"][0]
+    cluster.run_cli("volume handover disk")
+    cluster.run_cli(f"volume handover disk --client {client}")
+    source.complete_io("aio_write 1M 4k")
+    if variant == "control":
+        destination = start_guest(cluster, "node2", transport, *INCOMING)
+    run_migration(source, destination)
+    source.quit_process()
+    log_clients(cluster)
+    output = destination.run_io("aio_write 1M 4k")
+    check_promise(is_successful(output), f"the destination's write gave {output!r}")
+
+
+@register_case("restarted", "control")
+def tcp_guest_loses_power_after_node_restart(variant):
+    cluster = start_cluster()
+    guest = start_guest(cluster, "node4", "tcp")
+    guest.complete_io("aio_write 1M 4k")
+    if variant == "restarted":
+        cluster.restart_nodes("node4")
+    time.sleep(3)
+    set_firewall_rules("ip saddr 127.88.0.4 drop")
+    guest.kill_process()
+    time.sleep(5)
+    output = start_guest(cluster, "node2", "tcp", client_id="next").run_io(
+        "aio_write 1M 4k"
+    )
+    check_promise(is_successful(output), f"the next guest's write gave {output!r}")
+
+
+@register_case("unix", "tcp", "control")
+def role_outlives_migration_after_destination_node_restart(variant):
+    """The destination's node restarts during the migration, except in the control."""
+    transport = "tcp" if variant == "tcp" else "unix"
+    cluster = start_cluster()
+    source = start_guest(cluster, "node1", transport)
+    source.complete_io("aio_write -P 1 1M 4k")
+    guest = start_guest(cluster, "node4", transport, *INCOMING)
+    time.sleep(2)
+    if variant != "control":
+        cluster.restart_nodes("node4")
+    time.sleep(2)
+    run_migration(source, guest)
+    source.quit_process()
+    time.sleep(2)
+    log_clients(cluster)
+    rival = start_guest(cluster, "node3", transport, client_id="rival")
+    rival_output = rival.run_io("aio_write -P 2 1M 4k")
+    rival.quit_process()
+    guest_output = guest.run_io("aio_write -P 3 1M 4k")
+    check_promise(
+        "not permitted" in rival_output and is_successful(guest_output),
+        f"{rival_output=}, {guest_output=}",
+    )
+
+
+@register_case("takeover", "control")
+def role_outlives_migration_beside_takeover(variant):
+    """Both QEMUs stay connected. The controller crashes as the source exits. This is a race."""
+    cluster = start_cluster()
+    source_path, destination_path = (
+        cluster.start_frontend(name, "--volume", "disk")[0]
+        for name in ("source", "destination")
+    )
+    for attempt in range(8):
+        source, guest = (
+            Qemu(cluster.get_qemu_arguments(f"--socket {path} --client-id vm"), options)
+            for path, options in ((source_path, ()), (destination_path, INCOMING))
+        )
+        source.complete_io("aio_write 1M 4k")
+        time.sleep(2)
+        run_migration(source, guest)
+        controller = cluster.show_volume()["controller"]
+        if variant == "takeover":
+            cluster.kill_nodes(controller)
+        source.quit_process()
+        time.sleep(4)
+        if variant == "takeover":
+            cluster.start_nodes(controller)
+        cluster.wait_until_healthy()
+        if not cluster.show_volume()["writing_clients"]:
+            outcomes = (
+                cluster.try_write_block("node1", "disk@rival"),
+                guest.run_io("aio_write 0 4k"),
+            )
+            check_promise(
+                outcomes[0] == "EPERM",
+                f"{attempt=}: a rival's write and the guest's next gave {outcomes}",
+            )
+        guest.quit_process()
+        source_path, destination_path = destination_path, source_path

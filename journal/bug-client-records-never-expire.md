@@ -15,7 +15,7 @@ A frontend that stops removes its readers without an ID. The controller also ask
 **Tests.** `a_tcp_guest_that_dies_before_it_reconnects_is_displaced`, `a_frontend_that_stops_leaves_no_record_of_a_plain_reader`, and the cases `idle_tcp_guest_outlasts_old_connection_in_kernel`,
 `idle_tcp_guest_after_node_crash.other_identity`, `tcp_writer_dies_during_node_restart`, `guest_killed_with_its_frontend` and `delete_after_*`. The simulator's next writer again has a new ID.
 
-**Cost.** One SYN a second for each idle TCP guest after a restart, for up to three hours. A guest whose machine dies in the first minute keeps the role for the rest of that minute. An idle guest behind a proxy,
+**Cost.** One SYN a second for each idle TCP guest after a restart, for up to three hours. An idle guest behind a proxy,
 with `NAME@ID` on a Unix socket, or whose node was down for over a minute has no such evidence. It counts as unconnected, and is fenced if another client writes.
 
 **Rejected.** Dropping a reader's record whenever its socket is gone: a guest that waits to reconnect, or whose keepalive has failed, has no socket either, and a delete would destroy its volume.

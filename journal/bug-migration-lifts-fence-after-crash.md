@@ -20,6 +20,6 @@ made that permanent, but a source can be resumed once its target has died.
 `a_target_inherits_a_fence_that_is_set_during_the_migration`. On real processes, `fence_outlives_migration_after_node_crash` and `fence_during_migration`.
 The two targets of `a_writer_migrates_while_its_fenced_predecessor_is_still_connected` now have `-incoming`. Without it, that scenario was the conflict above.
 
-**Tried without a find.** A source whose node stays down cannot be seen. QEMU 7.2 did not finish that migration: the source blocked at the switchover, even after a flush.
+A test of this fix found [more ways](bug-migrations-beside-node-faults.md).
 
 **Cost, and still open.** A guest that migrates beside a running, fenced one with its ID is paused until `volume handover --client`: `successor_migrates_beside_fenced_guest`.

@@ -101,11 +101,11 @@ def check_fence(cluster, guest, successor):
     *(
         f"{transport}_{fault}"
         for transport in ("unix", "tcp")
-        for fault in ("partition", "control")
+        for fault in ("partition", "otherid", "control")
     )
 )
 def fenced_guest_leaves_unreachable_host(variant):
-    """In the control, the partition ends before the migration."""
+    """In the control, the partition ends before the migration. With `otherid`, the successor has another ID, and exits."""
     transport, fault = variant.split("_")
     cluster = start_cluster()
     group_id = restart_with_own_group(cluster, "node4")
@@ -116,8 +116,12 @@ def fenced_guest_leaves_unreachable_host(variant):
     guest.execute_command("stop")
     guest.execute_command("cont")
     isolate_node(cluster, "node4", group_id)
-    successor = start_guest(cluster, "node1", transport)
+    client_id = "other" if fault == "otherid" else "vm"
+    successor = start_guest(cluster, "node1", transport, client_id=client_id)
+    successor_exits = fault == "otherid"
     successor.complete_io("aio_write -P 2 1M 4k")
+    if successor_exits:
+        successor = successor.quit_process()
     if fault == "control":
         set_firewall_rules()
         time.sleep(10)

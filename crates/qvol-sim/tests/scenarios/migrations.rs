@@ -160,6 +160,7 @@ fn a_guest_restarts_beside_a_client_with_its_id_that_has_not_written() {
             };
             let mut guest = start_writer(cluster, A, identity);
             let reader = connect_as(cluster, node, ClientIdentity::for_guest(1, node, is_tcp));
+            cluster.run_for(from_millis(100));
             // Over TCP, a second restart looks like a migration from the reader.
             for _ in 0..if is_tcp { 1 } else { 2 } {
                 cluster.disconnect_client(guest);

@@ -8,6 +8,8 @@
 
 **Fix.** That socket drops SYNs. A dropped one shows that the old connection is gone, so the attempts end.
 
+A client that needs no reset is forgotten if it has never answered. Forgetting it after any ten misses cost an idle guest its role after an outage (`idle_tcp_guest_after_restart_and_outage`).
+
 **Test.** `client_limits.new_connections_after_restart`.
 
 **Cost.** Such a connection waits for its SYN's retransmission, usually 1 s.

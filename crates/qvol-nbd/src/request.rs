@@ -137,6 +137,11 @@ impl Session {
         self.partial_write.into_iter().chain(queued).any(|header| header.is_write())
     }
 
+    /// Whether the next request in `input` is a write.
+    pub fn is_write_next(&self, input: &Input) -> bool {
+        self.list_queued_headers(input).next().is_some_and(|header| header.is_write())
+    }
+
     fn list_queued_headers<'a>(
         &self,
         input: &'a Input,

@@ -12,7 +12,7 @@ from harness.dev_cluster import DevCluster
 from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules
 from harness.processes import run_command, start_process
-from harness.qemu import QemuIo, is_successful
+from harness.qemu import Qemu, QemuIo, is_successful
 from harness.verdicts import Skipped, check_promise, log_message, register_case
 
 
@@ -196,3 +196,79 @@ def guest_beside_paused_reader(variant):
     log_message(cluster.get_metrics("node1")["qvol_nbd_request_memory_bytes"])
     output = guest.run_io("write 0 4M", 60)
     check_promise(is_successful(output), f"a write of 4 MiB gave {output!r}")
+
+
+def start_reader(cluster, connection_count, request_size):
+    command = (
+        "fio --name=read --ioengine=nbd --thread --rw=read --time_based --runtime=150"
+    )
+    options = f"--numjobs={connection_count} --bs={request_size}"
+    uri = cluster.get_uri("node1")
+    return start_process(
+        *shlex.split(f"{command} {options}"), f"--uri={uri}", log_name="fio"
+    )
+
+
+@register_case("8x32M", "40x4M")
+def guest_behind_limited_reader(variant):
+    """fio reads the guest's volume, which is limited to 100 MiB/s."""
+    cluster = DevCluster()
+    cluster.create_volume(size="32MiB")
+    cluster.fill_volume("node1", 32)
+    cluster.run_cli("volume set disk --bandwidth 100MiB")
+    disk = cluster.get_qemu_arguments("--node node1")[1]
+    start_reader(cluster, *variant.split("x"))
+    time.sleep(6)
+    command = shlex.split("qemu-img bench -w --pattern=1 -c 32 -d 32 -s 64k")
+    start_time = time.monotonic()
+    result = run_command(*command, "--image-opts", disk, check=False, timeout=100)
+    seconds = time.monotonic() - start_time
+    assert not result.returncode, result.text
+    check_promise(seconds < 30, f"32 concurrent writes of 64 KiB took {seconds:.1f} s")
+
+
+@register_case()
+def idle_tcp_guest_after_restart_and_outage():
+    """The node restarts. Later the idle guest's network fails for 15 s, and recovers."""
+    fin_timeout = 8
+    Path("/proc/sys/net/ipv4/tcp_fin_timeout").write_text(str(fin_timeout))
+    cluster = DevCluster()
+    cluster.create_volume()
+    guest = Qemu(cluster.get_qemu_arguments("--node node1 --tcp"))
+    guest.complete_io("aio_write 0 4k")
+    time.sleep(1)
+    cluster.restart_nodes("node1")
+    time.sleep(fin_timeout + 10)
+    port = cluster.get_tcp_address("node1")[1]
+    set_firewall_rules(f"tcp dport {port} drop", f"tcp sport {port} drop")
+    time.sleep(15)
+    set_firewall_rules()
+    time.sleep(8)
+    outcome = cluster.try_write_block("node2", timeout=8)
+    output = guest.run_io("aio_write 0 4k")
+    check_promise(
+        outcome != "done" and is_successful(output),
+        f"a rival's write gave {outcome}, and the guest's {output!r}",
+    )
+
+
+@register_case()
+def tcp_client_outlasts_short_outage():
+    """The client's network fails for 22 s, which is less than the documented 30 s."""
+    run_command("ip", "link", "set", "lo", "mtu", "1500")
+    cluster = DevCluster()
+    cluster.create_volume()
+    cluster.fill_volume("node1", 4)
+    address = cluster.get_tcp_address("node1")
+    client = NbdClient(address, "disk@guest")
+    client.write_block(0)
+    client.send_request(READ, 0, MIB)
+    time.sleep(1)
+    set_firewall_rules(f"tcp dport {address[1]} drop", f"tcp sport {address[1]} drop")
+    for _ in range(22):
+        time.sleep(1)
+        log_message(run_command("ss", "-Htno", f"sport = :{address[1]}").text)
+    set_firewall_rules()
+    time.sleep(3)
+    outcome = client.try_write_block(0)
+    check_promise(outcome == "done", f"a write after the outage gave {outcome}")

@@ -293,3 +293,20 @@ def role_outlives_migration_beside_takeover(variant):
             )
         guest.quit_process()
         source_path, destination_path = destination_path, source_path
+
+
+@register_case()
+def tcp_guest_restarts_while_dead_destinations_node_is_down():
+    cluster = start_cluster()
+    guest = start_guest(cluster, "node1", "tcp")
+    guest.complete_io("aio_write 1M 4k")
+    aborted = start_guest(cluster, "node4", "tcp", *INCOMING)
+    time.sleep(2)
+    cluster.kill_nodes("node4")
+    aborted.kill_process()
+    guest.quit_process()
+    guest = start_guest(cluster, "node1", "tcp")
+    guest.complete_io("aio_write 1M 4k")
+    cluster.start_nodes("node4")
+    output = migrate_guest(cluster, guest, "node4", "tcp").run_io("aio_write 1M 4k")
+    check_promise(is_successful(output), f"the destination's write gave {output!r}")

@@ -34,7 +34,7 @@ pub type Usage = Rc<VolumeUsage>;
 pub struct VolumeUsage {
     bytes: Cell<usize>,
     is_slow: Cell<bool>,
-    /// The large first requests that wait. They start in order, or smaller ones would take each freed byte.
+    /// The large first writes that wait. They go first and in order, or smaller requests would take each freed byte.
     tickets: RefCell<BTreeSet<u64>>,
 }
 
@@ -125,7 +125,7 @@ impl Account {
         bytes > MAX_LIGHT_BYTES && self.get_free_bytes() < RESERVE_BYTES + bytes
     }
 
-    /// `bytes` is the charge of the request that waits for the budget, if one does.
+    /// `bytes` is the charge of the write that waits for the budget, if one does.
     pub fn set_waiting_request(&mut self, bytes: Option<usize>) {
         let is_queued =
             |bytes| self.held_bytes == 0 && bytes > MAX_LIGHT_BYTES && !self.is_host_full(bytes);

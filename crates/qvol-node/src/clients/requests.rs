@@ -100,6 +100,8 @@ pub struct Requests {
     stalled_seconds: u32,
     /// The client has read or sent something in this second.
     pub has_client_progress: bool,
+    /// Whether the request of [`Wait::Budget`] is a write.
+    is_write_waiting: bool,
     /// For how long the next request has found the whole budget short.
     starved_seconds: u32,
 }
@@ -127,6 +129,7 @@ impl Requests {
             liveness_check: if is_deleted { LivenessCheck::Needless } else { LivenessCheck::Due },
             stalled_seconds: 0,
             has_client_progress: false,
+            is_write_waiting: false,
             starved_seconds: 0,
         }
     }
@@ -186,7 +189,7 @@ impl Requests {
     pub fn update_account(&mut self, output: &Output) {
         self.account.set_held_bytes(self.charged_bytes + output.len());
         let waiting_bytes = if let Wait::Budget(bytes) = self.wait { Some(bytes) } else { None };
-        self.account.set_waiting_request(waiting_bytes);
+        self.account.set_waiting_request(waiting_bytes.filter(|_| self.is_write_waiting));
     }
 
     /// Starts the requests in `input` that the budget admits, and sets `wait`.
@@ -211,6 +214,7 @@ impl Requests {
                     let query = IoRequest::Extents { offset: 0, length: 1 };
                     node.submit_request(self.id, LIVENESS_CHECK_COOKIE, query);
                 }
+                self.is_write_waiting = self.session.is_write_next(input);
                 break Wait::Budget(charge);
             }
             if self.liveness_check == LivenessCheck::Passed && charge > 0 {

@@ -37,7 +37,7 @@ const MAX_ATTEMPT_COUNT: usize = 128;
 const MAX_LOST_COUNT: usize = 8192;
 /// By then the client's default keepalive has ended the connection.
 const RESET_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
-/// A client that needs no reset is forgotten after this many attempts without an answer.
+/// A client that needs no reset is forgotten if none of this many first attempts is answered.
 const MAX_UNANSWERED_COUNT: u8 = 10;
 /// The client then no longer counts as running.
 const SILENT_ATTEMPT_COUNT: u8 = 2;
@@ -106,7 +106,16 @@ impl Table {
                     lost.client_state = ClientState::Disconnected;
                 }
                 Some(_) => {}
-                None => lost.is_in_kernel = false,
+                None => {
+                    lost.is_in_kernel = false;
+                    // The first answer takes a second, which the writer's timeout may not have left.
+                    if lost.record.is_half_closed
+                        && lost.client_state == ClientState::Unknown
+                        && lost.attempted_at.is_none()
+                    {
+                        lost.client_state = ClientState::Running;
+                    }
+                }
             }
         }
     }
@@ -127,7 +136,9 @@ impl Table {
                 lost.client_state = ClientState::Running;
                 false
             }
-            (false, true) => is_refused || lost.unanswered_count >= MAX_UNANSWERED_COUNT,
+            (false, true) => {
+                is_refused || (!lost.has_answered && lost.unanswered_count >= MAX_UNANSWERED_COUNT)
+            }
             // The client's kernel has no such connection, or has reused its port.
             (false, false) => is_answered,
         };

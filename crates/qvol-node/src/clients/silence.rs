@@ -9,13 +9,15 @@ use rustix::net::sockopt;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Frees a silent connection. Its client keeps the writer role, and may reconnect.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The kernel closes a connection after 15 unanswered window probes, which must outlast `CLOSE_TIMEOUT`.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(2500);
 /// For a connection whose state may change at any moment. It also batches the checks of many.
 pub const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
     set_silence_timeout(socket, CLOSE_TIMEOUT)?;
     // A closed window gets no keepalive, only probes with a backoff of up to two minutes.
-    limit_retransmit_interval(socket, KEEPALIVE_INTERVAL).ok();
+    limit_retransmit_interval(socket, MAX_PROBE_INTERVAL).ok();
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?)
 }

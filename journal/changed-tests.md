@@ -25,6 +25,8 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | The simulated operator removes two unusable checkpoints | Wrong | A start must not overwrite what it cannot read. It happens only after that start has failed |
 | Two expected failures of the storage now require an unconfirmed block, not a corrupt one | Wrong | One disk cannot decide. `scrubs.zeroed_legacy_block` and `torn_upgrade` check what a client reads |
 | `qvol_volume_without_voters` is scraped from a host of the volume | Wrong | [Other hosts report it now](bug-voterless-alert-depends-on-four-hosts.md), and a case on real processes covers that |
+| The audit's `restart_with_fences` names the client, not its node | Wrong | A handover to a node [must not guess](bug-handover-to-node-chooses-wrong-client.md). The checks are the same |
+| A TCP guest restarts once, not twice, beside a reader with its ID | Right, but it conflicts with a fence | [The fence wins](bug-migrations-beside-node-faults.md), and the second restart gets EPERM |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes
@@ -68,7 +70,7 @@ Still too loose: any rival excuses EPERM in the simulator, and any planned full 
 | D3 | The fleet's `outage` starts a replacement | The scenario races with its own `replace_delay` of 8 s: the second loss comes 4 s after the first, and takes 4 s to notice. A replacement of the first rack is then correct. That is by reading: none of 8 seeds on 120 hosts started one |
 | | Its final check finds no complete replica | Seed 2 on 120 hosts. A new controller counts none until it has a report. The check now waits up to 0.5 s for one, and that seed passes |
 | D4 | `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | Gone: the seeds 0 to 25 pass, with at most 9.1 s |
-| D5 | Fresh seeds | 5 of about 12,000 stall [after a recovery](bug-recovery-copies-corrupt-range.md); three were traced, and all are mapped. In 26002757 a handover had named the node of a reader, which then rightly kept the role, so the swarm now stops such a reader as it stops the writers |
+| D5 | Fresh seeds | 5 of about 12,000 stall [after a recovery](bug-recovery-copies-corrupt-range.md); three were traced, and all are mapped. In 26002757 a handover had named the node of a reader, which then rightly kept the role, so the swarm now stops such a reader as it stops the writers. After that, 14,000 seeds on the model and 2,000 on the sparse engine passed |
 | D6 | `Locked` after a disk was dropped | It showed again, in `second_node_on_a_directory_is_refused`, with no request in flight. The lock ended only with the last duplicate of its descriptor, which probably a child of another test held before its exec. A dropped directory now unlocks explicitly, and a unit test holds such a duplicate. The other three are B18 |
 | D7 | The stalls bench near 100 ms | Not traced |
 | D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |

@@ -173,7 +173,7 @@ pub trait Storage {
     /// Its files may be of different ages, so all that is known of its versions is `max_version`.
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex);
     /// Ends the effect of [`Self::clear_damage`]: lost metadata of any age damages the replica again.
-    /// Does nothing if there is no such effect.
+    /// That waits until the pages which it has rewritten are on disk. Does nothing if there is no such effect.
     fn end_salvage(&mut self, _replica: ReplicaId) {}
 
     /// Whether a start lost mutations of the replica and recovered later ones. Its state is then not

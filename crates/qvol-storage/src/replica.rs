@@ -79,6 +79,10 @@ impl ReplicaState for Replica {
         self.get_overlay_mut(generation).insert_change(change, position);
     }
 
+    fn get_oldest_generation(&self) -> Option<Generation> {
+        Some(self.overlays.first()?.0)
+    }
+
     fn apply_to_layout(&mut self, mutation: ReplicaMutation) {
         match mutation {
             ReplicaMutation::ClearDamage => {

@@ -50,6 +50,9 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
     fn new(id: ReplicaId) -> Self;
     /// Applies a committed entry or a repair to the blocks.
     fn insert_change(&mut self, change: &Change, generation: Generation, position: WalPosition);
+    /// Of the changes that are not written back.
+    fn get_oldest_generation(&self) -> Option<Generation>;
+
     /// Applies a mutation that only the layout knows, or its part of `ClearDamage`.
     fn apply_to_layout(&mut self, mutation: ReplicaMutation);
     /// Notes that a restart within `generation` may need the data of `change` where it is placed.

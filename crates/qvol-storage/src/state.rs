@@ -22,14 +22,16 @@ pub struct State<R = Replica> {
     pub replicas: BTreeMap<ReplicaId, R>,
     /// The generation that receives mutations.
     pub generation: Generation,
+    /// Each salvage that ends once that generation is written back. Not stored: a start asks again.
+    pub ending_salvages: BTreeMap<ReplicaId, Generation>,
     /// Deleted replicas that are still in `replicas`, in order of deletion.
     deletions: VecDeque<(WalPosition, ReplicaId)>,
 }
 
 impl<R> Default for State<R> {
     fn default() -> Self {
-        let (records, replicas, deletions) = Default::default();
-        Self { records, replicas, generation: 0, deletions }
+        let (records, replicas, ending_salvages, deletions) = Default::default();
+        Self { records, replicas, generation: 0, ending_salvages, deletions }
     }
 }
 
@@ -41,6 +43,15 @@ impl State {
 }
 
 impl<R: ReplicaState> State<R> {
+    /// Returns a replica whose salvage can end, because the pages that it has rewritten are on disk.
+    pub fn pop_ended_salvage(&mut self) -> Option<ReplicaId> {
+        let mut ended = self.ending_salvages.extract_if(.., |id, generation| {
+            let oldest = self.replicas.get(id).and_then(R::get_oldest_generation);
+            oldest.is_none_or(|oldest| oldest > *generation)
+        });
+        Some(ended.next()?.0)
+    }
+
     /// Returns the replica unless it is unknown or deleted.
     pub fn get_replica(&self, id: ReplicaId) -> Option<&R> {
         self.replicas.get(&id).filter(|replica| replica.deletion_position.is_none())

@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness.blocks import BLOCK_SIZE, KIB, MIB, flip_bit
+from harness.blocks import BLOCK_SIZE, KIB, MIB, flip_bit, overwrite_file, read_file
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import READ, WRITE, NbdClient
@@ -154,3 +154,34 @@ def recover_without_room_for_a_copy():
         "Its writes block" in result.text,
         f"after at most 60 s, `recover` says {result.text[-300:]!r}",
     )
+
+
+@register_case("file", "page")
+def old_table_after_recovery(variant):
+    """An intact copy is recovered to two voters. Its table then reverts."""
+    cluster = DevCluster(4, {"wal_size": "8MiB"})
+    cluster.create_volume()
+
+    def store_block(index):
+        cluster.write_block("node1", index=index)
+        cluster.find_block("node1", index=index)
+        time.sleep(2)
+
+    store_block(0)
+    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
+    old_page = read_file(table)[:BLOCK_SIZE]
+    store_block(1)
+    cluster.kill_nodes("node2", "node3")
+    cluster.retry_cli("volume recover disk --yes")
+    cluster.find_block("node4", index=1)
+    if variant == "page":
+        store_block(5000)
+    time.sleep(4)
+    cluster.stop_nodes("node1")
+    if variant == "file":
+        table.write_bytes(old_page)
+    else:
+        overwrite_file(table, 0, old_page)
+    cluster.start_nodes("node1")
+    labels = [cluster.try_read_label("node1", timeout=5, index=1) for _ in range(3)]
+    check_promise("zeroes" not in labels, f"three reads of block 1 gave {labels}")

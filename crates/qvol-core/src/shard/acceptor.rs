@@ -408,8 +408,9 @@ impl Replica {
                 self.doubt.request_comparison();
             }
         }
-        if config.voters.len() >= REPLICA_COUNT {
-            // The other voters of a recovered volume can now replace its source.
+        // The second voter's copy has read every page of a recovery's source. One that was known to
+        // be damaged may still have unreadable pages, and only two other voters can replace it.
+        if config.voters.len() >= if self.record.is_damaged_source { REPLICA_COUNT } else { 2 } {
             disk.storage.end_salvage(self.id);
         }
         // The controller removes an archive once this config is acknowledged.

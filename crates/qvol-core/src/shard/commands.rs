@@ -142,6 +142,7 @@ fn recover_replica(
     let history = &disk.record.history;
     let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
     record.recovery_index = source.last_index + RECOVERY_INDEX_GAP;
+    record.is_damaged_source = replicas.get(&id).is_some_and(|it| it.doubt.is_damaged());
     record.last_decided = Some(*source);
     let replica = Replica::new(id, record, context.now);
 

@@ -47,6 +47,9 @@ pub(super) struct ReplicaRecord {
     /// A replica that a volume was recovered from counts as complete through this index. Otherwise 0.
     #[serde(default)]
     pub recovery_index: LogIndex,
+    /// The volume was recovered from this replica although it was known to be damaged.
+    #[serde(default)]
+    pub is_damaged_source: bool,
     /// What the last command that the replica refused, or was recovered by, had expected.
     #[serde(default)]
     pub last_decided: Option<ReplicaVersion>,
@@ -71,6 +74,7 @@ impl ReplicaRecord {
             required_bytes: 0,
             corrupt_blocks: RangeSet::new(),
             recovery_index: 0,
+            is_damaged_source: false,
             last_decided: None,
             outage_promise: None,
         }

@@ -375,6 +375,7 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex) {
+        self.state.ending_salvages.remove(&replica);
         self.mutate_replica(replica, ReplicaMutation::ClearDamage);
         // A page that was unreadable gets another read, and the changes that skipped it.
         self.table_cache.remove_replicas(&[replica].into());
@@ -385,8 +386,8 @@ impl<D: Disk> Storage for Engine<D> {
     fn end_salvage(&mut self, replica: ReplicaId) {
         let Some(state) = self.state.get_replica(replica) else { return };
         if state.summary.extents.values().any(|extent| extent.salvaged_pages != 0) {
-            self.mutate_replica(replica, ReplicaMutation::EndSalvage);
-            self.table_cache.remove_replicas(&[replica].into());
+            self.state.ending_salvages.entry(replica).or_insert(self.state.generation);
+            self.finish_salvages();
         }
     }
 
@@ -535,6 +536,7 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn submit(&mut self) {
+        self.finish_salvages();
         self.advance_checkpoint();
         self.advance_wal();
         self.advance_staging();

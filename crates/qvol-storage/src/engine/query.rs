@@ -290,6 +290,13 @@ impl<D: Disk> Engine<D> {
         self.evaluate_query(query_key);
     }
 
+    pub(super) fn finish_salvages(&mut self) {
+        while let Some(replica) = self.state.pop_ended_salvage() {
+            self.mutate_replica(replica, ReplicaMutation::EndSalvage);
+            self.table_cache.remove_replicas(&[replica].into());
+        }
+    }
+
     /// Has the defective `page` rewritten, so that it causes no damage once the salvage ends.
     fn rewrite_salvaged_page(&mut self, id: ReplicaId, page: u64) {
         // At version 0 it changes no block.

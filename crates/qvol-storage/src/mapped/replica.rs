@@ -67,6 +67,10 @@ impl ReplicaState for Replica {
         self.overlays.last_mut().expect("an overlay was just ensured").1.insert_change(change);
     }
 
+    fn get_oldest_generation(&self) -> Option<Generation> {
+        Some(self.overlays.first()?.0)
+    }
+
     fn apply_to_layout(&mut self, mutation: ReplicaMutation) {
         if mutation == ReplicaMutation::ClearDamage {
             self.salvaged_number = self.root.pointer.page.map(|page| page.number);

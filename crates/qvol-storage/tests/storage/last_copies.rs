@@ -132,7 +132,23 @@ fn bad_page_that_was_read_during_a_salvage_causes_no_later_damage() {
     assert_eq!(harness.damaged, []);
 }
 
+#[test]
+fn salvage_outlasts_the_write_back_of_its_bad_page() {
+    let mut harness = create_checkpointed();
+    let (file, offset) = harness.locate_page(FIRST, 0);
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
+    harness.run_query(FIRST, Query::Extents(0..1)).unwrap_err();
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
+    harness.read(FIRST, 0..1);
+    harness.end_salvage(FIRST);
+    harness.run_for(Duration::from_secs(5));
+    let mut harness = harness.restart(|_| {});
+    assert_eq!(harness.read(FIRST, 0..1)[0].content, BlockContent::Corrupt);
+    assert_eq!(harness.damaged, []);
+}
+
 repeat_on_mapped_layout! {
+    salvage_outlasts_the_write_back_of_its_bad_page,
     page_of_a_damaged_replica_that_cannot_be_read_is_not_overwritten,
     failed_write_of_a_damaged_replica_is_repeated,
     intermittent_read_errors_of_under_10_s_at_a_start_cost_nothing,

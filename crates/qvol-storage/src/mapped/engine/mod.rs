@@ -210,6 +210,13 @@ impl<D: Disk> MappedEngine<D> {
         }
     }
 
+    fn finish_salvages(&mut self) {
+        while let Some(replica) = self.store.state.pop_ended_salvage() {
+            self.mutate_replica(replica, ReplicaMutation::EndSalvage);
+            self.store.map.forget_losses();
+        }
+    }
+
     /// Starts the requests that the parts have queued, and damages the replicas that they name.
     fn start_requests(&mut self) {
         for (purpose, request) in self.store.requests.drain(..) {
@@ -468,6 +475,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
 
     /// A tree's versions are exact even if parts of it are lost, so `_max_version` is not needed.
     fn clear_damage(&mut self, replica: ReplicaId, _max_version: LogIndex) {
+        self.store.state.ending_salvages.remove(&replica);
         self.mutate_replica(replica, ReplicaMutation::ClearDamage);
         // A page that was unreadable gets another read, and the changes that skipped it.
         self.store.map.forget_losses();
@@ -476,8 +484,8 @@ impl<D: Disk> Storage for MappedEngine<D> {
 
     fn end_salvage(&mut self, replica: ReplicaId) {
         if self.store.state.get_replica(replica).is_some_and(|it| it.salvaged_number.is_some()) {
-            self.mutate_replica(replica, ReplicaMutation::EndSalvage);
-            self.store.map.forget_losses();
+            self.store.state.ending_salvages.entry(replica).or_insert(self.store.state.generation);
+            self.finish_salvages();
         }
     }
 
@@ -650,6 +658,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.close_generation_if_due();
         self.advance_wal();
         self.advance_space();
+        self.finish_salvages();
         self.advance_checkpoint();
         self.start_requests();
         self.io.submit();

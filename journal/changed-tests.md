@@ -26,7 +26,7 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | Two expected failures of the storage now require an unconfirmed block, not a corrupt one | Wrong | One disk cannot decide. `scrubs.zeroed_legacy_block` and `torn_upgrade` check what a client reads |
 | `qvol_volume_without_voters` is scraped from a host of the volume | Wrong | [Other hosts report it now](bug-voterless-alert-depends-on-four-hosts.md), and a case on real processes covers that |
 | The audit's `restart_with_fences` names the client, not its node | Wrong | A handover to a node [must not guess](bug-handover-to-node-chooses-wrong-client.md). The checks are the same |
-| A TCP guest restarts once, not twice, beside a reader with its ID | Right, but it conflicts with a fence | [The fence wins](bug-migrations-beside-node-faults.md), and the second restart gets EPERM |
+| A TCP guest restarts once, not twice, beside a reader with its ID | Right, but it conflicts with a fence | [The fence wins](bug-migrations-beside-node-faults.md), and the second restart gets EPERM. `a_tcp_guest_restarts_twice_…` keeps the old demand as an expected failure |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes

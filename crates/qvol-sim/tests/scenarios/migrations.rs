@@ -178,6 +178,27 @@ fn a_guest_restarts_beside_a_client_with_its_id_that_has_not_written() {
     }
 }
 
+/// An expected failure. See `journal/bug-migrations-beside-node-faults.md`.
+#[test]
+#[should_panic(expected = "start 2 is refused")]
+fn a_tcp_guest_restarts_twice_beside_a_client_with_its_id_that_has_not_written() {
+    run_scenario_with(build_options(), |cluster| {
+        let mut guest = start_writer(cluster, A, build_tcp_guest(1, A));
+        let reader = connect_as(cluster, B, build_tcp_guest(1, B));
+        cluster.run_for(from_millis(100));
+        for start_number in 1..=2 {
+            cluster.disconnect_client(guest);
+            cluster.run_for(from_millis(100));
+            cluster.read(reader, X);
+            guest = connect_as(cluster, A, build_tcp_guest(1, A));
+            let write = cluster.start_write(guest, X);
+            cluster.run_until(TIMEOUT * 3, |world| world.get_pending_count(guest) == 0);
+            let write = cluster.find_last_attempt(write);
+            assert!(cluster.wait_for_outcome(write) != REFUSED, "start {start_number} is refused");
+        }
+    });
+}
+
 #[test]
 fn an_idle_guest_yields_to_a_migration_and_not_to_a_second_start() {
     for node in [A, B] {

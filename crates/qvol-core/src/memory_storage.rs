@@ -74,6 +74,7 @@ impl MemoryReplica {
         blocks: Range<u64>,
         excluded_versions: &RangeSet<LogIndex>,
         max_bytes: u32,
+        omits_data: bool,
     ) -> QueryResult {
         let mut runs = Vec::new();
         let mut total_bytes = 0;
@@ -81,7 +82,8 @@ impl MemoryReplica {
             if total_bytes >= max_bytes as usize && !runs.is_empty() {
                 return QueryResult::Changes { runs, next_block: run.first_block };
             }
-            if run.version != 0 && !excluded_versions.contains(&run.version) {
+            let is_omitted = omits_data && run.get_payload_bytes() > 0;
+            if run.version != 0 && !excluded_versions.contains(&run.version) && !is_omitted {
                 total_bytes += run.get_payload_bytes();
                 runs.push(run);
             }
@@ -235,8 +237,8 @@ impl Storage for MemoryStorage {
                 };
                 QueryResult::Extents(state.get_runs(blocks).map(to_extent).collect())
             }
-            Query::Changes { blocks, excluded_versions, max_bytes } => {
-                state.find_changes(blocks, &excluded_versions, max_bytes)
+            Query::Changes { blocks, excluded_versions, max_bytes, omits_data } => {
+                state.find_changes(blocks, &excluded_versions, max_bytes, omits_data)
             }
         });
         self.events.push_back(StorageEvent::QueryCompleted { token, result });

@@ -88,7 +88,13 @@ pub enum Query {
     /// Returns [`QueryResult::Changes`]: in order, every block of a non-empty prefix of `blocks`
     /// whose version is neither 0 nor in `excluded_versions`, discarded and corrupt blocks included.
     /// The prefix ends at about `max_bytes` of data, or after a bounded amount of other work.
-    Changes { blocks: Range<u64>, excluded_versions: RangeSet<LogIndex>, max_bytes: u32 },
+    /// With `omits_data`, the blocks that hold data are left out.
+    Changes {
+        blocks: Range<u64>,
+        excluded_versions: RangeSet<LogIndex>,
+        max_bytes: u32,
+        omits_data: bool,
+    },
 }
 
 impl Query {

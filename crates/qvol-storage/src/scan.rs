@@ -38,13 +38,15 @@ pub fn scan_changes(
     blocks: Range<u64>,
     excluded_versions: &RangeSet<LogIndex>,
     max_bytes: u32,
+    omits_data: bool,
     cache: &mut PageCache<()>,
 ) -> Scanned {
     let excluded_through = excluded_versions.get(&1).map_or(0, |versions| versions.end - 1);
     let (mut pieces, mut data_bytes) = (Vec::<Piece>::new(), 0);
     let end = visit_pieces(replica, blocks, excluded_through, cache, |piece| {
         let version = piece.block.version;
-        if version <= excluded_through || excluded_versions.contains(&version) {
+        let is_omitted = omits_data && matches!(piece.block.content, Content::Data { .. });
+        if version <= excluded_through || excluded_versions.contains(&version) || is_omitted {
             return ControlFlow::Continue(());
         }
         match (pieces.last_mut(), &piece.block.content) {

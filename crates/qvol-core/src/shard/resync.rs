@@ -47,7 +47,7 @@ pub(super) struct Resync {
     retry_at: Duration,
     advanced_at: Option<Duration>,
     copied_bytes: u64,
-    /// The start of the first chunk whose data found no space. The pass goes on for its discards,
+    /// The start of the first chunk whose data found no space. The pass goes on only for its discards,
     /// which may free that space, and then returns here.
     refused_block: Option<u64>,
 }
@@ -217,10 +217,11 @@ impl Replica {
         // Versions above the cursor's commit index are copied too: such a block may hide a missing
         // version below it, and a delayed read could otherwise be served the one before that.
         let excluded_versions = progress.applied.clone();
+        let omits_data = resync.refused_block.is_some();
         let request = ReplicaRequest::Scan {
             token,
             commit_index: resync.cursor.commit_index,
-            query: Query::Changes { blocks, excluded_versions, max_bytes },
+            query: Query::Changes { blocks, excluded_versions, max_bytes, omits_data },
             complete_copies: resync.get_ranked_copies(&self.resync_history),
         };
         for source in resync.get_sources() {

@@ -188,7 +188,7 @@ impl Scrubber {
 }
 
 fn build_query(blocks: Range<u64>, max_bytes: u32) -> Query {
-    Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes }
+    Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes, omits_data: false }
 }
 
 impl Replica {

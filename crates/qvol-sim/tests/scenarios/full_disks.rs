@@ -115,3 +115,21 @@ fn a_full_member_gets_the_discards_that_it_missed() {
         assert!(!cluster.is_stale(C));
     });
 }
+
+#[test]
+fn a_full_member_fetches_no_more_data_in_a_pass_that_has_found_no_space() {
+    const SIZE_BYTES: u64 = 32 << 20;
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let cluster = &mut Cluster::new(options, SIZE_BYTES);
+    let client = cluster.attach_writer(A);
+    fill_disks(cluster, &[C]);
+    let scans = cluster.block_resync(&[C]);
+    crate::rebuilds::fill_volume(cluster, client, SIZE_BYTES);
+    cluster.remove_rules(&[scans]);
+    cluster.run_for(from_millis(15_000));
+    let received_bytes = cluster.get_counters(C).resync_bytes_received;
+    assert!((1..SIZE_BYTES / 2).contains(&received_bytes), "C has received {received_bytes} bytes");
+    cluster.restore_node(C);
+    cluster.wait_until_healthy(VOLUME);
+    cluster.check_replicas_are_identical(VOLUME);
+}

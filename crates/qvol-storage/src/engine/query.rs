@@ -155,9 +155,16 @@ impl<D: Disk> Engine<D> {
         let cache = &mut self.table_cache;
         let (blocks, scanned) = match &pending.query {
             Query::Blocks(blocks) => (blocks, scan::scan_blocks(replica, blocks.clone(), cache)),
-            Query::Changes { blocks, excluded_versions, max_bytes } => (
+            Query::Changes { blocks, excluded_versions, max_bytes, omits_data } => (
                 blocks,
-                scan::scan_changes(replica, blocks.clone(), excluded_versions, *max_bytes, cache),
+                scan::scan_changes(
+                    replica,
+                    blocks.clone(),
+                    excluded_versions,
+                    *max_bytes,
+                    *omits_data,
+                    cache,
+                ),
             ),
             Query::Extents(blocks) => match scan::scan_extents(replica, blocks.clone(), cache) {
                 Ok(extents) => {

@@ -45,8 +45,8 @@ pub fn scan_query(replica: &Replica, map: &mut Map, query: &Query) -> Result<Sca
             Ok(Scan::Runs(replica.resolve_blocks(map, blocks.clone())?, blocks.end))
         }
         Query::Extents(_) => scan_extents(replica, map, blocks),
-        Query::Changes { excluded_versions, max_bytes, .. } => {
-            scan_changes(replica, map, (blocks, detail), excluded_versions, *max_bytes)
+        Query::Changes { excluded_versions, max_bytes, omits_data, .. } => {
+            scan_changes(replica, map, (blocks, detail), excluded_versions, *max_bytes, *omits_data)
         }
     }
 }
@@ -80,11 +80,14 @@ fn scan_changes(
     scope: (Range<u64>, Detail),
     excluded_versions: &RangeSet<LogIndex>,
     max_bytes: u32,
+    omits_data: bool,
 ) -> Result<Scan, MissingPage> {
     let mut runs = Vec::new();
     let mut remaining_count = u64::from(max_bytes).div_ceil(BLOCK_BYTES).max(1);
     let end = visit_runs(replica, map, scope, |mut run| {
-        if excluded_versions.contains(&run.version) {
+        if excluded_versions.contains(&run.version)
+            || (omits_data && run.get_data_block_count() > 0)
+        {
             return ControlFlow::Continue(());
         }
         if run.get_data_block_count() > remaining_count {

@@ -321,11 +321,17 @@ impl<M: Machine> Scenario<M> {
         }
     }
 
-    fn check_changes(&mut self, replica: ReplicaId, excluded_versions: RangeSet<LogIndex>) {
+    fn check_changes(
+        &mut self,
+        replica: ReplicaId,
+        excluded_versions: RangeSet<LogIndex>,
+        omits_data: bool,
+    ) {
         let build_query = |start, max_bytes| Query::Changes {
             blocks: start..VOLUME_BLOCKS,
             excluded_versions: excluded_versions.clone(),
             max_bytes,
+            omits_data,
         };
         let (mut all_runs, mut start) = (Vec::new(), 0);
         while start < VOLUME_BLOCKS {
@@ -372,8 +378,9 @@ impl<M: Machine> Scenario<M> {
             if checks_blocks {
                 let commit_index = self.model.get_progress(replica).unwrap().commit_index;
                 let excluded_versions = 1..self.rng.u64(2..commit_index + 3);
-                self.check_changes(replica, RangeSet::new());
-                self.check_changes(replica, RangeSet::from_iter([excluded_versions]));
+                self.check_changes(replica, RangeSet::new(), false);
+                self.check_changes(replica, RangeSet::new(), true);
+                self.check_changes(replica, RangeSet::from_iter([excluded_versions]), false);
                 self.check_extents(replica);
             }
         }

@@ -403,8 +403,12 @@ fn scrub_finds_a_bad_page_although_it_is_cached() {
     harness.assert_data(FIRST, 0..4, 1);
     let (file, offset) = harness.locate_page(FIRST, 0);
     harness.get_disk_mut().corrupt_byte(file, offset);
-    let query =
-        Query::Changes { blocks: 0..4, excluded_versions: <_>::default(), max_bytes: 1 << 20 };
+    let query = Query::Changes {
+        blocks: 0..4,
+        excluded_versions: <_>::default(),
+        max_bytes: 1 << 20,
+        omits_data: false,
+    };
     assert_eq!(harness.run_query(FIRST, query), Err(StorageError::Unavailable));
 }
 

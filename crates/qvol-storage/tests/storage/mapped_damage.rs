@@ -68,7 +68,8 @@ fn damaged_leaf_causes_doubt_never_reads_as_unwritten_and_spares_the_other_leave
             harness.assert_data(FIRST, last_block - 2..last_block - 1, 3);
             // A resync of what is left must end where the writes ended.
             let (blocks, excluded_versions) = (last_block + 1..1 << 31, RangeSet::new());
-            let query = Query::Changes { blocks, excluded_versions, max_bytes: 1 << 20 };
+            let query =
+                Query::Changes { blocks, excluded_versions, max_bytes: 1 << 20, omits_data: false };
             let result = harness.run_query(FIRST, query);
             assert_eq!(result, Ok(QueryResult::Changes { runs: Vec::new(), next_block: 1 << 31 }));
             harness.checkpoint();

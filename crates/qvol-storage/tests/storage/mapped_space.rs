@@ -82,8 +82,12 @@ fn list_changes(harness: &mut Harness, version: u64) -> Vec<BlockRun> {
     let (mut all_runs, mut start) = (Vec::new(), 0);
     while start < VOLUME_BLOCKS {
         let excluded_versions = RangeSet::from_iter((version > 0).then_some(1..version + 1));
-        let query =
-            Query::Changes { blocks: start..VOLUME_BLOCKS, excluded_versions, max_bytes: 1 << 18 };
+        let query = Query::Changes {
+            blocks: start..VOLUME_BLOCKS,
+            excluded_versions,
+            max_bytes: 1 << 18,
+            omits_data: false,
+        };
         let Ok(QueryResult::Changes { runs, next_block }) = harness.run_query(FIRST, query) else {
             panic!()
         };

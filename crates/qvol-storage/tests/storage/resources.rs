@@ -79,6 +79,7 @@ fn discard_of_200_gb_frees_space_and_neither_it_nor_queries_scan() {
         blocks: 0..BLOCK_COUNT,
         excluded_versions: RangeSet::from_iter([excluded_versions]),
         max_bytes: 1 << 20,
+        omits_data: false,
     };
     let unchanged = QueryResult::Changes { runs: Vec::new(), next_block: BLOCK_COUNT };
     assert_eq!(harness.run_query(FIRST, build_query(1..51)), Ok(unchanged));

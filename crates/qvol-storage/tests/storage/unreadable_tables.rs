@@ -36,8 +36,12 @@ fn unreadable_table_page_that_is_not_in_use_delays_no_query() {
     harness.checkpoint();
     let mut harness =
         harness.restart(|disk| disk.make_unreadable(FileId::Table(FIRST), BLOCK_BYTES));
-    let query =
-        Query::Changes { blocks: 0..1024, excluded_versions: <_>::default(), max_bytes: 1 << 20 };
+    let query = Query::Changes {
+        blocks: 0..1024,
+        excluded_versions: <_>::default(),
+        max_bytes: 1 << 20,
+        omits_data: false,
+    };
     let start_time = harness.now;
     harness.run_query(FIRST, query).unwrap();
     let duration = harness.now - start_time;

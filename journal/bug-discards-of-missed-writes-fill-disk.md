@@ -13,8 +13,12 @@ An entry says whether its commit needs a full member, which then takes any disca
 
 **Rejected.** Sending no discards to a full, stale member: those that free its space would then wait for a resync.
 
-**Left.** While a commit needs the full member, discards of data that it has missed still come out of its reserve.
+A second independent model-run test showed that the first version accepted every discard of whole pages, although those take a table page too once the summary has
+8,192 discarded ranges. They are now refused as well.
 
-**Test.** The regression case `full_disks.discards_of_skipped_writes`.
+**Left (open).** While a commit needs the full member, discards of data that it has missed still come out of its reserve, without a limit. At 0 bytes its write-back fails for good.
+Left to try: have the controller ask that member first, as it does for a write, and answer ENOSPC.
+
+**Tests.** The regression cases `full_disks.discards_of_skipped_writes` and `discards_on_full_member.aligned`, and the expected failure `discards_on_full_member.peer_down`.
 
 **Cost.** One more byte in each entry on the wire.

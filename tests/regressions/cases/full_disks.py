@@ -429,3 +429,52 @@ def discards_of_skipped_writes():
         f"another volume got {outcomes}. 60 s after a discard of the whole volume, "
         f"{is_healthy=}",
     )
+
+
+@register_case("peer_down", "aligned", timeout=500)
+def discards_on_full_member(variant):
+    """node3 is full and skips scattered writes. The guest trims them by the MiB, or while node2 is down."""
+    cluster = DevCluster(
+        3,
+        {"wal_size": "8MiB", "node3.wal_size": "4MiB"},
+        disk={"size": 64 * MIB},
+        disk_nodes=["node3"],
+    )
+    cluster.create_volume(size="256GiB")
+    cluster.create_volume("other")
+    cluster.fill_volume("node1", 2, "other")
+    client = cluster.connect_client(timeout=35)
+    other = cluster.connect_client("node1", "other", timeout=35)
+    offset = 0
+    for _ in range(3):
+        while not cluster.get_metrics("node3")["qvol_disk_full"]:
+            client.write(offset, b"f" * MIB)
+            offset += MIB
+            time.sleep(0.02)
+        time.sleep(4)
+    offsets = range(2 * GIB, 2 * GIB + 60_000 * MIB, MIB)
+    client.complete_requests([(WRITE, it, b"t" * BLOCK_SIZE) for it in offsets])
+    if variant == "peer_down":
+        cluster.kill_nodes("node2")
+    outcomes, length = {}, MIB if "aligned" in variant else BLOCK_SIZE
+    try:
+        client.complete_requests([(TRIM, it, length) for it in offsets])
+    except TimeoutError:
+        outcomes["scattered discards"] = "timeout"
+        client.close()
+    time.sleep(10)
+    if variant != "peer_down":
+        cluster.kill_nodes("node2")
+        time.sleep(3)
+    outcomes["overwrite"] = other.try_write_block(0)
+    outcomes["discard"] = other.try_request(TRIM, MIB, MIB)
+    cluster.start_nodes("node2")
+    client.close()
+    client = cluster.connect_client(timeout=35)
+    client.complete_requests([(TRIM, it * GIB, GIB) for it in range(256)])
+    is_healthy = wait_until(lambda: cluster.show_volume()["state"] == "healthy", 60, 1)
+    cluster.try_cli("status")
+    check_promise(
+        set(outcomes.values()) == {"done"} and is_healthy,
+        f"{outcomes=}. 60 s after a discard of the whole volume, {is_healthy=}",
+    )

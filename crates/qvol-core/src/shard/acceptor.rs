@@ -582,7 +582,7 @@ impl Replica {
     /// Asks the controller to repair the corrupt blocks among `runs`.
     pub fn report_corrupt_blocks(&self, context: &mut Context, runs: &[BlockRun]) {
         let address = self.get_address();
-        for run in runs.iter().filter(|run| run.is_corrupt()) {
+        for run in runs.iter().filter(|run| run.is_corrupt() || run.is_unconfirmed()) {
             let reply = ReplicaReply::Corrupt(run.get_blocks());
             context.send(address.epoch, Message::FromReplica(address, reply));
         }

@@ -301,10 +301,6 @@ impl Scrubber {
             replica.record_repairs(disk, job.blocks.start..next_block, &runs);
         }
         let address = replica.get_address();
-        for run in runs.iter().filter(|run| run.is_unconfirmed()) {
-            let reply = ReplicaReply::Corrupt(run.get_blocks());
-            context.send(address.epoch, Message::FromReplica(address, reply));
-        }
         let renewed_runs = Vec::from_iter(runs.iter().filter_map(BlockRun::renew_weak_checksums));
         if !renewed_runs.is_empty() && !disk.storage.get_space().is_full {
             // A disk that refuses them gets them from the next scrub.

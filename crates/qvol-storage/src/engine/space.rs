@@ -7,12 +7,12 @@ use std::{ops::Range, time::Duration};
 
 use qvol_core::{DiskSpace, ReplicaId, StorageError};
 
-use super::{Engine, Purpose};
+use super::{Engine, Purpose, write_back_plan::MAX_ZEROED_RANGE_COUNT};
 use crate::{
     Disk, DiskError, DiskResult, FileId, Request, Response,
     overlay::Content,
     replica::MissingPage,
-    table::{PAGE_BLOCKS, get_pages},
+    table::{EXTENT_BLOCKS, PAGE_BLOCKS, get_pages},
 };
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
@@ -112,8 +112,9 @@ impl<D: Disk> Engine<D> {
                     .iter()
                     .any(|(_, it)| it.blocks.range(blocks.clone()).next().is_some())
         };
-        let is_aligned =
-            blocks.start.is_multiple_of(PAGE_BLOCKS) && blocks.end.is_multiple_of(PAGE_BLOCKS);
+        let has_room = replica.summary.zeroed_pages.len() < MAX_ZEROED_RANGE_COUNT;
+        let unit = if has_room { PAGE_BLOCKS } else { EXTENT_BLOCKS };
+        let is_aligned = blocks.start.is_multiple_of(unit) && blocks.end.is_multiple_of(unit);
         if is_aligned || has_entries(get_pages(&blocks)) {
             Ok(())
         } else {

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Bounds `Summary::zeroed_pages`. Beyond it, discards smaller than an extent go into table pages.
-const MAX_ZEROED_RANGE_COUNT: usize = 8192;
+pub const MAX_ZEROED_RANGE_COUNT: usize = 8192;
 const DENSE_PAGE_COUNT: u32 = 16;
 const MAX_WRITE_BLOCKS: usize = 256;
 

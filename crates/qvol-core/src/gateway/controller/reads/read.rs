@@ -14,6 +14,7 @@ use crate::{
 const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a read of an unconfirmed block waits for a reachable member's copy.
 const SECOND_COPY_TIMEOUT: Duration = Duration::from_secs(3);
+const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
@@ -168,12 +169,11 @@ impl Read {
             merge_runs(self.replies.iter().map(|reply| &reply.runs[..]), self.get_blocks());
         let has_answered = |it: &Follower| it.is_lost() || self.has_reply(it.get_member());
         let has_all_replies = group.get_followers().iter().all(has_answered);
-        let needs_more_copies = match self.purpose {
-            Purpose::Repair { .. } => merged.iter().any(BlockRun::is_unconfirmed),
-            _ => lacks_second_copy,
-        };
-        if needs_more_copies
-            && context.get_elapsed(self.started_at) < SECOND_COPY_TIMEOUT
+        // Equal copies may stem from one resync, so they are no reason not to wait at all.
+        let is_urgent = !lacks_second_copy && !matches!(self.purpose, Purpose::Repair { .. });
+        let timeout = if is_urgent { THIRD_COPY_TIMEOUT } else { SECOND_COPY_TIMEOUT };
+        if merged.iter().any(BlockRun::is_unconfirmed)
+            && context.get_elapsed(self.started_at) < timeout
             && group.get_followers().iter().any(|it| !has_answered(it) && it.is_reachable(context))
         {
             return None;

@@ -21,8 +21,13 @@ pub fn create_directory() -> TempDir {
 
 /// A dropped disk keeps its lock until its last request has finished. A node waits for that too.
 fn wait_for_disk(path: &Path, options: FileDiskOptions) -> FileDisk {
-    // Four attempts end before an idle worker, if it was never told to stop, would exit by itself.
-    let mut attempts = iter::repeat_with(|| FileDisk::open(path, options)).take(4);
+    // That request can be a sync, on a disk that other tests keep busy.
+    open_disk_with_retries(path, options, 60)
+}
+
+/// Each attempt waits 2 s for the lock.
+fn open_disk_with_retries(path: &Path, options: FileDiskOptions, attempt_count: usize) -> FileDisk {
+    let mut attempts = iter::repeat_with(|| FileDisk::open(path, options)).take(attempt_count);
     let disk = attempts.find(|result| !matches!(result, Err(OpenError::Locked(_))));
     disk.expect("the directory stays locked").unwrap()
 }
@@ -74,6 +79,22 @@ fn default_backend_writes_restarts_discards_and_deletes() {
 #[test]
 fn thread_backend_writes_restarts_discards_and_deletes() {
     check_life_cycle(Backend::Threads);
+}
+
+#[test]
+fn idle_worker_of_a_dropped_disk_releases_the_lock() {
+    for backend in [Backend::Auto, Backend::Threads] {
+        let (directory, options) = (create_directory(), FileDiskOptions { backend, ..MAY_FORMAT });
+        let mut disk = FileDisk::open(directory.path(), options).unwrap();
+        disk.start(0, Request::MeasureSpace);
+        disk.submit();
+        while disk.pop_completion().is_none() {
+            disk.poll(Duration::from_millis(10));
+        }
+        drop(disk);
+        // Four attempts end before an idle worker, if it was never told to stop, would exit by itself.
+        open_disk_with_retries(directory.path(), options, 4);
+    }
 }
 
 #[test]

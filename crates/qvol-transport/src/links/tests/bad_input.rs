@@ -179,7 +179,15 @@ fn stock_rustls_follows_records_key_updates_and_close() {
                         }
                         // A pong after the last message could restart the idle timeout.
                         _ if message_count == 20 => {}
-                        _ => client.write_all(&encode_frame(&Frame::Pong { ping_count: 1 }))?,
+                        Frame::Ping => {
+                            client.write_all(&encode_frame(&Frame::Pong { ping_count: 1 }))?
+                        }
+                        Frame::EchoRequest(padding) => {
+                            let scheduling_delay = Duration::ZERO;
+                            let reply = Frame::EchoReply { padding, scheduling_delay };
+                            client.write_all(&encode_frame(&reply))?
+                        }
+                        frame => panic!("unexpected {frame:?}"),
                     }
                 }
                 Ok(())

@@ -27,6 +27,7 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | `qvol_volume_without_voters` is scraped from a host of the volume | Wrong | [Other hosts report it now](bug-voterless-alert-depends-on-four-hosts.md), and a case on real processes covers that |
 | The audit's `restart_with_fences` names the client, not its node | Wrong | A handover to a node [must not guess](bug-handover-to-node-chooses-wrong-client.md). The checks are the same |
 | A TCP guest restarts once, not twice, beside a reader with its ID | Right, but it conflicts with a fence | [The fence wins](bug-migrations-beside-node-faults.md), and the second restart gets EPERM. `a_tcp_guest_restarts_twice_…` keeps the old demand as an expected failure |
+| The set-up of `copies` waits for the kind `replica_diverged`, not for its text | As strict | It is shared now. The old case still waits for a healthy volume, and asserts the same |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes

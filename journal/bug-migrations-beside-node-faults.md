@@ -19,7 +19,8 @@ a migrated, idle guest. Once its writes are fenced, a further migration of that 
 `a_guest_restarts_beside_a_client_with_its_id_that_has_not_written` restarts a TCP guest only once. A second start takes the role from a migrated guest that has not written yet, and fences it.
 
 **Still open.** Over TCP, the target of an unreachable source looks like the guest's restart if no writer has its ID: `fenced_guest_leaves_unreachable_host.tcp_otherid`. On any socket, it looks like the writer's
-own target if that writer exits meanwhile. Refusing those would refuse every restart, or every migration, after a host's death.
+own target if that writer exits meanwhile: `successor_exits_while_unreachable_guest_migrates`. There `find_migration_target` gives it the role, and its write replaces
+the successor's block. Refusing those would refuse every restart, or every migration, after a host's death.
 
 A recorded TCP target whose death nobody has seen gets the role, and then a fence: `tcp_guest_restarts_while_dead_destinations_node_is_down`. It looks like the live target of the second row, and that one loses data.
-In one run with 10% packet loss, a rival displaced and fenced an idle TCP guest after its node's restart.
+[Packet loss can fence an idle TCP guest](bug-packet-loss-fences-idle-guest.md).

@@ -2,6 +2,7 @@
 
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
@@ -97,6 +98,21 @@ def check_fence(cluster, guest, successor):
     )
 
 
+def displace_unreachable_guest(cluster, transport, successor_id):
+    """Returns the fenced guest on the partitioned node4, and its successor on node1."""
+    group_id = restart_with_own_group(cluster, "node4")
+    restart_with_own_boot_id(cluster, "node4")
+    guest = start_guest(cluster, "node4", transport)
+    guest.complete_io("aio_write -P 1 1M 4k")
+    # This flushes, as the printed write-cache=off does after each write of a real guest.
+    guest.execute_command("stop")
+    guest.execute_command("cont")
+    isolate_node(cluster, "node4", group_id)
+    successor = start_guest(cluster, "node1", transport, client_id=successor_id)
+    successor.complete_io("aio_write -P 2 1M 4k")
+    return guest, successor
+
+
 @register_case(
     *(
         f"{transport}_{fault}"
@@ -108,25 +124,27 @@ def fenced_guest_leaves_unreachable_host(variant):
     """In the control, the partition ends before the migration. With `otherid`, the successor has another ID, and exits."""
     transport, fault = variant.split("_")
     cluster = start_cluster()
-    group_id = restart_with_own_group(cluster, "node4")
-    restart_with_own_boot_id(cluster, "node4")
-    guest = start_guest(cluster, "node4", transport)
-    guest.complete_io("aio_write -P 1 1M 4k")
-    # This flushes, as the printed write-cache=off does after each write of a real guest.
-    guest.execute_command("stop")
-    guest.execute_command("cont")
-    isolate_node(cluster, "node4", group_id)
-    client_id = "other" if fault == "otherid" else "vm"
-    successor = start_guest(cluster, "node1", transport, client_id=client_id)
-    successor_exits = fault == "otherid"
-    successor.complete_io("aio_write -P 2 1M 4k")
-    if successor_exits:
+    successor_id = "other" if fault == "otherid" else "vm"
+    guest, successor = displace_unreachable_guest(cluster, transport, successor_id)
+    if fault == "otherid":
         successor = successor.quit_process()
     if fault == "control":
         set_firewall_rules()
         time.sleep(10)
     log_clients(cluster)
     check_fence(cluster, migrate_guest(cluster, guest, "node2", transport), successor)
+
+
+@register_case("unix", "tcp")
+def successor_exits_while_unreachable_guest_migrates(transport):
+    """`fenced_guest_leaves_unreachable_host.*_partition` is the control, whose successor keeps running."""
+    cluster = start_cluster()
+    guest, successor = displace_unreachable_guest(cluster, transport, "vm")
+    destination = start_guest(cluster, "node2", transport, *INCOMING)
+    successor.quit_process()
+    run_migration(guest, destination)
+    guest.quit_process()
+    check_fence(cluster, destination, None)
 
 
 @register_case("early_target", "provisional_writer", "control")
@@ -310,3 +328,40 @@ def tcp_guest_restarts_while_dead_destinations_node_is_down():
     cluster.start_nodes("node4")
     output = migrate_guest(cluster, guest, "node4", "tcp").run_io("aio_write 1M 4k")
     check_promise(is_successful(output), f"the destination's write gave {output!r}")
+
+
+@register_case("lossy", "control", timeout=90)
+def idle_tcp_guests_with_packet_loss(variant):
+    """The loss is random, so each of 8 volumes has a guest and a rival. The control has no loss."""
+    cluster = start_cluster()
+    guests = {}
+    for name in (f"disk{index}" for index in range(8)):
+        cluster.create_volume(name)
+        options = "--node node4 --client-id vm --tcp"
+        guests[name] = Qemu(cluster.get_qemu_arguments(options, name))
+        guests[name].complete_io("aio_write 1M 4k")
+    time.sleep(2)
+    if variant == "lossy":
+        set_firewall_rules(
+            "ip saddr 127.88.0.4 ip daddr 127.88.0.4 numgen random mod 10 0 drop"
+        )
+    with ThreadPoolExecutor(len(guests)) as executor:
+        writes = [
+            executor.submit(cluster.try_write_block, "node2", f"{name}@rival")
+            for name in guests
+        ]
+    set_firewall_rules()
+    outcomes = {
+        name: (write.result(), guest.run_io("aio_write 1M 4k"))
+        for (name, guest), write in zip(guests.items(), writes)
+    }
+    log_message(outcomes)
+    displaced = {
+        name: (rival_output, guest_output)
+        for name, (rival_output, guest_output) in outcomes.items()
+        if rival_output != "EPERM" or not is_successful(guest_output)
+    }
+    check_promise(
+        not displaced,
+        f"on {len(displaced)} volumes, the rival's write and the guest's gave {displaced}",
+    )

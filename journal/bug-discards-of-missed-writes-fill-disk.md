@@ -23,6 +23,6 @@ With all hosts up, the member was still full 60 s after a discard of the whole v
 One gap, by reading: a refused resync pass returns to its refused block, and so never sees a discard that was missed below it. With a pass that wrapped to block 0, one of two runs
 still failed, so that change was not kept.
 
-**Tests.** The regression cases `full_disks.discards_of_skipped_writes` and `discards_on_full_member.aligned`, and the expected failure `discards_on_full_member.peer_down`.
+**Tests.** The regression cases `full_disks.discards_of_skipped_writes` and `discards_on_full_member.aligned`, and the expected failures `discards_on_full_member.peer_down` and `.aligned_then_healing`.
 
 **Cost.** One more byte in each entry on the wire.

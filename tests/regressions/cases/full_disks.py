@@ -424,7 +424,7 @@ def discards_of_skipped_writes():
     check_promise(set(outcomes.values()) == {"done"}, f"another volume got {outcomes}")
 
 
-@register_case("peer_down", "aligned", timeout=500)
+@register_case("peer_down", "aligned", "aligned_then_healing", timeout=500)
 def discards_on_full_member(variant):
     """node3 is full and skips scattered writes. The guest trims them by the MiB, or while node2 is down."""
     cluster = DevCluster(
@@ -462,7 +462,7 @@ def discards_on_full_member(variant):
     outcomes["overwrite"] = other.try_write_block(0)
     outcomes["discard"] = other.try_request(TRIM, MIB, MIB)
     if variant == "aligned":
-        # The host does not always heal. See journal/bug-discards-of-missed-writes-fill-disk.md.
+        # The healing is a separate, open bug, which the other variants check.
         check_promise(set(outcomes.values()) == {"done"}, f"{outcomes=}")
         return
     cluster.start_nodes("node2")

@@ -1,4 +1,4 @@
-# A failed disk looked healthy while it was idle
+# A failed disk looks healthy while it is idle (open)
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -6,9 +6,11 @@
 
 **Cause.** A disk counts as hung only while a sync is outstanding, and an idle one has none.
 
-**Fix.** A shard that has made nothing durable for 20 s saves its node record. That position is not published, so it causes no write on a peer or to the marker.
+**Tried and undone.** In ee422a9, a shard that had made nothing durable for 20 s saved its node record. A WAL write that fails for 10 s puts every replica of the
+disk in doubt, even if its batch holds no replica's data. A second test made writes to two idle disks fail for 45 s, and in 3 of 3 runs the volume then stayed
+unavailable until `recover`. That is worse than a missing warning, so the probe is removed.
+
+**Not tried.** A probe of a separate file, or no doubt after a failed batch that holds only node, witness or tombstone records.
 A probe from `status` was rejected, because no alert would see it.
 
-**Test.** `status.failed_idle_disk`, which was an expected failure.
-
-**Cost.** An idle disk gets one small write every 20 s, and the checkpoint that follows any write. A disk whose writes fail for over 10 s now loses its replicas when idle too.
+**Tests.** `status.failed_idle_disk`, expected to fail. `idle_disks.write_outage_of_two_disks` fails with the probe and passes without it.

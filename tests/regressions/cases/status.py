@@ -6,7 +6,7 @@ import time
 from harness.blocks import MIB
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
-from harness.disks import XFS_DISK
+from harness.disks import VOLATILE_DISK, XFS_DISK, LoopDisk
 from harness.nbd_client import READ, WRITE
 from harness.processes import run_command
 from harness.routed_cluster import RoutedCluster
@@ -86,6 +86,19 @@ def failed_idle_disk():
     run_command("xfs_io", "-x", "-c", "shutdown", cluster.disks["node3"].mount_point)
     kinds = wait_until(cluster.list_problem_kinds, 40, 2)
     check_promise(kinds, f"within 40 s of the failure, status has the problems {kinds}")
+
+
+@register_case()
+def failed_idle_state_disk():
+    """The device of node3's `state_directory` returns EIO for 70 s."""
+    disk = LoopDisk(**VOLATILE_DISK)
+    cluster = DevCluster(3, {"node3.state_directory": str(disk.mount_point)})
+    cluster.create_volume()
+    cluster.write_block("node1")
+    time.sleep(12)
+    disk.send_command("cut")
+    kinds = wait_until(cluster.list_problem_kinds, 70, 2)
+    check_promise(kinds, f"within 70 s of the failure, status has the problems {kinds}")
 
 
 @register_case()

@@ -247,7 +247,6 @@ impl<S: Storage> Shard<S> {
         if context.now >= self.next_housekeeping_at {
             self.next_housekeeping_at = context.now + HOUSEKEEPING_INTERVAL;
             disk.save_witnesses();
-            disk.probe_if_idle(context);
             context.latencies.remove_idle(context.now);
             replicas.delete_expired_pending_replicas(disk, context.now);
             scrubber.request_rechecks(context, replicas);

@@ -26,8 +26,6 @@ const MAX_SYNC_WAITERS: usize = 1 << 16;
 const STALL_TIMEOUT: Duration = from_millis(500);
 /// A disk that makes nothing durable for this many failure timeouts counts as hung, and not as slow.
 const HUNG_TIMEOUT_FACTOR: u32 = 5;
-/// A disk that has made nothing durable for this long gets a write, which shows whether it still works.
-const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// How long a slow disk stays idle after a step of a takeover. The next step then joins the next sync,
 /// instead of arriving just after its start and waiting for two. See `journal/stalls.md`.
 const NEXT_STEP_WAIT: Duration = from_millis(50);
@@ -110,8 +108,6 @@ pub(super) struct Disk<S> {
     sync_waiters: VecDeque<SyncWaiter>,
     /// The storage's durable position, and when it last advanced.
     last_progress: (WalPosition, Duration),
-    /// The position of the last probe, and when it started. It is not published, like that of witnesses.
-    probe: (WalPosition, Duration),
     slow_until: Duration,
     /// No I/O starts before this time.
     pub resume_at: Option<Duration>,
@@ -130,7 +126,6 @@ impl<S: Storage> Disk<S> {
             published_position: None,
             sync_waiters: VecDeque::new(),
             last_progress: Default::default(),
-            probe: Default::default(),
             slow_until: Duration::ZERO,
             resume_at: None,
         }
@@ -158,20 +153,6 @@ impl<S: Storage> Disk<S> {
             save_record(&mut self.storage, RecordKey::Witness(node), &positions);
             self.storage.request_sync();
         }
-    }
-
-    pub fn probe_if_idle(&mut self, context: &Context) {
-        if self.get_probe_start().is_none()
-            && context.get_elapsed(self.last_progress.1) > PROBE_INTERVAL
-        {
-            self.save_node_record();
-            self.probe = (self.storage.request_sync(), context.now);
-        }
-    }
-
-    /// Returns when the probe started, unless it has finished.
-    fn get_probe_start(&self) -> Option<Duration> {
-        (self.probe.0 > self.last_progress.0).then_some(self.probe.1)
     }
 
     pub fn get_resync_limits(&self, context: &Context) -> ResyncLimits {
@@ -228,9 +209,8 @@ impl<S: Storage> Disk<S> {
 
     /// The thread need not block for that, because its I/O is asynchronous.
     pub fn is_hung(&self, context: &Context) -> bool {
-        let oldest_sync = self.sync_waiters.front().map(|waiter| waiter.started_at);
-        self.get_probe_start().or(oldest_sync).is_some_and(|started_at| {
-            context.get_elapsed(started_at.max(self.last_progress.1))
+        self.sync_waiters.front().is_some_and(|waiter| {
+            context.get_elapsed(waiter.started_at.max(self.last_progress.1))
                 > context.settings.failure_timeout * HUNG_TIMEOUT_FACTOR
         })
     }

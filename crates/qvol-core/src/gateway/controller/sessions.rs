@@ -13,6 +13,7 @@ use crate::{
 const MAX_SESSION_COUNT: usize = 4096;
 /// The wait before the controller returns after one failover. Each further failover doubles it.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
+const OVERLOADED_RETURN_DELAY: Duration = Duration::from_secs(8);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(64);
 const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -205,9 +206,13 @@ impl Sessions {
                     && context.get_elapsed(session.opened_at) >= READER_SETTLE_TIME
             }
         };
+        // On an overloaded host, the first writes after a failover take longer than `RETURN_DELAY`.
+        let min_delay = if context.is_overloaded { OVERLOADED_RETURN_DELAY } else { RETURN_DELAY };
         let return_delay = match config.failover_streak {
             0 => Duration::ZERO,
-            streak => (RETURN_DELAY * (1 << (streak - 1).min(8))).min(MAX_RETURN_DELAY),
+            streak => {
+                (RETURN_DELAY * (1 << (streak - 1).min(8))).clamp(min_delay, MAX_RETURN_DELAY)
+            }
         };
         // The whole fleet may be starting. A second takeover would then delay the first writes.
         let is_starting = context.is_restarted && context.now < STARTUP_GRACE;

@@ -27,6 +27,7 @@ mod names;
 mod namesakes;
 mod only_copies;
 mod overload;
+mod overloaded_hosts;
 mod paths;
 mod reads;
 mod rebuilds;

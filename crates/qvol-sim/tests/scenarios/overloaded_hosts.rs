@@ -1,0 +1,77 @@
+//! A host with many peers that is short of CPU sends fewer leases and heartbeats.
+
+use crate::cluster::*;
+
+const PEER_COUNT: usize = 18;
+
+/// Returns a busy writer on the standalone frontend, whose controller runs on A. Every poll of A takes 20 ms.
+fn start_overloaded_cluster() -> (Cluster, ClientIndex) {
+    let options = WorldOptions { host_count: PEER_COUNT + 2, ..build_options() };
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    let placements = Vec::from_iter((D..PEER_COUNT).step_by(2).map(|node| vec![A, node, node + 1]));
+    cluster.create_volumes(4096, &placements);
+    let frontend = cluster.list_nodes().end - 1;
+    cluster.set_preferred_controller(frontend, A);
+    let client = cluster.attach_writer(frontend);
+    cluster.wait_for_controller(A);
+    cluster.set_workload(client, Some(Workload { unaligned_percent: 0, ..Workload::default() }));
+    cluster.set_poll_time(A, Some(from_millis(20)));
+    cluster.run_for(from_millis(3000));
+    (cluster, client)
+}
+
+/// Returns the leases and the heartbeats that A sends to B in 8 s.
+fn count_periodic_messages(cluster: &mut Cluster) -> [usize; 2] {
+    let leases = cluster.intercept(Action::Watch, &[A], &[B], match_request!(Lease(_)));
+    let is_heartbeat = |message: &Message| matches!(message, Message::Heartbeat(_));
+    let heartbeats = cluster.intercept(Action::Watch, &[A], &[B], is_heartbeat);
+    cluster.run_for(from_millis(8000));
+    let counts = [leases, heartbeats].map(|rule| cluster.get_matches(rule).len());
+    cluster.remove_all_rules();
+    counts
+}
+
+#[test]
+fn overloaded_host_sends_few_leases_and_heartbeats_until_it_has_cpu_again() {
+    let (mut cluster, client) = start_overloaded_cluster();
+    let epoch_count = cluster.count_epochs(VOLUME);
+    let [lease_count, heartbeat_count] = count_periodic_messages(&mut cluster);
+    assert!(lease_count <= 8 && heartbeat_count <= 3, "{lease_count}, {heartbeat_count}");
+    cluster.restore_all();
+    cluster.run_for(from_millis(12_000));
+    let [lease_count, heartbeat_count] = count_periodic_messages(&mut cluster);
+    assert!(lease_count >= 31 && heartbeat_count >= 7, "{lease_count}, {heartbeat_count}");
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    cluster.stop_workload(client);
+    cluster.check_no_request_failed();
+}
+
+#[test]
+fn overloaded_controller_that_loses_power_is_replaced() {
+    let (mut cluster, client) = start_overloaded_cluster();
+    cluster.stop_workload(client);
+    cluster.cut_power(A);
+    let stall = cluster.time_write(client, X);
+    assert!(stall < from_millis(4000), "{stall:?}");
+}
+
+#[test]
+fn overloaded_controller_notices_a_paused_member() {
+    let (mut cluster, _) = start_overloaded_cluster();
+    cluster.set_paused(C, true);
+    cluster.run_for(from_millis(5000));
+    let is_usual = match_request!(Lease(lease) if !lease.is_idle);
+    let rule = cluster.intercept(Action::Watch, &[A], &[C], is_usual);
+    cluster.run_for(from_millis(8000));
+    assert!(cluster.get_matches(rule).len() >= 31, "{}", cluster.get_matches(rule).len());
+}
+
+#[test]
+fn idle_leases_of_a_starved_controller_do_not_expire() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.run_for(from_millis(3000));
+    let epoch_count = cluster.count_epochs(VOLUME);
+    cluster.set_poll_time(A, Some(from_millis(600)));
+    cluster.run_for(from_millis(30_000));
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+}

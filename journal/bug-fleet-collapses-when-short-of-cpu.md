@@ -1,6 +1,6 @@
 # A fleet that is short of CPU collapses
 
-Found by independent model-run tests of the network, and by `benchmarks/one_machine/storm.py`. **Partly fixed.**
+Found by independent model-run tests of the network, and by `benchmarks/one_machine/storm.py`. **Fixed for 600 nodes on an idle machine, with little margin.** The small case can still fail.
 
 With 600 nodes on 32 cores, 63c5d30 could not create its 9,000 volumes. With 200 nodes a restart took 10.2 s, against 2.5 s for 0.1.0.
 
@@ -48,7 +48,7 @@ One run each, on fresh 32-core VMs of varying speed, with instrumented builds an
 - The times to writable flatter the new code. The first nodes saturate the machine, so the last start 25 s later, and each volume counts from its own majority.
   All were healthy after 29 s, against 16 s for 0.1.0.
 
-## The unchanged script has not passed
+## The unchanged script did not pass with that
 
 The only whole runs alternated on a VM whose cores waited for its host. Each was ended after 215 s. Both versions failed all three.
 
@@ -76,7 +76,65 @@ packets. Left to try: leases that state their own duration, so that a starved no
 
 None is in CI yet, because none has been shown to pass reliably. The first is the candidate, and needs repeated runs on a quiet machine.
 
+## The second attempt: an overloaded mode
+
+Counters in an instrumented build showed that periodic messages alone saturate the machine. In the first load, each node sent 150 leases, 147 reports and 125 heartbeats a
+second to about 160 peers, nearly each in its own packet, and has 53 ms of CPU a second. A packet cost about 90 µs. Each query for a volume also cut an idle lease short, which cost three more
+packets, and each refused dial computed a key share. With 50 nodes, 57e7f63 took twice the CPU of 0.1.0, a third of it on the shard's thread.
+
+A host with 16 peers and a scheduling delay of 3 ms is now *overloaded* for 10 s. [The architecture](../docs/architecture.md#timeouts) lists what it leaves out. That replaces the halved
+leases of a mass outage. After a pause, a round serves several turns of idle leases, which could otherwise expire. A dial starts its handshake only once TCP has connected.
+
+Tests: `overloaded_hosts` in `qvol-sim`. They were not run against the old code.
+
+One run each, instrumented, on 32-core VMs. All but one were to end after the restart.
+
+| Build | CPU seconds lost to the host | First load | Starting every node again | Writable: median, maximum |
+|---|---|---|---|---|
+| Unfixed | 179 | 59 s | Ended at 90 s | |
+| No trials, slower ticks | 69 | 32 s | 26 s | Ended at 90 s |
+| And no searches | 115 | 30 s | 24 s | Ended at 90 s |
+| No trials, slower ticks, halved leases | 362 | No output in 150 s | | |
+| Idle leases and fewer heartbeats, ticks of 250 ms | 72 | 20 s | 25 s | 3.5, 9.3 s |
+| Ticks of 100 ms | 9 | 18 s | 23 s | 3.0, 8.1 s |
+| Ticks of 125 ms, less maintenance, with costly CPU timers | 164 | 25 s | 32 s | 4.5, **15.0 s** |
+| The same with redials after up to 5 s (not kept) | 21 | 18 s | 24 s | 4.1, **12.7 s** |
+| No timers. Queries cut no lease, and a refused dial has no key share | 181 | 20 s | 26 s | 3.2, 9.9 s |
+| The same with retransmissions after 0.8 s (not kept) | 90 | 19 s | 24 s | 3.0, 9.6 s |
+| The same with the later redials (not kept) | 52 | 16 s | 24 s | 3.4, 9.3 s |
+| With 35f2edf, twice | 142, 23 | 17, 15 s | 58, 9 s | Ended at 130 s |
+| And an empty `nbd-connections` is saved | 2 | | 19 s | 2.6, 7.0 s |
+
+35f2edf read `/proc/net/tcp` at each start of a host that had never had a TCP client, and two thirds of the machine's time went to the kernel. Now only a first start does
+(`start_without_connections_saves_an_empty_file`). In the last run, a handover preceded the first write of five of nine slow volumes, so an overloaded controller now waits 8 s for it.
+
+### Three whole runs
+
+The unchanged script, alternating on one VM. 0.2.0 is 5c4c289 with the later commits up to that change.
+
+| | dd0c486 | 0.2.0 |
+|---|---|---|
+| Result | **Failed**, passed, passed | Passed, passed, passed |
+| CPU seconds lost to the host | 68, 44, 25 | 52, 16, 126 |
+| Starting 600 new nodes | 3.7, 7.3, 4.8 s | 29, 32, 37 s |
+| Creating the volumes | 7.7, 6.9, 7.0 s | 19, 12, 15 s |
+| First load | 13, 12, 11 s | 19, 14, 19 s |
+| Starting every node again | 1.6, 1.7, 2.0 s | 24, 20, 23 s |
+| Then until all is healthy | 19, 13, 21 s | 7.5, 6.9, 6.5 s |
+| Writable, median | 7.5, 6.8, 8.2 s | 3.0, 2.6, 2.8 s |
+| Writable, maximum | 12.6, 9.0, 9.8 s | 9.2, 7.0, 8.3 s |
+| Longest stall after that | 4.5, 2.5, 7.0 s | 0.4, 0.2, 0.3 s |
+| The median node's CPU until healthy | 0.87, 0.64, 0.96 s | 1.37, 1.13, 1.27 s |
+| An idle node's share of a core | 1.0% | 2.0% |
+
+The times to writable still flatter 0.2.0, whose nodes start over 20 s. It still needs more CPU than 0.1.0.
+
+`overload.restart_storm_on_two_cores` stays an expected failure. On two cores shared with other work, the fixed code took 7.3 and 8.0 s, and later 26, 32, 21 and 26 s
+at a load average of 70 to 180. 57e7f63 took 8.2 s in one run just after those. So that case does not show the fix, and does not rule out a regression.
+
 ## Cost
+
+An overloaded host that freezes is replaced up to 2 s later (3.5 s was measured), its witnesses are up to 4 s old, and [repeated pauses](bug-repeated-pauses-cause-takeover-loop.md) probably cause more takeovers.
 
 Wire version 3. On a starved host a retransmission waits up to 0.4 s longer, a search round and a trial of a slow path up to 8 s, and each hop of a search up to 1 s. So there a search for
 a rival of a name can end after the handshake that waited for it. A paused peer no longer counts as impaired between two hosts.

@@ -4,12 +4,14 @@ import os
 import random
 import selectors
 import shlex
+import signal
 import time
 from pathlib import Path
 
 from harness.blocks import BLOCK_SIZE, MIB, build_block
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
+from harness.guest import Guest
 from harness.nbd_client import READ, WRITE, NbdClient
 from harness.processes import get_program, run_command
 from harness.verdicts import check_promise, log_message, register_case
@@ -202,3 +204,34 @@ def restart_storm_on_two_cores():
     log_message(result.text)
     assert "write to every volume" in result.text or "failed: " in result.text
     check_promise(result.returncode == 0, f"storm.py ended with {result.text[-200:]!r}")
+
+
+@register_case(timeout=300)
+def repeated_pauses_of_controller():
+    """node1 has 8 guests and 16 peers. Its pauses grow to 2 s, and then repeat for a minute."""
+    cluster = DevCluster(18, {"wal_size": "8MiB"})
+    guests = []
+    for index in range(8):
+        nodes = ["node1", f"node{2 + 2 * index}", f"node{3 + 2 * index}"]
+        cluster.create_volume(f"disk{index}", nodes, "16MiB")
+        guests.append(
+            Guest(cluster.nodes["node1"].nbd_socket, f"disk{index}@guest", 1, 0.05)
+        )
+    time.sleep(12)
+    pattern = r"^(?=.*controller on).*\bdisk\d"
+
+    def pause_node(seconds):
+        cluster.signal_nodes(signal.SIGSTOP, "node1")
+        time.sleep(seconds)
+        cluster.signal_nodes(signal.SIGCONT, "node1")
+        time.sleep(random.uniform(0.3, 1.5))
+
+    for step in range(1, 9):
+        pause_node(step / 4)
+    start_time, first_count = time.monotonic(), len(cluster.search_logs(pattern))
+    while time.monotonic() < start_time + 60:
+        pause_node(2)
+    takeover_count = len(cluster.search_logs(pattern)) - first_count
+    for guest in guests:
+        guest.check_service(start_time, 10)
+    check_promise(takeover_count < 4, f"{takeover_count} takeovers in 60 s")

@@ -28,6 +28,9 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | The audit's `restart_with_fences` names the client, not its node | Wrong | A handover to a node [must not guess](bug-handover-to-node-chooses-wrong-client.md). The checks are the same |
 | A TCP guest restarts once, not twice, beside a reader with its ID | Right, but it conflicts with a fence | [The fence wins](bug-migrations-beside-node-faults.md), and the second restart gets EPERM. `a_tcp_guest_restarts_twice_…` keeps the old demand as an expected failure |
 | The set-up of `copies` waits for the kind `replica_diverged`, not for its text | As strict | It is shared now. The old case still waits for a healthy volume, and asserts the same |
+| Storage tests wait 120 s for a dropped disk's lock, not 8 | Wrong | A last sync can take longer on a busy disk. The new `idle_worker_of_a_dropped_disk_releases_the_lock` keeps the 8 s, and fails if the workers are not told to stop |
+| The stock TLS client answers an echo request with an echo | Wrong | It answered every frame with a pong. An unknown frame now fails the test |
+| Two cases in `full_disks` no longer require the full host to heal | Right | It [stayed full](bug-discards-of-missed-writes-fill-disk.md) in 2 of 5 runs. Not restored: `discards_on_full_member.peer_down` keeps the check but fails on its hang too, so this form has no expected failure of its own |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes

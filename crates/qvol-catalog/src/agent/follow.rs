@@ -234,6 +234,10 @@ fn plan_record(
     let known = stored_rivals.iter().cloned().chain(stored.map(VolumeRecord::get_location));
     let known = known.chain(reported.iter().map(|record| record.get_location()));
     let mut rivals: BTreeMap<_, VolumeLocation> = known.map(|it| (it.volume, it)).collect();
+    // The predecessor's hosts may be down, and its record lost with the store.
+    if let Some(volume) = owner.recovered_from {
+        rivals.entry(volume).or_insert(VolumeLocation { volume, nodes: Vec::new() });
+    }
     rivals.retain(|volume, _| *volume != owner.volume && !index.is_deleted(*volume));
     let rivals = rivals.into_values().take(MAX_RIVAL_COUNT).collect();
     Some(VolumeRecord { rivals, ..owner.clone() })

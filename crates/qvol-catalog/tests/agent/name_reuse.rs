@@ -127,6 +127,27 @@ fn repair_keeps_a_rival_whose_hosts_are_down() {
 }
 
 #[test]
+fn recovery_during_a_store_loss_protects_the_name() {
+    let mut cluster = Cluster::new(7);
+    cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, VolumeId(7));
+    cluster.run_for(CONVERGENCE_TIME);
+    (cluster.store, cluster.store_fault) = (MemoryStore::default(), StoreFault::None);
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = cluster.list_volumes()["disk"].clone();
+    assert_eq!(record.volume, VolumeId(7));
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts((0..7).filter(|index| record.nodes.contains(&get_node_id(*index))));
+    cluster.start_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+#[test]
 fn abandonment_of_format_version_1_protects_the_name() {
     let mut cluster = Cluster::new(7);
     let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;

@@ -1,7 +1,9 @@
 """The writes of a closed connection take effect in order, or never."""
 
+import contextlib
 import random
 import shlex
+import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -192,3 +194,29 @@ def write_zeroes_beside_other_connections(variant):
     for thread in threads:
         thread.join()
     check_promise(not any(results), f"WRITE_ZEROES gave {results}")
+
+
+@register_case()
+def writes_in_socket_of_node_that_was_paused_before():
+    """node1's protocol time lags its uptime. The client's FIN waits behind its unread writes."""
+    cluster = DevCluster(4)
+    cluster.create_volume(nodes=["node2", "node3", "node4"])
+    cluster.signal_nodes(signal.SIGSTOP, "node1")
+    time.sleep(5)
+    cluster.signal_nodes(signal.SIGCONT, "node1")
+    client = NbdClient(cluster.get_tcp_address("node1"), "disk")
+    client.read_label(0)
+    cluster.signal_nodes(signal.SIGSTOP, "node1")
+    client.socket.settimeout(0.2)
+    with contextlib.suppress(TimeoutError):
+        for index in range(2048):
+            client.send_request(WRITE, index * BLOCK_SIZE, build_block("older", index))
+    client.close()
+    other = NbdClient(cluster.get_tcp_address("node2"), "disk")
+    other.write_block(0, "newer")
+    other.disconnect()
+    time.sleep(0.2)
+    cluster.signal_nodes(signal.SIGCONT, "node1")
+    time.sleep(3)
+    label = cluster.try_read_label("node2")
+    check_promise(label == "newer", f"the block reads as {label!r} after 'newer'")

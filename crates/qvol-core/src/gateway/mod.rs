@@ -85,7 +85,7 @@ pub enum Event {
     /// them. Then call [`Gateway::close_connection`].
     Close { connection: ConnectionId },
     /// Call [`Gateway::finish_probe`] once the socket proves to be open: over TCP, when the client's
-    /// kernel acknowledges a byte that was sent later than the time `after`.
+    /// kernel acknowledges a byte that was sent later than `after`, in the time of [`Gateway::set_time`].
     Probe { connection: ConnectionId, after: Duration },
     /// Send the first byte of the next reply. A proxy notices that its client has left only when it
     /// has something to forward.
@@ -231,7 +231,11 @@ impl Gateway {
     }
 
     pub fn pop_event(&mut self) -> Option<Event> {
-        self.context.events.pop_front()
+        let mut event = self.context.events.pop_front()?;
+        if let Event::Probe { after, .. } = &mut event {
+            *after = self.clock.convert_past_time(*after);
+        }
+        Some(event)
     }
 
     /// Returns the weight by which a link schedules `message`. A relay does not know it.

@@ -130,7 +130,7 @@ The unchanged script, alternating on one VM. 0.2.0 is 5c4c289 with the later com
 The times to writable still flatter 0.2.0, whose nodes start over 20 s. It still needs more CPU than 0.1.0.
 
 `overload.restart_storm_on_two_cores` stays an expected failure. On two cores shared with other work, the fixed code took 7.3 and 8.0 s. A build that read `/proc/net/tcp` at each start took
-26, 32, 21, 26 and 30 s. One that no longer does took 9.93, 7.19 s, at a load average of about 130. 57e7f63 took 8.2 s in one run, so that case does not tell the two versions apart.
+26, 32, 21, 26 and 30 s. One that no longer does took 9.9, 7.2 and 7.0 s, at a load average of about 130. 57e7f63 took 8.2 s in one run, so that case does not tell the two versions apart.
 
 ## Cost
 

@@ -15,3 +15,6 @@ before a side is free.
 
 **Test.** The case `stalls.slow_disk_in_only_majority.all_writers`, an expected failure. So is the simulator's
 `a_slow_majority_serves_45_volumes_at_depth_128_within_10_s`, where 4 KiB writes wait 24 s.
+
+Three variations of `stalls.slow_disk_in_only_majority.light_writers`, with six large writers at depth 8, did not delay the small writers by more than 2.8 s, in one run each:
+small writers at depth 16, a restart of the slow host, and a fault of 180 s. None was added as a case.

@@ -30,7 +30,7 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | The set-up of `copies` waits for the kind `replica_diverged`, not for its text | As strict | It is shared now. The old case still waits for a healthy volume, and asserts the same |
 | Storage tests wait 120 s for a dropped disk's lock, not 8 | Wrong | A last sync can take longer on a busy disk. The new `idle_worker_of_a_dropped_disk_releases_the_lock` keeps the 8 s, and fails if the workers are not told to stop |
 | The stock TLS client answers an echo request with an echo | Wrong | It answered every frame with a pong. An unknown frame now fails the test |
-| Two cases in `full_disks` no longer require the full host to heal | Right | It [stayed full](bug-discards-of-missed-writes-fill-disk.md) in 2 of 5 runs. Not restored: `discards_on_full_member.peer_down` keeps the check but fails on its hang too, so this form has no expected failure of its own |
+| Two cases in `full_disks` no longer require the full host to heal | Right | It [stayed full](bug-discards-of-missed-writes-fill-disk.md) in 2 of 5 runs. The expected failure `discards_on_full_member.aligned_then_healing` keeps the check |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes
@@ -61,7 +61,8 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | B21 | A wait for a rotten block's copy; takeovers in 200 ms | Wrong | No other answer is right, and an invitation can be in flight. None of 6,000 seeds needed the first |
 | B22 | The herd's control | Wrong | It bounds the run without admission. The product's limit is unchanged |
 
-The reviewer changed three checks after their failures, and no second reader has judged those: the 3 s above, and the two under D3 and D5.
+The reviewer changed three checks after their failures: the 3 s above, and the two under D3 and D5. A second reader accepted them by reading. The first replaces no bound at all,
+and applies only to a recovered volume with one voter. The second still compares every replica. In the third, a live client rightly holds the role.
 
 Still too loose: any rival excuses EPERM in the simulator, and any planned full disk excuses ENOSPC.
 

@@ -1,4 +1,4 @@
-# A name opened the volume that `recover` had replaced (open for a `recover` under 0.1.0)
+# A name opened the volume that `recover` had replaced
 
 **Found by** an independent model-run test of the operator's tools, in a check of [an earlier fix](bug-name-opens-old-volume-after-store-wipe.md).
 
@@ -11,11 +11,16 @@ read the old data. Three triggers showed it: `recover --without-store` and then 
 
 **Fix.** `plan_record` adds `recovered_from` as a rival unless it is deleted. It has no hosts until one reports it.
 
-**Still open.** The fix does not cover the upgrade. By reading, 0.1.0's `recover` tombstones the old volume as deleted, so the reconciler drops the rival, although
-the absent hosts can still serve it. Keeping a deleted predecessor as a rival was not tried.
+**The upgrade** needed a second fix. 0.1.0's `recover` tombstones the old volume as deleted, so the reconciler dropped the rival, although
+the absent hosts can still serve it. That is a deletion without a majority, so `abandon_predecessors` lists it under `catalog/abandoned/`, which every node keeps. It lists
+the name's other tombstones too, since one may be of an earlier recovery. A deleted rival in the record would have ended with the next recovery or reuse of the name.
 
-**Tests.** `recovered_names`, of which `recover_before_upgrade` is expected to fail, and `recovery_during_a_store_loss_protects_the_name` in the catalog's `name_reuse`.
+A first version took the predecessors from the hosts' reports. It passed the catalog's test and failed on real processes. By reading, the reconciler ignores reports from before the
+change of format, and its first survey precedes the opening of the disks. It now takes them from the stored records.
 
-**Cost.** If the store loses the old volume's tombstone, the record can keep a rival that no host has.
+**Tests.** `recovered_names`, and `recovery_during_a_store_loss_protects_the_name` and `recoveries_that_delete_the_old_volume_protect_the_name` in the catalog's `name_reuse`.
 
-**Limit.** After two recoveries, such a record names only the direct predecessor.
+**Cost.** If the store loses the old volume's tombstone, the record can keep a rival that no host has. Each deleted predecessor costs one scan of the tombstones, and
+an entry in every node's cache for each deleted volume of its name.
+
+**Limits.** After two recoveries and a loss of the store, a record names only the direct predecessor. If 0.1.0 also deleted the recovered volume, no record shows the recovery.

@@ -35,7 +35,7 @@ const TOKEN_SLOT_COUNT: u64 = 4096;
 pub const HOST_PREFIX: &str = "catalog/hosts/";
 /// A [`VolumeRecord`] by volume name.
 pub const VOLUME_PREFIX: &str = "catalog/volumes/";
-/// The name of each volume with a [`Tombstone::Abandoned`], by volume id.
+/// The name of each volume that was deleted without a majority, by volume id.
 pub const ABANDONED_PREFIX: &str = "catalog/abandoned/";
 /// A [`HostReport`] by host name.
 pub const STATUS_PREFIX: &str = "status/";
@@ -70,6 +70,10 @@ pub(crate) fn get_volume_key(name: &str) -> String {
 
 pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
     format!("{DELETED_PREFIX}{volume}")
+}
+
+pub(crate) fn get_abandoned_key(volume: VolumeId) -> String {
+    format!("{ABANDONED_PREFIX}{volume}")
 }
 
 /// Whether the tombstone in `entry` allows a host to delete its replica.

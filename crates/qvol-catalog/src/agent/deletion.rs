@@ -19,6 +19,8 @@ use crate::{
     Entry, Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
 };
 
+const MAX_ABANDONMENTS_PER_COMMIT: usize = 32;
+
 pub(super) async fn send_command(
     context: &Context,
     location: &VolumeLocation,
@@ -85,7 +87,7 @@ pub(super) async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Fa
     let visit = |entry: Entry| _ = stored_keys.insert(entry.key);
     context.io.list_entries(ABANDONED_PREFIX, PAGE_SIZE, visit).await?;
     for (volume, name) in cached.iter() {
-        if !stored_keys.contains(&format!("{ABANDONED_PREFIX}{volume}")) {
+        if !stored_keys.contains(&get_abandoned_key(*volume)) {
             write_tombstone(context, *volume, &Tombstone::Abandoned { name: name.clone() }).await?;
         }
     }
@@ -107,12 +109,45 @@ pub(super) async fn migrate_tombstones(context: &Rc<Context>) -> Result<(), Fail
     };
     context.io.list_entries(DELETED_PREFIX, PAGE_SIZE, visit).await?;
     for (volume, tombstone) in abandoned {
-        if context.io.get_entry(&format!("{ABANDONED_PREFIX}{volume}")).await?.is_none() {
+        if context.io.get_entry(&get_abandoned_key(volume)).await?.is_none() {
             write_tombstone(context, volume, &tombstone).await?;
         }
     }
     let writes = vec![(MIGRATED_TOMBSTONES_KEY.into(), Some(encode(&true)))];
     Ok(context.committer.commit(Transaction { guards: Vec::new(), writes }).await?)
+}
+
+/// Lists the deleted ones among the `predecessors` of recovered volumes as abandoned. The `recover` of
+/// 0.1.0 deleted them on the reachable hosts only, so the other hosts can serve them again.
+pub(super) async fn abandon_predecessors(
+    context: &Rc<Context>,
+    mut predecessors: Vec<(VolumeId, String)>,
+) -> Result<(), Failure> {
+    predecessors.retain(|(volume, _)| context.surveyor.state.borrow().volumes.is_deleted(*volume));
+    for (predecessor, name) in predecessors {
+        if context.io.get_local_catalog().await?.abandoned_volumes.contains_key(&predecessor)
+            || context.io.get_entry(&get_abandoned_key(predecessor)).await?.is_some()
+        {
+            continue;
+        }
+        // Nothing tells the tombstone of an earlier recovery from that of a deletion.
+        let mut volumes = Vec::new();
+        let visit = |entry: Entry| {
+            if matches!(decode(&entry), Some(Tombstone::Deleted(other)) if other == name) {
+                volumes.extend(entry.key[DELETED_PREFIX.len()..].parse::<VolumeId>());
+            }
+        };
+        context.io.list_entries(DELETED_PREFIX, PAGE_SIZE, visit).await?;
+        // `predecessor` is last, so that an interrupted pass is repeated.
+        volumes.retain(|volume| *volume != predecessor);
+        volumes.push(predecessor);
+        for volumes in volumes.chunks(MAX_ABANDONMENTS_PER_COMMIT) {
+            let writes = volumes.iter().map(|it| (get_abandoned_key(*it), Some(encode(&name))));
+            let transaction = Transaction { guards: Vec::new(), writes: writes.collect() };
+            context.committer.commit(transaction).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Frees the name if `volume` still has it, and ends a create or delete of `volume` that waits.
@@ -145,7 +180,7 @@ async fn plan_tombstone(
         writes.push((tombstone_key, Some(encode(tombstone))));
     }
     if matches!(tombstone, Tombstone::Abandoned { .. }) {
-        writes.push((format!("{ABANDONED_PREFIX}{volume}"), Some(encode(name))));
+        writes.push((get_abandoned_key(volume), Some(encode(name))));
     }
     if let Some(create) = create
         && decode::<Intent>(&create).is_some_and(|it| it.to_pending(None).volume == Some(volume))

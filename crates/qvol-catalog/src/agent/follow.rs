@@ -13,8 +13,8 @@ use futures::{
 use qvol_core::{Call, HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
 
 use super::{
-    context::Context, io::Failure, survey::STRAGGLER_DELAY, sync::PAGE_SIZE,
-    volume_index::VolumeIndex,
+    context::Context, deletion::abandon_predecessors, io::Failure, survey::STRAGGLER_DELAY,
+    sync::PAGE_SIZE, volume_index::VolumeIndex,
 };
 use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 
@@ -42,11 +42,14 @@ pub(super) async fn follow_replicas(
     let mut entries: BTreeMap<String, Option<Entry>> = names;
     let cached = context.io.get_local_catalog().await?;
     let is_repaired = context.syncer.state.borrow().is_repaired;
+    let mut predecessors = Vec::new();
     let visit = |entry: Entry| {
         let name = entry.key[VOLUME_PREFIX.len()..].to_owned();
         let index = &context.surveyor.state.borrow().volumes;
         let stored = decode::<VolumeRecord>(&entry);
         let record = plan_record(index, &name, stored.as_ref(), false, None);
+        predecessors
+            .extend(stored.as_ref().and_then(|it| Some((it.recovered_from?, name.clone()))));
         // A rival's tombstone may be in the store alone.
         let is_settled = |record: &VolumeRecord| {
             record.rivals.is_empty()
@@ -72,6 +75,7 @@ pub(super) async fn follow_replicas(
             Err(error) => return Err(error.into()),
         }
     }
+    abandon_predecessors(context, predecessors).await?;
     Ok(outcome?)
 }
 

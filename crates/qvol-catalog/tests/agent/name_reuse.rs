@@ -1,7 +1,7 @@
 //! A plain name never opens a volume that a reachable node knows to have lost that name.
 
 use qvol_catalog::*;
-use qvol_core::{Call, CallError, Reply, VolumeId};
+use qvol_core::{Call, CallError, HostCall, Reply, VolumeId};
 
 use crate::{CONVERGENCE_TIME, cluster::*, from_secs, operations::SIZE_BYTES};
 
@@ -145,6 +145,41 @@ fn recovery_during_a_store_loss_protects_the_name() {
     cluster.start_hosts(2..4);
     cluster.run_for(from_secs(10));
     assert_name_is_refused(&mut cluster, 2);
+}
+
+/// Recovers on host 1 as 0.1.0 does, which tombstones the old volume on each running host.
+fn recover_and_delete(cluster: &mut Cluster, running_hosts: &mut Vec<usize>, new_volume: VolumeId) {
+    let old = cluster.list_volumes()["disk"].clone();
+    let is_lost = |index: &mut usize| *index != 1 && old.nodes.contains(&get_node_id(*index));
+    cluster.kill_hosts(running_hosts.extract_if(.., is_lost));
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, new_volume);
+    for index in running_hosts {
+        let call = Call::Host(get_node_id(*index), HostCall::TombstoneVolume(old.volume));
+        cluster.run_call(1, call).unwrap();
+    }
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, new_volume);
+}
+
+#[test]
+fn recoveries_that_delete_the_old_volume_protect_the_name() {
+    for recovery_count in [1, 2] {
+        let mut cluster = Cluster::new(9);
+        cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+        cluster.run_call(0, Call::Host(get_node_id(0), HostCall::SetDraining(true))).unwrap();
+        cluster.run_for(from_secs(15));
+        let mut running_hosts = Vec::from_iter(0..9);
+        for number in 1..=recovery_count {
+            recover_and_delete(&mut cluster, &mut running_hosts, VolumeId(number));
+        }
+        let nodes = cluster.list_volumes()["disk"].nodes.clone();
+        cluster.store_fault = StoreFault::Down;
+        cluster.kill_hosts((0..9).filter(|index| nodes.contains(&get_node_id(*index))));
+        cluster.start_hosts(2..4);
+        cluster.run_for(from_secs(10));
+        assert_name_is_refused(&mut cluster, 2);
+    }
 }
 
 #[test]

@@ -30,7 +30,7 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | The set-up of `copies` waits for the kind `replica_diverged`, not for its text | As strict | It is shared now. The old case still waits for a healthy volume, and asserts the same |
 | Storage tests wait 120 s for a dropped disk's lock, not 8 | Wrong | A last sync can take longer on a busy disk. The new `idle_worker_of_a_dropped_disk_releases_the_lock` keeps the 8 s, and fails if the workers are not told to stop |
 | The stock TLS client answers an echo request with an echo | Wrong | It answered every frame with a pong. An unknown frame now fails the test |
-| Two cases in `full_disks` no longer require the full host to heal | Right | It [stayed full](bug-discards-of-missed-writes-fill-disk.md) in 2 of 5 runs. The expected failure `discards_on_full_member.aligned_then_healing` keeps the check |
+| Two cases in `full_disks` no longer require the full host to heal | Right | It [stayed full](bug-discards-of-missed-writes-fill-disk.md) in 2 of 5 runs. `discards_on_full_member.aligned_then_healing` keeps the check, and passes with the fix |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes

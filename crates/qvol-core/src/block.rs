@@ -13,6 +13,9 @@ pub const BLOCK_SIZE: usize = 4096;
 /// The most blocks in one data entry or one read (256 KiB), so that no volume holds up another.
 pub const MAX_ENTRY_BLOCKS: u64 = 64;
 
+/// A discard that is aligned to this many blocks (64 MiB) stores one version, and none for each block.
+pub const DISCARD_UNIT_BLOCKS: u64 = 1 << 14;
+
 /// [`BLOCK_SIZE`], for arithmetic on offsets.
 pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 pub(crate) const MAX_VOLUME_BLOCKS: u64 = crate::MAX_VOLUME_BYTES / BLOCK_BYTES;

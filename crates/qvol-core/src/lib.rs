@@ -35,8 +35,8 @@ mod timing;
 mod witness;
 
 pub use block::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, ENTRY_OVERHEAD_BYTES, Entry,
-    Extent, MAX_ENTRY_BLOCKS, Operation,
+    BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, DISCARD_UNIT_BLOCKS,
+    ENTRY_OVERHEAD_BYTES, Entry, Extent, MAX_ENTRY_BLOCKS, Operation,
 };
 pub use call::{Call, CallError, CallResult, Copies, HostCall, NodeClient, Reply, VolumeCall};
 pub use catalog::{

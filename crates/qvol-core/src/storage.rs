@@ -263,6 +263,10 @@ pub trait Storage {
     fn accepts_overwrites(&self) -> bool {
         true
     }
+    /// Whether a full disk has space for the version of a discard of `blocks`, if a commit needs it.
+    fn accepts_discard(&mut self, _replica: ReplicaId, _blocks: Range<u64>) -> bool {
+        true
+    }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query);
 

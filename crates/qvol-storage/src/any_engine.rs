@@ -1,6 +1,6 @@
 //! Opens a disk with the engine of its layout.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
@@ -104,6 +104,7 @@ impl<D: Disk> Storage for AnyEngine<D> {
         fn get_allocated_bytes(self: &Self, replica: ReplicaId) -> u64;
         fn get_space(self: &Self) -> DiskSpace;
         fn accepts_overwrites(self: &Self) -> bool;
+        fn accepts_discard(self: &mut Self, replica: ReplicaId, blocks: Range<u64>) -> bool;
         fn start_query(self: &mut Self, token: u64, replica: ReplicaId, query: Query);
         fn request_sync(self: &mut Self) -> WalPosition;
         fn get_durable_position(self: &Self) -> WalPosition;

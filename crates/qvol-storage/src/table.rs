@@ -23,6 +23,7 @@ pub const PAGE_BLOCKS: u64 = (PAGE_SECTORS * SECTOR_BLOCKS) as u64;
 /// The pages that one [`ExtentSummary`] describes (64 MiB of the volume).
 pub const EXTENT_PAGES: u64 = u64::BITS as u64;
 pub const EXTENT_BLOCKS: u64 = EXTENT_PAGES * PAGE_BLOCKS;
+const _: () = assert!(EXTENT_BLOCKS == qvol_core::DISCARD_UNIT_BLOCKS);
 
 const KIND_ZERO: u8 = 0;
 const KIND_SIDE_A: u8 = 1;

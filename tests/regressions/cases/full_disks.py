@@ -114,6 +114,28 @@ def member_that_missed(requests):
 
 
 @register_case()
+def missed_discard_below_resync_cursor():
+    """node3 fills during a resync. It is down while the guest trims what that has copied."""
+    cluster = DevCluster(3, {"wal_size": "8MiB", "node3.capacity": "96MiB"})
+    cluster.create_volume()
+    client = cluster.connect_client()
+    cluster.stop_nodes("node3")
+    client.complete_requests([(WRITE, it * MIB, b"f" * MIB) for it in range(90)], 1)
+    cluster.start_nodes("node3")
+    require_condition(
+        lambda: cluster.get_metrics("node3")["qvol_disk_full"], 30, "a full disk"
+    )
+    time.sleep(8)
+    cluster.stop_nodes("node3")
+    client.complete_requests([(TRIM, 0, 48 * MIB)])
+    cluster.start_nodes("node3")
+    check_promise(
+        wait_until(lambda: cluster.show_volume()["state"] == "healthy", 60, 1),
+        "node3 is still full or stale 60 s after a trim of most of its data",
+    )
+
+
+@register_case()
 def trim_behind_blocked_writes():
     """node3 is full and node2 is dead, so the writes before the TRIM have no majority with room."""
     cluster = DevCluster(3, {"wal_size": "8MiB", "node3.capacity": "64MiB"})
@@ -424,9 +446,14 @@ def discards_of_skipped_writes():
     check_promise(set(outcomes.values()) == {"done"}, f"another volume got {outcomes}")
 
 
-@register_case("peer_down", "aligned", "aligned_then_healing", timeout=500)
+@register_case(
+    "peer_down", "peer_down_with_enospc", "aligned_then_healing", timeout=500
+)
 def discards_on_full_member(variant):
-    """node3 is full and skips scattered writes. The guest trims them by the MiB, or while node2 is down."""
+    """node3 is full and skips scattered writes. The guest trims them by the MiB, or while node2 is down.
+
+    `peer_down_with_enospc` lets those discards fail whose versions node3 has no space for.
+    """
     cluster = DevCluster(
         3,
         {"wal_size": "8MiB", "node3.wal_size": "4MiB"},
@@ -447,24 +474,23 @@ def discards_on_full_member(variant):
         time.sleep(4)
     offsets = range(2 * GIB, 2 * GIB + 60_000 * MIB, MIB)
     client.complete_requests([(WRITE, it, b"t" * BLOCK_SIZE) for it in offsets])
-    if variant == "peer_down":
+    if "peer_down" in variant:
         cluster.kill_nodes("node2")
     outcomes, length = {}, MIB if "aligned" in variant else BLOCK_SIZE
     try:
-        client.complete_requests([(TRIM, it, length) for it in offsets])
+        replies = client.run_requests([(TRIM, it, length) for it in offsets])
+        errors = {errno.errorcode[it.errno] for it in replies if it.errno}
+        if errors - ({"ENOSPC"} if "enospc" in variant else set()):
+            outcomes["scattered discards"] = ", ".join(errors)
     except TimeoutError:
         outcomes["scattered discards"] = "timeout"
         client.close()
     time.sleep(10)
-    if variant != "peer_down":
+    if "peer_down" not in variant:
         cluster.kill_nodes("node2")
         time.sleep(3)
     outcomes["overwrite"] = other.try_write_block(0)
     outcomes["discard"] = other.try_request(TRIM, MIB, MIB)
-    if variant == "aligned":
-        # The healing is a separate, open bug, which the other variants check.
-        check_promise(set(outcomes.values()) == {"done"}, f"{outcomes=}")
-        return
     cluster.start_nodes("node2")
     client.close()
     client = cluster.connect_client(timeout=35)

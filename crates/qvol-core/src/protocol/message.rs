@@ -238,6 +238,11 @@ pub enum ReplicaRequest {
         config: Arc<VolumeConfig>,
         commit_index: LogIndex,
     },
+    /// Asks for [`crate::Storage::accepts_discard`].
+    CheckDiscard {
+        token: u64,
+        blocks: Range<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -326,6 +331,11 @@ pub enum ReplicaReply {
     Lost,
     /// Answers [`ReplicaRequest::ReadRetained`]: the replica is gone, or has diverged.
     NoCopy,
+    /// Answers [`ReplicaRequest::CheckDiscard`].
+    DiscardChecked {
+        token: u64,
+        is_accepted: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

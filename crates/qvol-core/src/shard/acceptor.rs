@@ -213,6 +213,11 @@ impl Replica {
             | ReplicaRequest::Scan { token, commit_index, query, .. } => {
                 self.start_query(context, disk, (from, address), token, commit_index, query);
             }
+            ReplicaRequest::CheckDiscard { token, blocks } => {
+                let is_accepted =
+                    crate::is_valid_range(&blocks) && disk.storage.accepts_discard(self.id, blocks);
+                return Some(ReplicaReply::DiscardChecked { token, is_accepted });
+            }
             ReplicaRequest::ListVersions { token, blocks } => {
                 self.start_version_query(context, disk, from, address, token, blocks);
             }

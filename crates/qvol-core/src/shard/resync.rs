@@ -50,8 +50,8 @@ pub(super) struct Resync {
     retry_at: Duration,
     advanced_at: Option<Duration>,
     copied_bytes: u64,
-    /// The start of the first chunk whose data found no space. The pass goes on only for its discards,
-    /// which may free that space, and then returns here.
+    /// The start of the first chunk whose data found no space. The pass scans the whole volume for
+    /// discards, which may free that space, and then returns here.
     refused_block: Option<u64>,
 }
 
@@ -290,7 +290,9 @@ impl Replica {
                 if !is_learner
                     && discards.into_iter().all(|run| is_lasting(store_runs(vec![run]))) =>
             {
-                resync.refused_block.get_or_insert(resync.cursor.next_block);
+                if resync.refused_block.is_none() {
+                    (resync.refused_block, chunk.next_block) = (Some(resync.cursor.next_block), 0);
+                }
             }
             Err(_) => return resync.postpone(context),
         }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     fmt,
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -256,6 +257,10 @@ impl Storage for ObservedStorage {
 
     fn accepts_overwrites(&self) -> bool {
         self.backend.accepts_overwrites()
+    }
+
+    fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> bool {
+        self.backend.accepts_discard(replica, blocks)
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

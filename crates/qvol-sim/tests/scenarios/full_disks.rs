@@ -133,3 +133,42 @@ fn a_full_member_fetches_no_more_data_in_a_pass_that_has_found_no_space() {
     cluster.wait_until_healthy(VOLUME);
     cluster.check_replicas_are_identical(VOLUME);
 }
+
+#[test]
+fn a_discard_of_missed_data_fails_if_a_needed_member_has_no_reserve() {
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let cluster = &mut Cluster::new(options, 2 << 20);
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    // A later write-back would release the reserve file.
+    cluster.run_for(from_millis(5000));
+    fill_disks(cluster, &[C]);
+    // In another table page than X.
+    let missed_block = 300;
+    let value = cluster.write(client, missed_block);
+    cluster.cut_power(B);
+    cluster.run_for(from_millis(5000));
+    let discard = cluster.submit(client, Access::Zero, get_sectors(missed_block));
+    cluster.check_success(client, Access::Zero, get_sectors(X));
+    check_no_space(cluster, discard);
+    assert_eq!(cluster.read(client, missed_block), value);
+    cluster.restore_node(B);
+    cluster.run_for(from_millis(5000));
+    cluster.check_success(client, Access::Zero, get_sectors(missed_block));
+}
+
+#[test]
+fn a_large_discard_of_holes_is_logged_only_for_a_stale_full_member() {
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let cluster = &mut Cluster::new(options, 129 << 20);
+    let client = cluster.attach_writer(A);
+    fill_disks(cluster, &[C]);
+    for expected_entry_count in [0, 1] {
+        let index = cluster.get_complete_index(A);
+        cluster.check_success(client, Access::Zero, (63 << 20) / 512..(129 << 20) / 512);
+        cluster.run_for(from_millis(1000));
+        assert_eq!(cluster.get_complete_index(A) - index, expected_entry_count);
+        cluster.write(client, X);
+        cluster.run_for(from_millis(1000));
+    }
+}

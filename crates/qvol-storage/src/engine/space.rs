@@ -95,13 +95,16 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Once half of the reserve is used, refuses a discard that takes a new table page and frees no data.
+    /// One that `is_needed` for a commit may use another quarter.
     pub(super) fn check_discard(
         &self,
         id: ReplicaId,
         blocks: Range<u64>,
+        is_needed: bool,
     ) -> Result<(), StorageError> {
         let replica = self.state.get_healthy_replica(id).ok_or(StorageError::Unavailable)?;
-        if self.estimate_space().free_bytes >= self.get_reserve_bytes() / 2 {
+        let min_free_bytes = self.get_reserve_bytes() / if is_needed { 4 } else { 2 };
+        if self.estimate_space().free_bytes >= min_free_bytes {
             return Ok(());
         }
         let has_entries = |pages: Range<u64>| {

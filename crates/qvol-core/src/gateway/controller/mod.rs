@@ -207,6 +207,9 @@ impl Controller {
                 reads.handle_result(context, replication, member, token, is_complete, result);
                 self.finish_patches(context);
             }
+            Some(ReplicaReply::DiscardChecked { token, is_accepted }) => {
+                self.writes.space_checks.handle_discard_check(member, token, is_accepted)
+            }
             Some(ReplicaReply::Corrupt(blocks)) => {
                 reads.start_repairs(context, replication, [member; 2], blocks)
             }

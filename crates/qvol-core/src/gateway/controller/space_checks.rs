@@ -8,8 +8,8 @@ use super::{
     replication::{Follower, Group, Replication},
 };
 use crate::{
-    BLOCK_BYTES, Extent, Member, Query, ReplicaRequest, Write, context::Context,
-    timing::RETRANSMIT_INTERVAL,
+    BLOCK_BYTES, DISCARD_UNIT_BLOCKS, Extent, Member, Query, ReplicaRequest, Write,
+    context::Context, timing::RETRANSMIT_INTERVAL,
 };
 
 /// How long a shortage blocks writes before they fail. An error pauses a guest until an operator
@@ -23,6 +23,15 @@ pub(super) enum SpaceVerdict {
     Refuse,
     /// It zeroes only holes. An entry would take space for their versions, and change no byte.
     Redundant,
+    /// It zeroes only holes, but a full member may lack the space for their many versions. An entry
+    /// for [`get_whole_units`] replaces those by one.
+    AdmitWholeUnits,
+}
+
+/// Returns the part of `blocks` that is aligned to [`DISCARD_UNIT_BLOCKS`], which may be empty.
+pub(super) fn get_whole_units(blocks: Range<u64>) -> Range<u64> {
+    blocks.start.next_multiple_of(DISCARD_UNIT_BLOCKS)
+        ..blocks.end - blocks.end % DISCARD_UNIT_BLOCKS
 }
 
 /// Asks one member whether all of `blocks` are holes, or whether none is.
@@ -36,9 +45,18 @@ struct AllocationQuery {
     result: Option<bool>,
 }
 
+/// Asks one member whether it has space for a discard, until it has.
+#[derive(Clone, Debug, Hash)]
+struct DiscardQuery {
+    token: u64,
+    retry_at: Duration,
+    result: Option<bool>,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 struct Check {
     queries: BTreeMap<Member, AllocationQuery>,
+    discard_queries: BTreeMap<Member, DiscardQuery>,
     /// A redundant write is answered as a read is, once a quorum has confirmed the epoch.
     round: Option<u64>,
 }
@@ -79,8 +97,64 @@ impl Check {
         query.result
     }
 
-    /// The first answer of a complete member decides.
+    /// Returns the last answer of `follower`, and sends the query if that is due.
+    fn poll_discard(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        follower: &Follower,
+        blocks: Range<u64>,
+    ) -> Option<bool> {
+        let member = follower.get_member();
+        let query = self.discard_queries.entry(member).or_insert_with(|| DiscardQuery {
+            token: context.allocate_token(),
+            retry_at: context.now,
+            result: None,
+        });
+        if query.result != Some(true) && context.now >= query.retry_at {
+            query.retry_at = context.now + RETRANSMIT_INTERVAL;
+            let request = ReplicaRequest::CheckDiscard { token: query.token, blocks };
+            group.send_request(context, member, request);
+        }
+        query.result
+    }
+
     fn check_zeroing(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        confirmations: &mut Confirmations,
+        write: &Write,
+    ) -> SpaceVerdict {
+        let (group, units) = (replication.get_group(), get_whole_units(write.get_blocks()));
+        let is_stale_and_full = |it: &Follower| it.is_full() && !it.has_all_writes(context);
+        let has_stale_full_member = group.get_followers().iter().any(is_stale_and_full);
+        match self.check_holes(context, replication, confirmations, write) {
+            // Larger discards are few, and a guest that trims its disk stops at the first error.
+            SpaceVerdict::Admit if has_stale_full_member && units.is_empty() => {
+                poll_full_members(context, group, |context, follower| {
+                    match follower.has_all_writes(context) {
+                        true => Some(true),
+                        false => self.poll_discard(context, group, follower, write.get_blocks()),
+                    }
+                })
+            }
+            SpaceVerdict::Redundant if has_stale_full_member && !units.is_empty() => {
+                let verdict = poll_full_members(context, group, |context, follower| {
+                    self.poll_discard(context, group, follower, units.clone())
+                });
+                match verdict {
+                    SpaceVerdict::Admit => SpaceVerdict::AdmitWholeUnits,
+                    SpaceVerdict::Refuse => SpaceVerdict::Redundant,
+                    verdict => verdict,
+                }
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// The first answer of a complete member decides.
+    fn check_holes(
         &mut self,
         context: &mut Context,
         replication: &Replication,
@@ -113,27 +187,42 @@ impl Check {
         replication: &Replication,
         write: &Write,
     ) -> SpaceVerdict {
-        let group = replication.get_group();
-        let mut results = BTreeMap::new();
-        for follower in group.get_followers() {
-            let result = match follower.get_report() {
-                _ if !follower.is_reachable(context) => Some(false),
-                Some(report) if report.is_full && report.accepts_overwrites => {
-                    self.poll_member(context, replication, follower.get_member(), write)
-                }
-                _ => Some(!follower.is_full()),
-            };
-            results.insert(follower.get_member(), result);
-        }
-        if group.has_quorum(|it| results[&it.get_member()] == Some(true)) {
-            SpaceVerdict::Admit
-        } else if group.has_quorum(|it| results[&it.get_member()] != Some(false))
-            || !group.has_quorum(|it| it.is_reachable(context))
-        {
-            SpaceVerdict::Wait
+        poll_full_members(context, replication.get_group(), |context, follower| {
+            match follower.get_report().is_some_and(|report| report.accepts_overwrites) {
+                true => self.poll_member(context, replication, follower.get_member(), write),
+                false => Some(false),
+            }
+        })
+    }
+}
+
+/// Decides whether a quorum has space for a write. `poll` returns the answer of a reachable full member.
+fn poll_full_members(
+    context: &mut Context,
+    group: &Group,
+    mut poll: impl FnMut(&mut Context, &Follower) -> Option<bool>,
+) -> SpaceVerdict {
+    if !group.is_space_short(context) {
+        return SpaceVerdict::Admit;
+    }
+    let mut results = BTreeMap::new();
+    for follower in group.get_followers() {
+        let is_reachable = follower.is_reachable(context);
+        let result = if is_reachable && follower.is_full() {
+            poll(context, follower)
         } else {
-            SpaceVerdict::Refuse
-        }
+            Some(is_reachable)
+        };
+        results.insert(follower.get_member(), result);
+    }
+    if group.has_quorum(|it| results[&it.get_member()] == Some(true)) {
+        SpaceVerdict::Admit
+    } else if group.has_quorum(|it| results[&it.get_member()] != Some(false))
+        || !group.has_quorum(|it| it.is_reachable(context))
+    {
+        SpaceVerdict::Wait
+    } else {
+        SpaceVerdict::Refuse
     }
 }
 
@@ -159,10 +248,8 @@ impl SpaceChecks {
             SpaceVerdict::Admit
         } else if write.is_zeroing() {
             check.check_zeroing(context, replication, confirmations, write)
-        } else if group.is_space_short(context) {
-            check.check_data(context, replication, write)
         } else {
-            SpaceVerdict::Admit
+            check.check_data(context, replication, write)
         };
         if verdict == SpaceVerdict::Refuse
             && context.get_elapsed(*self.blocked_since.get_or_insert(context.now)) < SPACE_TIMEOUT
@@ -173,6 +260,14 @@ impl SpaceChecks {
             self.checks.insert(number, check);
         }
         verdict
+    }
+
+    pub fn handle_discard_check(&mut self, member: Member, token: u64, is_accepted: bool) {
+        let mut queries =
+            self.checks.values_mut().filter_map(|it| it.discard_queries.get_mut(&member));
+        if let Some(query) = queries.find(|query| query.token == token) {
+            query.result = Some(is_accepted);
+        }
     }
 
     /// Returns whether `token` belongs to a check.

@@ -9,7 +9,7 @@ use super::{
     meter::Receipt,
     reads::{FinishedPatch, Reads},
     replication::{Group, Replication},
-    space_checks::{SpaceChecks, SpaceVerdict},
+    space_checks::{SpaceChecks, SpaceVerdict, get_whole_units},
 };
 use crate::{
     AttachmentId, IoError, IoReply, Operation, SessionAddress, VolumeConfig, Write,
@@ -218,6 +218,13 @@ impl Writes {
                     _ if verdict == SpaceVerdict::Redundant => {
                         self.finish_write(number, Ok(IoReply::Written));
                         continue;
+                    }
+                    _ if verdict == SpaceVerdict::AdmitWholeUnits => {
+                        let blocks = get_whole_units(write.get_blocks());
+                        Operation::Zero {
+                            first_block: blocks.start,
+                            block_count: blocks.end - blocks.start,
+                        }
                     }
                     Write::Blocks(operation) => operation,
                     // Otherwise a short last block could never be overwritten once it is corrupt.

@@ -618,6 +618,11 @@ impl<D: Disk> Storage for MappedEngine<D> {
         !space.is_exhausted(allocator) && space.has_room_for_tails(state.replicas.len())
     }
 
+    fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> bool {
+        let answer = placer::has_room_for_discard(&mut self.store, replica, blocks);
+        self.require_room(answer) != Err(StorageError::NoSpace)
+    }
+
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
         if matches!(query, Query::Blocks(_)) {
             self.budget.record_use(self.now);

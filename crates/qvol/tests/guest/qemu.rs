@@ -45,9 +45,9 @@ impl Guest {
         let migration_uri = format!("unix:{}/{name}.migration", cluster.get_directory().display());
         let (console_reader, console_input) = io::pipe().unwrap();
         let mut command = Command::new(cache.join("qemu"));
-        command.args(
-            "-accel tcg -m 192 -nodefaults -display none -serial stdio -no-reboot".split(' '),
-        );
+        command.args("-accel tcg -nodefaults -display none -serial stdio -no-reboot".split(' '));
+        // With a multiple of 256 KiB, a migration under QEMU 7.2's TCG loses writes to guest memory.
+        command.args(["-m", "196616k"]);
         command
             .arg("-kernel")
             .arg(cache.join("kernel"))

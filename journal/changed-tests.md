@@ -39,7 +39,7 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 |---|---|---|---|
 | B1 | 0406652: a holder with a WAL gap needs a witness | Right | Restored, and [fixed](bug-holder-with-wal-gap-is-deleted.md) |
 | B2 | a48dfb3: no scenario with full links, and a longer resync | Right | Both restored. They pass, the first with 3.1 ms against 4.3 |
-| B3 | Isolation on a faster device, with slower commits and shorter loads | Right | Loads last 1.5 s again. Commits of 0.2 ms pass. 300 MiB/s is an [expected failure](bug-slow-device-misses-isolation-target.md) |
+| B3 | Isolation on a faster device, with slower commits and shorter loads | Right | Loads last 1.5 s again. Commits of 0.2 ms passed with their one seed until other fixes moved its timing, so that test now has 32 seeds and the same limit. It and 300 MiB/s are [expected failures](bug-slow-device-misses-isolation-target.md) |
 | B4 | 3dca56f: `declare-exact` before a deletion is checked | Wrong | With two voters in doubt and no host that knows the commit, nothing may delete data. Every replica must still go |
 | B5 | 6cd942d: rot in both checkpoints, and a move after a clean stop | Wrong | Both copies hold a tail's only blocks, and an earlier start's marker says nothing of this stop. A corrupt read still needs a second host's loss |
 | B6 | 88ed4b5: a migration's 2.5 s leave out the handshake | Right, with one exception | The handshake counts again. Only a plain name that several volumes have had gets 5 s for it, where it had 10: seed 25002460 searched for 3 s |

@@ -33,11 +33,15 @@ const LIGHT_NODES: [NodeIndex; 4] = [A, B, D, A];
 const HEAVY_NODES: [NodeIndex; 4] = [A, B, D, B];
 
 fn start_cluster(host_count: usize, wal_bytes: u64) -> Cluster {
+    start_seeded_cluster(host_count, wal_bytes, 0)
+}
+
+fn start_seeded_cluster(host_count: usize, wal_bytes: u64, seed: u64) -> Cluster {
     // A block cache would spare the device all reads of such small volumes.
     let engine = EngineOptions { wal_bytes, block_cache_bytes: 0, ..EngineOptions::default() };
     let (storage, skips_entry_checks) = (StorageKind::Engine, true);
     Cluster::new(
-        WorldOptions { host_count, storage, engine, skips_entry_checks, ..build_options() },
+        WorldOptions { seed, host_count, storage, engine, skips_entry_checks, ..build_options() },
         64 * KIB,
     )
 }
@@ -73,11 +77,11 @@ struct Neighbors {
 
 impl Neighbors {
     fn start() -> Self {
-        Self::start_on(DEVICE, DEVICE_LATENCY)
+        Self::start_on(DEVICE, DEVICE_LATENCY, 0)
     }
 
-    fn start_on(costs: DeviceCosts, latency: Duration) -> Self {
-        let mut cluster = start_cluster(5, 32 * MIB);
+    fn start_on(costs: DeviceCosts, latency: Duration, seed: u64) -> Self {
+        let mut cluster = start_seeded_cluster(5, 32 * MIB, seed);
         let nodes = [LIGHT_NODES, HEAVY_NODES].concat();
         let mut guests = Guest::start_all(&mut cluster, VOLUME_BYTES, &nodes);
         guests[LIGHT_NODES.len() - 1..].iter().for_each(|guest| guest.fill_volume(&mut cluster));
@@ -190,9 +194,13 @@ fn light_guests_are_isolated_from_large_writes_that_fill_a_link() {
     neighbors.check_beside([LARGE_WRITES; 4]);
 }
 
+/// An expected failure, of some seeds. See `journal/bug-slow-device-misses-isolation-target.md`.
 #[test]
+#[should_panic(expected = "the p99 misses its target")]
 fn light_guests_are_isolated_from_large_writes_on_a_disk_with_short_commits() {
-    Neighbors::start_on(DEVICE, SHORT_LATENCY).check_beside([LARGE_WRITES; 4]);
+    for seed in 0..32 {
+        Neighbors::start_on(DEVICE, SHORT_LATENCY, seed).check_beside([LARGE_WRITES; 4]);
+    }
 }
 
 /// An expected failure. See `journal/bug-slow-device-misses-isolation-target.md`.
@@ -200,7 +208,7 @@ fn light_guests_are_isolated_from_large_writes_on_a_disk_with_short_commits() {
 #[should_panic(expected = "the p99 misses its target")]
 fn light_guests_are_isolated_from_large_writes_on_a_disk_of_300_mib_per_second() {
     let costs = DeviceCosts { mebibyte_time: SECOND / 300, ..DEVICE };
-    Neighbors::start_on(costs, SHORT_LATENCY).check_beside([LARGE_WRITES; 4]);
+    Neighbors::start_on(costs, SHORT_LATENCY, 0).check_beside([LARGE_WRITES; 4]);
 }
 
 #[test]

@@ -194,6 +194,7 @@ impl Attachment {
             }
             ControllerMessage::NotPending { number } => {
                 self.queue.mark_lost(number);
+                self.queue.mark_dropped(context.now, number);
                 self.needs_retransmit = true;
             }
             ControllerMessage::Numbered { token, number } => {

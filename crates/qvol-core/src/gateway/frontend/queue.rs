@@ -17,6 +17,8 @@ use crate::{
 /// In flight, for reads and for writes each. Enough for a 10 Gb link at 3 ms.
 const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_COUNT: usize = 256;
+/// Outlasts the next check of a dropped request, which shows whether it was dropped again.
+const DROP_TIMEOUT: Duration = RETRANSMIT_INTERVAL.saturating_mul(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum WritePermission {
@@ -62,6 +64,19 @@ impl<Piece> InFlight<Piece> {
     }
 }
 
+/// When the controller last reported each request as dropped, by number. No new request starts
+/// meanwhile: it would take each slot of a full queue before the repetition arrives.
+#[derive(Clone, Debug, Default, Hash)]
+struct DroppedRequests(BTreeMap<u64, Duration>);
+
+impl DroppedRequests {
+    /// Forgets the requests that are answered or accepted, and returns whether any other remains.
+    fn retain_pending<Piece>(&mut self, now: Duration, in_flight: &BTreeMap<u64, Piece>) -> bool {
+        self.0.retain(|number, at| now < *at + DROP_TIMEOUT && in_flight.contains_key(number));
+        !self.0.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RequestQueue {
     requests: BTreeMap<u64, Request>,
@@ -72,6 +87,8 @@ pub(super) struct RequestQueue {
     queued_writes: VecDeque<WritePiece>,
     reads: BTreeMap<u64, InFlight<ReadPiece>>,
     writes: BTreeMap<u64, InFlight<WritePiece>>,
+    dropped_reads: DroppedRequests,
+    dropped_writes: DroppedRequests,
     read_bytes: u64,
     write_bytes: u64,
     last_request: u64,
@@ -198,14 +215,16 @@ impl RequestQueue {
         }
     }
 
-    fn pop_startable_read(&mut self) -> Option<ReadPiece> {
-        let has_room = self.reads.len() < WINDOW_COUNT && self.read_bytes < WINDOW_BYTES;
+    fn pop_startable_read(&mut self, has_dropped_reads: bool) -> Option<ReadPiece> {
+        let has_room =
+            !has_dropped_reads && self.reads.len() < WINDOW_COUNT && self.read_bytes < WINDOW_BYTES;
         let check = self.liveness_checks.pop_front_if(|_| self.reads.len() < 2 * WINDOW_COUNT);
         check.or_else(|| Some(has_room.then(|| self.queued_reads.pop())??.1))
     }
 
     pub fn start_reads(&mut self, now: Duration, mut send: impl FnMut(FrontendMessage)) {
-        while let Some(piece) = self.pop_startable_read() {
+        let has_dropped_reads = self.dropped_reads.retain_pending(now, &self.reads);
+        while let Some(piece) = self.pop_startable_read(has_dropped_reads) {
             self.read_count += 1;
             let number = self.read_count * 2 + 1;
             self.read_bytes += piece.get_reply_bytes();
@@ -222,6 +241,9 @@ impl RequestQueue {
         gate: &mut impl WriteGate,
         mut send: impl FnMut(FrontendMessage),
     ) {
+        if self.dropped_writes.retain_pending(now, &self.writes) {
+            return;
+        }
         // The writes passed over keep their order against later ones, so that none starves.
         let mut passed_over: Vec<Range<u64>> = Vec::new();
         let mut index = 0;
@@ -266,6 +288,15 @@ impl RequestQueue {
     pub fn mark_lost(&mut self, number: u64) {
         self.reads.entry(number).and_modify(|sent| sent.sent_at = None);
         self.writes.entry(number).and_modify(|sent| sent.sent_at = None);
+    }
+
+    /// Gives request `number` precedence over new ones of its kind, if it is still in flight.
+    pub fn mark_dropped(&mut self, now: Duration, number: u64) {
+        if self.reads.contains_key(&number) {
+            self.dropped_reads.0.insert(number, now);
+        } else if self.writes.contains_key(&number) {
+            self.dropped_writes.0.insert(number, now);
+        }
     }
 
     /// Sends the requests that may be lost, and checks those that have waited for `interval`.

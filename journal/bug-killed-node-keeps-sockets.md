@@ -1,8 +1,23 @@
-# A killed node with a hung disk keeps its guests' sockets
+# A killed node with a hung disk kept its guests' sockets
 
-A documented limit, shown by an independent model-run review. **Open: no fix was built.** The case `hosts.killed_node_with_hung_disk` is an expected failure.
+**Found by** an independent model-run review. After SIGKILL, a guest waited on its open connection for as long as the disk hung, and no successor could bind the ports.
 
-A thread in uninterruptible I/O keeps the process's descriptor table, so after SIGKILL its sockets stay open and no successor can bind them. SIGTERM closes them.
+**Cause.** A thread in uninterruptible I/O keeps the process's descriptor table.
 
-Left to try: `unshare(CLONE_FILES)` in every thread that touches the disk, which worked in the reviewer's small C program. But a shard's thread shares its epoll descriptor,
-wakers and connections with the gateway as plain numbers, so each would have to travel by SCM_RIGHTS. The alternative is a process for each disk.
+**Fix.** The node starts a child with `clone(CLONE_FILES)`, which waits for `PR_SET_PDEATHSIG`. That signal comes when the node's main thread dies, whatever the
+others do. The child then closes every socket in the shared table. It leaves the files, so the data directory stays locked, and the successor serves without its disk.
+It does not call `shutdown`, which would also end systemd's listener.
+
+**Rejected, by reading.**
+
+| Option | Why not |
+|---|---|
+| `unshare(CLONE_FILES)` in each disk thread | A shard shares its epoll descriptor, wakers and connections with the gateway as plain numbers |
+| The successor takes the sockets with `pidfd_getfd` | It needs the right to trace its predecessor |
+| A child only while the disk counts as hung | That takes 5 s to notice |
+
+**Test.** `hosts.killed_node_with_hung_disk.node` fails without the fix.
+
+**Still open.** A SIGKILL that also reaches the child: `hosts.killed_node_with_hung_disk.with_child` is an expected failure. That needs a process for each disk.
+
+**Cost.** One idle process for each node. After any kill, the node's descriptors stay open until the child has run.

@@ -1,8 +1,10 @@
 """A node serves guests whatever happens to its disk, its earlier process or its old machine."""
 
+import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 from harness.deployment import Deployment, read_store
 from harness.dev_cluster import DevCluster
@@ -71,8 +73,8 @@ def disk_removed():
     guest.check_service(fault_time, 30)
 
 
-@register_case()
-def killed_node_with_hung_disk():
+@register_case("node", "with_child")
+def killed_node_with_hung_disk(target):
     cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node1"])
     cluster.create_volume()
     guest = QemuIo(cluster.get_qemu_arguments("--node node1"))
@@ -82,6 +84,11 @@ def killed_node_with_hung_disk():
     for _ in range(5):
         assert is_successful(guest.run_io("write 0 4k"))
         time.sleep(1)
+    if target == "with_child":
+        pid = cluster.nodes["node1"].pid
+        os.kill(
+            int(Path(f"/proc/{pid}/task/{pid}/children").read_text()), signal.SIGKILL
+        )
     cluster.signal_nodes(signal.SIGKILL, "node1")
     deadline = time.monotonic() + 30
     time.sleep(0.2)

@@ -21,6 +21,7 @@ use crate::{
         disk::{self, DataDirectory},
         listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
+        socket_closer::SocketCloser,
     },
     store_files,
 };
@@ -50,6 +51,8 @@ impl NodeArgs {
         identity.get_node_id(None).map_err(anyhow::Error::msg)?;
         let host = config.get_node(&identity.name);
         let (log_monitor, _log_guard) = logging::start_logging(host);
+        let _socket_closer = SocketCloser::spawn()
+            .inspect_err(|error| tracing::warn!(%error, "cannot start the socket-closer process"));
 
         // The peer port comes first, so that a second node never touches the first one's socket.
         let peer_listener = bind_tcp(host.peer_listen, "peer_listen").or_else(|_| {

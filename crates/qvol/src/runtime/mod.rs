@@ -6,6 +6,7 @@ mod heap;
 pub mod listeners;
 pub mod logging;
 pub mod mounts;
+pub mod socket_closer;
 mod supervisor;
 
 use std::{

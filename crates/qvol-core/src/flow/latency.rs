@@ -137,12 +137,24 @@ impl PeerLatencies {
         previous_at: Duration,
         now: Duration,
     ) {
-        let (peer, delay) = (peer.into(), now.saturating_sub(previous_at + LEASE_INTERVAL));
+        self.record_renewal_delay(
+            peer.into(),
+            now.saturating_sub(previous_at + LEASE_INTERVAL),
+            now,
+        );
+    }
+
+    pub fn record_renewal_delay(&mut self, peer: Endpoint, delay: Duration, now: Duration) {
         // The messages of all volumes in one round are one sample.
         let sampled_at = self.get(peer, Exchange::Lease).replied_at;
         if delay < self.lifetime * MAX_LEASE_FACTOR
             && sampled_at.is_none_or(|at| now >= at + LEASE_INTERVAL / 2)
         {
+            // Averaged with the prompt renewals between them, repeated pauses would get a shorter
+            // timeout than the first. So such a sample replaces the estimate.
+            if delay >= self.lifetime {
+                self.get_mut(peer, Exchange::Lease).fresh_until = now;
+            }
             self.record_reply(peer, Exchange::Lease, Some(delay), now);
         }
     }

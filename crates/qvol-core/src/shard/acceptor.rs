@@ -141,7 +141,7 @@ impl Replica {
             if !self.lease.accept_lease(epoch, lease.sent_at, context.now) {
                 return None;
             }
-            self.lease.record_arrival(context, from, lease.is_idle);
+            self.lease.record_arrival(context, from, epoch, lease);
         }
         if let Some(config) = &self.record.config {
             if let ReplicaRequest::PreVote { handover_from } = request {

@@ -22,14 +22,23 @@ fn get_lease_end(context: &Context, epoch: Epoch, is_idle: bool) -> Duration {
     context.now + get_lease_duration(context.latencies.get_failure_timeout(epoch), is_idle)
 }
 
+#[derive(Clone, Copy, Debug, Hash)]
+struct Renewal {
+    from: Endpoint,
+    epoch: Epoch,
+    sent_at: Duration,
+    arrived_at: Duration,
+    is_idle: bool,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct LeaseState {
     /// Until then, pre-votes are refused in favor of the promised epoch.
     expiry: Duration,
     /// Until then, the promised epoch's controller counts as running, with or without progress.
     contact_expiry: Duration,
-    /// The sender and the time of the last lease, of any epoch, unless it was idle.
-    last_renewal: Option<(Endpoint, Duration)>,
+    /// The last lease, of any epoch.
+    last_renewal: Option<Renewal>,
     /// The highest epoch and `sent_at` of a lease, and when that lease first arrived.
     newest_lease: ((Epoch, Duration), Duration),
     /// The controller of the adopted config has reported progress since the last promise.
@@ -103,11 +112,31 @@ impl LeaseState {
 
     /// Measures how late the leases of `from` come. A deposed controller's count too, or a starved one
     /// would be deposed again and again.
-    pub fn record_arrival(&mut self, context: &mut Context, from: Endpoint, is_idle: bool) {
-        let renewal = (!is_idle).then_some((from, context.now));
-        let previous = std::mem::replace(&mut self.last_renewal, renewal);
-        if let Some((_, previous_at)) = previous.filter(|(sender, _)| *sender == from) {
-            context.latencies.record_renewal(from, previous_at, context.now);
+    pub fn record_arrival(
+        &mut self,
+        context: &mut Context,
+        from: Endpoint,
+        epoch: Epoch,
+        lease: &Lease,
+    ) {
+        let (Lease { sent_at, is_idle, .. }, now) = (lease, context.now);
+        let renewal =
+            Renewal { from, epoch, sent_at: *sent_at, arrived_at: now, is_idle: *is_idle };
+        let Some(previous) = self.last_renewal.replace(renewal).filter(|it| it.from == from) else {
+            return;
+        };
+        if !previous.is_idle {
+            context.latencies.record_renewal(from, previous.arrived_at, now);
+        } else if previous.epoch == epoch {
+            // Idle leases have no fixed interval, but `sent_at` leaves out the sender's pauses.
+            let expected_at =
+                previous.arrived_at.saturating_add(sent_at.saturating_sub(previous.sent_at));
+            let delay = now.saturating_sub(expected_at);
+            // That misses a late round, so it only counts to record a pause, or to forget one.
+            let timeout = context.latencies.get_failure_timeout(from);
+            if delay.max(timeout - context.settings.failure_timeout) >= LEASE_INTERVAL {
+                context.latencies.record_renewal_delay(from, delay, now);
+            }
         }
     }
 

@@ -75,3 +75,33 @@ fn idle_leases_of_a_starved_controller_do_not_expire() {
     cluster.run_for(from_millis(30_000));
     assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
 }
+
+/// A's pauses grow to 2 s and then repeat, with 0.3 to 3 s between them.
+fn check_repeated_pauses_cause_no_takeover(mut cluster: Cluster) {
+    let epoch_count = cluster.count_epochs(VOLUME);
+    for step in 1..30 {
+        cluster.set_paused(A, true);
+        cluster.run_for(from_millis(250 * step.min(8)));
+        cluster.set_paused(A, false);
+        cluster.run_for(from_millis(if step < 8 { 500 } else { 300 + step * 1130 % 2700 }));
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count, "after pause {step}");
+    }
+}
+
+#[test]
+fn repeated_pauses_of_a_controller_cause_no_takeover() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.attach_writer(A);
+    // A client on another node rules out idle leases.
+    cluster.connect(B);
+    cluster.wait_for_controller(A);
+    check_repeated_pauses_cause_no_takeover(cluster);
+}
+
+#[test]
+fn repeated_pauses_of_an_idle_controller_cause_no_takeover() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.attach_writer(A);
+    cluster.run_for(from_millis(3000));
+    check_repeated_pauses_cause_no_takeover(cluster);
+}

@@ -5,7 +5,7 @@ did, the only voter went into doubt, and `recover` failed after 69 s.
 
 **Cause.** Both engines began the salvage only for a replica that was known to be damaged. A recovery's copy is the first full read of its source, so that is when latent damage shows.
 
-**Fix.** Every recovery salvages its source until the volume has two voters, or three if the source was known to be damaged. The sector's 32 blocks are corrupt, and the others are served. The blocks past
+**Fix.** Every recovery salvages its source until the volume has two voters, or three if the source has [lasting defects](bug-salvage-ended-at-wrong-voter-count.md). The sector's 32 blocks are corrupt, and the others are served. The blocks past
 the volume's end are zeroed for every source too, since no client could overwrite them. It costs nothing.
 
 The first version salvaged every source until three voters. An independent model-run test of it then had a reverted table page served beside a second

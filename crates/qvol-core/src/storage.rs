@@ -181,6 +181,11 @@ pub trait Storage {
     /// Ends the effect of [`Self::clear_damage`]: lost metadata of any age damages the replica again.
     /// That waits until the pages which it has rewritten are on disk. Does nothing if there is no such effect.
     fn end_salvage(&mut self, _replica: ReplicaId) {}
+    /// Whether the replica may have defective metadata that a salvage does not rewrite when all its
+    /// blocks are read. A start or [`Self::clear_damage`] may forget that.
+    fn has_lasting_defects(&self, _replica: ReplicaId) -> bool {
+        false
+    }
 
     /// Whether a start lost mutations of the replica and recovered later ones. Its state is then not
     /// even that of a prefix. This is as durable as the replica's damage, and is cleared with it.

@@ -413,8 +413,8 @@ impl Replica {
                 self.doubt.request_comparison();
             }
         }
-        // The second voter's copy has read every page of a recovery's source. One that was known to
-        // be damaged may still have unreadable pages, and only two other voters can replace it.
+        // The second voter's copy has read every page of a recovery's source. A page that stays
+        // defective would put the source in doubt, and only two other voters can replace it.
         if config.voters.len() >= if self.record.is_damaged_source { REPLICA_COUNT } else { 2 } {
             disk.storage.end_salvage(self.id);
         }

@@ -142,7 +142,7 @@ fn recover_replica(
     let history = &disk.record.history;
     let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
     record.recovery_index = source.last_index + RECOVERY_INDEX_GAP;
-    record.is_damaged_source = replicas.get(&id).is_some_and(|it| it.doubt.is_damaged());
+    record.is_damaged_source = disk.storage.has_lasting_defects(id);
     record.last_decided = Some(*source);
     let replica = Replica::new(id, record, context.now);
 
@@ -179,6 +179,17 @@ impl Replica {
             is_diverged: self.record.condition == ReplicaCondition::Diverged,
             incarnation: context.incarnation,
             refusal_count: self.refusal_count,
+        }
+    }
+
+    /// Follows a query, which may have found a defect in a recovery's source.
+    pub fn record_source_defects(&mut self, disk: &mut Disk<impl Storage>) {
+        if self.record.recovery_index > 0
+            && !self.record.is_damaged_source
+            && disk.storage.has_lasting_defects(self.id)
+        {
+            self.record.is_damaged_source = true;
+            self.save(disk);
         }
     }
 

@@ -298,6 +298,7 @@ impl<S: Storage> ReplicaSet<S> {
                 let replica =
                     self.replicas.get_mut(&address.replica).filter(|replica| replica.is_intact());
                 let (Some(replica), Ok(result)) = (replica, result) else { return };
+                replica.record_source_defects(&mut self.disk);
                 if let QueryResult::Blocks(runs) = &result {
                     // The controller's repair may fail, and its successor must learn of them too.
                     replica.record_repairs(&mut self.disk, 0..0, runs);

@@ -47,7 +47,7 @@ pub(super) struct ReplicaRecord {
     /// A replica that a volume was recovered from counts as complete through this index. Otherwise 0.
     #[serde(default)]
     pub recovery_index: LogIndex,
-    /// The volume was recovered from this replica although it was known to be damaged.
+    /// The volume was recovered from this replica, which has defects that its salvage does not rewrite.
     #[serde(default)]
     pub is_damaged_source: bool,
     /// What the last command that the replica refused, or was recovered by, had expected.

@@ -169,6 +169,10 @@ impl Storage for ObservedStorage {
         self.backend.get_last_committed_entry(replica)
     }
 
+    fn has_lasting_defects(&self, replica: ReplicaId) -> bool {
+        self.backend.has_lasting_defects(replica)
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.backend.has_mutation_gap(replica)
     }

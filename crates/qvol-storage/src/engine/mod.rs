@@ -395,6 +395,10 @@ impl<D: Disk> Storage for Engine<D> {
         self.state.get_replica(replica)?.last_committed_entry
     }
 
+    fn has_lasting_defects(&self, replica: ReplicaId) -> bool {
+        self.state.get_replica(replica).is_some_and(|replica| replica.has_lasting_io_error)
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }

@@ -493,6 +493,12 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.store.state.get_replica(replica)?.last_committed_entry
     }
 
+    fn has_lasting_defects(&self, replica: ReplicaId) -> bool {
+        // The damage may be one bad copy of a page, which is not rewritten.
+        let replica = self.store.state.get_replica(replica);
+        replica.is_some_and(|it| it.has_lasting_io_error || it.damage.is_some())
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.store.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }

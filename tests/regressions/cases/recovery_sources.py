@@ -1,0 +1,88 @@
+"""A recovery from a source with a defective table ends with three replicas and correct reads."""
+
+import os
+import time
+
+from harness.blocks import BLOCK_SIZE, flip_bit, get_label, overwrite_file, read_file
+from harness.dev_cluster import DevCluster
+from harness.disks import VOLATILE_DISK
+from harness.nbd_client import READ
+from harness.verdicts import check_promise, register_case
+
+
+@register_case("unreadable", "flipped", "intact")
+def recover_from_unnoticed_table_defect(defect):
+    """Only the recovery's copy reads table page 0. `flipped` and `intact` are controls."""
+    # Each copy takes 4 s, as that of a larger volume would.
+    rates = {"resync_min_rate": "8MiB", "resync_max_rate": "8MiB"}
+    cluster = DevCluster(
+        5, {"wal_size": "8MiB", **rates}, disk=VOLATILE_DISK, disk_nodes=["node1"]
+    )
+    cluster.create_volume(size="32MiB")
+    cluster.fill_volume("node1", 32)
+    cluster.write_block("node1", index=1000)
+    time.sleep(5)
+    cluster.stop_nodes("node1")
+    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
+    if defect == "unreadable":
+        cluster.disks["node1"].add_bad_sectors(table, 0, 512)
+    elif defect == "flipped":
+        flip_bit(table, 7)
+    cluster.kill_nodes("node2", "node3")
+    cluster.start_nodes("node1")
+    time.sleep(3)
+    result = cluster.try_cli("volume recover disk --yes", timeout=120)
+    outcome = cluster.try_write_block("node4", timeout=15, index=2000)
+    cluster.try_cli("volume show disk")
+    check_promise(
+        result.returncode == 0 and outcome == "done",
+        f"a write gave {outcome}, and `recover` says {result.text[-200:]!r}",
+    )
+
+
+@register_case("old_file", "old_page", "flipped", "intact")
+def table_defect_on_damaged_source_with_two_voters(defect):
+    """The source had lost its WAL, and only one other host is left. `intact` is the control."""
+    cluster = DevCluster(4, {"wal_size": "8MiB"})
+    cluster.create_volume()
+
+    def store_block(index):
+        cluster.write_block("node1", index=index)
+        cluster.find_block("node1", index=index)
+        time.sleep(2)
+
+    store_block(0)
+    directory = cluster.nodes["node1"].data_directory
+    (table,) = directory.glob("*.table")
+    old_page = read_file(table)[:BLOCK_SIZE]
+    store_block(1)
+    cluster.kill_nodes("node1", "node2", "node3")
+    os.truncate(directory / "wal", 0)
+    cluster.start_nodes("node1")
+    cluster.retry_cli("volume recover disk --from node1 --yes")
+    cluster.find_block("node4", index=1)
+    assert cluster.try_read_label("node1", index=1) == "data"
+    time.sleep(4)
+    cluster.stop_nodes("node1")
+    if defect == "old_file":
+        table.write_bytes(old_page)
+    elif defect == "old_page":
+        overwrite_file(table, 0, old_page)
+    elif defect == "flipped":
+        flip_bit(table, 7)
+    cluster.start_nodes("node1")
+
+    def read_labels(client):
+        client.write_block(5000)  # Moves the controller and the reads to node1.
+        time.sleep(4)
+        replies = client.run_requests(
+            [(READ, index * BLOCK_SIZE, BLOCK_SIZE) for index in (1, 2) * 5], 1
+        )
+        return [it.errno or get_label(it.data) for it in replies]
+
+    labels = cluster.try_client("node1", "disk", 8, read_labels)
+    cluster.try_cli("volume show disk")
+    check_promise(
+        labels in ("timeout", ["data", "zeroes"] * 5),
+        f"alternating reads of blocks 1 and 2 gave {labels}",
+    )

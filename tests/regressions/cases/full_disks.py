@@ -447,12 +447,13 @@ def discards_of_skipped_writes():
 
 
 @register_case(
-    "peer_down", "peer_down_with_enospc", "aligned_then_healing", timeout=500
+    "peer_down", "peer_down_with_enospc", "aligned_then_healing", "long", timeout=500
 )
 def discards_on_full_member(variant):
     """node3 is full and skips scattered writes. The guest trims them by the MiB, or while node2 is down.
 
     `peer_down_with_enospc` lets those discards fail whose versions node3 has no space for.
+    With `long`, each covers 16 table pages.
     """
     cluster = DevCluster(
         3,
@@ -472,11 +473,13 @@ def discards_on_full_member(variant):
             offset += MIB
             time.sleep(0.02)
         time.sleep(4)
-    offsets = range(2 * GIB, 2 * GIB + 60_000 * MIB, MIB)
+    count, length = (15_000, 16 * MIB) if variant == "long" else (60_000, MIB)
+    offsets = range(2 * GIB, 2 * GIB + count * length, length)
     client.complete_requests([(WRITE, it, b"t" * BLOCK_SIZE) for it in offsets])
     if "peer_down" in variant:
         cluster.kill_nodes("node2")
-    outcomes, length = {}, MIB if "aligned" in variant else BLOCK_SIZE
+        length = BLOCK_SIZE
+    outcomes = {}
     try:
         replies = client.run_requests([(TRIM, it, length) for it in offsets])
         errors = {errno.errorcode[it.errno] for it in replies if it.errno}

@@ -124,6 +124,7 @@ impl<D: Disk> Engine<D> {
         if self.checkpointer.closed.iter().all(is_durable) && self.is_generation_due() {
             self.close_generation();
         }
+        let spare_bytes = self.estimate_space().free_bytes.saturating_sub(self.get_reserve_bytes());
         let closed = &mut self.checkpointer.closed;
         let Some(index) = closed.partition_point(is_durable).checked_sub(1) else { return };
         // One write-back covers all durable generations, and only the last state image is needed.
@@ -132,7 +133,7 @@ impl<D: Disk> Engine<D> {
             number: self.checkpointer.number + 1,
             start: self.wal.get_start_id() as u16,
         };
-        let write_back = WriteBack::new(&mut self.state, closed[0].generation, id);
+        let write_back = WriteBack::new(&mut self.state, closed[0].generation, id, spare_bytes);
         self.checkpointer.write_back_count += 1;
         self.checkpointer.failures.start_attempt();
         self.checkpointer.running = Some(RunningCheckpoint {

@@ -17,14 +17,17 @@ use super::{
     query::VerifiedPage,
     sparse::list_sparse_ranges,
     write_back_failures::WriteRetry,
-    write_back_plan::{ExtentPlan, get_written_back_overlay},
+    write_back_plan::{
+        ExtentPlan, MAX_ZEROED_RANGE_COUNT, MAX_ZEROED_RANGE_COUNT_IF_FULL,
+        get_written_back_overlay,
+    },
     write_back_sync::UnsyncedFiles,
 };
 use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, Request, Response, Side,
     replica_log::Generation,
     state::State,
-    table::{EXTENT_BLOCKS, ExtentSummary, TablePage, WriteBackId},
+    table::{EXTENT_BLOCKS, EXTENT_PAGES, ExtentSummary, PAGE_BLOCKS, TablePage, WriteBackId},
 };
 
 /// Bounds the time that one call of `submit` spends planning.
@@ -109,12 +112,19 @@ pub struct WriteBack {
     dirty_count: usize,
     /// `dirty_count` at the last [`Self::take_progress`].
     reported_count: usize,
+    max_zeroed_range_count: usize,
     is_finished: bool,
 }
 
 impl WriteBack {
-    pub fn new(state: &mut State, generation: Generation, id: WriteBackId) -> Self {
-        let (mut cursors, mut change_count) = (VecDeque::new(), 0);
+    /// `spare_bytes` are free above the reserve.
+    pub fn new(
+        state: &mut State,
+        generation: Generation,
+        id: WriteBackId,
+        spare_bytes: u64,
+    ) -> Self {
+        let (mut cursors, mut change_count, mut discarded_page_count) = (VecDeque::new(), 0, 0);
         for (&id, replica) in &mut state.replicas {
             // A failed attempt may have lost its writes.
             replica.written_pages.clear();
@@ -127,6 +137,11 @@ impl WriteBack {
                     is_sparse: false,
                 });
                 change_count += overlay.get_change_count();
+                for (blocks, _) in overlay.zeroes.iter() {
+                    // Only the extents at its ends can take pages.
+                    discarded_page_count +=
+                        ((blocks.end - blocks.start) / PAGE_BLOCKS).min(2 * EXTENT_PAGES);
+                }
             }
         }
         Self {
@@ -139,6 +154,10 @@ impl WriteBack {
             unsynced: UnsyncedFiles::default(),
             reported_count: change_count,
             dirty_count: change_count,
+            max_zeroed_range_count: match discarded_page_count * BLOCK_BYTES > spare_bytes {
+                true => MAX_ZEROED_RANGE_COUNT_IF_FULL,
+                false => MAX_ZEROED_RANGE_COUNT,
+            },
             is_finished: false,
         }
     }
@@ -297,9 +316,15 @@ impl<D: Disk> Engine<D> {
 
     /// Starts on the extent of `block`.
     fn start_job(&mut self, id: ReplicaId, block: u64) {
+        let max_range_count = self.get_write_back().max_zeroed_range_count;
         let replica = &self.state.replicas[&id];
         let overlay = get_written_back_overlay(replica);
-        let plan = ExtentPlan::new(replica, block / EXTENT_BLOCKS, self.wal.get_durable_position());
+        let plan = ExtentPlan::new(
+            replica,
+            block / EXTENT_BLOCKS,
+            self.wal.get_durable_position(),
+            max_range_count,
+        );
         let blocks = plan.get_blocks();
         let zeroes = overlay.zeroes.overlapping(&blocks);
         let change_count = overlay.blocks.range(blocks.clone()).count()

@@ -18,6 +18,8 @@ use crate::{
 
 /// Bounds `Summary::zeroed_pages`. Beyond it, discards smaller than an extent go into table pages.
 pub const MAX_ZEROED_RANGE_COUNT: usize = 8192;
+/// The same for a write-back whose table pages would use the reserve. A range takes far less space.
+pub const MAX_ZEROED_RANGE_COUNT_IF_FULL: usize = 16 * MAX_ZEROED_RANGE_COUNT;
 const DENSE_PAGE_COUNT: u32 = 16;
 const MAX_WRITE_BLOCKS: usize = 256;
 
@@ -36,7 +38,12 @@ pub struct ExtentPlan {
 }
 
 impl ExtentPlan {
-    pub fn new(replica: &Replica, index: u64, durable_position: WalPosition) -> Self {
+    pub fn new(
+        replica: &Replica,
+        index: u64,
+        durable_position: WalPosition,
+        max_zeroed_range_count: usize,
+    ) -> Self {
         let overlay = get_written_back_overlay(replica);
         let summary = replica.summary.extents.get(&index).cloned().unwrap_or_default();
         let mut plan = Self {
@@ -59,7 +66,7 @@ impl ExtentPlan {
         }
         for (zeroes, version) in list_overlaps(&overlay.zeroes, blocks.clone()) {
             let has_room =
-                zeroes == blocks || replica.summary.zeroed_pages.len() < MAX_ZEROED_RANGE_COUNT;
+                zeroes == blocks || replica.summary.zeroed_pages.len() < max_zeroed_range_count;
             let whole_pages = zeroes.start.div_ceil(PAGE_BLOCKS)..zeroes.end / PAGE_BLOCKS;
             for page in get_pages(&zeroes) {
                 let bit = get_page_bit(page);

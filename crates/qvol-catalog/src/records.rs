@@ -37,6 +37,8 @@ pub const HOST_PREFIX: &str = "catalog/hosts/";
 pub const VOLUME_PREFIX: &str = "catalog/volumes/";
 /// The name of each volume that was deleted without a majority, by volume id.
 pub const ABANDONED_PREFIX: &str = "catalog/abandoned/";
+/// By volume name, the [`VolumeRecord::rivals`] of its last removed record that had any.
+pub const RIVALS_PREFIX: &str = "rivals/";
 /// A [`HostReport`] by host name.
 pub const STATUS_PREFIX: &str = "status/";
 /// An [`Intent`] by [`Intent::get_key`].
@@ -149,6 +151,12 @@ impl VolumeRecord {
             recovered_from: None,
             rivals: Vec::new(),
         }
+    }
+
+    /// Returns the write that keeps the rivals for the next volume of `name`, once this record is removed.
+    pub(crate) fn build_rivals_write(&self, name: &str) -> Option<(String, Option<String>)> {
+        (!self.rivals.is_empty())
+            .then(|| (format!("{RIVALS_PREFIX}{name}"), Some(encode(&self.rivals))))
     }
 
     pub fn get_location(&self) -> VolumeLocation {

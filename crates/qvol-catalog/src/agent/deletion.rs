@@ -188,8 +188,10 @@ async fn plan_tombstone(
         guards.push(Guard::Equals(create.key, create.value));
         writes.push((create_key, None));
     }
-    if entry.as_ref().and_then(decode::<VolumeRecord>).is_some_and(|stored| stored.volume == volume)
+    if let Some(stored) = entry.as_ref().and_then(decode::<VolumeRecord>)
+        && stored.volume == volume
     {
+        writes.extend(stored.build_rivals_write(name));
         writes.push((key.clone(), None));
     }
     guards.push(Guard::Equals(key, entry.and_then(|entry| entry.value)));

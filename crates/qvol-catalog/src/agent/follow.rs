@@ -42,6 +42,10 @@ pub(super) async fn follow_replicas(
     let mut entries: BTreeMap<String, Option<Entry>> = names;
     let cached = context.io.get_local_catalog().await?;
     let is_repaired = context.syncer.state.borrow().is_repaired;
+    // Not earlier, because creates wait for the repair.
+    if is_repaired {
+        read_inherited_rivals(context).await?;
+    }
     let mut predecessors = Vec::new();
     let visit = |entry: Entry| {
         let name = entry.key[VOLUME_PREFIX.len()..].to_owned();
@@ -77,6 +81,17 @@ pub(super) async fn follow_replicas(
     }
     abandon_predecessors(context, predecessors).await?;
     Ok(outcome?)
+}
+
+async fn read_inherited_rivals(context: &Context) -> Result<(), StoreError> {
+    let mut inherited_rivals = BTreeMap::new();
+    let visit = |entry: Entry| {
+        inherited_rivals
+            .extend(decode(&entry).map(|it| (entry.key[RIVALS_PREFIX.len()..].to_owned(), it)));
+    };
+    context.io.list_entries(RIVALS_PREFIX, PAGE_SIZE, visit).await?;
+    context.surveyor.state.borrow_mut().volumes.inherited_rivals = inherited_rivals;
+    Ok(())
 }
 
 /// Corrects the record of `name`, whose present value is `entry`, from the survey.
@@ -117,6 +132,7 @@ pub(super) async fn update_record(
     let mut guards = vec![Guard::Equals(key.clone(), entry.and_then(|entry| entry.value.clone()))];
     guards.extend(record.as_ref().map(|new| Guard::Equals(get_tombstone_key(new.volume), None)));
     let mut writes = vec![(key, record.as_ref().map(encode))];
+    writes.extend(current.filter(|_| record.is_none()).and_then(|it| it.build_rivals_write(name)));
     if let Some(stored) = stored.filter(|it| context.surveyor.state.borrow().volumes.is_deleted(it.volume))
         // An existing tombstone may say that the volume's copies are kept.
         && context.io.get_entry(&get_tombstone_key(stored.volume)).await?.is_none()
@@ -235,7 +251,9 @@ fn plan_record(
         owner = successor.unwrap_or(&owner);
     }
     // Later locations replace earlier ones.
-    let known = stored_rivals.iter().cloned().chain(stored.map(VolumeRecord::get_location));
+    let inherited = index.inherited_rivals.get(name).into_iter().flatten();
+    let known =
+        inherited.chain(stored_rivals).cloned().chain(stored.map(VolumeRecord::get_location));
     let known = known.chain(reported.iter().map(|record| record.get_location()));
     let mut rivals: BTreeMap<_, VolumeLocation> = known.map(|it| (it.volume, it)).collect();
     // The predecessor's hosts may be down, and its record lost with the store.

@@ -2,7 +2,10 @@
 
 use std::{rc::Rc, time::Duration};
 
-use super::{context::Context, reconciler::Election, reporter::Reporter, sync::MIN_POLL_INTERVAL};
+use super::{
+    context::Context, deletion::restore_abandonments, reconciler::Election, reporter::Reporter,
+    sync::MIN_POLL_INTERVAL,
+};
 
 pub(super) async fn run_polling(context: &Rc<Context>) {
     let io = &context.io;
@@ -11,11 +14,22 @@ pub(super) async fn run_polling(context: &Rc<Context>) {
     let _ = context.syncer.read_local_catalog().await;
     let spread = context.syncer.state.borrow().get_poll_interval() - MIN_POLL_INTERVAL;
     io.sleep(io.generate_jitter(spread)).await;
+    let mut restored_history = None;
     loop {
         let is_available = context.syncer.poll_store(true).await.is_ok();
         election.advance(context, is_available).await;
         if is_available && let Err(error) = reporter.report_if_due(context).await {
             tracing::debug!(%error, "the host's report failed and will be retried");
+        }
+        // The reconciler may have missed an abandonment. It restores the others before the repair ends.
+        let history = Some(context.syncer.state.borrow().history);
+        let is_repaired = context.syncer.state.borrow().is_repaired;
+        if is_available
+            && is_repaired
+            && history != restored_history
+            && restore_abandonments(context).await.is_ok()
+        {
+            restored_history = history;
         }
         if !context.syncer.state.borrow().is_leader() {
             context.surveyor.state.borrow_mut().release_if_idle(io.get_time());

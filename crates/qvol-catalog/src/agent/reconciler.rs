@@ -87,8 +87,8 @@ struct Reconciler {
     start_time: Duration,
     /// Of each status record that the survey has merged.
     status_revisions: BTreeMap<String, Revision>,
-    /// The head revision, survey version and names being created at the last complete comparison.
-    followed: Option<(Revision, u64, BTreeSet<String>)>,
+    /// The head revision, survey version, names being created and `is_repaired` at the last complete comparison.
+    followed: Option<(Revision, u64, BTreeSet<String>, bool)>,
     has_truncated_report: bool,
     has_migrated_tombstones: bool,
     next_reachability_check_time: Duration,
@@ -163,7 +163,7 @@ impl Reconciler {
         });
         let head_revision = context.syncer.state.borrow().head_revision;
         let version = context.surveyor.state.borrow().volumes.version;
-        let inputs = (head_revision, version, creating_names.collect());
+        let inputs = (head_revision, version, creating_names.collect(), is_repaired);
         if self.followed.as_ref() != Some(&inputs) {
             follow_replicas(context, &inputs.2).await?;
             self.followed = Some(inputs);

@@ -17,6 +17,8 @@ pub(super) struct VolumeIndex {
     deleted: BTreeSet<VolumeId>,
     /// Those of `deleted` that are known only from a tombstone in the store, which may keep the data.
     released: BTreeSet<VolumeId>,
+    /// A copy of [`crate::records::RIVALS_PREFIX`].
+    pub inherited_rivals: BTreeMap<String, Vec<VolumeLocation>>,
     /// Counts the changes.
     pub version: u64,
 }

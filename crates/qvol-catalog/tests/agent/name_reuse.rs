@@ -147,6 +147,49 @@ fn recovery_during_a_store_loss_protects_the_name() {
     assert_name_is_refused(&mut cluster, 2);
 }
 
+#[test]
+fn a_rival_outlives_the_deletion_of_its_successor() {
+    let mut cluster = Cluster::new(7);
+    cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+    cluster.kill_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, VolumeId(7));
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.store = MemoryStore::default();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts([1, 4, 5, 6]);
+    cluster.start_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+#[test]
+fn any_host_restores_an_abandonment_that_the_reconciler_has_missed() {
+    let mut cluster = Cluster::new(7);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(0..4);
+    cluster.run_operation(4, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    cluster.create_volume(4, "disk", &NEW_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(NEW_HOSTS);
+    cluster.store = MemoryStore::default();
+    cluster.start_hosts([0]);
+    cluster.run_for(from_secs(5));
+    cluster.start_hosts(NEW_HOSTS);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!(cluster.get_leader(), 0);
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts(NEW_HOSTS);
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(from_secs(10));
+    assert_name_is_refused(&mut cluster, 2);
+}
+
 /// Recovers on host 1 as 0.1.0 does, which tombstones the old volume on each running host.
 fn recover_and_delete(cluster: &mut Cluster, running_hosts: &mut Vec<usize>, new_volume: VolumeId) {
     let old = cluster.list_volumes()["disk"].clone();

@@ -10,4 +10,7 @@ open its disk. It loses nothing, and succeeds once space is freed.
 **Not attempted.** A takeover needs a durable promise, and so a usable WAL. The start would have to rewrite the live batches within the ring, in a
 way that survives a crash.
 
+**Rejected by reading.** Punching the ring's unused part to make room. Version 1's replay compares the last batch with those pages to tell whether it may be torn,
+so a crash after the punch could confirm a torn write. The other program could also take that space, and leave the node without a WAL.
+
 **Tests.** The expected failure `full_disks.migration_without_ballast`.

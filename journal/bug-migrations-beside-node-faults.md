@@ -23,4 +23,3 @@ own target if that writer exits meanwhile: `successor_exits_while_unreachable_gu
 the successor's block. Refusing those would refuse every restart, or every migration, after a host's death.
 
 A recorded TCP target whose death nobody has seen gets the role, and then a fence: `tcp_guest_restarts_while_dead_destinations_node_is_down`. It looks like the live target of the second row, and that one loses data.
-[Packet loss can fence an idle TCP guest](bug-packet-loss-fences-idle-guest.md).

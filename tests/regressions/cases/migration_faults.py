@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
+from harness.nbd_client import WRITE
 from harness.network import isolate_node, restart_with_own_group, set_firewall_rules
 from harness.processes import create_directory, run_command
 from harness.qemu import Qemu, is_successful
@@ -365,3 +366,25 @@ def idle_tcp_guests_with_packet_loss(variant):
         not displaced,
         f"on {len(displaced)} volumes, the rival's write and the guest's gave {displaced}",
     )
+
+
+@register_case("keepalive_answers", "replies")
+def tcp_guest_with_periodic_packet_loss(variant):
+    """Drops 3 of 4 answers to keepalives, or 5 of 6 transmissions of a reply."""
+    cluster = start_cluster()
+    guest = start_guest(cluster, "node4", "tcp")
+    guest.complete_io("aio_write 1M 4k")
+    with cluster.connect_client("node2", "disk@rival") as rival:
+        rival.send_request(WRITE, MIB, b"\2" * 4096)
+        guest.complete_io("aio_write 1M 4k")
+        if variant == "replies":
+            set_firewall_rules(
+                "tcp sport 10809 tcp flags psh numgen inc mod 6 < 5 drop"
+            )
+            guest.run_io("aio_write 1M 4k")
+        else:
+            set_firewall_rules("tcp dport 10809 numgen inc mod 4 < 3 drop")
+            time.sleep(5)
+        set_firewall_rules()
+        output = guest.run_io("aio_write 1M 4k")
+    check_promise(is_successful(output), f"the guest's next write gave {output!r}")

@@ -48,7 +48,7 @@ use self::{
     probe::PROBE_POLL_INTERVAL,
     requests::Requests,
     resets::Resets,
-    silence::MIN_CHECK_INTERVAL,
+    silence::CHECK_BATCH_INTERVAL,
     turns::Turns,
 };
 use crate::NbdOptions;
@@ -229,7 +229,7 @@ impl Clients {
                 connection.check_silence(node, self.writer_timeout, now)
             });
             self.silence_check_time =
-                check_times.min().unwrap_or(Duration::MAX).max(now + MIN_CHECK_INTERVAL);
+                check_times.min().unwrap_or(Duration::MAX).max(now + CHECK_BATCH_INTERVAL);
         }
     }
 
@@ -442,7 +442,7 @@ impl Clients {
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
         let (client, volume) = (connection.client.clone(), connection.volume.clone());
         if client.is_remote() {
-            self.silence_check_time = self.silence_check_time.min(now + MIN_CHECK_INTERVAL);
+            self.silence_check_time = self.silence_check_time.min(now + CHECK_BATCH_INTERVAL);
         }
         // The close of a Unix socket is never late.
         for (other_index, other) in &mut self.connections {

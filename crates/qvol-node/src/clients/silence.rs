@@ -7,12 +7,20 @@ use rustix::net::sockopt;
 
 /// The shortest that Linux allows.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Linux answers at most one keepalive in 500 ms (`tcp_invalid_ratelimit`), so every second retry.
+const KEEPALIVE_RETRY_INTERVAL: Duration = Duration::from_millis(260);
+/// From the client's last packet. The kernel's keepalive timer may be late.
+const KEEPALIVE_RETRY_DELAY: Duration = Duration::from_millis(1300);
+/// The retries end at this count, because the kernel counts keepalives as window probes.
+const MAX_UNANSWERED_KEEPALIVE_COUNT: u8 = 12;
 /// Frees a silent connection. Its client keeps the writer role, and may reconnect.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The kernel closes a connection after 15 unanswered window probes, which must outlast `CLOSE_TIMEOUT`.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(2500);
-/// For a connection whose state may change at any moment. It also batches the checks of many.
-pub const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// For a connection whose state may change at any moment.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Batches the checks of many connections, and so delays a keepalive retry.
+pub const CHECK_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
     set_silence_timeout(socket, CLOSE_TIMEOUT)?;
@@ -52,6 +60,8 @@ impl SilenceMonitor {
             Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
         // A closed window is probed at growing intervals, and one probe may still be on its way.
         let is_unanswered = info.tcpi_probes >= 2 || info.tcpi_retransmits >= 1;
+        // The client may have had nothing to answer before the first keepalive.
+        let timeout = timeout + KEEPALIVE_INTERVAL;
         // Before Linux 6.15 the next of those may be minutes away.
         let is_silent = quiet_time >= timeout && (is_unanswered || quiet_time >= CLOSE_TIMEOUT);
         // The user timeout would also end a connection whose window stays closed.
@@ -60,7 +70,15 @@ impl SilenceMonitor {
             let timeout_millis = if is_paused { 0 } else { CLOSE_TIMEOUT.as_millis() as u32 };
             sockopt::set_tcp_user_timeout(&socket, timeout_millis).ok();
         }
-        let delay = timeout.saturating_sub(quiet_time).min(CLOSE_TIMEOUT / 3);
+        let retry_delay = KEEPALIVE_RETRY_DELAY.saturating_sub(quiet_time);
+        // `quiet_time` is rounded to the kernel's tick.
+        let is_retry_due = retry_delay < CHECK_BATCH_INTERVAL;
+        if is_retry_due && info.tcpi_probes < MAX_UNANSWERED_KEEPALIVE_COUNT {
+            // An idle time that has already elapsed makes the keepalive timer expire at once.
+            sockopt::set_tcp_keepidle(&socket, KEEPALIVE_INTERVAL).ok();
+        }
+        let retry_delay = if is_retry_due { KEEPALIVE_RETRY_INTERVAL } else { retry_delay };
+        let delay = timeout.saturating_sub(quiet_time).min(retry_delay);
         self.next_check_time = self.next_check_time.max(now + delay);
         (std::mem::replace(&mut self.is_silent, is_silent) != is_silent).then_some(is_silent)
     }

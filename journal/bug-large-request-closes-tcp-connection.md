@@ -21,6 +21,4 @@ The cost is that lost parallelism, which was not measured, and up to 40 KiB for 
 **Tests.** `ordinary_clients.write_zeroes_beside_second_connection.tcp` and `write_before_disconnect_beside_second_connection.other_writes` fail without the fix.
 So does `late_writes.write_zeroes_beside_other_connections`. The unit tests of `recent_writes.rs` compare it with a full history, and count the probes.
 
-**Still open.** A client that sends a write and `NBD_CMD_DISC` and closes at once cannot be probed. Its write is dropped if an evicted foreign write shares its region.
-Only a history of every block could tell that from a late write, at 32 MiB for each connection and TiB. Dropping a write that nobody acknowledged is the safe side.
-`write_before_disconnect_beside_second_connection.adjacent_writes` is expected to fail.
+[Extents have since replaced the regions](bug-write-before-disconnect-dropped.md).

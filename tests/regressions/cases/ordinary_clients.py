@@ -195,13 +195,31 @@ def write_before_disconnect_beside_second_connection(variant):
     other.complete_requests(
         [(WRITE, start + it * 4096, b"x" * 4096) for it in range(write_count)]
     )
+    check_write_before_disconnect(cluster, client, 64 * MIB)
+
+
+@register_case("many", "control")
+def write_before_disconnect_between_scattered_writes(variant):
+    cluster = start_cluster()
+    client, other = (
+        NbdClient(cluster.get_tcp_address("node1"), "disk") for _ in range(2)
+    )
+    client.write(64 * MIB, b"1" * 4096)
+    write_count = 5000 if variant == "control" else 5500
+    other.complete_requests(
+        [(WRITE, it * 8192, b"x" * 4096) for it in range(write_count)]
+    )
+    check_write_before_disconnect(cluster, client, 4096)
+
+
+def check_write_before_disconnect(cluster, client, offset):
     client.socket.sendall(
-        client.encode_request(WRITE, 64 * MIB, b"2" * 4096)
+        client.encode_request(WRITE, offset, b"2" * 4096)
         + client.encode_request(DISCONNECT)
     )
     client.close()
     time.sleep(1)
-    value = cluster.connect_client().read(64 * MIB, 1)
+    value = cluster.connect_client().read(offset, 1)
     check_promise(value == b"2", f"the write of b'2' before NBD_CMD_DISC left {value=}")
 
 

@@ -21,7 +21,7 @@ pub(super) struct StartedWrite {
 
 /// Blocks that no evicted write of another connection has touched after `since_sequence`.
 ///
-/// It starts at the next piece of a request in progress. Regions are too coarse for that piece, because
+/// It starts at the next piece of a request in progress. Merged extents are too coarse for that piece, because
 /// a connection has only four probes until its next reply.
 #[derive(Clone, Debug, Hash)]
 struct CleanRange {
@@ -147,17 +147,22 @@ mod tests {
         let mut recent = RecentWrites::default();
         let (stride, piece_count) = (VOLUME_BLOCKS / 8, 64);
         let mut write_elsewhere = |recent: &mut RecentWrites| {
-            for _ in 0..3 * MAX_WRITE_COUNT {
-                let offset = random.u64(piece_count * MAX_ENTRY_BLOCKS..stride);
+            for index in 0..3 * MAX_WRITE_COUNT {
+                // With a write before a request, a merged extent covers that request.
+                let offset = match index % 32 {
+                    0 => 0,
+                    _ => random.u64(1 + piece_count * MAX_ENTRY_BLOCKS..stride),
+                };
                 let block = random.u64(..8) * stride + offset;
                 recent.record_write(Duration::ZERO, OTHER, &(block..block + 1));
             }
         };
+        (0..4).for_each(|_| write_elsewhere(&mut recent));
         let (mut proven_sequence, mut probe_count) = (0, 0);
         for piece in 0..piece_count {
             write_elsewhere(&mut recent);
             for request in 0..8 {
-                let start = request * stride + piece * MAX_ENTRY_BLOCKS;
+                let start = request * stride + 1 + piece * MAX_ENTRY_BLOCKS;
                 let blocks = start..start + MAX_ENTRY_BLOCKS;
                 while let Some(write) = recent.check_write(CLIENT, &blocks, proven_sequence) {
                     (proven_sequence, probe_count) = (write.sequence, probe_count + 1);
@@ -168,11 +173,26 @@ mod tests {
         assert_eq!(probe_count, 1);
     }
 
+    /// A client that has closed its socket after NBD_CMD_DISC cannot be probed.
+    #[test]
+    fn write_beside_evicted_writes_needs_no_probe() {
+        for (stride, write_count) in [(1, 50_000), (2, 5000)] {
+            let mut recent = RecentWrites::default();
+            recent.record_write(Duration::ZERO, CLIENT, &(101..102));
+            for block in (0..write_count).map(|index| index * stride).filter(|it| *it != 101) {
+                recent.record_write(Duration::ZERO, OTHER, &(block..block + 1));
+            }
+            assert!(recent.check_write(CLIENT, &(101..102), 0).is_none(), "stride={stride}");
+            assert!(recent.check_write(CLIENT, &(101..103), 0).is_some(), "stride={stride}");
+        }
+    }
+
     #[test]
     fn writes_during_a_probe_need_no_second_one() {
         let mut recent = RecentWrites::default();
         let write_neighbours = |recent: &mut RecentWrites| {
-            for block in [VOLUME_BLOCKS, 0, 2].repeat(MAX_WRITE_COUNT) {
+            // So many that a merged extent covers block 1.
+            for block in (0..12_000).step_by(2).chain([VOLUME_BLOCKS]) {
                 recent.record_write(Duration::ZERO, OTHER, &(block..block + 1));
             }
         };

@@ -388,3 +388,21 @@ def tcp_guest_with_periodic_packet_loss(variant):
         set_firewall_rules()
         output = guest.run_io("aio_write 1M 4k")
     check_promise(is_successful(output), f"the guest's next write gave {output!r}")
+
+
+@register_case("unix_migration", "tcp_migration", "tcp_restart")
+def guest_continues_after_host_death(variant):
+    """The cluster sees what it sees if a fenced guest leaves an unreachable host, and must accept this write."""
+    transport, action = variant.split("_")
+    cluster = start_cluster()
+    successor_id = "other" if action == "restart" else "vm"
+    dead_guest, successor = displace_unreachable_guest(cluster, transport, successor_id)
+    cluster.kill_nodes("node4")
+    dead_guest.kill_process()
+    if action == "restart":
+        successor.quit_process()
+        guest = start_guest(cluster, "node2", transport)
+    else:
+        guest = migrate_guest(cluster, successor, "node2", transport)
+    output = guest.run_io("aio_write -P 3 1M 4k")
+    check_promise(is_successful(output), f"the guest's write gave {output!r}")

@@ -22,4 +22,8 @@ a migrated, idle guest. Once its writes are fenced, a further migration of that 
 own target if that writer exits meanwhile: `successor_exits_while_unreachable_guest_migrates`. There `find_migration_target` gives it the role, and its write replaces
 the successor's block. Refusing those would refuse every restart, or every migration, after a host's death.
 
+**Tried.** No possible target of an unverified source got the role, neither by a claim nor from a writer that left. Those three cases then passed, and all three variants of
+`guest_continues_after_host_death` got EPERM after 10 s. The reachable nodes get the same NBD requests in both sets, so no rule passes both. The change was not kept: it pauses
+each guest of a dead host at its next migration, while the bug needs somebody to migrate a guest that has already been started elsewhere.
+
 A recorded TCP target whose death nobody has seen gets the role, and then a fence: `tcp_guest_restarts_while_dead_destinations_node_is_down`. It looks like the live target of the second row, and that one loses data.

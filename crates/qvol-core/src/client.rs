@@ -54,6 +54,8 @@ pub enum ClientState {
     /// It used a Unix socket of another machine, or of an earlier boot.
     OtherBoot,
     Unknown,
+    /// It held the socket of a connection to an earlier start, until this frontend reset that.
+    Reset,
 }
 
 /// Offsets and lengths are in bytes, of any alignment. There is no flush: an answered write is durable.

@@ -20,7 +20,7 @@ use std::{
 };
 
 use qvol_core::{ClientId, ClientState, VolumeSelector};
-use qvol_transport::{durable_files, read_drop_count};
+use qvol_transport::{durable_files, read_drop_count, read_tcp_info};
 use rustix::{
     io::Errno,
     net::{self, AddressFamily, SocketFlags, SocketType, sockopt},
@@ -125,6 +125,8 @@ impl Table {
         let is_refused = sockopt::socket_error(&socket) == Ok(Err(Errno::CONNREFUSED));
         let has_dropped = read_drop_count(&socket).is_ok_and(|count| count > 0);
         let is_answered = is_refused || has_dropped;
+        // A live socket sends an ACK and gets the reset. The retransmitted SYN is then refused.
+        let was_reset = is_refused && read_tcp_info(&socket).is_ok_and(|it| it.tcpi_segs_in > 1);
         lost.has_answered |= is_answered;
         lost.unanswered_count = match is_answered || (lost.is_in_kernel && !lost.has_answered) {
             true => 0,
@@ -138,6 +140,10 @@ impl Table {
             }
             (false, true) => {
                 is_refused || (!lost.has_answered && lost.unanswered_count >= MAX_UNANSWERED_COUNT)
+            }
+            (false, false) if was_reset && lost.record.owner.is_some() => {
+                lost.client_state = ClientState::Reset;
+                false
             }
             // The client's kernel has no such connection, or has reused its port.
             (false, false) => is_answered,
@@ -153,6 +159,7 @@ impl Table {
         let mut due = Vec::from_iter(
             self.lost
                 .values_mut()
+                .filter(|lost| lost.client_state != ClientState::Reset)
                 .filter(|lost| !lost.is_in_kernel || lost.client_state == ClientState::Running),
         );
         due.sort_by_key(|lost| lost.attempted_at);

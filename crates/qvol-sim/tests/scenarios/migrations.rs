@@ -269,3 +269,37 @@ fn the_role_passes_to_a_target_that_has_not_reconnected() {
         });
     }
 }
+
+#[test]
+fn a_target_inherits_the_fence_of_a_source_that_exited_unobserved() {
+    run_scenario_with(build_options(), |cluster| {
+        let source = start_writer(cluster, D, build_qemu(D, Origin::ColdStart));
+        cluster.crash(D);
+        let successor = start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+        let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+        cluster.read(target, Z);
+        cluster.remove_client(source);
+        cluster.start_node(D);
+        cluster.run_for(TIMEOUT);
+        check_write_is_refused(cluster, target);
+        cluster.write(successor, X);
+    });
+}
+
+#[test]
+fn a_target_inherits_no_fence_of_an_observed_source_that_exited_before_it_connected() {
+    run_scenario_with(build_options(), |cluster| {
+        let old = start_writer(cluster, D, build_qemu(D, Origin::ColdStart));
+        cluster.set_lazy_reconnection(old);
+        cluster.crash(D);
+        let successor = start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+        cluster.start_node(D);
+        cluster.run_for(TIMEOUT * 2);
+        cluster.remove_client(old);
+        let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+        cluster.read(target, Z);
+        cluster.run_for(TIMEOUT);
+        cluster.disconnect_client(successor);
+        cluster.write(target, X);
+    });
+}

@@ -34,9 +34,7 @@ use self::{
     reads::{ClientRead, HeldReply, Reads},
     replication::{Follower, Replication},
     sessions::Sessions,
-    writer_role::{
-        RoleChange, WriterRole, plan_inherited_fences, plan_missed_fences, plan_records,
-    },
+    writer_role::{RoleChange, WriterRole, plan_missed_fences, plan_records},
     writes::Writes,
 };
 use crate::{
@@ -402,9 +400,8 @@ impl Controller {
         if self.sessions.record_report(attachment, report) {
             self.role.expedite_checks(context.now);
         }
-        let last_number = self.role.numbering.get_last_number();
         let inheritance = plan_missed_fences(config, attachment, report)
-            .or_else(|| plan_inherited_fences(context, config, &self.sessions, &[], last_number));
+            .or_else(|| self.role.plan_inheritance(context, config, &self.sessions, &[]));
         for token in report.unnumbered_connections.iter().filter(|_| inheritance.is_none()) {
             let request_round = || self.confirmations.request_round();
             self.role.numbering.add_handshake(attachment, *token, request_round);

@@ -140,6 +140,11 @@ impl Attachment {
         }
     }
 
+    pub fn is_client_leaving(&self, client: &ClientId) -> bool {
+        (self.connections.list_departures())
+            .any(|it| it.client == *client && it.has_effect(self.id, &self.config))
+    }
+
     pub fn is_finished(&self, context: &Context) -> bool {
         self.connections.get_count() == 0
             && (self.is_deleted

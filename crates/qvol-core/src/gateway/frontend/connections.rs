@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     AttachmentId, AttachmentReport, Claim, ClientId, CloseKind, ConnectedClient, ConnectionId,
-    ConnectionNumber, Departure, Event, IoError, LogIndex, MAX_CLIENT_COUNT, OpenedVolume,
+    ConnectionNumber, Departure, Event, IoError, LogIndex, MAX_CLIENT_COUNT, OpenedVolume, Origin,
     VolumeConfig, WriterStatus, context::Context, timing::READER_SETTLE_TIME,
 };
 
@@ -51,6 +51,10 @@ struct Connection {
     is_silent: bool,
     has_held_role: bool,
     has_read: bool,
+    /// A QEMU with `-incoming` that has the role provisionally.
+    is_appointed: bool,
+    /// It has read since, so its guest has arrived, and it claims the role.
+    has_guest_arrived: bool,
     has_sent_write: bool,
     /// See [`ConnectedClient::needs_record`].
     needs_record: bool,
@@ -162,7 +166,8 @@ impl PendingDeparture {
         let mut others = connections.values().filter(|other| other.client.may_be(client));
         let is_in_use = |other: &Connection| {
             let is_active = match other.access {
-                Access::Write | Access::Refused(_) => other.has_held_role,
+                Access::Write => other.has_held_role,
+                Access::Refused(_) => true,
                 access => access == Access::Claim && other.has_read,
             };
             is_active && !other.is_silent
@@ -214,6 +219,8 @@ impl Connections {
             is_silent: false,
             has_held_role: false,
             has_read: false,
+            is_appointed: false,
+            has_guest_arrived: false,
             has_sent_write: false,
             needs_record: false,
             was_refused: false,
@@ -290,6 +297,10 @@ impl Connections {
             })
     }
 
+    pub fn list_departures(&self) -> impl Iterator<Item = &Departure> {
+        self.departures.iter().map(|pending| &pending.departure)
+    }
+
     pub fn has_departures(&self) -> bool {
         !self.departures.is_empty()
     }
@@ -363,6 +374,8 @@ impl Connections {
             _ => self.is_changed |= is_write && !connection.may_write(),
         }
         connection.has_sent_write |= is_write;
+        connection.has_guest_arrived |= connection.is_appointed && !is_write;
+        self.is_changed |= connection.has_guest_arrived;
         if !is_write && !std::mem::replace(&mut connection.has_read, true) {
             connection.needs_record |= connection.client.has_id();
             self.is_changed = true;
@@ -484,6 +497,12 @@ impl Connections {
             {
                 connection.probe.invalidate();
             }
+            connection.is_appointed = client.get_origin() == Origin::Migration
+                && config
+                    .writer
+                    .as_ref()
+                    .is_some_and(|it| it.is_provisional && it.has_client(client));
+            connection.has_guest_arrived &= connection.is_appointed;
             let is_fenced = config.is_fenced(&connection.client);
             let mut access = connection.compute_access(view, is_fenced);
             if access == Access::Write && is_leaving(&self.departures, &connection.client) {
@@ -656,7 +675,7 @@ impl Connections {
                 && connection.probe.allows_claim()
                 && (!connection.is_silent || connection.is_finishing_writes)
                 && !is_leaving(&self.departures, client)
-                && queue.has_writes(*id)
+                && (queue.has_writes(*id) || connection.has_guest_arrived)
             {
                 let may_be_rival = connection.may_be_rival;
                 report.claims.push(Claim {

@@ -161,8 +161,13 @@ impl Frontend {
         let ClientCheck { next_hop, address, clients } = check;
         // The kernel's NBD client keeps the socket of a process that has exited.
         let attachment = self.attachments.get(&address.volume);
-        let is_connected =
-            |client| attachment.is_some_and(|attachment| attachment.connections.has_client(client));
+        // An answer that overtook a TCP client's departure would let its migration's target write.
+        let is_connected = |client: &ClientId| {
+            attachment.is_some_and(|it| {
+                it.connections.has_client(client)
+                    || (client.is_remote() && it.is_client_leaving(client))
+            })
+        };
         let unconnected = clients.iter().filter(|client| !is_connected(client));
         let mut states = Vec::from_iter(unconnected.map(|it| (it.clone(), get_state(it))));
         states.sort_by_key(|(_, state)| *state != ClientState::Exited);

@@ -9,14 +9,15 @@ use crate::{
     gateway::controller::sessions::Sessions,
 };
 
-/// Returns the client that gets the role when the writer of `config` leaves.
+/// Returns the client that gets the role when the writer of `config` leaves `draft`.
 pub(super) fn find_migration_target<'a>(
     config: &'a VolumeConfig,
+    draft: &VolumeConfig,
     sessions: &'a Sessions,
 ) -> Option<Successor<'a>> {
     let is_target = |client: &ClientId| {
         config.list_writing_clients().iter().any(|it| client.may_be_target_of(it))
-            && config.find_fence(client).is_none()
+            && config.find_fence(client).or(draft.find_fence(client)).is_none()
     };
     let targets = sessions.list_reports().flat_map(|(attachment, report)| {
         let waiting = report
@@ -47,7 +48,7 @@ pub(super) fn has_unverified_source(
     answers: &BTreeSet<NodeId>,
 ) -> bool {
     config.fenced_clients.iter().any(|fence| {
-        is_source(config, fence, client)
+        is_source(config.list_writing_clients(), fence, client)
             && !fence.is_current
             && is_observable(&fence.client)
             && fence.attachment.is_some_and(|it| !answers.contains(&it.frontend))
@@ -55,10 +56,10 @@ pub(super) fn has_unverified_source(
 }
 
 /// Whether `target` would inherit `fence` if its client were alive.
-fn is_source(config: &VolumeConfig, fence: &Fence, target: &ClientId) -> bool {
+fn is_source(live_writers: &[ClientId], fence: &Fence, target: &ClientId) -> bool {
     // If its target has died, a source can be resumed, and can migrate again.
     let is_guest_writing = || {
-        let mut writers = config.list_writing_clients().iter();
+        let mut writers = live_writers.iter();
         writers.any(|it| it.get_origin() == Origin::Migration && it.shares_id_with(target))
     };
     target.may_be_target_of(&fence.client)
@@ -68,7 +69,9 @@ fn is_source(config: &VolumeConfig, fence: &Fence, target: &ClientId) -> bool {
 /// Fences a claimant whose source stays unverified.
 pub(super) fn fence_claimant(draft: &mut VolumeConfig, claim: &Claim, attachment: AttachmentId) {
     let target = Target { client: &claim.client, attachment, connection: claim.connection };
-    if let Some(fence) = build_inherited_fence(draft, &target, |_| true) {
+    if let Some(fence) =
+        build_inherited_fence(draft, draft.list_writing_clients(), &target, |_| true)
+    {
         add_fence(draft, fence);
     }
 }
@@ -94,10 +97,20 @@ fn list_connected_targets<'a>(
     })
 }
 
+/// The record of a reader outlives its frontend's restart, and a takeover.
+fn list_recorded_targets(config: &VolumeConfig) -> impl Iterator<Item = Target<'_>> {
+    config.readers.iter().filter(|it| !it.is_unseen).map(|reader| Target {
+        client: &reader.client,
+        attachment: reader.attachment,
+        connection: ConnectionNumber::default(),
+    })
+}
+
 /// Returns the fence that `target` lacks in `config`, if it may have migrated from a fenced client for
 /// which `is_alive` holds.
 fn build_inherited_fence(
     config: &VolumeConfig,
+    live_writers: &[ClientId],
     &Target { client, attachment, connection }: &Target<'_>,
     is_alive: impl Fn(&ClientId) -> bool,
 ) -> Option<Fence> {
@@ -105,7 +118,7 @@ fn build_inherited_fence(
         return None;
     }
     let sources = (config.fenced_clients.iter())
-        .filter(|fence| is_source(config, fence, client) && is_alive(&fence.client));
+        .filter(|fence| is_source(live_writers, fence, client) && is_alive(&fence.client));
     let is_current = sources.map(|fence| fence.is_current).min()?;
     let epoch = Epoch { number: MAX_COUNTER, ..Epoch::default() };
     let is_needed = config.find_fence(client).is_none_or(|own| own.is_current && !is_current);
@@ -137,14 +150,11 @@ pub(super) fn fence_early_targets(
     last_number: ConnectionNumber,
 ) {
     let is_displaced = |client: &ClientId| config.list_writing_clients().contains(client);
-    // The record of a reader outlives its frontend's restart, and a takeover.
-    let recorded = config.readers.iter().filter(|it| !it.is_unseen).map(|reader| Target {
-        client: &reader.client,
-        attachment: reader.attachment,
-        connection: ConnectionNumber::default(),
-    });
+    let recorded = list_recorded_targets(config);
     for target in list_connected_targets(context, sessions, last_number).chain(recorded) {
-        if let Some(mut fence) = build_inherited_fence(draft, &target, is_displaced) {
+        if let Some(mut fence) =
+            build_inherited_fence(draft, draft.list_writing_clients(), &target, is_displaced)
+        {
             if target.client.get_origin() == Origin::Unknown {
                 fence.kind = FenceKind::WritesOnly;
             }
@@ -153,21 +163,46 @@ pub(super) fn fence_early_targets(
     }
 }
 
-/// Fences the connected clients that have the ID of a fenced client which is connected too, or is one
-/// of `running_clients`. Handshakes must wait for the change. `last_number` is the last that was issued.
-pub(in crate::gateway::controller) fn plan_inherited_fences(
+/// Passes on the fences of `config` that `draft` ends, unless `was_observed` holds for their client. It may
+/// have migrated before it left, while its frontend was cut off.
+pub(super) fn pass_on_ended_fences(
+    context: &Context,
+    config: &VolumeConfig,
+    draft: &mut VolumeConfig,
+    sessions: &Sessions,
+    was_observed: impl Fn(&ClientId) -> bool,
+) {
+    // No guest has migrated to a client that is still in its first handshake.
+    let unnumbered = ConnectionNumber::default();
+    let connected = list_connected_targets(context, sessions, unnumbered)
+        .filter(|target| target.connection != unnumbered);
+    for target in connected.chain(list_recorded_targets(config)) {
+        let has_left = |client: &ClientId| {
+            config.find_fence(client).is_some() && draft.find_fence(client).is_none()
+        };
+        let is_source = |client: &ClientId| has_left(client) && !was_observed(client);
+        let writers = config.list_writing_clients();
+        if !has_left(target.client)
+            && let Some(fence) = build_inherited_fence(config, writers, &target, is_source)
+        {
+            add_fence(draft, fence);
+        }
+    }
+}
+
+/// Fences the connected clients that have the ID of one of `live_sources`, which are fenced.
+/// Handshakes must wait for the change. `last_number` is the last that was issued.
+pub(super) fn plan_inherited_fences(
     context: &Context,
     config: &VolumeConfig,
     sessions: &Sessions,
-    running_clients: &[&ClientId],
+    live_sources: &[&ClientId],
+    live_writers: &[ClientId],
     last_number: ConnectionNumber,
 ) -> Option<RoleChange> {
-    let is_alive = |client: &ClientId| {
-        running_clients.contains(&client)
-            || sessions.list_live_clients(context.now).any(|(.., it)| it.client.may_be(client))
-    };
+    let is_alive = |client: &ClientId| live_sources.contains(&client);
     let mut fences = list_connected_targets(context, sessions, last_number)
-        .filter_map(|target| build_inherited_fence(config, &target, is_alive))
+        .filter_map(|target| build_inherited_fence(config, live_writers, &target, is_alive))
         .peekable();
     fences.peek()?;
     let mut change = RoleChange::new(config);

@@ -8,20 +8,23 @@ mod presence;
 mod records;
 mod successor;
 
-use std::{collections::BTreeSet, time::Duration};
-
-pub(super) use self::{
-    migration::plan_inherited_fences,
-    records::{plan_missed_fences, plan_records},
-    successor::Successor,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
+
 use self::{
     migration::{
         fence_claimant, fence_early_targets, find_migration_target, has_unverified_source,
+        pass_on_ended_fences, plan_inherited_fences,
     },
     numbering::Numbering,
     presence::Presence,
     records::{has_reader_left, may_writer_return, update_sighting},
+};
+pub(super) use self::{
+    records::{plan_missed_fences, plan_records},
+    successor::Successor,
 };
 use super::sessions::Sessions;
 use crate::{
@@ -36,6 +39,8 @@ const RESERVATION_DURATION: Duration = Duration::from_secs(2);
 /// The longest intervals between checks for dead clients. A dead writer delays others; a fence does not.
 const WRITER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A live fenced client is observed more often than this, unless its frontend is unreachable.
+const OBSERVATION_TIMEOUT: Duration = Duration::from_secs(FENCE_CHECK_INTERVAL.as_secs() + 2);
 
 /// The next config, under the version of the current one.
 #[derive(Clone, Debug)]
@@ -88,6 +93,8 @@ pub(super) struct WriterRole {
     /// The frontends of fences that have answered a check since `expedited_at`.
     answers: BTreeSet<NodeId>,
     expedited_at: Duration,
+    /// When each fenced client was last known to be alive, and every connected target to have its fence.
+    observed_at: BTreeMap<ClientId, Duration>,
     has_logged_refusal: bool,
 }
 
@@ -100,6 +107,7 @@ impl WriterRole {
             check_backoff: Backoff::default(),
             answers: BTreeSet::new(),
             expedited_at: now,
+            observed_at: BTreeMap::new(),
             has_logged_refusal: false,
         }
     }
@@ -112,6 +120,33 @@ impl WriterRole {
         self.presence = Presence::new(now, attachment);
         (self.reservation, self.has_logged_refusal) = (None, false);
         self.check_backoff.reset();
+    }
+
+    /// See [`plan_inherited_fences`].
+    pub fn plan_inheritance(
+        &mut self,
+        context: &Context,
+        config: &VolumeConfig,
+        sessions: &Sessions,
+        running_clients: &[&ClientId],
+    ) -> Option<RoleChange> {
+        let fenced = config.fenced_clients.iter().map(|fence| &fence.client);
+        let alive = Vec::from_iter(fenced.filter(|client| {
+            let mut connected = sessions.list_live_clients(context.now);
+            client.has_id()
+                && (running_clients.contains(client)
+                    || connected.any(|(.., it)| it.client.may_be(client)))
+        }));
+        let is_silent = self.presence.is_silent(context);
+        let live_writers = if is_silent { &[] } else { config.list_writing_clients() };
+        let last_number = self.numbering.get_last_number();
+        let change =
+            plan_inherited_fences(context, config, sessions, &alive, live_writers, last_number);
+        self.observed_at.retain(|_, time| context.get_elapsed(*time) < OBSERVATION_TIMEOUT);
+        if change.is_none() {
+            self.observed_at.extend(alive.into_iter().map(|client| (client.clone(), context.now)));
+        }
+        change
     }
 
     /// Applies the departures and claims of a `report` that was made under `config`. Nothing is
@@ -378,19 +413,20 @@ impl WriterRole {
         {
             self.presence.record_expected_return(context.now);
         }
-        if config
-            .fenced_clients
-            .iter()
-            .any(|fence| fence.attachment.is_some_and(|it| it.frontend == frontend))
+        // The change that passes its fence on may not be proposed yet.
+        let has_exited_source = (absent.states.iter())
+            .any(|(client, state)| *state == ClientState::Exited && config.is_fenced(client));
+        if !has_exited_source
+            && config
+                .fenced_clients
+                .iter()
+                .any(|fence| fence.attachment.is_some_and(|it| it.frontend == frontend))
         {
             self.answers.insert(frontend);
         }
         let running = absent.states.iter().filter(|(_, state)| *state == ClientState::Running);
         let running = Vec::from_iter(running.map(|(client, _)| client));
-        let last_number = self.numbering.get_last_number();
-        if let change @ Some(_) =
-            plan_inherited_fences(context, config, sessions, &running, last_number)
-        {
+        if let change @ Some(_) = self.plan_inheritance(context, config, sessions, &running) {
             return change;
         }
         let exited = absent.states.iter().filter(|(_, state)| *state == ClientState::Exited);
@@ -494,7 +530,7 @@ impl WriterRole {
         }
     }
 
-    /// Passes the role on, if the writer of `config` has left `draft` and has migrated.
+    /// Passes on the role and the fences of the clients of `config` that have left `draft`, if they have migrated.
     fn follow_migration(
         &mut self,
         context: &Context,
@@ -502,9 +538,13 @@ impl WriterRole {
         draft: &mut VolumeConfig,
         sessions: &Sessions,
     ) {
+        if draft.fenced_clients.len() < config.fenced_clients.len() {
+            let was_observed = |client: &ClientId| self.observed_at.contains_key(client);
+            pass_on_ended_fences(context, config, draft, sessions, was_observed);
+        }
         if config.has_writer()
             && !draft.has_writer()
-            && let Some(target) = find_migration_target(config, sessions)
+            && let Some(target) = find_migration_target(config, draft, sessions)
         {
             self.reset_for_new_writer(context.now, None);
             self.appoint_client(config, draft, target, true);

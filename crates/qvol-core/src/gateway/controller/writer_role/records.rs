@@ -93,7 +93,7 @@ pub(super) fn has_reader_left(reader: &Reader, frontend: NodeId, absent: &Absent
 /// Updates [`Reader::is_unseen`] from the answer of `frontend`.
 pub(super) fn update_sighting(reader: &mut Reader, frontend: NodeId, absent: &AbsentClients) {
     if let Some(state) = find_state(absent, frontend, &reader.client, reader.attachment) {
-        reader.is_unseen = state != ClientState::Running;
+        reader.is_unseen = !matches!(state, ClientState::Running | ClientState::Reset);
     }
 }
 

@@ -182,9 +182,15 @@ impl TablePage {
         self.0.iter().all(|sector| sector.is_damaged == 0)
     }
 
-    /// Accepts the entries as they are, even if they are lost or outdated.
+    /// Accepts the damaged sectors. An outdated zero entry may hide a write, and no checksum would show
+    /// that, so its block becomes corrupt.
     pub fn clear_damage(&mut self) {
-        self.0.iter_mut().for_each(|sector| sector.is_damaged = 0);
+        for sector in self.0.iter_mut().filter(|sector| sector.is_damaged != 0) {
+            for entry in sector.entries.iter_mut().filter(|entry| entry.kind == KIND_ZERO) {
+                *entry = (&Block::new(1, Content::Corrupt)).into();
+            }
+            sector.is_damaged = 0;
+        }
     }
 
     /// Whether `write_back`, or a later one, wrote a sector of this page.

@@ -7,7 +7,13 @@ from harness.blocks import BLOCK_SIZE, flip_bit, get_label, overwrite_file, read
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.nbd_client import READ
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import check_promise, register_case, require_condition
+
+
+def store_block(cluster, index):
+    cluster.write_block("node1", index=index)
+    cluster.find_block("node1", index=index)
+    time.sleep(2)
 
 
 @register_case("unreadable", "flipped", "intact")
@@ -31,13 +37,19 @@ def recover_from_unnoticed_table_defect(defect):
     cluster.kill_nodes("node2", "node3")
     cluster.start_nodes("node1")
     time.sleep(3)
-    result = cluster.try_cli("volume recover disk --yes", timeout=120)
-    outcome = cluster.try_write_block("node4", timeout=15, index=2000)
-    cluster.try_cli("volume show disk")
-    check_promise(
-        result.returncode == 0 and outcome == "done",
-        f"a write gave {outcome}, and `recover` says {result.text[-200:]!r}",
+    process = cluster.start_cli("volume recover disk --yes", log_name="recover")
+    require_condition(
+        lambda: process.poll() is not None or cluster.search_logs("stops voting"),
+        120,
+        "the end of `recover`",
     )
+    outcome = cluster.try_write_block("node4", timeout=15, index=2000)
+    volume = cluster.show_volume()
+    check_promise(
+        outcome == "done",
+        f"a write gave {outcome}, and the volume is {volume['state']}",
+    )
+    assert process.wait(60) == 0
 
 
 @register_case("old_file", "old_page", "flipped", "intact")
@@ -46,16 +58,11 @@ def table_defect_on_damaged_source_with_two_voters(defect):
     cluster = DevCluster(4, {"wal_size": "8MiB"})
     cluster.create_volume()
 
-    def store_block(index):
-        cluster.write_block("node1", index=index)
-        cluster.find_block("node1", index=index)
-        time.sleep(2)
-
-    store_block(0)
+    store_block(cluster, 0)
     directory = cluster.nodes["node1"].data_directory
     (table,) = directory.glob("*.table")
     old_page = read_file(table)[:BLOCK_SIZE]
-    store_block(1)
+    store_block(cluster, 1)
     cluster.kill_nodes("node1", "node2", "node3")
     os.truncate(directory / "wal", 0)
     cluster.start_nodes("node1")
@@ -85,4 +92,27 @@ def table_defect_on_damaged_source_with_two_voters(defect):
     check_promise(
         labels in ("timeout", ["data", "zeroes"] * 5),
         f"alternating reads of blocks 1 and 2 gave {labels}",
+    )
+
+
+@register_case("outdated", "intact")
+def recover_from_unnoticed_outdated_page(defect):
+    """The device has lost a write of table page 0, which the page's write count shows."""
+    cluster = DevCluster(5, {"wal_size": "8MiB"})
+    cluster.create_volume()
+    store_block(cluster, 0)
+    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
+    old_page = read_file(table)[:BLOCK_SIZE]
+    store_block(cluster, 1)
+    store_block(cluster, 5000)
+    cluster.stop_nodes("node1")
+    cluster.kill_nodes("node2", "node3")
+    if defect == "outdated":
+        overwrite_file(table, 0, old_page)
+    cluster.start_nodes("node1")
+    cluster.retry_cli("volume recover disk --yes")
+    label = cluster.try_read_label("node1", timeout=10, index=1)
+    check_promise(
+        label in ("data", "EIO"),
+        f"block 1 reads as {label}; log lines: {cluster.search_logs('ERROR|table|corrupt')}",
     )

@@ -152,12 +152,15 @@ async fn set_flag(
     {
         let host =
             HostInfo { is_draining, version: host.version.saturating_add(1), ..host.clone() };
-        let writes = vec![(format!("{HOST_PREFIX}{}", host.name), Some(encode(&host)))];
-        replace_intent(context, intent, Some(intent), Transaction { guards: Vec::new(), writes })
-            .await?;
+        replace_intent(context, intent, Some(intent), build_host_update(&host)).await?;
         context.syncer.refresh().await?;
     }
     Ok(result.is_ok())
+}
+
+fn build_host_update(host: &HostInfo) -> Transaction {
+    let writes = vec![(format!("{HOST_PREFIX}{}", host.name), Some(encode(host)))];
+    Transaction { guards: Vec::new(), writes }
 }
 
 /// Returns the volumes that the catalog lists on `node`, and those that serve without owning a name.
@@ -269,7 +272,14 @@ pub(super) async fn cancel_drain(
         join_all(locations.values().map(|location| abort_move(context, location, node))).await;
     }
     if is_acknowledged && !is_racing {
-        return remove_intent(context, intent, Ok(None)).await;
+        // The host may crash before it reports the cleared flag, and an older record would restore the drain.
+        let record = context.io.get_host_status(node).await?.host;
+        if record.is_draining {
+            return Err(Failure::Cluster(format!("host {host} still reports its draining flag")));
+        }
+        replace_intent(context, intent, None, build_host_update(&record)).await?;
+        report_outcome(context, intent, Ok(None));
+        return Ok(None);
     }
     report_outcome(context, intent, Ok(None));
     if has_aborted_moves {
@@ -320,7 +330,15 @@ pub(super) async fn restore_drain_intents(
             Ok(status) if !status.host.is_draining || list_locations(&status).is_empty() => {
                 continue;
             }
-            result => build_intent(result.is_ok()),
+            Ok(_) => build_intent(true),
+            Err(_) => {
+                // The cached flag may be older than the cancellation that removed the intent.
+                context.syncer.refresh().await?;
+                if context.io.get_local_catalog().await?.hosts.get(node) != Some(host) {
+                    continue;
+                }
+                build_intent(false)
+            }
         };
         let guards = vec![Guard::Equals(key.clone(), None)];
         let writes = vec![(key, Some(encode(&intent)))];

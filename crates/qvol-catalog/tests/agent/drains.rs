@@ -93,6 +93,25 @@ fn restore_does_not_revive_the_cancelled_drain_of_a_dead_host() {
 }
 
 #[test]
+fn crash_does_not_revive_a_cancelled_drain() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::with_options(4, 4, seed);
+        cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
+        // Without a target, the replica stays on the host.
+        cluster.kill_host(3);
+        set_draining(&mut cluster, 2, 2, true);
+        cluster.run_for(from_secs(20));
+        set_draining(&mut cluster, 2, 2, false);
+        cluster.kill_hosts(if seed % 2 == 0 { 0..3 } else { 2..3 });
+        cluster.start_hosts([0, 1, 3]);
+        cluster.run_for(from_secs(30));
+        cluster.start_host(2);
+        cluster.run_for(CONVERGENCE_TIME);
+        assert!(!cluster.get_host_status(2).host.is_draining, "seed={seed}");
+    }
+}
+
+#[test]
 fn drain_of_a_dead_host_outlives_a_wiped_store() {
     let mut cluster = Cluster::new(5);
     cluster.create_volumes(10);

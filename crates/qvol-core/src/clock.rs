@@ -32,11 +32,6 @@ impl Clock {
         self.uptime
     }
 
-    /// Converts a past `time` of the protocol to the caller's. A pause since then makes the result later.
-    pub fn convert_past_time(&self, time: Duration) -> Duration {
-        self.uptime - self.now.saturating_sub(time)
-    }
-
     /// Converts a `deadline` in the protocol's time to the caller's.
     pub fn to_uptime(&self, deadline: Duration) -> Duration {
         self.uptime + deadline.saturating_sub(self.now)

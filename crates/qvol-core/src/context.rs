@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub settings: Settings,
     /// See [`crate::clock::Clock`].
     pub now: Duration,
+    /// The time of [`crate::Gateway::set_time`]. Unlike `now`, it includes pauses.
+    pub uptime: Duration,
     pub unix_time: u64,
     pub rng: fastrand::Rng,
     pub counters: Counters,
@@ -73,6 +75,7 @@ impl Context {
             deadlines: DeadlineQueue::default(),
             settings,
             now: Duration::ZERO,
+            uptime: Duration::ZERO,
             unix_time: 0,
             // Random, so that a late reply to an earlier incarnation matches nothing.
             last_token: rng.u64(..1 << 62),

@@ -180,6 +180,7 @@ impl Gateway {
     /// `now` is the monotonic time since [`Gateway::new`].
     pub fn set_time(&mut self, now: Duration) {
         (self.context.now, self.context.unix_time) = self.clock.advance(now);
+        self.context.uptime = self.clock.get_uptime();
     }
 
     pub fn get_deadline(&self) -> Duration {
@@ -231,11 +232,7 @@ impl Gateway {
     }
 
     pub fn pop_event(&mut self) -> Option<Event> {
-        let mut event = self.context.events.pop_front()?;
-        if let Event::Probe { after, .. } = &mut event {
-            *after = self.clock.convert_past_time(*after);
-        }
-        Some(event)
+        self.context.events.pop_front()
     }
 
     /// Returns the weight by which a link schedules `message`. A relay does not know it.

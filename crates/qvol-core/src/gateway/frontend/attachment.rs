@@ -352,7 +352,7 @@ impl Attachment {
         let Some((epoch, next_hop)) = self.epoch.zip(self.get_next_hop()) else { return };
         if self.status_at.is_some() {
             let address = self.build_address(epoch);
-            let now = context.now;
+            let (now, uptime) = (context.now, context.uptime);
             let mut send =
                 |message| context.send(next_hop, Message::ToController(address, message));
             if std::mem::take(&mut self.needs_retransmit) {
@@ -360,7 +360,7 @@ impl Attachment {
             }
             self.queue.start_reads(now, &mut send);
             if self.connections.is_writer() {
-                self.queue.start_writes(now, &mut self.connections, &mut send);
+                self.queue.start_writes(now, uptime, &mut self.connections, &mut send);
             }
         }
         if !self.connections.take_change() && self.last_report.is_some() {

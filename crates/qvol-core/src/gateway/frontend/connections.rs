@@ -622,7 +622,7 @@ impl Connections {
                     true => access == Access::Claim && view.config.has_writer(),
                     false => view.get_role_holder() != RoleHolder::NoneOrPlain,
                 };
-                let after = connection.probe.start(context.now, &self.recent_writes, !has_rival);
+                let after = connection.probe.start(context, &self.recent_writes, !has_rival);
                 context.events.push_back(Event::Probe { connection: *id, after });
             } else if connection.is_finishing_writes && connection.is_silent {
                 // Handshakes wait for these writes.
@@ -712,7 +712,7 @@ impl WriteGate for Connections {
         }
     }
 
-    fn try_start_write(&mut self, now: Duration, id: ConnectionId, blocks: &Range<u64>) -> bool {
+    fn try_start_write(&mut self, uptime: Duration, id: ConnectionId, blocks: &Range<u64>) -> bool {
         let has_others = self.connections.len() > 1;
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         // The close of a Unix socket is never late.
@@ -722,7 +722,7 @@ impl WriteGate for Connections {
         if !connection.may_write() {
             self.is_changed = true;
         } else if has_others {
-            self.recent_writes.record_write(now, id, blocks);
+            self.recent_writes.record_write(uptime, id, blocks);
         }
         connection.may_write()
     }

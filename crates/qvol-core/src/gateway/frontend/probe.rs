@@ -6,7 +6,7 @@
 use std::{ops::Range, time::Duration};
 
 use super::recent_writes::{RecentWrites, StartedWrite};
-use crate::{ConnectionId, timing::RETRANSMIT_INTERVAL};
+use crate::{ConnectionId, context::Context, timing::RETRANSMIT_INTERVAL};
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 enum State {
@@ -74,12 +74,12 @@ impl Probe {
         }
     }
 
-    /// Returns the time after which the socket must have been open.
-    pub fn start(&mut self, now: Duration, recent: &RecentWrites, is_valid: bool) -> Duration {
-        let running = State::Running { is_valid, started_at: now };
+    /// Returns the uptime after which the socket must have been open.
+    pub fn start(&mut self, context: &Context, recent: &RecentWrites, is_valid: bool) -> Duration {
+        let running = State::Running { is_valid, started_at: context.now };
         let (sequence, time) = match std::mem::replace(&mut self.state, running) {
             State::Needed { conflict: Some(write) } => (write.sequence, write.started_at),
-            _ => (recent.get_last_sequence(), now),
+            _ => (recent.get_last_sequence(), context.uptime),
         };
         self.proven_sequence = sequence;
         time

@@ -33,7 +33,7 @@ pub(super) trait WriteGate {
     fn get_permission(&self, now: Duration, id: ConnectionId) -> WritePermission;
 
     /// Called for a write that nothing else holds back. It starts if this returns true.
-    fn try_start_write(&mut self, now: Duration, id: ConnectionId, blocks: &Range<u64>) -> bool;
+    fn try_start_write(&mut self, uptime: Duration, id: ConnectionId, blocks: &Range<u64>) -> bool;
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -238,6 +238,7 @@ impl RequestQueue {
     pub fn start_writes(
         &mut self,
         now: Duration,
+        uptime: Duration,
         gate: &mut impl WriteGate,
         mut send: impl FnMut(FrontendMessage),
     ) {
@@ -265,7 +266,7 @@ impl RequestQueue {
                 passed_over.iter().chain(self.writes.values().map(|sent| &sent.piece.blocks));
             if permission == WritePermission::Pending
                 || busy.any(|blocks| is_overlapping(blocks, &piece.blocks))
-                || !gate.try_start_write(now, piece.connection, &piece.blocks)
+                || !gate.try_start_write(uptime, piece.connection, &piece.blocks)
             {
                 passed_over.push(piece.blocks.clone());
                 index += 1;

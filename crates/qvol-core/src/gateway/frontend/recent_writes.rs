@@ -16,6 +16,7 @@ pub(super) struct StartedWrite {
     connection: ConnectionId,
     /// Counts from 1.
     pub sequence: u64,
+    /// The uptime, because the node compares it with the send time of its output.
     pub started_at: Duration,
 }
 

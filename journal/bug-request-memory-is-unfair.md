@@ -12,6 +12,6 @@
 **Rejected.** By reasoning: granting the lock by the time that each volume has held it. The guest's next request needs a liveness check first, and a slow volume would take the lock meanwhile.
 
 Starting all of a volume's large requests in order failed: a further independent test made a guest's writes of 64 KiB wait 40 s behind reads of 32 MiB (`guest_behind_limited_reader`).
-So a large read still has no turn of its own.
+Reads have [a looser order](bug-large-read-starves-for-memory.md).
 
 **Cost.** An outage can strand two requests in the reserve instead of one. A paused client with over 32 KiB of unread replies can lose its connection, while another lacks memory.

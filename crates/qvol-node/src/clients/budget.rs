@@ -9,7 +9,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
+    collections::BTreeMap,
     rc::{Rc, Weak},
     time::Duration,
 };
@@ -23,6 +23,8 @@ const SHARE_DIVISOR: usize = 16;
 const RESERVE_BYTES: usize = 80 << 20;
 /// Larger requests are oversized. They leave twice this much free.
 pub const MAX_REGULAR_REQUEST_BYTES: usize = 5 << 20;
+/// Writes overtake a waiting read while the requests that have overtaken one hold at most this much.
+const MAX_OVERTAKING_BYTES: usize = 32 << 20;
 
 /// A volume whose last large request took longer, as under a rate limit, is slow.
 const SLOW_LATENCY: Duration = Duration::from_millis(500);
@@ -34,8 +36,12 @@ pub type Usage = Rc<VolumeUsage>;
 pub struct VolumeUsage {
     bytes: Cell<usize>,
     is_slow: Cell<bool>,
-    /// The large first writes that wait. They go first and in order, or smaller requests would take each freed byte.
-    tickets: RefCell<BTreeSet<u64>>,
+    /// The charges of the large first requests that wait, by ticket. The index is `is_write`. Without
+    /// an order, smaller requests would take each freed byte.
+    queues: [RefCell<BTreeMap<u64, usize>>; 2],
+    next_ticket: Cell<u64>,
+    /// The part of `bytes` that has overtaken a waiting read.
+    overtaking_bytes: Cell<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -64,11 +70,21 @@ pub struct Account {
     held_bytes: usize,
     reserve_lock: Option<Rc<()>>,
     ticket: Option<u64>,
+    is_write_next: bool,
+    overtaking_bytes: usize,
 }
 
 impl Account {
     pub fn new(host: Rc<HostUsage>, volume: Usage) -> Self {
-        Self { host, volume, held_bytes: 0, reserve_lock: None, ticket: None }
+        Self {
+            host,
+            volume,
+            held_bytes: 0,
+            reserve_lock: None,
+            ticket: None,
+            is_write_next: false,
+            overtaking_bytes: 0,
+        }
     }
 
     pub fn get_volume_usage(&self) -> Usage {
@@ -125,25 +141,55 @@ impl Account {
         bytes > MAX_LIGHT_BYTES && self.get_free_bytes() < RESERVE_BYTES + bytes
     }
 
-    /// `bytes` is the charge of the write that waits for the budget, if one does.
-    pub fn set_waiting_request(&mut self, bytes: Option<usize>) {
-        let is_queued =
-            |bytes| self.held_bytes == 0 && bytes > MAX_LIGHT_BYTES && !self.is_host_full(bytes);
-        let is_queued = bytes.is_some_and(is_queued);
-        let tickets = &self.volume.tickets;
-        if let Some(ticket) = self.ticket.take_if(|_| !is_queued) {
-            tickets.borrow_mut().remove(&ticket);
-        } else if is_queued && self.ticket.is_none() {
-            let ticket = tickets.borrow().last().map_or(0, |last| last + 1);
-            tickets.borrow_mut().insert(*self.ticket.insert(ticket));
+    /// Call this before the admission of each request.
+    pub fn set_next_request_kind(&mut self, is_write: bool) {
+        if is_write != self.is_write_next {
+            self.set_waiting_request(None);
+            self.is_write_next = is_write;
         }
     }
 
+    fn is_large_first_request(&self, bytes: usize) -> bool {
+        self.held_bytes == 0 && bytes > MAX_LIGHT_BYTES
+    }
+
+    /// `bytes` is the charge of the request that waits for the budget, if one does.
+    pub fn set_waiting_request(&mut self, bytes: Option<usize>) {
+        let bytes = bytes.filter(|it| self.is_large_first_request(*it) && !self.is_host_full(*it));
+        let queue = &self.volume.queues[usize::from(self.is_write_next)];
+        if let Some(ticket) = self.ticket.take_if(|_| bytes.is_none()) {
+            queue.borrow_mut().remove(&ticket);
+        } else if let (Some(bytes), None) = (bytes, self.ticket) {
+            let ticket = self.volume.next_ticket.replace(self.volume.next_ticket.get() + 1);
+            queue.borrow_mut().insert(*self.ticket.insert(ticket), bytes);
+        }
+    }
+
+    /// Returns the charge of the volume's first waiting write or read, if that precedes the next request.
+    fn find_earlier_request(&self, is_write: bool) -> Option<usize> {
+        let queue = self.volume.queues[usize::from(is_write)].borrow();
+        queue.range(..self.ticket.unwrap_or(u64::MAX)).next().map(|(_, bytes)| *bytes)
+    }
+
     /// Whether a request of `bytes` must let an earlier one of its volume go first.
+    ///
+    /// In a strict order, each request of a guest would wait for all queued reads. So requests overtake a
+    /// read, but hold so little memory together that it fits once the earlier ones have ended.
     pub fn has_predecessor(&self, bytes: usize) -> bool {
-        self.held_bytes == 0
-            && bytes > MAX_LIGHT_BYTES
-            && self.volume.tickets.borrow().first().is_some_and(|first| Some(*first) != self.ticket)
+        let overtaking_bytes = self.volume.overtaking_bytes.get();
+        let may_overtake = |read_bytes| match self.is_write_next {
+            true => overtaking_bytes <= MAX_OVERTAKING_BYTES,
+            // The factor leaves room for smaller reads.
+            false => overtaking_bytes + 2 * bytes <= read_bytes,
+        };
+        self.is_large_first_request(bytes)
+            && (self.find_earlier_request(true).is_some()
+                || !self.find_earlier_request(false).is_none_or(may_overtake))
+    }
+
+    fn set_overtaking_bytes(&mut self, bytes: usize) {
+        self.volume.overtaking_bytes.update(|total| total + bytes - self.overtaking_bytes);
+        self.overtaking_bytes = bytes;
     }
 
     pub fn record_latency(&self, bytes: usize, latency: Duration) {
@@ -162,6 +208,9 @@ impl Account {
 
     /// Call this for each admitted request, before its bytes are held.
     pub fn record_admission(&mut self, bytes: usize) {
+        if self.is_large_first_request(bytes) && self.find_earlier_request(false).is_some() {
+            self.set_overtaking_bytes(bytes);
+        }
         if self.needs_reserve(bytes) {
             let lock = Rc::downgrade(self.reserve_lock.insert(Rc::new(())));
             self.get_reserve_lock().replace(lock);
@@ -173,6 +222,7 @@ impl Account {
             usage.set(usage.get() + bytes - self.held_bytes);
         }
         self.held_bytes = bytes;
+        self.set_overtaking_bytes(self.overtaking_bytes.min(bytes));
         self.reserve_lock.take_if(|_| bytes == 0);
     }
 }
@@ -187,6 +237,7 @@ impl Drop for Account {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::clients::requests::REQUEST_OVERHEAD_BYTES;
 
     const LARGEST_REQUEST_BYTES: usize = 33 << 20;
 
@@ -222,12 +273,75 @@ mod tests {
     fn large_first_requests_of_a_volume_start_in_order() {
         let (host, volume) = (Rc::<HostUsage>::default(), Usage::default());
         let [mut first, mut second] = [(); 2].map(|()| Account::new(host.clone(), volume.clone()));
+        first.set_next_request_kind(true);
         first.set_waiting_request(Some(4 << 20));
         second.set_waiting_request(Some(1 << 20));
         assert!(!first.has_predecessor(4 << 20) && second.has_predecessor(1 << 20));
         assert!(!second.has_predecessor(4096));
         drop(first);
         assert!(!second.has_predecessor(1 << 20));
+    }
+
+    /// Each load has a connection count, a request size and `is_write`. Each connection repeats its
+    /// request, and the volume serves all at the same rate. Returns each load's longest wait for
+    /// admission, in bytes that the volume served meanwhile.
+    fn measure_waits<const N: usize>(loads: [(usize, usize, bool); N]) -> [usize; N] {
+        const PIECE_BYTES: usize = 64 << 10;
+        let (host, volume) = (Rc::<HostUsage>::default(), Usage::default());
+        let indexes = (0..N).flat_map(|index| std::iter::repeat_n(index, loads[index].0));
+        let mut connections = Vec::from_iter(
+            indexes.map(|index| (index, Account::new(host.clone(), volume.clone()), 0, 0)),
+        );
+        let (mut served_bytes, mut waits) = (0, [0; N]);
+        for step in 0..20_000 {
+            for (index, account, remaining_bytes, wait_start) in &mut connections {
+                let (_, data_bytes, is_write) = loads[*index];
+                let bytes = data_bytes + REQUEST_OVERHEAD_BYTES;
+                if account.held_bytes == 0 {
+                    waits[*index] = waits[*index].max(served_bytes - *wait_start);
+                    account.set_next_request_kind(is_write);
+                    if account.can_admit(bytes) && !account.has_predecessor(bytes) {
+                        account.record_admission(bytes);
+                        account.set_held_bytes(bytes);
+                        *remaining_bytes = data_bytes;
+                    }
+                    account.set_waiting_request(Some(bytes));
+                }
+            }
+            let position = step % connections.len();
+            if let (_, account, remaining_bytes @ 1.., wait_start) = &mut connections[position] {
+                *remaining_bytes -= PIECE_BYTES;
+                served_bytes += PIECE_BYTES;
+                if *remaining_bytes == 0 {
+                    account.set_held_bytes(0);
+                    *wait_start = served_bytes;
+                }
+            }
+        }
+        assert!(served_bytes > HOST_LIMIT_BYTES, "served_bytes={served_bytes}");
+        drop(connections);
+        assert_eq!(volume.overtaking_bytes.get(), 0);
+        waits
+    }
+
+    #[test]
+    fn smaller_requests_starve_no_large_read() {
+        for is_write in [false, true] {
+            for (count, bytes, read_bytes) in [(160, 1 << 20, 4 << 20), (48, 4 << 20, 32 << 20)] {
+                let waits = measure_waits([(count, bytes, is_write), (1, read_bytes, false)]);
+                assert!(
+                    waits.iter().all(|wait| *wait <= HOST_LIMIT_BYTES),
+                    "is_write={is_write}, count={count}, waits={waits:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_guest_overtakes_larger_reads() {
+        for guest in [(1, 64 << 10, false), (1, 4 << 20, true)] {
+            assert_eq!(measure_waits([(8, 32 << 20, false), guest])[1], 0, "guest={guest:?}");
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ use super::{
 };
 
 /// Charged on top of a request's data, for its state here and in the protocol.
-const REQUEST_OVERHEAD_BYTES: usize = 1024;
+pub const REQUEST_OVERHEAD_BYTES: usize = 1024;
 /// A deeper queue gains no throughput, and delays the other volumes.
 const MAX_PENDING_COUNT: usize = 256;
 
@@ -100,8 +100,6 @@ pub struct Requests {
     stalled_seconds: u32,
     /// The client has read or sent something in this second.
     pub has_client_progress: bool,
-    /// Whether the request of [`Wait::Budget`] is a write.
-    is_write_waiting: bool,
     /// For how long the next request has found the whole budget short.
     starved_seconds: u32,
 }
@@ -129,7 +127,6 @@ impl Requests {
             liveness_check: if is_deleted { LivenessCheck::Needless } else { LivenessCheck::Due },
             stalled_seconds: 0,
             has_client_progress: false,
-            is_write_waiting: false,
             starved_seconds: 0,
         }
     }
@@ -189,7 +186,8 @@ impl Requests {
     pub fn update_account(&mut self, output: &Output) {
         self.account.set_held_bytes(self.charged_bytes + output.len());
         let waiting_bytes = if let Wait::Budget(bytes) = self.wait { Some(bytes) } else { None };
-        self.account.set_waiting_request(waiting_bytes.filter(|_| self.is_write_waiting));
+        // A request that waits for its own connection's probe must not delay other connections.
+        self.account.set_waiting_request(waiting_bytes.filter(|_| self.has_room()));
     }
 
     /// Starts the requests in `input` that the budget admits, and sets `wait`.
@@ -203,6 +201,7 @@ impl Requests {
         self.wait = loop {
             let (mut charge, has_room) = (0, self.has_room());
             let mut verdict = Verdict::Wait;
+            self.account.set_next_request_kind(self.session.is_write_next(input));
             let decoded = self.session.decode_request(input, |data_bytes| {
                 charge = data_bytes + REQUEST_OVERHEAD_BYTES;
                 verdict = self.liveness_check.decide_admission(&self.account, charge);
@@ -214,7 +213,6 @@ impl Requests {
                     let query = IoRequest::Extents { offset: 0, length: 1 };
                     node.submit_request(self.id, LIVENESS_CHECK_COOKIE, query);
                 }
-                self.is_write_waiting = self.session.is_write_next(input);
                 break Wait::Budget(charge);
             }
             if self.liveness_check == LivenessCheck::Passed && charge > 0 {

@@ -294,6 +294,11 @@ impl Gateway {
         self.frontend.submit(&mut self.context, connection, cookie, request);
     }
 
+    /// Counts `delay`, for which the caller deferred the request that it has just submitted, towards `writer_wait`.
+    pub fn backdate_request(&mut self, connection: ConnectionId, cookie: u64, delay: Duration) {
+        self.frontend.backdate_request(connection, cookie, delay);
+    }
+
     /// Requests not yet started never start, and no more events name the connection. After
     /// NBD_CMD_DISC, wait for the answers first. After a hangup, call this before the next
     /// [`Gateway::poll`], and submit nothing that is still unread.

@@ -276,11 +276,15 @@ impl Clients {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         let Connection { phase, output, .. } = &mut self.connections[index];
+        let is_refused = matches!(result, Err(IoError::NotWriter));
         if let Phase::Serving(requests) = phase
             && let Some((cookie, request)) =
                 requests.complete_request(cookie, result, output, &mut self.metrics, now)
         {
             requests.submit_request(cookie, request, node);
+            if is_refused {
+                node.backdate_request(id, cookie, now - requests.get_start_time(cookie));
+            }
             self.needs_poll = true;
         }
     }

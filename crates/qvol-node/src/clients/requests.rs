@@ -284,6 +284,10 @@ impl Requests {
         self.submit_request(cookie, request, node);
     }
 
+    pub fn get_start_time(&self, cookie: u64) -> Duration {
+        self.pending[cookie as usize].start_time
+    }
+
     pub fn submit_request(&mut self, cookie: u64, request: IoRequest, node: &mut Gateway) {
         if let Some(request) = self.probe.admit(cookie, request) {
             node.submit_request(self.id, cookie, request);

@@ -30,7 +30,7 @@ pub(crate) struct Attachment {
     is_deleted: bool,
     pub(super) connections: Connections,
     closed_at: Duration,
-    queue: RequestQueue,
+    pub(super) queue: RequestQueue,
     /// Requests of fenced clients, with their cookies. They wait for one more status, which may
     /// bring a handover that has already returned.
     fenced_requests: Vec<(ConnectionId, u64, IoRequest)>,

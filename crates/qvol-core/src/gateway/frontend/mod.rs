@@ -11,6 +11,7 @@ mod recent_writes;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use self::attachment::Attachment;
@@ -69,6 +70,12 @@ impl Frontend {
     ) {
         if let Some(attachment) = self.find_attachment(id) {
             attachment.submit(context, id, cookie, request);
+        }
+    }
+
+    pub fn backdate_request(&mut self, id: ConnectionId, cookie: u64, delay: Duration) {
+        if let Some(attachment) = self.find_attachment(id) {
+            attachment.queue.backdate_request(id, cookie, delay);
         }
     }
 

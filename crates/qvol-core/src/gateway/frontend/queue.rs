@@ -368,6 +368,15 @@ impl RequestQueue {
         }
     }
 
+    /// See [`crate::Gateway::backdate_request`].
+    pub fn backdate_request(&mut self, connection: ConnectionId, cookie: u64, delay: Duration) {
+        if let Some(request) = self.requests.values_mut().next_back()
+            && (request.connection, request.cookie) == (connection, cookie)
+        {
+            request.submitted_at = request.submitted_at.saturating_sub(delay);
+        }
+    }
+
     /// Fails the queued writes for which `must_fail` holds, given their connection and submission time.
     pub fn refuse_queued_writes(
         &mut self,

@@ -9,4 +9,4 @@ seemed newer than the last probe byte and took another. A connection has four un
 
 **Fix.** Writes and probes are stamped with the uptime, and the conversion is gone. It costs nothing.
 
-**Test.** `paused_probes.large_overwrite_from_second_connection`. Without the fix, `paused` failed 6 of 6 runs, and `unlimited` 4 of 5. The simulator does not model probe bytes.
+**Test.** `paused_probes.large_overwrite_from_second_connection`. Without the fix, `paused` failed 7 of 7 runs, and `unlimited` 5 of 6. The simulator does not model probe bytes.

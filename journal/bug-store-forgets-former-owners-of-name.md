@@ -1,4 +1,4 @@
-# The store forgot the former volumes of a name
+# The store forgot the former volumes of a name (partly open)
 
 **Found by** an independent model-run test of the operator's tools, in a check of [an earlier fix](bug-name-opens-volume-that-recover-replaced.md).
 
@@ -15,4 +15,5 @@
 
 **Cost.** One more listing in each comparison of the catalog, and one at the start of a node that knows of an abandonment. A key under `rivals/` is never removed.
 
-**Limit.** No node caches `rivals/`, so a second wipe between the delete and the create loses them.
+**Still open.** No node caches `rivals/`, so a wipe between the delete and the create loses them. The expected failure `abandoned_names.wipe_between_delete_and_create`
+showed that in five of five runs. Not tried: a list in every node's cache, as for abandonments, from which a volume is removed if it regains the name.

@@ -59,3 +59,21 @@ def recovered_volume_is_recreated():
     cluster.write_block("node1", "new")
     time.sleep(12)
     check_old_volume_is_refused(cluster)
+
+
+@register_case()
+def wipe_between_delete_and_create():
+    """No record of the name lists the volume that `recover` replaced when the store is wiped."""
+    cluster = lose_majority()
+    cluster.retry_cli("volume recover disk --yes")
+    time.sleep(12)
+    cluster.retry_cli("volume delete disk")
+    time.sleep(3)
+    cluster.stop_nodes(*RUNNING_HOSTS)
+    wipe_etcd(cluster)
+    cluster.start_etcd()
+    cluster.start_nodes(*RUNNING_HOSTS)
+    cluster.retry_cli("volume create disk --size 1GiB")
+    cluster.write_block("node1", "new")
+    time.sleep(12)
+    check_old_volume_is_refused(cluster)

@@ -261,13 +261,14 @@ def mapped_trim_without_data():
     time.sleep(4)
     for disk in cluster.disks.values():
         disk.fill_free_space()
-    require_condition(
+    wait_until(
         lambda: all(
             cluster.get_metrics(name)["qvol_disk_full"] for name in cluster.nodes
         ),
         15,
-        "full disks",
     )
+    # After a long backlog, a data file can still have more free space than the reserve.
+    fill_disks(client, 1400 * MIB)
     for request in [
         (TRIM, 0, MIB),
         (TRIM, 5 * GIB, MIB),

@@ -10,7 +10,7 @@
 disk in doubt, even if its batch holds no replica's data. A second test made writes to two idle disks fail for 45 s, and in 3 of 3 runs the volume then stayed
 unavailable until `recover`. That is worse than a missing warning, so the probe is removed.
 
-**Not tried.** A probe of a separate file, or no doubt after a failed batch that holds only node, witness or tombstone records.
+**Not tried.** A probe of a separate file, or the same probe now that [idle replicas outlast an outage of 10 minutes](bug-wal-outage-damages-idle-replicas.md).
 A probe from `status` was rejected, because no alert would see it.
 
 **Tests.** `status.failed_idle_disk`, expected to fail. `idle_disks.write_outage_of_two_disks` fails with the probe and passes without it.

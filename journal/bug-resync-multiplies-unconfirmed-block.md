@@ -13,4 +13,5 @@ copies still waits briefly for the other reachable members.
 
 **Tests.** The regression cases in `legacy_copies`.
 
-**Cost.** Until a scrub, a resync takes about 0.15 s more for each chunk with zeroes that an earlier version stored as data, and fetches it twice.
+**Cost.** Until a scrub, a resync takes about 0.15 s more for each chunk with zeroes that an earlier version stored as data, and fetches it twice. That broke the rate limits, so
+[a comparison of checksums](bug-resync-of-legacy-zeroes-breaks-rate-limits.md) has replaced the reports, and the wait unless the copies differ.

@@ -13,6 +13,9 @@ use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, PageErrors, Request, Response,
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
     flow::{IoClass, IoScheduler, SplitWrite},
+    replica_log::ReplicaState,
+    state::State,
+    wal::Wal,
 };
 
 /// A retry delay of at least this length starts with a *probe*: a read of the WAL, which succeeds
@@ -20,6 +23,10 @@ use crate::{
 const MIN_PROBED_DELAY: Duration = Duration::from_secs(1);
 /// This many successful probes in a row, each between two failures, rule out an outage of the device.
 const MIN_PROBE_COUNT: u32 = 2;
+
+/// A disk whose log has failed for this long loses its idle replicas too, so that they are replaced.
+/// It equals the default `replace_delay`.
+const DEAD_DISK_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Failures of one kind of write, with no success between them.
 #[derive(Default)]
@@ -36,6 +43,23 @@ impl FailureStreak {
         }
         self.count = self.count.saturating_add(1);
         self.count >= MIN_FAILURE_COUNT && now >= self.start_time + FAILURE_TIMEOUT
+    }
+
+    /// Records a failed write of the WAL or the checkpoint, and returns the replicas to damage. Nothing
+    /// is lost, so while the WAL is stalled, a replica that does not wait for it may outlast the outage.
+    pub fn record_log_failure(
+        &mut self,
+        now: Duration,
+        wal: &Wal,
+        state: &State<impl ReplicaState>,
+    ) -> Vec<ReplicaId> {
+        if !self.record_failure(now) {
+            Vec::new()
+        } else if wal.is_writing() && now < self.start_time + DEAD_DISK_TIMEOUT {
+            wal.list_unsynced_replicas()
+        } else {
+            state.list_replicas()
+        }
     }
 }
 

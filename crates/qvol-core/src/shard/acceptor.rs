@@ -584,10 +584,15 @@ impl Replica {
         disk.start_query(context, self.id, self.get_weight(), query, owner);
     }
 
-    /// Asks the controller to repair the corrupt blocks among `runs`.
-    pub fn report_corrupt_blocks(&self, context: &mut Context, runs: &[BlockRun]) {
+    /// Asks the controller to repair those of `runs` for which `needs_repair` holds.
+    pub fn report_corrupt_blocks(
+        &self,
+        context: &mut Context,
+        runs: &[BlockRun],
+        needs_repair: fn(&BlockRun) -> bool,
+    ) {
         let address = self.get_address();
-        for run in runs.iter().filter(|run| run.is_corrupt() || run.is_unconfirmed()) {
+        for run in runs.iter().filter(|run| needs_repair(run)) {
             let reply = ReplicaReply::Corrupt(run.get_blocks());
             context.send(address.epoch, Message::FromReplica(address, reply));
         }

@@ -120,6 +120,7 @@ impl<S: Storage> Shard<S> {
             Message::ToReplica(..) => self.rollback_check.hold_request(context, from, message),
             Message::FromReplica(_, ReplicaReply::Versions { token, versions }) => {
                 scrubber.finish_comparison(context, replicas, token, &versions);
+                self.set.handle_versions(context, token, &versions);
             }
             Message::FromReplica(address, reply) if reply.is_scan() => {
                 self.set.handle_scan_reply(context, address, reply);
@@ -246,7 +247,7 @@ impl<S: Storage> Shard<S> {
         let ReplicaSet { disk, replicas, scrubber, .. } = &mut self.set;
         if context.now >= self.next_housekeeping_at {
             self.next_housekeeping_at = context.now + HOUSEKEEPING_INTERVAL;
-            disk.save_witnesses();
+            disk.save_witnesses(context.now);
             context.latencies.remove_idle(context.now);
             replicas.delete_expired_pending_replicas(disk, context.now);
             scrubber.request_rechecks(context, replicas);
@@ -306,7 +307,7 @@ impl<S: Storage> Shard<S> {
             }
             // Only these positions tell an acknowledged write in a tail from an unacknowledged one.
             if has_commits {
-                self.set.disk.save_witnesses();
+                self.set.disk.save_witnesses(context.now);
             }
         } else {
             (self.publisher, context.needs_update) = (Publisher::default(), true);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    ReplicaSet, context::Context, disk::QueryOwner, resync::get_priority, throttle::Direction,
-    write_queue::ReceivedChunk,
+    ReplicaSet, VersionList, context::Context, disk::QueryOwner, resync::get_priority,
+    throttle::Direction, write_queue::ReceivedChunk,
 };
 use crate::{
     BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
@@ -90,14 +90,29 @@ impl<S: Storage> ReplicaSet<S> {
         {
             bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
             context.counters.resync_bytes_received += bytes;
-            let (source, target) = (source.replica, target.id);
-            let chunk = ReceivedChunk { token, source, target, is_complete, runs, next_block };
-            self.disk.writes.push_chunk(chunk, context.now);
+            let chunk = ReceivedChunk {
+                token,
+                source: source.replica,
+                target: target.id,
+                is_complete,
+                runs,
+                next_block,
+                has_conflict: false,
+            };
+            target.receive_chunk(context, &mut self.disk, chunk);
         } else if let Some(resync) = &mut target.resync {
             resync.postpone(context);
         }
         self.throttle.settle_chunk(Direction::Inbound, context.now, reserved_bytes, bytes);
         self.needs_admission = true;
+    }
+
+    /// Takes a voter's answer to the comparison of a chunk.
+    pub fn handle_versions(&mut self, context: &mut Context, token: u64, versions: &VersionList) {
+        let mut replicas = self.replicas.values_mut();
+        if let Some(chunk) = replicas.find_map(|it| it.compare_chunk(context, token, versions)) {
+            self.disk.writes.push_chunk(chunk, context.now);
+        }
     }
 
     /// Starts the scans and chunk requests that the limits allow now.

@@ -106,6 +106,8 @@ pub(super) struct Disk<S> {
     /// it, or idle peers would keep each other's disks busy for ever.
     published_position: Option<WalPosition>,
     sync_waiters: VecDeque<SyncWaiter>,
+    /// The position of the last witness record that is not durable, and since when one has waited.
+    witness_sync: Option<(WalPosition, Duration)>,
     /// The storage's durable position, and when it last advanced.
     last_progress: (WalPosition, Duration),
     slow_until: Duration,
@@ -125,6 +127,7 @@ impl<S: Storage> Disk<S> {
             reads: ReadQueue::default(),
             published_position: None,
             sync_waiters: VecDeque::new(),
+            witness_sync: None,
             last_progress: Default::default(),
             slow_until: Duration::ZERO,
             resume_at: None,
@@ -148,10 +151,11 @@ impl<S: Storage> Disk<S> {
         save_record(&mut self.storage, RecordKey::Node, &self.record);
     }
 
-    pub fn save_witnesses(&mut self) {
+    pub fn save_witnesses(&mut self, now: Duration) {
         for (node, positions) in self.witnesses.take_changes() {
             save_record(&mut self.storage, RecordKey::Witness(node), &positions);
-            self.storage.request_sync();
+            let started_at = self.witness_sync.map_or(now, |(_, started_at)| started_at);
+            self.witness_sync = Some((self.storage.request_sync(), started_at));
         }
     }
 
@@ -179,6 +183,7 @@ impl<S: Storage> Disk<S> {
         if durable_position != self.last_progress.0 {
             self.last_progress = (durable_position, context.now);
         }
+        self.witness_sync.take_if(|(position, _)| *position <= durable_position);
         let waiter =
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.published_position = Some(waiter.position);
@@ -209,8 +214,9 @@ impl<S: Storage> Disk<S> {
 
     /// The thread need not block for that, because its I/O is asynchronous.
     pub fn is_hung(&self, context: &Context) -> bool {
-        self.sync_waiters.front().is_some_and(|waiter| {
-            context.get_elapsed(waiter.started_at.max(self.last_progress.1))
+        let waiter = self.sync_waiters.front().map(|waiter| (waiter.position, waiter.started_at));
+        waiter.into_iter().chain(self.witness_sync).any(|(_, started_at)| {
+            context.get_elapsed(started_at.max(self.last_progress.1))
                 > context.settings.failure_timeout * HUNG_TIMEOUT_FACTOR
         })
     }

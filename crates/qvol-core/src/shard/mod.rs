@@ -5,6 +5,7 @@ mod actor;
 mod admission;
 mod background;
 mod calls;
+mod chunk_comparison;
 mod commands;
 mod comparison;
 mod context;
@@ -304,7 +305,7 @@ impl<S: Storage> ReplicaSet<S> {
                     replica.record_repairs(&mut self.disk, 0..0, runs);
                 }
                 if let QueryResult::Changes { runs, .. } = &result {
-                    replica.report_corrupt_blocks(context, runs);
+                    replica.report_corrupt_blocks(context, runs, BlockRun::is_corrupt);
                     let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
                     context.counters.resync_bytes_sent += bytes;
                     let reserved_bytes = scan_bytes.unwrap_or_default();

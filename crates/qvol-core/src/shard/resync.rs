@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use super::{
     acceptor::Replica,
+    chunk_comparison::{ChunkComparison, VoterTimeouts},
+    comparison::VersionList,
     context::Context,
     disk::{AfterSync, Disk},
     records::ResyncCursor,
@@ -21,7 +23,7 @@ const RETRY_DELAY: Duration = from_millis(100);
 /// How long a learner waits for its source's corrupt blocks to be repaired. The voter that it
 /// replaces may hold their only intact copy, and once that is replaced, reads stop waiting for it.
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
-/// How long a resync waits for its source's unconfirmed blocks to be compared with the other copies.
+/// How long a resync waits for the repair of unconfirmed blocks that differ between the voters.
 /// A copy of one would count as a second opinion.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(3);
 /// The pause between the passes of a replica that has no space for the data that it lacks.
@@ -38,6 +40,15 @@ struct Chunk {
     is_quorum: bool,
     /// Every source that has answered has scanned at least this far.
     next_block: u64,
+    /// The answers that wait for other voters' checksums, at most one for each source.
+    comparisons: Vec<ChunkComparison>,
+}
+
+impl Chunk {
+    fn get_deadline(&self) -> Duration {
+        let deadlines = self.comparisons.iter().map(ChunkComparison::get_deadline);
+        deadlines.min().unwrap_or(self.started_at + CHUNK_TIMEOUT)
+    }
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -67,8 +78,9 @@ pub(super) struct ResyncHistory {
     max_chunk_bytes: Option<u32>,
     /// Since when the chunk at the cursor has had corrupt blocks.
     corrupt_since: Option<Duration>,
-    /// The same for unconfirmed blocks.
+    /// The same for unconfirmed blocks that differ between the voters.
     unconfirmed_since: Option<Duration>,
+    voter_timeouts: VoterTimeouts,
     /// The passes that have found no space since the disk became full.
     refused_pass_count: u8,
 }
@@ -93,7 +105,7 @@ impl Resync {
     }
 
     pub fn is_running(&self, now: Duration) -> bool {
-        self.chunk.as_ref().is_some_and(|chunk| now < chunk.started_at + CHUNK_TIMEOUT)
+        self.chunk.as_ref().is_some_and(|chunk| now < chunk.get_deadline())
     }
 
     pub fn is_ready(&self, now: Duration) -> bool {
@@ -157,6 +169,9 @@ impl Replica {
             Some(resync) if resync.cursor.commit_index > lease.commit_index && order.is_quorum => {}
             Some(resync) => {
                 let old_sources = resync.get_sources().to_vec();
+                for source in order.sources.iter().filter(|it| !resync.order.sources.contains(it)) {
+                    self.resync_history.voter_timeouts.record_reachable_voter(*source);
+                }
                 resync.order = order;
                 if resync.get_sources() != old_sources {
                     resync.chunk = None;
@@ -167,6 +182,9 @@ impl Replica {
                 let fresh = ResyncCursor { commit_index: lease.commit_index, next_block: 0 };
                 let cursor = self.record.resync_cursor.filter(is_useful).unwrap_or(fresh);
                 if is_useful(&cursor) && cursor.commit_index <= lease.commit_index {
+                    for source in &order.sources {
+                        self.resync_history.voter_timeouts.record_reachable_voter(*source);
+                    }
                     self.resync = Some(Resync {
                         order,
                         cursor,
@@ -195,6 +213,10 @@ impl Replica {
         // The scan ignores the size in this replica's config, which may predate a resize.
         let blocks = resync.cursor.next_block..crate::MAX_VOLUME_BLOCKS;
         let history = &mut self.resync_history;
+        let uncompared = resync.chunk.take_if(|late| !late.comparisons.is_empty());
+        for comparison in uncompared.iter().flat_map(|late| &late.comparisons) {
+            comparison.record_timeouts(context, &mut history.voter_timeouts);
+        }
         if let Some(late) = &resync.chunk {
             history.max_chunk_bytes = Some((late.max_bytes / 2).max(MIN_CHUNK_BYTES as u32));
         }
@@ -218,6 +240,7 @@ impl Replica {
             unanswered: resync.get_sources().iter().map(|source| source.replica).collect(),
             is_quorum: resync.order.is_quorum,
             next_block: blocks.end,
+            comparisons: Vec::new(),
         });
         // Versions above the cursor's commit index are copied too: such a block may hide a missing
         // version below it, and a delayed read could otherwise be served the one before that.
@@ -239,17 +262,72 @@ impl Replica {
         }
     }
 
+    /// Queues `received` for [`Self::store_chunk`], unless it needs a comparison first.
+    pub fn receive_chunk(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        received: ReceivedChunk,
+    ) {
+        let target = self.get_address();
+        let (Some(Resync { chunk: Some(chunk), .. }), Some(config)) =
+            (&mut self.resync, &self.record.config)
+        else {
+            return;
+        };
+        if !received.runs.iter().any(BlockRun::is_unconfirmed) {
+            return disk.writes.push_chunk(received, context.now);
+        }
+        let Some(source) = config.get_members().find(|it| it.replica == received.source) else {
+            return;
+        };
+        chunk.comparisons.retain(|it| it.chunk.source != source.replica);
+        let timeouts = &mut self.resync_history.voter_timeouts;
+        let comparison =
+            ChunkComparison::start(context, config, timeouts, (source, target), received);
+        if comparison.is_finished() {
+            disk.writes.push_chunk(comparison.chunk, context.now);
+        } else {
+            chunk.comparisons.push(comparison);
+        }
+    }
+
+    /// Takes `versions` if this replica has requested them. Returns the chunk once it is compared.
+    pub fn compare_chunk(
+        &mut self,
+        context: &mut Context,
+        token: u64,
+        versions: &VersionList,
+    ) -> Option<ReceivedChunk> {
+        let chunk = self.resync.as_mut()?.chunk.as_mut()?;
+        let index = chunk.comparisons.iter().position(|it| it.has_request(token))?;
+        let comparison = &mut chunk.comparisons[index];
+        comparison.handle_versions(
+            context,
+            &mut self.resync_history.voter_timeouts,
+            token,
+            versions,
+        );
+        if !comparison.is_finished() {
+            return None;
+        }
+        // The other voters' time counts neither against the source nor towards `CHUNK_TIMEOUT`.
+        chunk.started_at =
+            context.now.min(chunk.started_at + context.get_elapsed(comparison.started_at));
+        Some(chunk.comparisons.remove(index).chunk)
+    }
+
     /// Stores what `source` sent for the chunk in flight.
     pub fn store_chunk(
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        ReceivedChunk { token, source, is_complete, runs, next_block, .. }: ReceivedChunk,
+        ReceivedChunk { token, source, is_complete, runs, next_block, has_conflict, .. }: ReceivedChunk,
     ) {
         if self.resync.as_ref().and_then(|resync| resync.get_requested_bytes(token)).is_none() {
             return;
         }
-        self.report_corrupt_blocks(context, &runs);
+        self.report_corrupt_blocks(context, &runs, BlockRun::is_corrupt);
         self.record_corrupt_blocks(disk, &runs);
         let is_learner = self.is_learner();
         let lacks_space = is_learner && self.is_out_of_space(disk);
@@ -266,7 +344,7 @@ impl Replica {
             && is_repair_pending(*history.corrupt_since.get_or_insert(context.now));
         resync.timeout_count += usize::from(needs_repair);
         let is_confirmation_pending = |since| context.get_elapsed(since) < CONFIRMATION_WAIT;
-        let needs_confirmation = runs.iter().any(BlockRun::is_unconfirmed)
+        let needs_confirmation = has_conflict
             && is_confirmation_pending(*history.unconfirmed_since.get_or_insert(context.now));
         if needs_repair
             || needs_confirmation

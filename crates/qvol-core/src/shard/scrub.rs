@@ -30,7 +30,7 @@ const REPAIR_DELAY: Duration = Duration::from_millis(100);
 /// A job stops comparing once its peer has let this many requests in a row time out.
 const MAX_TIMEOUT_COUNT: u8 = 3;
 const MAX_RETRY_COUNT: u64 = 100;
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 const ALL_BLOCKS: Range<u64> = 0..crate::MAX_VOLUME_BLOCKS;
 
 #[derive(Clone, Debug, Hash)]
@@ -214,7 +214,9 @@ impl Replica {
             let (first_block, complete_index) = (blocks.start, disk.get_indexes(self.id).1);
             let owner =
                 QueryOwner::Comparison { node, address, token, first_block, complete_index };
-            let query = build_query(blocks, MAX_CHUNK_BYTES);
+            // The read queue charges a query its `max_bytes`.
+            let range_bytes = (blocks.end - blocks.start) * BLOCK_BYTES;
+            let query = build_query(blocks, range_bytes.min(MAX_CHUNK_BYTES.into()) as u32);
             disk.start_query(context, self.id, self.get_weight(), query, owner);
         }
     }
@@ -296,7 +298,7 @@ impl Scrubber {
         job.busy_count = 0;
         let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
         let Some(replica) = replicas.get_mut(&job.replica) else { return };
-        replica.report_corrupt_blocks(context, &runs);
+        replica.report_corrupt_blocks(context, &runs, |it| it.is_corrupt() || it.is_unconfirmed());
         if replica.repair.copy_count == copy_count {
             replica.record_repairs(disk, job.blocks.start..next_block, &runs);
         }

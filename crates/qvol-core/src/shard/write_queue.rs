@@ -45,6 +45,8 @@ pub(super) struct ReceivedChunk {
     pub is_complete: bool,
     pub runs: Vec<BlockRun>,
     pub next_block: u64,
+    /// An unconfirmed block differs from another voter's copy.
+    pub has_conflict: bool,
 }
 
 impl Work {

@@ -113,10 +113,8 @@ impl<D: Disk> Engine<D> {
     pub(super) fn handle_log_failure(&mut self, error: DiskError) {
         self.handle_write_failure(&error);
         self.checkpointer.failures.record_device_failure();
-        if let DiskError::Failed(reason) = error
-            && self.log_failures.record_failure(self.now)
-        {
-            for replica in self.state.list_replicas() {
+        if let DiskError::Failed(reason) = error {
+            for replica in self.log_failures.record_log_failure(self.now, &self.wal, &self.state) {
                 self.damage_replica(replica, reason.clone());
             }
         }

@@ -244,10 +244,9 @@ impl Checkpointer {
         }
         if running.in_flight_count == 0 && mem::take(&mut running.has_failed) {
             self.retry_time = now + RETRY_DELAY;
-            if let Some(reason) = running.error.take()
-                && self.failures.record_failure(now)
-            {
-                store.report_disk_defect(&reason);
+            if let Some(reason) = running.error.take() {
+                let replicas = self.failures.record_log_failure(now, wal, &store.state);
+                store.report_defects(replicas, &reason);
             }
             match running.stage {
                 Stage::WritingBack(write_back) | Stage::SyncingData(write_back) => {

@@ -5,7 +5,12 @@ pub mod replay;
 pub mod scan;
 pub mod stamp;
 
-use std::{collections::VecDeque, mem, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    ops::Range,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, MAX_COUNTER, MAX_ENTRY_BLOCKS, ReplicaId, WalPosition};
@@ -292,6 +297,12 @@ impl Wal {
         self.queue.front().is_some_and(|batch| batch.stage != Stage::Waiting)
     }
 
+    /// Returns the replicas that have a mutation which is not durable.
+    pub fn list_unsynced_replicas(&self) -> Vec<ReplicaId> {
+        let batches = self.queue.iter().chain([&self.open_batch]);
+        Vec::from_iter(BTreeSet::from_iter(batches.flat_map(|batch| &batch.replicas).copied()))
+    }
+
     pub fn get_unsynced_weight(&self) -> u64 {
         self.queue.iter().chain([&self.open_batch]).map(|batch| batch.weight).sum()
     }
@@ -476,7 +487,8 @@ impl Wal {
         let stamp = Stamp::new(&header, length);
         write_sectors(&mut sectors, header.offset % capacity, stamp, salt, parts);
         (batch.offset, batch.sectors) = (header.offset, sectors.freeze());
-        self.previous_replicas = mem::take(&mut batch.replicas);
+        self.previous_replicas = header.previous_replicas;
+        self.previous_replicas.clone_from(&batch.replicas);
         self.ends.push_back((header.offset + length, self.start_id));
         true
     }

@@ -235,9 +235,19 @@ fn checkpoint_that_keeps_failing_damages_all_replicas() {
 }
 
 #[test]
-fn wal_that_keeps_failing_damages_all_replicas() {
+fn wal_outage_damages_only_the_replicas_that_wait_for_it() {
     let mut harness = create_checkpointed();
     harness.get_disk_mut().fail_next_writes(200);
+    harness.write(FIRST, 0..1, 2);
+    harness.sync();
+    assert_damage(harness, &[FIRST]).assert_data(SECOND, 0..4, 1);
+}
+
+#[test]
+fn wal_that_keeps_failing_damages_all_replicas() {
+    let mut harness = create_checkpointed();
+    // Over 10 minutes, at one write each 100 ms.
+    harness.get_disk_mut().fail_next_writes(6200);
     harness.write(FIRST, 0..1, 2);
     harness.sync();
     assert_damage(harness, &[FIRST, SECOND]);
@@ -305,6 +315,7 @@ repeat_on_mapped_layout! {
     one_failed_write_or_sync_is_repeated,
     failed_sync_of_the_table_does_not_bring_back_a_discarded_page,
     failed_punch_damages_nothing,
+    wal_outage_damages_only_the_replicas_that_wait_for_it,
     wal_that_keeps_failing_damages_all_replicas,
     failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable,
 }

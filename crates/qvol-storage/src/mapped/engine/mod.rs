@@ -417,10 +417,13 @@ impl<D: Disk> MappedEngine<D> {
             (WalWrite::Frame { sequence, .. }, Err(error)) => {
                 tracing::warn!(%error, "a write of the WAL failed");
                 self.wal.fail_frame(sequence, self.now);
-                if let DiskError::Failed(reason) = error
-                    && self.wal_failures.record_failure(self.now)
-                {
-                    self.store.report_disk_defect(&reason);
+                if let DiskError::Failed(reason) = error {
+                    let replicas = self.wal_failures.record_log_failure(
+                        self.now,
+                        &self.wal,
+                        &self.store.state,
+                    );
+                    self.store.report_defects(replicas, &reason);
                 }
             }
         }

@@ -1,0 +1,133 @@
+//! Compares a resync chunk's [unconfirmed](BlockRun::is_unconfirmed) blocks with the other voters'
+//! checksums before the chunk is stored. A copy of a damaged one would outlast the intact copies.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{
+    comparison::VersionList, context::Context, scrub::COMPARISON_TIMEOUT,
+    write_queue::ReceivedChunk,
+};
+use crate::{
+    BlockRun, MAX_ENTRY_BLOCKS, Member, Message, ReplicaAddress, ReplicaId, ReplicaReply,
+    ReplicaRequest, VolumeConfig,
+};
+
+/// After this many timeouts in a row, a voter is skipped for [`SKIP_DURATION`] after each.
+const MAX_TIMEOUT_COUNT: u8 = 3;
+const SKIP_DURATION: Duration = Duration::from_secs(30);
+
+/// For each voter, the number of its timeouts in a row, and the time of the last.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct VoterTimeouts(BTreeMap<ReplicaId, (u8, Duration)>);
+
+impl VoterTimeouts {
+    pub fn record_reachable_voter(&mut self, voter: Member) {
+        self.0.remove(&voter.replica);
+    }
+
+    fn is_skipped(&self, context: &Context, voter: Member) -> bool {
+        self.0.get(&voter.replica).is_some_and(|&(count, time)| {
+            count >= MAX_TIMEOUT_COUNT && context.get_elapsed(time) < SKIP_DURATION
+        })
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct ChunkComparison {
+    pub chunk: ReceivedChunk,
+    pub started_at: Duration,
+    source: Member,
+    target: ReplicaAddress,
+    versions: VersionList,
+    unconfirmed_blocks: BTreeSet<u64>,
+    /// By token. Each voter has at most one request.
+    pending_voters: BTreeMap<u64, Member>,
+    requested_at: Duration,
+}
+
+impl ChunkComparison {
+    /// Asks the voters other than `source` and `target`, if `chunk` has an unconfirmed block.
+    pub fn start(
+        context: &mut Context,
+        config: &VolumeConfig,
+        timeouts: &mut VoterTimeouts,
+        (source, target): (Member, ReplicaAddress),
+        chunk: ReceivedChunk,
+    ) -> Self {
+        let runs = chunk.runs.iter().filter(|run| run.is_unconfirmed() && run.is_well_formed());
+        let blocks = runs.flat_map(|run| run.get_blocks().map(|block| run.slice(block..block + 1)));
+        let blocks = Vec::from_iter(blocks.filter(BlockRun::is_unconfirmed));
+        let mut comparison = Self {
+            chunk,
+            started_at: context.now,
+            source,
+            target,
+            versions: VersionList::new(0..crate::MAX_VOLUME_BLOCKS, 0, &blocks),
+            unconfirmed_blocks: blocks.iter().map(|run| run.first_block).collect(),
+            pending_voters: BTreeMap::new(),
+            requested_at: context.now,
+        };
+        timeouts.0.retain(|replica, _| config.has_voter(*replica));
+        for voter in config.get_members().filter(|member| config.has_voter(member.replica)) {
+            if voter != source
+                && voter.replica != target.replica
+                && !timeouts.is_skipped(context, voter)
+            {
+                comparison.request_versions(context, voter, 0);
+            }
+        }
+        comparison
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.pending_voters.is_empty()
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.requested_at + COMPARISON_TIMEOUT
+    }
+
+    pub fn has_request(&self, token: u64) -> bool {
+        self.pending_voters.contains_key(&token)
+    }
+
+    /// Requests one short range, because the voter reads all of it, and a chunk can span the volume.
+    fn request_versions(&mut self, context: &mut Context, voter: Member, min_block: u64) {
+        let Some(&first_block) = self.unconfirmed_blocks.range(min_block..).next() else { return };
+        let mut blocks = self.unconfirmed_blocks.range(..first_block + MAX_ENTRY_BLOCKS);
+        let last_block = *blocks.next_back().unwrap_or(&first_block);
+        let token = context.allocate_token();
+        self.pending_voters.insert(token, voter);
+        self.requested_at = context.now;
+        let request = ReplicaRequest::ListVersions { token, blocks: first_block..last_block + 1 };
+        context.send_to_replica(self.target.volume, self.target.epoch, voter, request);
+    }
+
+    /// Takes a [`ReplicaReply::Versions`], and has the controller repair the blocks that differ.
+    pub fn handle_versions(
+        &mut self,
+        context: &mut Context,
+        timeouts: &mut VoterTimeouts,
+        token: u64,
+        versions: &VersionList,
+    ) {
+        let Some(voter) = self.pending_voters.remove(&token) else { return };
+        timeouts.record_reachable_voter(voter);
+        for blocks in self.versions.find_differences(versions).conflicting {
+            self.chunk.has_conflict = true;
+            let reply = ReplicaReply::Outdated { blocks, peer: self.source };
+            context.send(self.target.epoch, Message::FromReplica(self.target, reply));
+        }
+        self.request_versions(context, voter, versions.get_blocks().end);
+    }
+
+    pub fn record_timeouts(&self, context: &Context, timeouts: &mut VoterTimeouts) {
+        for voter in self.pending_voters.values() {
+            let (count, time) = timeouts.0.entry(voter.replica).or_default();
+            (*count, *time) = (count.saturating_add(1), context.now);
+        }
+    }
+}

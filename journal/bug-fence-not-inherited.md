@@ -13,7 +13,7 @@
 **Rejected.** Passing on every fence that ends. An operator who kills a fenced guest, and at once migrates its successor, would get EPERM, because the exit can take 4 s to be seen.
 `migrations.rs` has a scenario for each side.
 
-**Cost.** The successor's own destination is fenced if it is connected just when a returning node reports the old guest's exit. The wire format has one more value of `ClientState`.
+**Cost.** The successor's own destination is fenced if it is connected when a returning node reports the old guest's exit. That window is the whole migration. [bug-fence-timing.md](bug-fence-timing.md) has this and two more regressions. The wire format has one more value of `ClientState`.
 
 **Still open.** No fix was tried for these, which are expected failures.
 

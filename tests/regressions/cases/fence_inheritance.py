@@ -227,16 +227,21 @@ def partition_ends_while_destinations_write_waits(transport):
     check_promise(first_byte == 2, f"{output=}, {first_byte=} (expected 2)")
 
 
-@register_case("fence_power", "fence_control", "role_power", "role_control")
+@register_case(
+    "fence_power", "fence_restart", "fence_control", "role_power", "role_control"
+)
 def tcp_destinations_node_loses_power(variant):
-    """The destination stays alive. In the control, only the node's process dies."""
+    """The destination stays alive. In the control, only the node's process dies.
+
+    In `fence_restart`, a clean restart of the node follows the power loss.
+    """
     subject, fault = variant.split("_")
     cluster = start_cluster()
     source = start_guest(cluster, "node1", "tcp")
     source.complete_io("aio_write -P 1 1M 4k")
     guest = start_guest(cluster, "node4", "tcp", *INCOMING)
     time.sleep(2)
-    if fault == "power":
+    if fault != "control":
         set_firewall_rules("ip saddr 127.88.0.4 ip daddr 127.88.0.4 drop")
     cluster.kill_nodes("node4")
     # If no FIN arrives, the kernel drops the node's socket after 30 s.
@@ -250,6 +255,9 @@ def tcp_destinations_node_loses_power(variant):
     set_firewall_rules()
     cluster.start_nodes("node4")
     time.sleep(4)
+    if fault == "restart":
+        cluster.restart_nodes("node4")
+        time.sleep(4)
     if subject == "fence":
         cluster.run_cli("volume handover disk")
     else:

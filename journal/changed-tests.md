@@ -64,6 +64,15 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 The reviewer changed three checks after their failures: the 3 s above, and the two under D3 and D5. A second reader accepted them by reading. The first replaces no bound at all,
 and applies only to a recovered volume with one voter. The second still compares every replica. In the third, a live client rightly holds the role.
 
+Independent model-run tests judged these later changes:
+
+| Change | Verdict |
+|---|---|
+| [The test guest's memory size](guest-memory-after-migration.md) | As strict |
+| Two workloads in `recent_writes.rs` | As strict: each fails on the same mutants of 12 |
+| B3's short commits as an expected failure | Less strict, because the panic skipped other checks. An ordinary test now makes them on eight seeds, and bounds the miss at 0.5 ms |
+| `full_disks.mapped_trim_without_data`, whose set-up once timed out on a busy machine while waiting for three full disks. Free space inside a data file reproduces that, but the run was not traced | It still fails on 63c5d30, but no longer checked the metric. It now requires two full disks and under 32 MiB on the third, which no write can fill after the others |
+
 Still too loose: any rival excuses EPERM in the simulator, and any planned full disk excuses ENOSPC.
 
 ## Intermittent failures

@@ -261,14 +261,18 @@ def mapped_trim_without_data():
     time.sleep(4)
     for disk in cluster.disks.values():
         disk.fill_free_space()
-    wait_until(
-        lambda: all(
+
+    def count_full_disks():
+        return sum(
             cluster.get_metrics(name)["qvol_disk_full"] for name in cluster.nodes
-        ),
-        15,
-    )
-    # After a long backlog, a data file can still have more free space than the reserve.
+        )
+
+    wait_until(lambda: count_full_disks() == 3, 15)
+    # A data file can have more free space than the reserve. Writes use it until two disks are full.
     fill_disks(client, 1400 * MIB)
+    require_condition(lambda: count_full_disks() >= 2, 15, "two full disks")
+    for name in cluster.nodes:
+        assert cluster.get_metrics(name)["qvol_disk_free_bytes"] < 32 * MIB, name
     for request in [
         (TRIM, 0, MIB),
         (TRIM, 5 * GIB, MIB),

@@ -73,6 +73,8 @@ struct Neighbors {
     /// The light ones come first. The last of them reads.
     guests: Vec<Guest>,
     quiet_p99: Duration,
+    /// How far the p99 may exceed twice `quiet_p99`.
+    p99_margin: Duration,
 }
 
 impl Neighbors {
@@ -94,7 +96,8 @@ impl Neighbors {
             guest.load = Some(*load);
             cluster.run_for(from_micros(2500));
         }
-        let mut neighbors = Self { cluster, guests, quiet_p99: Duration::ZERO };
+        let mut neighbors =
+            Self { cluster, guests, quiet_p99: Duration::ZERO, p99_margin: from_millis(2) };
         let period = neighbors.run_for(SECOND);
         neighbors.quiet_p99 = neighbors.measure_light_guests(&period).0;
         neighbors
@@ -134,7 +137,7 @@ impl Neighbors {
         println!("{summary}");
         self.cluster.check_no_request_failed();
         assert!(max_latency < from_millis(100), "{summary}");
-        assert!(p99 <= 2 * quiet_p99 + from_millis(2), "the p99 misses its target: {summary}");
+        assert!(p99 <= 2 * quiet_p99 + self.p99_margin, "the p99 misses its target: {summary}");
     }
 
     /// Checks the light guests, and that the load alone causes no takeover, skip or resync. Returns
@@ -192,6 +195,16 @@ fn light_guests_are_isolated_from_large_writes_that_fill_a_link() {
     let mut neighbors = Neighbors::start();
     neighbors.cluster.link_conditions.bytes_per_second = 500 * MIB;
     neighbors.check_beside([LARGE_WRITES; 4]);
+}
+
+/// Bounds the miss of the next test, and makes the checks that its panic skips.
+#[test]
+fn p99_stays_near_its_target_on_a_disk_with_short_commits() {
+    for seed in 0..8 {
+        let mut neighbors = Neighbors::start_on(DEVICE, SHORT_LATENCY, seed);
+        neighbors.p99_margin += from_micros(500);
+        neighbors.check_beside([LARGE_WRITES; 4]);
+    }
 }
 
 /// An expected failure, of some seeds. See `journal/bug-slow-device-misses-isolation-target.md`.

@@ -127,6 +127,9 @@ The unchanged script, alternating on one VM. 0.2.0 is 5c4c289 with the later com
 | The median node's CPU until healthy | 0.87, 0.64, 0.96 s | 1.37, 1.13, 1.27 s |
 | An idle node's share of a core | 1.0% | 2.0% |
 
+Three more alternating runs, of 889b0ce, passed too. The maxima to writable were 7.0, 6.8 and 9.9 s, against 8.8, 9.1 and 8.6 s of dd0c486. Starting every node took 20 to 21 s
+against 1.5 to 1.7 s, and all was healthy 5.7, 3.1 and 7.3 s later, against 8.8, 13.4 and 11.5 s. Moving 300 replicas took 7.8 s against 1.5 to 1.8 s.
+
 The times to writable still flatter 0.2.0, whose nodes start over 20 s. It still needs more CPU than 0.1.0.
 
 `overload.restart_storm_on_two_cores` stays an expected failure. On two cores shared with other work, the fixed code took 7.3 and 8.0 s. A build that read `/proc/net/tcp` at each start took

@@ -189,6 +189,17 @@ mod tests {
     }
 
     #[test]
+    fn evicted_write_stays_a_conflict_until_the_proof() {
+        let mut recent = RecentWrites::default();
+        for block in 0..=MAX_WRITE_COUNT as u64 {
+            recent.record_write(Duration::ZERO, OTHER, &(block..block + 1));
+        }
+        let conflict = recent.check_write(CLIENT, &(0..1), 0).unwrap();
+        assert!(recent.check_write(CLIENT, &(0..1), 0).is_some());
+        assert!(recent.check_write(CLIENT, &(0..1), conflict.sequence).is_none());
+    }
+
+    #[test]
     fn writes_during_a_probe_need_no_second_one() {
         let mut recent = RecentWrites::default();
         let write_neighbours = |recent: &mut RecentWrites| {

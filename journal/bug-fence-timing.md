@@ -3,6 +3,21 @@
 **Found by** an independent model-run test of dc6a054 and f8185a4 ([bug-fence-not-inherited.md](bug-fence-not-inherited.md)).
 The cases are in `fence_timing`, unless another file is named. The counts are that test's failed runs on f8185a4, then on 07c081f.
 
+## Fixed
+
+| Symptom | Failed runs | Cause | Fix | Case |
+|---|---|---|---|---|
+| Regression: a guest exited while its destination started, and got EPERM after its restart | 6 of 6, 0 of 6 | The destination's start-up read of sector 0 confirmed its provisional role. Memory preallocation delays that read | A read at offset 0 confirms nothing | `guest_exits_while_destination_starts` |
+| A TCP destination inherited no fence after a power loss and a further restart of its node | 3 of 3, 2 of 2 | `ClientState::Reset` was only in memory | `nbd-connections` has an optional field, `was_reset` | `fence_inheritance.tcp_destinations_node_loses_power.fence_restart` |
+
+**Rejected.** Ignoring the reads within 1 s of a client's first. That needs a timer, and would also ignore a guest's reads after a short migration.
+
+**Cost.** A migrated guest that has read only at offset 0 counts as idle. The 3 hours for which a node remembers a reset start again with the node.
+
+**Not covered.** An image format such as qcow2 inside the volume can read other offsets at start-up. No test has run that.
+
+The same test found that no unit test of `recent_writes.rs` failed without `clean.since_sequence <= proven_sequence`. `evicted_write_stays_a_conflict_until_the_proof` does.
+
 ## Open
 
 Each is an expected failure. The causes come from reading. No fix was tried, for lack of time to test a change of the controller's rules.
@@ -15,7 +30,5 @@ Each is an expected failure. The causes come from reading. No fix was tried, for
 | The same overwrite after a partition of 4.2 s | 3 of 3, 2 of 2 | An observation of the last 6 s counts even if it precedes the target's connection | The exit's age | `fenced_guest_migrates_during_short_partition` |
 | A resumed source migrates just after its first destination's host has crashed, and overwrites that one's block | 3 of 3, 2 of 2 | The writer is not silent yet, and the source's exit ends the fence | The conditional fence, set unless the writer was heard since the target connected | `resumed_source_migrates_within_writer_timeout` |
 | With 10% packet loss, a rival fences a paused TCP writer that has unread replies | 5 of 6, 2 of 2 | A closed window gets no keepalive, and two unanswered window probes count as silence | More window probes, which delays a dead writer's displacement, or `probe_machine` | `paused_tcp_writers_with_packet_loss` |
-| Regression: a guest exits while its destination starts, and gets EPERM after its restart | 6 of 6, 0 of 6 | The destination's start-up read confirms its provisional role | Ignore reads at offset 0 | `guest_exits_while_destination_starts` |
-| A TCP destination inherits no fence after a power loss and a further restart of its node | 3 of 3, 2 of 2 | `ClientState::Reset` is only in memory | Save it | `fence_inheritance.tcp_destinations_node_loses_power.fence_restart` |
 
 **f8185a4 stays** despite the first two rows, because the old bugs lost data: a fenced guest overwrote acknowledged writes. The regressions give EPERM, and lose none.

@@ -59,6 +59,9 @@ struct Record {
     owner: Option<(ClientId, VolumeSelector)>,
     /// The client's kernel has acknowledged the close.
     is_half_closed: bool,
+    /// See [`ClientState::Reset`]. The client has no socket left that could show it again.
+    #[serde(default)]
+    was_reset: bool,
 }
 
 #[derive(Default)]
@@ -85,8 +88,11 @@ impl Table {
             let lost = LostConnection {
                 lost_at: Instant::now(),
                 attempted_at: None,
-                is_in_kernel: record.owner.is_some(),
-                client_state: ClientState::Unknown,
+                is_in_kernel: record.owner.is_some() && !record.was_reset,
+                client_state: match record.was_reset {
+                    true => ClientState::Reset,
+                    false => ClientState::Unknown,
+                },
                 unanswered_count: 0,
                 has_answered: false,
                 record,
@@ -142,7 +148,7 @@ impl Table {
                 is_refused || (!lost.has_answered && lost.unanswered_count >= MAX_UNANSWERED_COUNT)
             }
             (false, false) if was_reset && lost.record.owner.is_some() => {
-                lost.client_state = ClientState::Reset;
+                (lost.client_state, lost.record.was_reset) = (ClientState::Reset, true);
                 false
             }
             // The client's kernel has no such connection, or has reused its port.
@@ -192,7 +198,7 @@ impl Resets {
         let owner = client.has_id().then(|| (client.clone(), volume.clone()));
         let mut table = lock_table(&self.table);
         table.lost.remove(&pair);
-        table.open.insert(pair, Record { pair, owner, is_half_closed: false });
+        table.open.insert(pair, Record { pair, owner, is_half_closed: false, was_reset: false });
         self.change_sender.try_send(()).ok();
     }
 
@@ -200,7 +206,7 @@ impl Resets {
     pub fn record_close(&self, pair: AddressPair, is_lost: bool) {
         let mut table = lock_table(&self.table);
         if table.open.remove(&pair).is_some() && is_lost {
-            table.add_lost(Record { pair, owner: None, is_half_closed: false });
+            table.add_lost(Record { pair, owner: None, is_half_closed: false, was_reset: false });
         }
         self.change_sender.try_send(()).ok();
     }
@@ -329,7 +335,12 @@ fn list_unsaved_records(listener: &TcpListener) -> Vec<Record> {
     let Ok(address) = listener.local_addr() else { return Vec::new() };
     let build_record = |pair: AddressPair| {
         let owner = ClientId::Remote { address: pair.1.ip().to_canonical(), label: None };
-        Record { pair, owner: Some((owner, VolumeSelector::default())), is_half_closed: false }
+        Record {
+            pair,
+            owner: Some((owner, VolumeSelector::default())),
+            is_half_closed: false,
+            was_reset: false,
+        }
     };
     KernelConnections::read_table().list_half_closed(address).map(build_record).collect()
 }

@@ -127,7 +127,7 @@ impl Attachment {
         cookie: u64,
         request: IoRequest,
     ) {
-        match self.connections.admit_request(context, &mut self.queue, id, request.is_write()) {
+        match self.connections.admit_request(context, &mut self.queue, id, &request) {
             Ok(Some(flow)) => {
                 self.queue.submit(context, id, flow, cookie, request, self.config.size_bytes)
             }

@@ -10,8 +10,8 @@ use super::{
 };
 use crate::{
     AttachmentId, AttachmentReport, Claim, ClientId, CloseKind, ConnectedClient, ConnectionId,
-    ConnectionNumber, Departure, Event, IoError, LogIndex, MAX_CLIENT_COUNT, OpenedVolume, Origin,
-    VolumeConfig, WriterStatus, context::Context, timing::READER_SETTLE_TIME,
+    ConnectionNumber, Departure, Event, IoError, IoRequest, LogIndex, MAX_CLIENT_COUNT,
+    OpenedVolume, Origin, VolumeConfig, WriterStatus, context::Context, timing::READER_SETTLE_TIME,
 };
 
 /// A departure without effect, and a closed attachment, stay this long in case a claim is on its way.
@@ -53,7 +53,7 @@ struct Connection {
     has_read: bool,
     /// A QEMU with `-incoming` that has the role provisionally.
     is_appointed: bool,
-    /// It has read since, so its guest has arrived, and it claims the role.
+    /// It has read past offset 0 since, so its guest has arrived, and it claims the role.
     has_guest_arrived: bool,
     has_sent_write: bool,
     /// See [`ConnectedClient::needs_record`].
@@ -364,8 +364,9 @@ impl Connections {
         context: &mut Context,
         queue: &mut RequestQueue,
         id: ConnectionId,
-        is_write: bool,
+        request: &IoRequest,
     ) -> Result<Option<u64>, IoError> {
+        let is_write = request.is_write();
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(None) };
         match connection.access {
             Access::Refused(error) => return Err(error),
@@ -374,7 +375,10 @@ impl Connections {
             _ => self.is_changed |= is_write && !connection.may_write(),
         }
         connection.has_sent_write |= is_write;
-        connection.has_guest_arrived |= connection.is_appointed && !is_write;
+        // QEMU reads sector 0 while it starts, which can be seconds after its handshake.
+        let may_be_startup_read = matches!(request, IoRequest::Read { offset: 0, .. });
+        connection.has_guest_arrived |=
+            connection.is_appointed && !is_write && !may_be_startup_read;
         self.is_changed |= connection.has_guest_arrived;
         if !is_write && !std::mem::replace(&mut connection.has_read, true) {
             connection.needs_record |= connection.client.has_id();

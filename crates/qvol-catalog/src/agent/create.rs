@@ -229,6 +229,10 @@ pub(super) async fn activate_volume(
     if is_recovered {
         return remove_intent(context, intent, Err(build_exists_error(&spec.name))).await;
     }
+    // The first record must list these: the store may fail before the reconciler's next pass.
+    let entry = context.io.get_entry(&format!("{RIVALS_PREFIX}{}", spec.name)).await?;
+    let mut rivals: Vec<VolumeLocation> = entry.as_ref().and_then(decode).unwrap_or_default();
+    rivals.retain(|rival| rival.volume != volume);
     let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
     let activate = |member: &Member| {
         context.io.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
@@ -238,7 +242,7 @@ pub(super) async fn activate_volume(
         results.iter().filter(|result| **result == Err(CallError::NotFound)).count();
     let location = VolumeLocation::from(&config);
     let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {
-        Ok(status) => VolumeRecord::from(&*status.config),
+        Ok(status) => VolumeRecord { rivals, ..VolumeRecord::from(&*status.config) },
         Err(CallError::Deleted) => {
             return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
         }

@@ -57,6 +57,9 @@ pub(super) async fn drain_host(
         Ok(_) if !is_acknowledged => return Ok(Some(intent.clone())),
         Ok(status) if status.host.is_draining => list_locations(status),
         Ok(_) => BTreeMap::new(),
+        Err(_) if is_revoked(context, intent, node, true).await? => {
+            return remove_intent(context, intent, Err(build_revoked_error(host))).await;
+        }
         Err(_) => list_cached_locations(context, node).await?,
     };
     let moves = stream::iter(locations.values())

@@ -16,3 +16,4 @@ A bound on the total bytes that overtake a read would stop the guest for as long
 `request_order.small_reads_behind_large_reads` and `a_guest_overtakes_larger_reads` guard against a strict order.
 
 **Cost.** While a volume's memory is used up, a read of over half the size of the first waiting one waits its turn. So does a write, while overtaking requests hold over 32 MiB.
+The limit for reads [stalled guests, and was raised](bug-queued-reads-stall-guest.md).

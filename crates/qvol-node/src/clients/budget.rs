@@ -179,8 +179,8 @@ impl Account {
         let overtaking_bytes = self.volume.overtaking_bytes.get();
         let may_overtake = |read_bytes| match self.is_write_next {
             true => overtaking_bytes <= MAX_OVERTAKING_BYTES,
-            // The factor leaves room for smaller reads.
-            false => overtaking_bytes + 2 * bytes <= read_bytes,
+            // Any smaller read may be the first. The factor leaves room for reads of half its size.
+            false => overtaking_bytes + 2 * bytes < 2 * read_bytes,
         };
         self.is_large_first_request(bytes)
             && (self.find_earlier_request(true).is_some()
@@ -341,6 +341,10 @@ mod tests {
     fn a_guest_overtakes_larger_reads() {
         for guest in [(1, 64 << 10, false), (1, 4 << 20, true)] {
             assert_eq!(measure_waits([(8, 32 << 20, false), guest])[1], 0, "guest={guest:?}");
+        }
+        for bytes in [2 << 20, 3 << 20] {
+            let [wait, _] = measure_waits([(1, bytes, false), (64, 4 << 20, false)]);
+            assert!(wait <= 8 << 20, "bytes={bytes}, wait={wait}");
         }
     }
 

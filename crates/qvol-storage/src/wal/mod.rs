@@ -23,6 +23,7 @@ use crate::{
     flow::IoClass,
     frame::{DecodeError, FrameBuilder},
     mutation::Mutation,
+    table::PAGE_BLOCKS,
 };
 
 /// The most batches that are written at once.
@@ -150,8 +151,16 @@ struct Batch {
     sectors: Bytes,
 }
 
+/// Returns the bytes of one table page, or of two if the ends of `blocks` are inside different pages.
+fn get_discard_weight(blocks: Range<u64>) -> u64 {
+    let splits_two_pages = blocks.start / PAGE_BLOCKS != blocks.end / PAGE_BLOCKS
+        && !blocks.start.is_multiple_of(PAGE_BLOCKS)
+        && !blocks.end.is_multiple_of(PAGE_BLOCKS);
+    if splits_two_pages { 2 * BLOCK_BYTES } else { BLOCK_BYTES }
+}
+
 /// A mutation's *weight* is the bytes that it would take in the WAL if it bypassed nothing, plus a
-/// block for a discard. It bounds the space, the memory and the write-back work that it causes.
+/// discard's table pages. It bounds the space, the memory and the write-back work that it causes.
 pub struct Wal {
     ring: Ring,
     start_id: u64,
@@ -256,7 +265,10 @@ impl Wal {
         batch.replicas.extend(replica.filter(|replica| batch.replicas.last() != Some(replica)));
         if let Some((change, replica)) = mutation.get_change().zip(replica) {
             let payload = change.get_payload();
-            weight += payload.map_or(BLOCK_BYTES, |payload| payload.bytes.len() as u64);
+            weight += match payload {
+                Some(payload) => payload.bytes.len() as u64,
+                None => get_discard_weight(change.get_blocks()),
+            };
             match payload.map(|payload| (&payload.bytes, payload.placement)) {
                 Some((bytes, Some(_))) if is_staged => {
                     batch.builder.release_last_payload();

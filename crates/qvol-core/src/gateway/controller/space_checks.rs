@@ -130,8 +130,8 @@ impl Check {
         let is_stale_and_full = |it: &Follower| it.is_full() && !it.has_all_writes(context);
         let has_stale_full_member = group.get_followers().iter().any(is_stale_and_full);
         match self.check_holes(context, replication, confirmations, write) {
-            // Larger discards are few, and a guest that trims its disk stops at the first error.
-            SpaceVerdict::Admit if has_stale_full_member && units.is_empty() => {
+            // An unaligned end can take a table page, whatever the length of the discard.
+            SpaceVerdict::Admit if has_stale_full_member && units != write.get_blocks() => {
                 poll_full_members(context, group, |context, follower| {
                     match follower.has_all_writes(context) {
                         true => Some(true),

@@ -30,5 +30,7 @@ A list of ranges in the checkpoint would take less, but changes the format and o
 
 **Tests.** The regression cases `full_disks.discards_of_skipped_writes`, `missed_discard_below_resync_cursor`, and `discards_on_full_member`, whose `peer_down` is expected to fail.
 `aligned_then_healing` makes all checks of the former `aligned`. The simulator's `full_disks` has two scenarios.
+`peer_down_with_enospc` used to pass even if every scattered discard got ENOSPC. Now the member holds 60 of those blocks, whose discards must succeed.
+A minimum count of successes was tried and dropped before it ever failed: the count varied from 123 to 1,654 between runs.
 
 **Cost.** One more byte in each entry on the wire, and two more messages. A discard waits for one more answer while its commit needs a full, stale member. Each refused pass scans the whole volume. A nearly full disk can have larger checkpoints.

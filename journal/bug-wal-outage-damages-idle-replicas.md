@@ -11,7 +11,7 @@ No data is lost then: the damage only has a dead disk's replicas replaced.
 after 5 s now raises `disk_unavailable`, since the damage no longer shows that failure.
 
 **Left.** A longer outage of two disks, or one that meets a write or a takeover of the volume, still needs `recover`. So does a checkpoint that fails for 10 s while no WAL write is pending.
-A doubt that ends with the outage would cover all three, and was not tried.
+A doubt that ends with the outage would cover all three, and was not tried. The expected failure `idle_disk_triggers.write_outage_with_trigger.own_write` shows the outage that meets a write.
 
 **Tests.** `idle_disk_triggers`, and `io_errors::wal_outage_damages_only_the_replicas_that_wait_for_it` in `qvol-storage`. `wal_that_keeps_failing_damages_all_replicas` asserted the bug with an outage
 of 20 s, which now lasts 620 s.

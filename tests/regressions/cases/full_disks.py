@@ -458,6 +458,7 @@ def discards_on_full_member(variant):
     """node3 is full and skips scattered writes. The guest trims them by the MiB, or while node2 is down.
 
     `peer_down_with_enospc` lets those discards fail whose versions node3 has no space for.
+    Those of `held_offsets` must succeed, because node3 already has their table pages.
     With `long`, each covers 16 table pages.
     """
     cluster = DevCluster(
@@ -471,6 +472,10 @@ def discards_on_full_member(variant):
     cluster.fill_volume("node1", 2, "other")
     client = cluster.connect_client(timeout=35)
     other = cluster.connect_client("node1", "other", timeout=35)
+    count, length = (15_000, 16 * MIB) if variant == "long" else (60_000, MIB)
+    offsets = range(2 * GIB, 2 * GIB + count * length, length)
+    held_offsets = offsets[::1000] if "enospc" in variant else ()
+    client.complete_requests([(WRITE, it, b"h" * BLOCK_SIZE) for it in held_offsets])
     offset = 0
     for _ in range(3):
         while not cluster.get_metrics("node3")["qvol_disk_full"]:
@@ -478,8 +483,6 @@ def discards_on_full_member(variant):
             offset += MIB
             time.sleep(0.02)
         time.sleep(4)
-    count, length = (15_000, 16 * MIB) if variant == "long" else (60_000, MIB)
-    offsets = range(2 * GIB, 2 * GIB + count * length, length)
     client.complete_requests([(WRITE, it, b"t" * BLOCK_SIZE) for it in offsets])
     if "peer_down" in variant:
         cluster.kill_nodes("node2")
@@ -490,6 +493,9 @@ def discards_on_full_member(variant):
         errors = {errno.errorcode[it.errno] for it in replies if it.errno}
         if errors - ({"ENOSPC"} if "enospc" in variant else set()):
             outcomes["scattered discards"] = ", ".join(errors)
+        for offset, reply in zip(offsets, replies, strict=True):
+            if reply.errno and offset in held_offsets:
+                outcomes["discards of held blocks"] = errno.errorcode[reply.errno]
     except TimeoutError:
         outcomes["scattered discards"] = "timeout"
         client.close()

@@ -1,4 +1,4 @@
-"""A temporary write outage of two disks that no write to their volume meets costs no replica."""
+"""A temporary write outage of two disks costs no replica."""
 
 import time
 
@@ -8,9 +8,9 @@ from harness.processes import run_command
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("ok_to_stop", "unrelated_guest", "unrelated_restart")
+@register_case("ok_to_stop", "unrelated_guest", "unrelated_restart", "own_write")
 def write_outage_with_trigger(variant):
-    """Writes on node1 and node2 fail for 20 s. `disk` has no client meanwhile."""
+    """Writes on node1 and node2 fail for 20 s. Only with `own_write` does `disk` have a client meanwhile."""
     failing_hosts = ["node1", "node2"]
     cluster = DevCluster(
         6, disk={**XFS_DISK, "file_system": "ext4"}, disk_nodes=failing_hosts
@@ -29,6 +29,8 @@ def write_outage_with_trigger(variant):
         cluster.write_block("node4", export="other")
     elif variant == "unrelated_restart":
         cluster.restart_nodes("node6")
+    elif variant == "own_write":
+        cluster.try_write_block("node3", timeout=15, index=1)
     time.sleep(max(0, deadline - time.monotonic()))
     run_command("chattr", "-i", *paths)
     time.sleep(5)

@@ -1,4 +1,7 @@
-"""A recovery from a source with a defective table ends with three replicas and correct reads."""
+"""A recovery from a source with a defective table accepts writes, or returns no wrong data.
+
+Each case checks one of the two. With only two voters, a timeout of the requests passes.
+"""
 
 import os
 import time

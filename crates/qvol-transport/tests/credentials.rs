@@ -206,3 +206,25 @@ fn libnbd_and_qemu_complete_starttls_with_an_issued_directory() {
         assert_eq!(magic.as_ref().ok(), Some(b"IHAVEOPT"), "{command}: {magic:?}, {output:?}");
     }
 }
+
+#[test]
+fn authorities_of_the_same_second_are_ordered() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name: &str, index: usize| directory.path().join(format!("{name}{index}"));
+    let mut authority = Authority::create(&get_path("ca", 0)).unwrap();
+    for index in 0..4 {
+        let host_directory = get_path("host", index);
+        authority.issue(Role::Host, "node1", &[], &host_directory).unwrap();
+        // A finished rotation leaves only the newest CA.
+        let bundle_path = host_directory.join("ca-cert.pem");
+        let bundle = std::fs::read_to_string(&bundle_path).unwrap();
+        let newest = bundle.split_inclusive("-----END CERTIFICATE-----\n").next().unwrap();
+        std::fs::write(bundle_path, newest).unwrap();
+        authority = authority.create_successor(&get_path("ca", index + 1)).unwrap();
+    }
+    for index in 0..3 {
+        let (older, newer) = (get_path("host", index), get_path("host", index + 1));
+        assert!(is_outdated(&older, &newer).unwrap(), "{index}");
+        assert!(!is_outdated(&newer, &older).unwrap(), "{index}");
+    }
+}

@@ -29,6 +29,7 @@ pub struct Authority {
     name: String,
     issuer: Issuer<'static, KeyPair>,
     bundle: String,
+    expiry: OffsetDateTime,
     certificate_lifetime: Duration,
 }
 
@@ -43,7 +44,7 @@ impl Authority {
         directory: &Path,
         cluster: ClusterId,
     ) -> Result<Self, CredentialsError> {
-        Self::generate(directory, cluster, "")
+        Self::generate(directory, cluster, None)
     }
 
     pub fn open(directory: &Path) -> Result<Self, CredentialsError> {
@@ -52,12 +53,12 @@ impl Authority {
         let key = KeyPair::try_from(&files::read_key(&key_path)?)
             .map_err(|error| CredentialsError::invalid_file(&key_path, error))?;
         let reject_bundle = |reason: String| CredentialsError::invalid_file(&bundle_path, reason);
-        let certificate = files::read_certificates(&bundle_path)?
+        let (expiry, certificate) = files::read_certificates(&bundle_path)?
             .into_iter()
-            .find(|der| {
-                x509_parser::parse_x509_certificate(der).is_ok_and(|(_, certificate)| {
-                    certificate.public_key().raw == key.subject_public_key_info()
-                })
+            .find_map(|der| {
+                let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
+                (certificate.public_key().raw == key.subject_public_key_info())
+                    .then(|| (certificate.validity().not_after.to_datetime(), der.clone()))
             })
             .ok_or_else(|| reject_bundle(format!("no certificate in it matches {CA_KEY_FILE}")))?;
         Ok(Self {
@@ -65,6 +66,7 @@ impl Authority {
             name: identity::parse_authority_name(&certificate).map_err(reject_bundle)?,
             issuer: Issuer::from_ca_cert_der(&certificate, key)?,
             bundle: files::read_text(&bundle_path)?,
+            expiry,
             certificate_lifetime: CERTIFICATE_LIFETIME,
         })
     }
@@ -73,7 +75,7 @@ impl Authority {
     /// first and then those trusted so far. To rotate, install that file everywhere, reissue every
     /// certificate, and then cut the file down to its first certificate.
     pub fn create_successor(&self, directory: &Path) -> Result<Self, CredentialsError> {
-        Self::generate(directory, self.cluster, &self.bundle)
+        Self::generate(directory, self.cluster, Some(self))
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -133,7 +135,7 @@ impl Authority {
     fn generate(
         directory: &Path,
         cluster: ClusterId,
-        previous_bundle: &str,
+        predecessor: Option<&Self>,
     ) -> Result<Self, CredentialsError> {
         let paths = [CA_KEY_FILE, CA_CERTIFICATE_FILE].map(|file_name| directory.join(file_name));
         if let Some(path) = paths.into_iter().find(|path| path.exists()) {
@@ -144,6 +146,12 @@ impl Authority {
         let mut parameters = build_parameters(cluster, &name, CA_LIFETIME);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        if let Some(predecessor) = predecessor {
+            // `is_outdated` orders CAs by their expiry, which has whole seconds.
+            let min_expiry = predecessor.expiry.saturating_add(Duration::SECOND);
+            parameters.not_after = parameters.not_after.max(min_expiry);
+        }
+        let previous_bundle = predecessor.map_or("", |predecessor| &predecessor.bundle);
         let key = generate_key()?;
         let bundle = parameters.self_signed(&key)?.pem() + previous_bundle;
         files::write_file(directory, CA_KEY_FILE, &key.serialize_pem(), PRIVATE_MODE)?;

@@ -51,7 +51,7 @@ impl Trust {
                 has_older_signer || !self.names[index..].iter().all(is_installed)
             }
             None if self.names.iter().any(is_installed) => true,
-            // One of the two has missed a whole rotation. All CAs have the same lifetime.
+            // One of the two has missed a whole rotation. A later CA expires later.
             None => self.expiry < installed.expiry,
         }
     }

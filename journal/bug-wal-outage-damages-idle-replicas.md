@@ -17,3 +17,6 @@ A doubt that ends with the outage would cover all three, and was not tried. The 
 of 20 s, which now lasts 620 s.
 
 **Cost.** A dead disk's idle replicas are replaced after 10 minutes, as a dead host's are, instead of 10 s.
+
+An independent model-run test of the fix showed that a shorter `replace_delay` does not shorten those 10 minutes: the expected failure `wal_outages.replace_delay_with_failed_disk`.
+The fix stays, because the old bug made volumes unavailable.

@@ -310,10 +310,12 @@ def wal_pinned_by_failing_replica():
     for name in cluster.disks:
         run_command("chattr", "+i", *cluster.list_block_files(name))
     cluster.write_block("node1", export="failing")
+    # On a fast machine, the writes would otherwise end before the WALs are pinned.
+    require_condition(lambda: cluster.search_logs("disk request failed"), 30, "a fault")
     client = cluster.connect_client(timeout=10)
     for index in range(300):
         outcome = client.try_request(WRITE, 0, b"w" * 60 * KIB)
         check_promise(
             outcome == "done", f"write {index} of another volume gave {outcome}"
         )
-    assert cluster.search_logs("replica is damaged")
+    require_condition(lambda: cluster.search_logs("replica is damaged"), 30, "damage")

@@ -90,4 +90,4 @@ Still too loose: any rival excuses EPERM in the simulator, and any planned full 
 | D7 | The stalls bench near 100 ms | Not traced |
 | D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |
 | D9 | `recreate_volume` hangs | Its NBD calls have no timeout, so a blocked volume hangs the audit where it should fail it. Not changed |
-| | `space.wal_pinned_by_failing_replica` found no damaged replica | Its writes ended within 0.5 s of the first failed write-back, and the damage follows after 1.5 s. They now start after that failure, and the case waits for the log line |
+| | `space.wal_pinned_by_failing_replica` found no damaged replica | Its writes ended within 0.5 s of the first failed write-back, and the damage follows after 1.5 s. They now start after that failure on both hosts |

@@ -121,6 +121,7 @@ def old_machine_boots_after_move(checked_period):
     cluster.start_nodes("new")
     cluster.wait_until_healthy("first")
     time.sleep(10)
+    check_promise("stops voting" not in read_log("new"), "the move cost a replica")
     cluster.start_nodes("node4", wait=False)
     for name in ("node2", "node3", "node5", "node2", "node3"):
         # If the refused process publishes its address, a restarted host dials it.

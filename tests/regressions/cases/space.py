@@ -16,7 +16,7 @@ from harness.blocks import GIB, KIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.guest import Guest
 from harness.nbd_client import TRIM, WRITE
-from harness.processes import run_command, start_thread
+from harness.processes import read_log, run_command, start_thread
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
@@ -311,11 +311,15 @@ def wal_pinned_by_failing_replica():
         run_command("chattr", "+i", *cluster.list_block_files(name))
     cluster.write_block("node1", export="failing")
     # On a fast machine, the writes would otherwise end before the WALs are pinned.
-    require_condition(lambda: cluster.search_logs("disk request failed"), 30, "a fault")
+    require_condition(
+        lambda: all("disk request failed" in read_log(name) for name in cluster.disks),
+        30,
+        "both faults",
+    )
     client = cluster.connect_client(timeout=10)
     for index in range(300):
         outcome = client.try_request(WRITE, 0, b"w" * 60 * KIB)
         check_promise(
             outcome == "done", f"write {index} of another volume gave {outcome}"
         )
-    require_condition(lambda: cluster.search_logs("replica is damaged"), 30, "damage")
+    assert cluster.search_logs("replica is damaged")

@@ -13,5 +13,7 @@ The new volume's hosts stopped and the old ones returned. The plain name then re
 
 **Cost.** One more read of the store for each create. If the store fails between the placement and the activation, the activation waits for it.
 
-**Still open,** by reasoning. If the store fails between that read and the create's last commit, the volume serves without any record until the store returns.
-That needs rivals in every node's cache, as does the expected failure `abandoned_names.wipe_between_delete_and_create`.
+**An outage in the last step.** If the store fails between that read and the create's last commit, the volume serves without any record. The old volume then
+opened, even through the node that had created the new one. A node now records a serving volume whose name is not listed as the successor of that name's former owners,
+and answers searches with it. The create's intent also waits for its own unreachable hosts, and no longer yields the name to a former owner.
+`node_that_has_used_an_unrecorded_volume_protects_its_name` in the catalog's `name_reuse` fails without the fix. It was not shown on real processes.

@@ -23,4 +23,8 @@ change of format, and its first survey precedes the opening of the disks. It now
 **Cost.** If the store loses the old volume's tombstone, the record can keep a rival that no host has. Each deleted predecessor costs one scan of the tombstones, and
 an entry in every node's cache for each deleted volume of its name.
 
-**Limits.** After two recoveries and a loss of the store, a record names only the direct predecessor. If 0.1.0 also deleted the recovered volume, no record shows the recovery.
+**Limits.** After two recoveries and a loss of the store, a record names only the direct predecessor.
+
+**A recovery and a delete under 0.1.0** leave no record of the recovery. The stored reports of the absent hosts still list the old volume, so `migrate_tombstones` now
+also lists each deleted volume that a report has. `recovered_names.recover_and_delete_before_upgrade` failed in one of two runs without that. It misses a volume that no absent host had reported.
+Listing every tombstone of 0.1.0 was rejected, because every node would cache each volume that was ever deleted.

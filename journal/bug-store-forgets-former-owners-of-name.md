@@ -1,4 +1,4 @@
-# The store forgot the former volumes of a name (partly open)
+# The store forgot the former volumes of a name
 
 **Found by** an independent model-run test of the operator's tools, in a check of [an earlier fix](bug-name-opens-volume-that-recover-replaced.md).
 
@@ -15,5 +15,10 @@
 
 **Cost.** One more listing in each comparison of the catalog, and one at the start of a node that knows of an abandonment. A key under `rivals/` is never removed.
 
-**Still open.** No node caches `rivals/`, so a wipe between the delete and the create loses them. The expected failure `abandoned_names.wipe_between_delete_and_create`
-showed that in five of five runs. Not tried: a list in every node's cache, as for abandonments, from which a volume is removed if it regains the name.
+**A wipe between the delete and the create** still lost them, in five of five runs, because no node cached `rivals/`. Each node now keeps the rivals of a
+record that is removed or changes its volume, as `orphaned_rivals`, until the store lists them again. A peer's listing does not end that, since a returning old host
+still lists the old volume. After a repair, any node writes those of a free name back to `rivals/NAME`, for the nodes that never saw the record.
+Keeping them in the cached `rivals` was rejected: each would be a candidate in every handshake, and a volume in `status`.
+
+`abandoned_names.wipe_between_delete_and_create` and `rival_of_a_removed_record_outlives_a_wiped_store` fail without that. It costs version 4 of the
+catalog cache, which earlier builds ignore. The wire is unchanged.

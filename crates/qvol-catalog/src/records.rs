@@ -70,6 +70,10 @@ pub(crate) fn get_volume_key(name: &str) -> String {
     format!("{VOLUME_PREFIX}{name}")
 }
 
+pub(crate) fn get_rivals_key(name: &str) -> String {
+    format!("{RIVALS_PREFIX}{name}")
+}
+
 pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
     format!("{DELETED_PREFIX}{volume}")
 }
@@ -155,8 +159,7 @@ impl VolumeRecord {
 
     /// Returns the write that keeps the rivals for the next volume of `name`, once this record is removed.
     pub(crate) fn build_rivals_write(&self, name: &str) -> Option<(String, Option<String>)> {
-        (!self.rivals.is_empty())
-            .then(|| (format!("{RIVALS_PREFIX}{name}"), Some(encode(&self.rivals))))
+        (!self.rivals.is_empty()).then(|| (get_rivals_key(name), Some(encode(&self.rivals))))
     }
 
     pub fn get_location(&self) -> VolumeLocation {

@@ -98,6 +98,10 @@ pub struct CatalogCopy {
     /// The volume that took the name of each key, as peers reported it while the fields above did
     /// not show it. Local to a node.
     pub successors: Arc<BTreeMap<VolumeId, VolumeLocation>>,
+    /// The name of each volume that was a rival in a removed record, until the store lists it again.
+    /// Local to a node, and not sent to peers.
+    #[serde(skip)]
+    pub orphaned_rivals: Arc<BTreeMap<VolumeId, String>>,
 }
 
 impl CatalogCopy {
@@ -105,6 +109,11 @@ impl CatalogCopy {
     pub fn has_lost_name(&self, name: &str, volume: VolumeId) -> bool {
         self.abandoned_volumes.contains_key(&volume)
             || self.rivals.get(name).is_some_and(|all| all.iter().any(|it| it.volume == volume))
+            || (self.orphaned_rivals.contains_key(&volume) && !self.is_listed(name, volume))
+    }
+
+    pub(crate) fn is_listed(&self, name: &str, volume: VolumeId) -> bool {
+        self.volumes.get(name).is_some_and(|listed| listed.volume == volume)
     }
 
     /// Returns the volume that the store has given `name` to, if `volume` is known to have lost it.
@@ -120,10 +129,14 @@ impl CatalogCopy {
         self.find_listed_successor(name, volume).or_else(|| self.successors.get(&volume))
     }
 
-    /// Returns each volume for which [`Self::has_lost_name`] holds, with that name.
+    /// Returns each abandoned volume and each rival, with its name.
     pub(crate) fn list_former_owners(&self) -> impl Iterator<Item = (VolumeId, &String)> {
         let rivals =
             self.rivals.iter().flat_map(|(name, all)| all.iter().map(move |it| (it.volume, name)));
-        self.abandoned_volumes.iter().map(|(volume, name)| (*volume, name)).chain(rivals)
+        self.abandoned_volumes
+            .iter()
+            .chain(&*self.orphaned_rivals)
+            .map(|(volume, name)| (*volume, name))
+            .chain(rivals)
     }
 }

@@ -16,7 +16,9 @@ pub const CATALOG_FILE: &str = "catalog";
 pub const ADDRESS_FILE: &str = "addresses";
 
 /// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
-const MAGIC: &[u8] = b"qvolcat3";
+const MAGIC: &[u8] = b"qvolcat4";
+/// Version 3 has no orphaned rivals.
+const VERSION_3_MAGIC: &[u8] = b"qvolcat3";
 /// Version 2 has no abandoned volumes and no successors.
 const VERSION_2_MAGIC: &[u8] = b"qvolcat2";
 /// Release 0.1.0 saved no rivals.
@@ -42,7 +44,11 @@ fn decode_catalog(bytes: &[u8]) -> Option<CatalogCopy> {
     let (checksum, body) = rest.split_first_chunk()?;
     match magic {
         _ if u32::from_le_bytes(*checksum) != compute_checksum(body) => None,
-        MAGIC => decode_body(body),
+        MAGIC => {
+            let (catalog, orphaned_rivals) = decode_body(body)?;
+            Some(CatalogCopy { orphaned_rivals, ..catalog })
+        }
+        VERSION_3_MAGIC => decode_body(body),
         VERSION_2_MAGIC => {
             let (hosts, volumes, rivals) = decode_body(body)?;
             Some(CatalogCopy { hosts, volumes, rivals, ..CatalogCopy::default() })
@@ -63,7 +69,8 @@ fn decode_body<T: serde::de::DeserializeOwned>(body: &[u8]) -> Option<T> {
 
 /// Replaces the file atomically. After a power loss it may be the previous one, which is harmless.
 fn save_catalog(path: &Path, catalog: &CatalogCopy) -> io::Result<()> {
-    let body = postcard::to_stdvec(catalog).map_err(io::Error::other)?;
+    let body =
+        postcard::to_stdvec(&(catalog, &catalog.orphaned_rivals)).map_err(io::Error::other)?;
     let temporary_path = path.with_added_extension("new");
     let mut file = File::create(&temporary_path)?;
     file.write_all(&[MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat())?;
@@ -167,6 +174,27 @@ mod tests {
             postcard::to_stdvec(&(&catalog.hosts, &catalog.volumes, &catalog.rivals)).unwrap();
         let bytes = [b"qvolcat2", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
         assert_eq!(decode_catalog(&bytes), Some(catalog));
+    }
+
+    #[test]
+    fn file_of_version_3_is_loaded() {
+        let mut catalog = build_catalog("disk");
+        catalog.abandoned_volumes = Arc::new([(VolumeId(8), "disk".into())].into());
+        let CatalogCopy { hosts, volumes, rivals, abandoned_volumes, successors, .. } = &catalog;
+        let body =
+            postcard::to_stdvec(&(hosts, volumes, rivals, abandoned_volumes, successors)).unwrap();
+        let bytes = [b"qvolcat3", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
+        assert_eq!(decode_catalog(&bytes), Some(catalog));
+    }
+
+    #[test]
+    fn orphaned_rivals_are_saved() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog");
+        let mut catalog = build_catalog("disk");
+        catalog.orphaned_rivals = Arc::new([(VolumeId(8), "disk".into())].into());
+        save_catalog(&path, &catalog).unwrap();
+        assert_eq!(load_catalog(&path), Some(catalog));
     }
 
     #[test]

@@ -4,7 +4,7 @@ import shutil
 import time
 
 from harness.deployment import Deployment, read_store
-from harness.verdicts import check_promise, log_message, register_case
+from harness.verdicts import check_promise, log_message, register_case, wait_until
 
 
 def wipe_etcd(cluster):
@@ -86,4 +86,20 @@ def wipe_after_recover():
     time.sleep(3)
     cluster.start_nodes(*names)
     time.sleep(45)
+    check_old_volume_is_refused(cluster)
+
+
+@register_case()
+def recover_and_delete_before_upgrade():
+    """No record shows the recovery, and the old volume's tombstone is that of a deletion."""
+    cluster = lose_majority(program="QVOL_OLD")
+    time.sleep(6)
+    cluster.retry_cli("volume recover disk --yes")
+    time.sleep(15)
+    cluster.retry_cli("volume delete disk")
+    cluster.upgrade_nodes("node1", "node4", "node5", "node6")
+    cluster.retry_cli("volume create disk --size 1GiB")
+    cluster.write_block("node1", "new")
+    assert wait_until(lambda: "migrated-tombstones" in read_store(), 40, 1)
+    time.sleep(3)
     check_old_volume_is_refused(cluster)

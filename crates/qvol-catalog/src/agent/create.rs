@@ -209,6 +209,14 @@ async fn find_rival_volume(
     Err(Failure::Cluster("another attempt to create this name has pending replicas".into()))
 }
 
+async fn read_former_owners(
+    context: &Context,
+    name: &str,
+) -> Result<Vec<VolumeLocation>, StoreError> {
+    let entry = context.io.get_entry(&get_rivals_key(name)).await?;
+    Ok(entry.as_ref().and_then(decode).unwrap_or_default())
+}
+
 pub(super) async fn activate_volume(
     context: &Rc<Context>,
     intent: &Intent,
@@ -219,6 +227,15 @@ pub(super) async fn activate_volume(
     if let Some(rival) = find_rival_volume(context, &spec.name, volume).await?
         && rival.volume != volume
     {
+        // An earlier attempt may have activated `volume`, so a former owner must not regain the name.
+        if members.iter().all(|it| context.surveyor.state.borrow().is_unreachable(it.node))
+            && read_former_owners(context, &spec.name)
+                .await?
+                .iter()
+                .any(|it| it.volume == rival.volume)
+        {
+            return Err(Failure::Cluster(format!("no host of volume {volume} answers")));
+        }
         remove_intent(context, intent, get_outcome(intent, &spec.name, &rival)).await?;
         let nodes = members.iter().map(|member| member.node).collect();
         discard_pending_replicas(context, volume, nodes);
@@ -230,8 +247,7 @@ pub(super) async fn activate_volume(
         return remove_intent(context, intent, Err(build_exists_error(&spec.name))).await;
     }
     // The first record must list these: the store may fail before the reconciler's next pass.
-    let entry = context.io.get_entry(&format!("{RIVALS_PREFIX}{}", spec.name)).await?;
-    let mut rivals: Vec<VolumeLocation> = entry.as_ref().and_then(decode).unwrap_or_default();
+    let mut rivals = read_former_owners(context, &spec.name).await?;
     rivals.retain(|rival| rival.volume != volume);
     let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
     let activate = |member: &Member| {

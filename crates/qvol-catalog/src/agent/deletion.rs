@@ -10,8 +10,10 @@ use qvol_core::{
 
 use super::{
     context::Context,
+    follow::MAX_RIVAL_COUNT,
     intent::{remove_intent, replace_intent, report_outcome},
     io::{CALL_TIMEOUT, Failure, build_reply_error},
+    reconciler::STATUS_PAGE_SIZE,
     sync::PAGE_SIZE,
     volume::{build_call_failure, build_not_found_error},
 };
@@ -77,8 +79,45 @@ pub(super) async fn run_queued_delete(
     Ok(result.map(|()| None)?)
 }
 
-/// Records again each abandonment that this node knows of and a wiped or restored store lacks.
-pub(super) async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Failure> {
+/// Records again each former owner of a name that this node knows of and a wiped or restored store lacks.
+pub(super) async fn restore_former_owners(context: &Rc<Context>) -> Result<(), Failure> {
+    restore_abandonments(context).await?;
+    restore_orphaned_rivals(context).await
+}
+
+/// Lets the next record of a free name inherit its rivals, for the nodes that never cached them.
+async fn restore_orphaned_rivals(context: &Rc<Context>) -> Result<(), Failure> {
+    let cached = context.io.get_local_catalog().await?;
+    let orphans = cached.orphaned_rivals.iter();
+    let orphans = Vec::from_iter(orphans.filter(|(_, name)| !cached.volumes.contains_key(*name)));
+    if orphans.is_empty() {
+        return Ok(());
+    }
+    let mut stored_volumes = BTreeSet::new();
+    let visit = |entry: Entry| {
+        let rivals = decode::<Vec<VolumeLocation>>(&entry).into_iter().flatten();
+        stored_volumes.extend(rivals.map(|rival| rival.volume));
+    };
+    context.io.list_entries(RIVALS_PREFIX, PAGE_SIZE, visit).await?;
+    for (&volume, name) in orphans.into_iter().filter(|(it, _)| !stored_volumes.contains(*it)) {
+        let key = get_rivals_key(name);
+        let (_, [entry, tombstone]) =
+            context.io.get_entries([&key, &get_tombstone_key(volume)]).await?;
+        let mut rivals: Vec<VolumeLocation> = entry.as_ref().and_then(decode).unwrap_or_default();
+        if tombstone.is_none()
+            && rivals.len() < MAX_RIVAL_COUNT
+            && rivals.iter().all(|it| it.volume != volume)
+        {
+            rivals.push(VolumeLocation { volume, nodes: Vec::new() });
+            let guards = vec![Guard::Equals(key.clone(), entry.and_then(|entry| entry.value))];
+            let writes = vec![(key, Some(encode(&rivals)))];
+            context.committer.commit(Transaction { guards, writes }).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Failure> {
     let cached = context.io.get_local_catalog().await?.abandoned_volumes;
     if cached.is_empty() {
         return Ok(());
@@ -94,17 +133,25 @@ pub(super) async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Fa
     Ok(())
 }
 
-/// Publishes the abandonments of format version 1, which wrote only a tombstone.
+/// Publishes the abandonments of format version 1, which wrote only a tombstone. A deleted volume that a
+/// host still reports counts as one, since the `recover` of 0.1.0 may have deleted it without a majority.
 pub(super) async fn migrate_tombstones(context: &Rc<Context>) -> Result<(), Failure> {
     if context.io.get_entry(MIGRATED_TOMBSTONES_KEY).await?.is_some() {
         return Ok(());
     }
+    let mut reported_volumes = BTreeSet::new();
+    let visit = |entry: Entry| {
+        let replicas = decode::<HostReport>(&entry).into_iter().flat_map(|report| report.replicas);
+        reported_volumes.extend(replicas.map(|replica| replica.record.volume));
+    };
+    context.io.list_entries(STATUS_PREFIX, STATUS_PAGE_SIZE, visit).await?;
     let mut abandoned = Vec::new();
     let visit = |entry: Entry| {
-        if let Some(tombstone @ Tombstone::Abandoned { .. }) = decode(&entry)
+        if let Some(Tombstone::Abandoned { name } | Tombstone::Deleted(name)) = decode(&entry)
             && let Ok(volume) = entry.key[DELETED_PREFIX.len()..].parse()
+            && (reported_volumes.contains(&volume) || !is_deletion(&entry))
         {
-            abandoned.push((volume, tombstone));
+            abandoned.push((volume, Tombstone::Abandoned { name }));
         }
     };
     context.io.list_entries(DELETED_PREFIX, PAGE_SIZE, visit).await?;

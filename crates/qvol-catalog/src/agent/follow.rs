@@ -20,7 +20,7 @@ use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 
 const MAX_CONCURRENT_UPDATE_COUNT: usize = 256;
 /// Every node caches them, and probes them at each handshake.
-const MAX_RIVAL_COUNT: usize = 16;
+pub(super) const MAX_RIVAL_COUNT: usize = 16;
 /// A lookup does not end while no volume of the name has a majority.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use super::{
-    context::Context, deletion::restore_abandonments, reconciler::Election, reporter::Reporter,
+    context::Context, deletion::restore_former_owners, reconciler::Election, reporter::Reporter,
     sync::MIN_POLL_INTERVAL,
 };
 
@@ -21,13 +21,13 @@ pub(super) async fn run_polling(context: &Rc<Context>) {
         if is_available && let Err(error) = reporter.report_if_due(context).await {
             tracing::debug!(%error, "the host's report failed and will be retried");
         }
-        // The reconciler may have missed an abandonment. It restores the others before the repair ends.
+        // The reconciler may have missed a former owner. It restores the others before the repair ends.
         let history = Some(context.syncer.state.borrow().history);
         let is_repaired = context.syncer.state.borrow().is_repaired;
         if is_available
             && is_repaired
             && history != restored_history
-            && restore_abandonments(context).await.is_ok()
+            && restore_former_owners(context).await.is_ok()
         {
             restored_history = history;
         }

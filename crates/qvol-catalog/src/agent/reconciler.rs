@@ -14,7 +14,7 @@ use qvol_core::{HostCall, REPLICA_COUNT};
 
 use super::{
     context::Context,
-    deletion::{migrate_tombstones, restore_abandonments},
+    deletion::{migrate_tombstones, restore_former_owners},
     drain::restore_drain_intents,
     follow::follow_replicas,
     intent::list_intents,
@@ -31,7 +31,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 /// The store keeps between one and two of these of history.
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(60);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
-const STATUS_PAGE_SIZE: usize = 64;
+pub(super) const STATUS_PAGE_SIZE: usize = 64;
 /// How many hosts a reconciler asks to decide whether it is cut off.
 const REACHABILITY_SAMPLE_SIZE: usize = 16;
 
@@ -136,7 +136,7 @@ impl Reconciler {
         let intents = list_intents(context).await?;
         adopt_intents(context, &intents);
         if self.followed.is_none() {
-            restore_abandonments(context).await?;
+            restore_former_owners(context).await?;
         }
         self.merge_status_records(context).await?;
         let is_repaired = context.syncer.state.borrow().is_repaired;

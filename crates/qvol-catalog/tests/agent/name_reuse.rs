@@ -306,3 +306,92 @@ fn members_remember_their_outage_across_a_rolling_restart() {
     cluster.run_for(from_secs(10));
     OLD_HOSTS.into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
 }
+
+/// Recovers the volume of hosts 1 to 3 on host 1, and deletes the result. Hosts 2 and 3 stay down.
+fn recover_and_free_name(cluster: &mut Cluster) {
+    cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+    cluster.kill_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, VolumeId(7));
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(from_secs(5));
+}
+
+/// Leaves the store down, and only `witness` and a majority of the old volume running.
+#[track_caller]
+fn assert_witness_protects_name(cluster: &mut Cluster, witness: usize) {
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts(0..cluster.hosts.len());
+    cluster.start_hosts([witness, 2, 3]);
+    cluster.run_for(from_secs(10));
+    [2, witness].into_iter().for_each(|index| assert_name_is_refused(cluster, index));
+}
+
+#[test]
+fn rival_of_a_removed_record_outlives_a_wiped_store() {
+    // Host 7 never caches the recovered volume's record.
+    for witness in [0, 7] {
+        let mut cluster = Cluster::new(8);
+        cluster.kill_host(7);
+        recover_and_free_name(&mut cluster);
+        cluster.store = MemoryStore::default();
+        cluster.start_host(7);
+        cluster.run_for(CONVERGENCE_TIME);
+        cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap();
+        cluster.run_for(from_secs(15));
+        assert_witness_protects_name(&mut cluster, witness);
+    }
+}
+
+#[test]
+fn node_that_has_used_an_unrecorded_volume_protects_its_name() {
+    // Host 0 creates the volume, and host 7 opens it.
+    for witness in [0, 7] {
+        let mut cluster = Cluster::new(8);
+        recover_and_free_name(&mut cluster);
+        let token = cluster.start_create(0, "disk", &NEW_HOSTS);
+        cluster.wait_until_placed();
+        cluster.store_fault = StoreFault::RejectingWrites;
+        cluster.wait_for_result(token).unwrap();
+        assert!(cluster.list_volumes().is_empty());
+        resolve_name(&mut cluster, 7).unwrap();
+        assert_witness_protects_name(&mut cluster, witness);
+        cluster.store_fault = StoreFault::None;
+        cluster.run_for(2 * CONVERGENCE_TIME);
+        assert_name_is_refused(&mut cluster, 2);
+    }
+}
+
+#[test]
+fn node_that_knows_only_the_abandonment_accepts_a_reported_successor() {
+    let mut cluster = Cluster::new(8);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    // A node whose catalog has no volume would copy that of a peer.
+    cluster.create_volume(0, "other", &NEW_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(OLD_HOSTS);
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    cluster.run_for(from_secs(5));
+    cluster.kill_host(7);
+    cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    assert_witness_protects_name(&mut cluster, 0);
+    cluster.start_host(7);
+    cluster.run_for(from_secs(10));
+    assert_name_is_refused(&mut cluster, 7);
+}
+
+#[test]
+fn former_owner_regains_a_free_name() {
+    let mut cluster = Cluster::new(7);
+    recover_and_free_name(&mut cluster);
+    cluster.start_hosts(2..4);
+    cluster.run_for(CONVERGENCE_TIME);
+    let volume = cluster.list_volumes()["disk"].volume;
+    cluster.store_fault = StoreFault::Down;
+    for index in 0..7 {
+        assert!(!cluster.get_catalog(index).has_lost_name("disk", volume));
+        assert_eq!(resolve_name(&mut cluster, index), Ok(volume));
+    }
+}

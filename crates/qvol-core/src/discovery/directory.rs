@@ -6,10 +6,12 @@ use std::{
     sync::Arc,
 };
 
-use crate::{CatalogCopy, HostInfo, NodeId, VolumeId, VolumeLocation};
+use crate::{CatalogCopy, HostInfo, NodeId, VolumeConfig, VolumeId, VolumeLocation};
 
 /// Further successors are dropped.
 const MAX_SUCCESSOR_COUNT: usize = 1 << 16;
+/// Further orphaned rivals are dropped.
+const MAX_ORPHANED_RIVAL_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Directory {
@@ -106,6 +108,15 @@ impl Directory {
         let CatalogCopy { volumes, rivals, abandoned_volumes, .. } = catalog;
         let own = &mut self.catalog;
         self.has_changed |= volumes != own.volumes || rivals != own.rivals;
+        for (name, old_rivals) in own.rivals.iter() {
+            // A record that keeps its volume drops a rival only after that rival's deletion.
+            if volumes.get(name).is_none_or(|listed| !own.is_listed(name, listed.volume)) {
+                let orphans = Arc::make_mut(&mut own.orphaned_rivals);
+                let free_count = MAX_ORPHANED_RIVAL_COUNT.saturating_sub(orphans.len());
+                orphans
+                    .extend(old_rivals.iter().take(free_count).map(|it| (it.volume, name.clone())));
+            }
+        }
         (own.volumes, own.rivals) = (volumes, rivals);
         for (volume, name) in abandoned_volumes.iter() {
             if !own.abandoned_volumes.contains_key(volume) {
@@ -115,15 +126,51 @@ impl Directory {
         }
         if !own.successors.is_empty() {
             let former = BTreeSet::from_iter(own.list_former_owners().map(|(volume, _)| volume));
-            self.remove_successors(|old, new| former.contains(&old) || former.contains(&new));
+            let replaced = own
+                .list_former_owners()
+                .filter(|(volume, name)| own.find_listed_successor(name, *volume).is_some());
+            let replaced = BTreeSet::from_iter(replaced.map(|(volume, _)| volume));
+            self.remove_successors(|old, new| replaced.contains(&old) || former.contains(&new));
         }
     }
 
-    /// Records a peer's report that `successor` has taken `name` from `volume`. What this node has
-    /// read from the store about either takes precedence.
+    /// As [`Self::set_volumes`]. Only the store returns a name to a former owner, because a peer's
+    /// listing may predate the loss of that name.
+    pub fn set_stored_volumes(&mut self, catalog: CatalogCopy) {
+        let regained = self
+            .catalog
+            .list_former_owners()
+            .filter(|(volume, name)| catalog.is_listed(name, *volume));
+        let regained = BTreeSet::from_iter(regained.map(|(volume, _)| volume));
+        self.remove_successors(|old, _| regained.contains(&old));
+        self.set_volumes(catalog);
+        let own = &mut self.catalog;
+        for volume in own.rivals.values().flatten().map(|rival| &rival.volume).chain(&regained) {
+            if own.orphaned_rivals.contains_key(volume) {
+                Arc::make_mut(&mut own.orphaned_rivals).remove(volume);
+                self.has_changed = true;
+            }
+        }
+    }
+
+    /// Records the serving volume of `config` as the successor of its name's former owners, if that
+    /// name is not listed. A store outage can delay the first record of a volume that is in use.
+    pub fn record_serving_volume(&mut self, config: &VolumeConfig) {
+        if !self.catalog.volumes.contains_key(&config.name) {
+            let former =
+                self.catalog.list_former_owners().filter(|(_, name)| **name == config.name);
+            for volume in Vec::from_iter(former.map(|(volume, _)| volume)) {
+                self.record_successor(&config.name, volume, &config.into());
+            }
+        }
+    }
+
+    /// Records that `successor` has taken `name` from `volume`, unless the store has shown another
+    /// successor, or that `successor` has lost the name too.
     pub fn record_successor(&mut self, name: &str, volume: VolumeId, successor: &VolumeLocation) {
         let catalog = &mut self.catalog;
-        if [volume, successor.volume].iter().all(|it| !catalog.has_lost_name(name, *it))
+        if catalog.find_listed_successor(name, volume).is_none()
+            && !catalog.has_lost_name(name, successor.volume)
             && volume != successor.volume
             && catalog.successors.get(&volume) != Some(successor)
             && catalog.successors.len() < MAX_SUCCESSOR_COUNT

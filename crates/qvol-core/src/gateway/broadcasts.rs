@@ -124,7 +124,7 @@ impl Gateway {
         let catalog = self.context.directory.get_catalog();
         let former_owner = catalog.list_former_owners().find(|(it, _)| *it == volume);
         if let Some((_, name)) = former_owner
-            && let Some(successor) = catalog.find_listed_successor(name, volume)
+            && let Some(successor) = catalog.find_successor(name, volume)
         {
             let result = self.describe_location(name, successor.clone());
             self.context.send(to, Message::SearchResult(Box::new(result)));
@@ -136,7 +136,7 @@ impl Gateway {
         let predecessors = catalog.list_former_owners().filter(|(volume, former_name)| {
             *former_name == name
                 && catalog
-                    .find_listed_successor(name, *volume)
+                    .find_successor(name, *volume)
                     .is_some_and(|it| it.volume == location.volume)
         });
         SearchResult {

@@ -256,6 +256,10 @@ impl Gateway {
             for connection in self.frontend.handle_deletion(context, volume) {
                 self.start_connection_lookup(connection);
             }
+        } else if location.has_controller
+            && context.routes.get(volume).is_some_and(|it| !it.is_deleted)
+        {
+            context.directory.record_serving_volume(&location.config);
         }
         if is_news {
             self.frontend.mark_dirty(volume);

@@ -20,7 +20,7 @@ the client's kernel answers one in 500 ms. `writer_timeout` now counts from the 
 
 **Cost.** A dead TCP writer is displaced up to 1 s later. The node reads `TCP_INFO` of each TCP connection about once a second.
 
-**Not covered.** A client with a closed window gets only a window probe every 2.5 s. With packet loss it is still fenced: [bug-fence-timing.md](bug-fence-timing.md).
+**Not covered.** A client with a closed window gets only a window probe every 2.5 s. With packet loss it was still fenced, until [bug-fence-timing.md](bug-fence-timing.md).
 
 **Test.** `migration_faults.idle_tcp_guests_with_packet_loss.lossy` and both variants of `tcp_guest_with_periodic_packet_loss`, whose loss is not random,
 failed before the fix. Each passed 13 of 13 runs with it.

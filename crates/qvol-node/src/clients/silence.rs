@@ -16,7 +16,11 @@ const MAX_UNANSWERED_KEEPALIVE_COUNT: u8 = 12;
 /// Frees a silent connection. Its client keeps the writer role, and may reconnect.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The kernel closes a connection after 15 unanswered window probes, which must outlast `CLOSE_TIMEOUT`.
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(2500);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// For the first [`SILENT_WINDOW_PROBE_COUNT`] window probes. It is the shortest that Linux allows.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// At 10% packet loss, fewer unanswered window probes in a row are common.
+const SILENT_WINDOW_PROBE_COUNT: u8 = 8;
 /// For a connection whose state may change at any moment.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Batches the checks of many connections, and so delays a keepalive retry.
@@ -35,6 +39,8 @@ pub struct SilenceMonitor {
     is_silent: bool,
     /// The client reads nothing, and its kernel answers.
     is_paused: bool,
+    /// [`MIN_PROBE_INTERVAL`] is set, which needs Linux 6.15.
+    has_min_probe_interval: bool,
     next_check_time: Duration,
 }
 
@@ -58,8 +64,18 @@ impl SilenceMonitor {
         let info = read_tcp_info(&socket).ok()?;
         let quiet_time =
             Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
-        // A closed window is probed at growing intervals, and one probe may still be on its way.
-        let is_unanswered = info.tcpi_probes >= 2 || info.tcpi_retransmits >= 1;
+        let needs_min_interval = info.tcpi_backoff > 0
+            && info.tcpi_retransmits == 0
+            && info.tcpi_probes < SILENT_WINDOW_PROBE_COUNT;
+        let interval = if needs_min_interval { MIN_PROBE_INTERVAL } else { MAX_PROBE_INTERVAL };
+        if self.has_min_probe_interval != needs_min_interval
+            && limit_retransmit_interval(&socket, interval).is_ok()
+        {
+            self.has_min_probe_interval = needs_min_interval;
+        }
+        // One probe may still be on its way.
+        let is_unanswered =
+            (info.tcpi_probes >= 2 && !self.has_min_probe_interval) || info.tcpi_retransmits >= 1;
         // The client may have had nothing to answer before the first keepalive.
         let timeout = timeout + KEEPALIVE_INTERVAL;
         // Before Linux 6.15 the next of those may be minutes away.

@@ -15,7 +15,7 @@
 
 **Cost.** The successor's own destination is fenced if it is connected when a returning node reports the old guest's exit. That window is the whole migration. [bug-fence-timing.md](bug-fence-timing.md) has this and two more regressions. The wire format has one more value of `ClientState`.
 
-**Still open.** No fix was tried for these, which are expected failures.
+**Left open.** [bug-fence-inheritance-rule.md](bug-fence-inheritance-rule.md) replaces the 6 s, fixes the first two and `migrated`, and explains the rest.
 
 - `partition_ends_after_fenced_guest_has_migrated.tcp_killed`. Nothing ends that fence, and the frontend's answer looks like that of a host which has rebooted.
 - `resumed_source_migrates_after_destination_died.early_destination`. It looks like a migration from the first destination, beside a source that lingers.

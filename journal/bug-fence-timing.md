@@ -18,9 +18,19 @@ The cases are in `fence_timing`, unless another file is named. The counts are th
 
 The same test found that no unit test of `recent_writes.rs` failed without `clean.since_sequence <= proven_sequence`. `evicted_write_stays_a_conflict_until_the_proof` does.
 
-## Open
+## Paused TCP writers
 
-Each is an expected failure. The causes come from reading. No fix was tried, for lack of time to test a change of the controller's rules.
+The last row of the next table is fixed. A closed window is probed every second, and silence needs eight unanswered probes. Later ones are 3 s apart, so that the
+kernel's limit of 15 still outlasts 30 s.
+
+**Tried.** `probe_machine` while a window probe is unanswered. The case passed, but `client_limits.tcp_writer_dies_while_paused` took 16.9 s: an address can answer
+while the connection is dead, as a NAT gateway's does.
+
+**Cost.** A dead writer with unread replies is displaced after about 8 s instead of 5 s.
+
+## Left open at first
+
+[bug-fence-inheritance-rule.md](bug-fence-inheritance-rule.md) has what became of the other rows.
 
 | Symptom | Failed runs | Cause | Possible fix | Case |
 |---|---|---|---|---|

@@ -82,7 +82,7 @@ pub use protocol::message::{
 pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::{
-    Claim, ClientFloor, ConnectionNumber, Departure, Fence, FenceKind, MAX_FENCE_COUNT,
+    Claim, ClientFloor, ConnectionNumber, Departure, Exemption, Fence, FenceKind, MAX_FENCE_COUNT,
     MissedWriters, Reader, Writer,
 };
 pub use selector::VolumeSelector;

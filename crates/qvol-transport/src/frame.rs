@@ -13,7 +13,7 @@ use crate::error::ConnectionError;
 
 /// Postcard is positional, so raise this with any change to [`Hello`] or to a message other than a
 /// new last variant.
-pub const WIRE_VERSION: u32 = 3;
+pub const WIRE_VERSION: u32 = 4;
 const HEADER_BYTES: usize = 4;
 
 /// Sent by the dialer, and answered by the acceptor once it admits the dialer.

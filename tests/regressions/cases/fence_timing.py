@@ -32,7 +32,7 @@ def check_write_succeeds(cluster, guest):
 
 @register_case()
 def fenced_guest_migrates_during_short_partition():
-    """The partition is shorter than OBSERVATION_TIMEOUT."""
+    """The controller has heard of the source about 4 s before it learns of its exit."""
     cluster = start_cluster()
     group_id = restart_with_own_group(cluster, "node4")
     restart_with_own_boot_id(cluster, "node4")

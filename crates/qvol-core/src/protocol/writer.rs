@@ -1,6 +1,6 @@
 //! The writer and the fenced clients as a config records them, and what frontends ask about them.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -100,6 +100,25 @@ pub struct Fence {
     /// Nobody has held the role since, so the guest's cache is not outdated yet.
     #[serde(default)]
     pub is_current: bool,
+    /// A fence with an exemption is of the kind `WritesOnly`.
+    #[serde(default)]
+    pub exemption: Exemption,
+    /// Its frontend has no sign of the client, so a target that connects now does not come from it.
+    #[serde(default)]
+    pub is_unseen: bool,
+}
+
+/// What lifts an inherited fence whose client may equally be the writer's own target. The strictest is first.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Exemption {
+    #[default]
+    None,
+    /// A writer with the client's ID sends NBD_CMD_DISC.
+    WriterDisconnects,
+    /// It does that, or is connected and idle after the client's claim.
+    WriterYields,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,6 +135,19 @@ pub enum FenceKind {
 }
 
 impl Fence {
+    /// For a former writer whose connections are unknown.
+    fn new(client: ClientId, attachment: Option<AttachmentId>) -> Self {
+        Self {
+            client,
+            attachment,
+            connections: Self::NO_CONNECTIONS,
+            kind: FenceKind::Displaced,
+            is_current: false,
+            exemption: Exemption::None,
+            is_unseen: false,
+        }
+    }
+
     /// Whether the client's requests fail.
     pub fn is_in_effect(&self) -> bool {
         match self.kind {
@@ -147,13 +179,7 @@ pub(crate) fn deserialize_fences<'de, D: Deserializer<'de>>(
     }
     let convert_fence = |stored| match stored {
         StoredFence::Fence(fence) => fence,
-        StoredFence::Client(client) => Fence {
-            client,
-            attachment: None,
-            connections: Fence::NO_CONNECTIONS,
-            kind: FenceKind::Displaced,
-            is_current: false,
-        },
+        StoredFence::Client(client) => Fence::new(client, None),
     };
     Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_fence).collect())
 }
@@ -185,6 +211,8 @@ pub struct Departure {
     pub connection: ConnectionNumber,
     /// The client sent NBD_CMD_DISC on a connection that held the role.
     pub is_writer_disconnect: bool,
+    /// A lower bound of the time since the close.
+    pub age: Duration,
 }
 
 impl Departure {
@@ -326,6 +354,7 @@ impl VolumeConfig {
         (self.client_floors, self.readers) = Default::default();
         for fence in &mut self.fenced_clients {
             (fence.connections, fence.is_current) = (Fence::NO_CONNECTIONS, false);
+            fence.exemption = Exemption::None;
         }
     }
 
@@ -349,13 +378,7 @@ impl VolumeConfig {
         for client in &missed.clients {
             let is_writer = self.writer.as_ref().is_some_and(|writer| writer.has_client(client));
             if !is_writer && self.find_fence(client).is_none() {
-                self.fenced_clients.push(Fence {
-                    client: client.clone(),
-                    attachment: Some(attachment),
-                    connections: Fence::NO_CONNECTIONS,
-                    kind: FenceKind::Displaced,
-                    is_current: false,
-                });
+                self.fenced_clients.push(Fence::new(client.clone(), Some(attachment)));
             }
         }
     }
@@ -370,11 +393,9 @@ impl VolumeConfig {
         let Some(writer) = self.writer.take() else { return Vec::new() };
         let (kept, displaced): (Vec<_>, Vec<_>) = writer.clients.into_iter().partition(is_kept);
         self.fenced_clients.extend(displaced.into_iter().map(|client| Fence {
-            client,
-            attachment: Some(writer.attachment),
             connections: writer.connection..=last_connection,
-            kind: FenceKind::Displaced,
             is_current: true,
+            ..Fence::new(client, Some(writer.attachment))
         }));
         kept
     }
@@ -420,7 +441,12 @@ mod tests {
 
     fn build_disconnect(client: &str) -> Departure {
         let connection = ConnectionNumber { epoch: Epoch::default(), counter: 1 };
-        Departure { client: client.parse().unwrap(), connection, is_writer_disconnect: true }
+        Departure {
+            client: client.parse().unwrap(),
+            connection,
+            is_writer_disconnect: true,
+            age: Duration::ZERO,
+        }
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! The role and a fence follow a guest to the target of its migration.
 
-use qvol_core::Origin;
+use qvol_core::{CommandAction, Origin};
 use qvol_sim::ClientIdentity;
 
-use crate::{cluster::*, writer_role::*};
+use crate::{cluster::*, commands::run_command, writer_role::*};
 
 fn build_qemu(node: NodeIndex, origin: Origin) -> ClientIdentity {
     ClientIdentity { origin, ..build_local_guest(1, node) }
@@ -301,5 +301,130 @@ fn a_target_inherits_no_fence_of_an_observed_source_that_exited_before_it_connec
         cluster.run_for(TIMEOUT);
         cluster.disconnect_client(successor);
         cluster.write(target, X);
+    });
+}
+
+#[test]
+fn a_read_before_the_source_disconnects_confirms_the_role_of_its_target() {
+    run_scenario_with(build_options(), |cluster| {
+        let source = start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+        let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+        cluster.read(target, Z);
+        cluster.disconnect_client(source);
+        cluster.run_for(PROMPT);
+        let second = connect_as(cluster, C, build_qemu(C, Origin::ColdStart));
+        check_write_is_refused(cluster, second);
+        cluster.write(target, X);
+    });
+}
+
+fn isolate_node(cluster: &mut Cluster, node: NodeIndex) {
+    let others = Vec::from_iter(cluster.list_nodes().filter(|other| *other != node));
+    cluster.partition(&[node], &others);
+}
+
+/// Returns the fenced guest on the partitioned node D, and its successor. With `is_reboot`, D
+/// reports another boot id than the guest's once the partition ends.
+fn displace_unreachable_guest(
+    cluster: &mut Cluster,
+    is_reboot: bool,
+) -> (ClientIndex, ClientIndex) {
+    let machine = if is_reboot { 10 } else { D };
+    let guest = start_writer(cluster, D, build_qemu(machine, Origin::ColdStart));
+    isolate_node(cluster, D);
+    (guest, start_writer(cluster, A, build_qemu(A, Origin::ColdStart)))
+}
+
+#[test]
+fn a_source_that_disconnects_in_a_partition_fences_only_an_earlier_target() {
+    for is_target_earlier in [true, false] {
+        run_scenario_with(build_options(), |cluster| {
+            let (source, successor) = displace_unreachable_guest(cluster, false);
+            if !is_target_earlier {
+                cluster.disconnect_client(source);
+                cluster.run_for(from_millis(3000));
+            }
+            let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+            if is_target_earlier {
+                cluster.disconnect_client(source);
+            }
+            cluster.run_for(from_millis(3000));
+            cluster.remove_all_rules();
+            cluster.run_for(TIMEOUT);
+            cluster.disconnect_client(successor);
+            match is_target_earlier {
+                true => check_write_is_refused(cluster, target),
+                false => _ = cluster.write(target, X),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_target_from_before_a_reboot_or_an_unfence_gets_the_role_only_from_a_writer_that_disconnects() {
+    for (is_reboot, is_successors_target) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        run_scenario_with(build_options(), |cluster| {
+            let (source, successor) = displace_unreachable_guest(cluster, is_reboot);
+            let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+            cluster.read(target, Z);
+            let source_id = cluster.get_client_id(source);
+            cluster.remove_client(source);
+            if !is_reboot {
+                run_command(cluster, A, CommandAction::Unfence(vec![source_id]));
+            }
+            cluster.remove_all_rules();
+            cluster.run_for(TIMEOUT);
+            if is_successors_target {
+                cluster.disconnect_client(successor);
+                assert!(cluster.time_write(target, X) < PROMPT);
+            } else {
+                check_write_is_refused(cluster, target);
+                cluster.write(successor, X);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_fence_from_before_a_reboot_hinders_no_target_during_a_later_outage() {
+    run_scenario_with(build_options(), |cluster| {
+        let (source, _) = displace_unreachable_guest(cluster, true);
+        cluster.remove_client(source);
+        cluster.remove_all_rules();
+        cluster.run_for(TIMEOUT);
+        cluster.crash(D);
+        let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+        assert!(write_with_resends(cluster, target, X).1 < PROMPT);
+    });
+}
+
+#[test]
+fn a_resumed_source_passes_its_fence_to_a_target_that_connected_before_the_first_died() {
+    for is_host_crash in [false, true] {
+        run_scenario_with(build_options(), |cluster| {
+            let source = start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+            let first_target = start_writer(cluster, D, build_qemu(D, Origin::Migration));
+            let second_target = connect_as(cluster, C, build_qemu(C, Origin::Migration));
+            if is_host_crash {
+                cluster.crash(D);
+            }
+            cluster.remove_client(first_target);
+            cluster.run_for(from_millis(100));
+            cluster.disconnect_client(source);
+            check_write_is_refused(cluster, second_target);
+        });
+    }
+}
+
+#[test]
+fn a_guest_migrates_repeatedly_while_every_source_stays_connected() {
+    run_scenario_with(build_options(), |cluster| {
+        start_writer(cluster, A, build_qemu(A, Origin::ColdStart));
+        for node in [B, C, D] {
+            start_writer(cluster, node, build_qemu(node, Origin::Migration));
+        }
+        cluster.check_no_request_failed();
     });
 }

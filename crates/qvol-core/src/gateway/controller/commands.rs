@@ -91,7 +91,9 @@ fn apply_action(
             let change = plan_handover(context, config, role, sessions, *to, client.as_ref())?;
             Ok(change.and_then(|change| change.apply_to(draft)))
         }
-        CommandAction::Unfence(clients) => Ok(role.plan_unfence(config, clients)?.apply_to(draft)),
+        CommandAction::Unfence(clients) => {
+            Ok(role.plan_unfence(context, config, sessions, clients)?.apply_to(draft))
+        }
         CommandAction::SetLimits(change) => {
             draft.limits = change.apply_to(config.limits)?;
             Ok(Some(format!("set the limits: {}", draft.limits)))

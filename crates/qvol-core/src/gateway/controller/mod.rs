@@ -402,7 +402,9 @@ impl Controller {
         }
         let inheritance = plan_missed_fences(config, attachment, report)
             .or_else(|| self.role.plan_inheritance(context, config, &self.sessions, &[]));
-        for token in report.unnumbered_connections.iter().filter(|_| inheritance.is_none()) {
+        self.role.arrivals.record_report(context, config, &self.sessions, report);
+        let must_wait = inheritance.is_some() || self.role.arrivals.must_wait(context, report);
+        for token in report.unnumbered_connections.iter().filter(|_| !must_wait) {
             let request_round = || self.confirmations.request_round();
             self.role.numbering.add_handshake(attachment, *token, request_round);
         }

@@ -131,6 +131,10 @@ impl Sessions {
         })
     }
 
+    pub fn has_live_client(&self, now: Duration, client: &ClientId) -> bool {
+        self.list_live_clients(now).any(|(.., it)| it.client.may_be(client))
+    }
+
     pub fn list_frontends(&self) -> Vec<NodeId> {
         let mut frontends = Vec::from_iter(self.list_open().map(|attachment| attachment.frontend));
         frontends.dedup();

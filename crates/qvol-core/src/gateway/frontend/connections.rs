@@ -53,7 +53,7 @@ struct Connection {
     has_read: bool,
     /// A QEMU with `-incoming` that has the role provisionally.
     is_appointed: bool,
-    /// It has read past offset 0 since, so its guest has arrived, and it claims the role.
+    /// It has read past offset 0. If it `is_appointed`, it then claims the role.
     has_guest_arrived: bool,
     has_sent_write: bool,
     /// See [`ConnectedClient::needs_record`].
@@ -265,7 +265,8 @@ impl Connections {
         };
         if is_departure {
             let is_writer_disconnect = is_disconnect && has_held_role;
-            let departure = Departure { client, connection: number, is_writer_disconnect };
+            let departure =
+                Departure { client, connection: number, is_writer_disconnect, age: Duration::ZERO };
             self.departures.push(PendingDeparture {
                 departure,
                 closed_at: now,
@@ -377,9 +378,8 @@ impl Connections {
         connection.has_sent_write |= is_write;
         // QEMU reads sector 0 while it starts, which can be seconds after its handshake.
         let may_be_startup_read = matches!(request, IoRequest::Read { offset: 0, .. });
-        connection.has_guest_arrived |=
-            connection.is_appointed && !is_write && !may_be_startup_read;
-        self.is_changed |= connection.has_guest_arrived;
+        connection.has_guest_arrived |= !is_write && !may_be_startup_read;
+        self.is_changed |= connection.is_appointed && connection.has_guest_arrived;
         if !is_write && !std::mem::replace(&mut connection.has_read, true) {
             connection.needs_record |= connection.client.has_id();
             self.is_changed = true;
@@ -506,7 +506,6 @@ impl Connections {
                     .writer
                     .as_ref()
                     .is_some_and(|it| it.is_provisional && it.has_client(client));
-            connection.has_guest_arrived &= connection.is_appointed;
             let is_fenced = config.is_fenced(&connection.client);
             let mut access = connection.compute_access(view, is_fenced);
             if access == Access::Write && is_leaving(&self.departures, &connection.client) {
@@ -582,6 +581,9 @@ impl Connections {
             if pending.has_claim && !has_status {
                 pending.closed_at = now;
             }
+            // In whole seconds, because each change sends a report.
+            let age = Duration::from_secs(now.saturating_sub(pending.closed_at).as_secs());
+            self.is_changed |= std::mem::replace(&mut pending.departure.age, age) != age;
             let is_lost = || {
                 pending.departure.client.has_id()
                     && pending.is_contradicted(&self.connections, view)
@@ -679,7 +681,8 @@ impl Connections {
                 && connection.probe.allows_claim()
                 && (!connection.is_silent || connection.is_finishing_writes)
                 && !is_leaving(&self.departures, client)
-                && (queue.has_writes(*id) || connection.has_guest_arrived)
+                && (queue.has_writes(*id)
+                    || (connection.is_appointed && connection.has_guest_arrived))
             {
                 let may_be_rival = connection.may_be_rival;
                 report.claims.push(Claim {

@@ -168,11 +168,11 @@ impl Frontend {
         let ClientCheck { next_hop, address, clients } = check;
         // The kernel's NBD client keeps the socket of a process that has exited.
         let attachment = self.attachments.get(&address.volume);
-        // An answer that overtook a TCP client's departure would let its migration's target write.
+        // An answer must not overtake a departure, which tells who inherits the client's fence.
         let is_connected = |client: &ClientId| {
             attachment.is_some_and(|it| {
                 it.connections.has_client(client)
-                    || (client.is_remote() && it.is_client_leaving(client))
+                    || (client.has_id() && it.is_client_leaving(client))
             })
         };
         let unconnected = clients.iter().filter(|client| !is_connected(client));

@@ -1,11 +1,13 @@
 //! Makes the role and a fence follow a guest that migrates. Its target is another client with its ID.
-
-use std::collections::BTreeSet;
+//!
+//! A possible target inherits a fence unless the fenced client is known to have ended before the target
+//! connected. Where the writer's own migration gives the same evidence without a further fault, the
+//! inherited fence has an [`Exemption`].
 
 use super::{RoleChange, Successor, is_observable};
 use crate::{
-    AttachmentId, Claim, ClientId, ConnectionNumber, Epoch, Fence, FenceKind, MAX_COUNTER,
-    MAX_FENCE_COUNT, MachineId, NodeId, Origin, Reader, VolumeConfig, context::Context,
+    AttachmentId, Claim, ClientId, ConnectionNumber, Epoch, Exemption, Fence, FenceKind,
+    MAX_COUNTER, MAX_FENCE_COUNT, MachineId, Origin, Reader, VolumeConfig, context::Context,
     gateway::controller::sessions::Sessions,
 };
 
@@ -14,10 +16,12 @@ pub(super) fn find_migration_target<'a>(
     config: &'a VolumeConfig,
     draft: &VolumeConfig,
     sessions: &'a Sessions,
+    has_disconnected: bool,
 ) -> Option<Successor<'a>> {
+    let is_lifted = |fence: &Fence| has_disconnected && fence.exemption != Exemption::None;
     let is_target = |client: &ClientId| {
         config.list_writing_clients().iter().any(|it| client.may_be_target_of(it))
-            && config.find_fence(client).or(draft.find_fence(client)).is_none()
+            && draft.find_fence(client).map_or(config.find_fence(client).is_none(), is_lifted)
     };
     let targets = sessions.list_reports().flat_map(|(attachment, report)| {
         let waiting = report
@@ -41,39 +45,54 @@ pub(super) fn find_migration_target<'a>(
     Some(Successor::Client { client, attachment, machine, connection })
 }
 
-/// Whether `client` may have migrated from a fenced guest on which no frontend in `answers` has reported.
-pub(super) fn has_unverified_source(
-    config: &VolumeConfig,
-    client: &ClientId,
-    answers: &BTreeSet<NodeId>,
-) -> bool {
-    config.fenced_clients.iter().any(|fence| {
-        is_source(config.list_writing_clients(), fence, client)
-            && !fence.is_current
-            && is_observable(&fence.client)
-            && fence.attachment.is_some_and(|it| !answers.contains(&it.frontend))
-    })
+/// Whether the frontend of `fence` has yet to report the end of its client.
+fn may_be_running(fence: &Fence) -> bool {
+    !fence.is_unseen && fence.attachment.is_some() && is_observable(&fence.client)
 }
 
-/// Whether `target` would inherit `fence` if its client were alive.
-fn is_source(live_writers: &[ClientId], fence: &Fence, target: &ClientId) -> bool {
-    // If its target has died, a source can be resumed, and can migrate again.
-    let is_guest_writing = || {
-        let mut writers = live_writers.iter();
-        writers.any(|it| it.get_origin() == Origin::Migration && it.shares_id_with(target))
-    };
-    target.may_be_target_of(&fence.client)
-        && !(fence.kind == FenceKind::Migrated && is_guest_writing())
+/// Whether `client` would inherit a fence if a frontend reported that its client runs.
+pub(super) fn may_inherit_later(config: &VolumeConfig, client: &ClientId) -> bool {
+    let target = Target { client, attachment: Default::default(), connection: Default::default() };
+    let select_source = |fence: &Fence| may_be_running(fence).then_some(Exemption::None);
+    build_inherited_fence(config, config.list_writing_clients(), &target, select_source).is_some()
 }
 
-/// Fences a claimant whose source stays unverified.
+/// Returns the strictest exemption among the fence of `claimant` and those that it may yet inherit.
+pub(super) fn find_exemption(config: &VolumeConfig, claimant: &ClientId) -> Option<Exemption> {
+    let outdated = config.fenced_clients.iter().filter(|fence| !fence.is_current);
+    let exemptions = outdated.filter_map(|fence| {
+        if fence.client.may_be(claimant) {
+            return Some(fence.exemption);
+        }
+        let exemption = derive_exemption(config.list_writing_clients(), fence, claimant)?;
+        may_be_running(fence).then_some(exemption.max(Exemption::WriterDisconnects))
+    });
+    exemptions.min()
+}
+
+/// Returns the exemption with which `target` inherits `fence` from a live client, if it inherits it.
+fn derive_exemption(
+    live_writers: &[ClientId],
+    fence: &Fence,
+    target: &ClientId,
+) -> Option<Exemption> {
+    let is_incoming = |client: &ClientId| client.get_origin() == Origin::Migration;
+    if !target.may_be_target_of(&fence.client) {
+        None
+    } else if fence.kind == FenceKind::Migrated
+        && live_writers.iter().any(|it| is_incoming(it) && it.shares_id_with(target))
+    {
+        // If its first target dies, a source can be resumed, and can migrate again.
+        is_incoming(target).then_some(Exemption::WriterYields)
+    } else {
+        Some(fence.exemption)
+    }
+}
+
+/// Fences a claimant whose exemption has not applied in time.
 pub(super) fn fence_claimant(draft: &mut VolumeConfig, claim: &Claim, attachment: AttachmentId) {
     let target = Target { client: &claim.client, attachment, connection: claim.connection };
-    if let Some(fence) =
-        build_inherited_fence(draft, draft.list_writing_clients(), &target, |_| true)
-    {
-        add_fence(draft, fence);
-    }
+    add_fence(draft, target.build_fence(false, Exemption::None));
 }
 
 /// A client that is not the writer, and could be the target of a migration.
@@ -82,6 +101,24 @@ struct Target<'a> {
     attachment: AttachmentId,
     /// NBD_CMD_DISC on an earlier connection can be a delayed request of another process.
     connection: ConnectionNumber,
+}
+
+impl Target<'_> {
+    fn build_fence(&self, is_current: bool, exemption: Exemption) -> Fence {
+        let epoch = Epoch { number: MAX_COUNTER, ..Epoch::default() };
+        Fence {
+            client: self.client.clone(),
+            attachment: Some(self.attachment),
+            connections: self.connection..=ConnectionNumber { epoch, counter: 0 },
+            kind: match exemption {
+                Exemption::None => FenceKind::Inherited,
+                _ => FenceKind::WritesOnly,
+            },
+            is_current,
+            exemption,
+            is_unseen: false,
+        }
+    }
 }
 
 /// `last_number` is the last that was issued.
@@ -106,35 +143,37 @@ fn list_recorded_targets(config: &VolumeConfig) -> impl Iterator<Item = Target<'
     })
 }
 
-/// Returns the fence that `target` lacks in `config`, if it may have migrated from a fenced client for
-/// which `is_alive` holds.
+/// Returns the fence that `target` lacks in `config`. `select_source` returns the strictest exemption
+/// with which a fence passes on, or nothing if `target` cannot have migrated from its client.
 fn build_inherited_fence(
     config: &VolumeConfig,
     live_writers: &[ClientId],
-    &Target { client, attachment, connection }: &Target<'_>,
-    is_alive: impl Fn(&ClientId) -> bool,
+    target: &Target<'_>,
+    select_source: impl Fn(&Fence) -> Option<Exemption>,
 ) -> Option<Fence> {
+    let client = target.client;
     if !client.has_id() || config.writer.as_ref().is_some_and(|it| it.has_client(client)) {
         return None;
     }
-    let sources = (config.fenced_clients.iter())
-        .filter(|fence| is_source(live_writers, fence, client) && is_alive(&fence.client));
-    let is_current = sources.map(|fence| fence.is_current).min()?;
-    let epoch = Epoch { number: MAX_COUNTER, ..Epoch::default() };
-    let is_needed = config.find_fence(client).is_none_or(|own| own.is_current && !is_current);
-    is_needed.then(|| Fence {
-        client: client.clone(),
-        attachment: Some(attachment),
-        connections: connection..=ConnectionNumber { epoch, counter: 0 },
-        kind: FenceKind::Inherited,
-        is_current,
-    })
+    let sources = config.fenced_clients.iter().filter_map(|fence| {
+        let exemption = derive_exemption(live_writers, fence, client)?;
+        Some((fence.is_current, exemption.max(select_source(fence)?)))
+    });
+    let (is_current, exemption) =
+        sources.reduce(|first, second| (first.0 && second.0, first.1.min(second.1)))?;
+    let is_needed = (config.find_fence(client))
+        .is_none_or(|own| (own.is_current && !is_current) || exemption < own.exemption);
+    is_needed.then(|| target.build_fence(is_current, exemption))
 }
 
+/// A client that already has a fence keeps the stricter attributes of both.
 fn add_fence(draft: &mut VolumeConfig, fence: Fence) {
     let fences = &mut draft.fenced_clients;
     if let Some(own) = fences.iter_mut().find(|it| it.client.may_be(&fence.client)) {
         own.is_current &= fence.is_current;
+        if fence.exemption < own.exemption {
+            (own.kind, own.exemption) = (fence.kind, fence.exemption);
+        }
     } else if fences.len() < MAX_FENCE_COUNT {
         fences.push(fence);
     }
@@ -149,7 +188,9 @@ pub(super) fn fence_early_targets(
     sessions: &Sessions,
     last_number: ConnectionNumber,
 ) {
-    let is_displaced = |client: &ClientId| config.list_writing_clients().contains(client);
+    let is_displaced = |fence: &Fence| {
+        config.list_writing_clients().contains(&fence.client).then_some(Exemption::None)
+    };
     let recorded = list_recorded_targets(config);
     for target in list_connected_targets(context, sessions, last_number).chain(recorded) {
         if let Some(mut fence) =
@@ -163,27 +204,38 @@ pub(super) fn fence_early_targets(
     }
 }
 
-/// Passes on the fences of `config` that `draft` ends, unless `was_observed` holds for their client. It may
-/// have migrated before it left, while its frontend was cut off.
-pub(super) fn pass_on_ended_fences(
+/// Passes on the fences of `config` that `draft` ends or marks as unseen. Their clients may have migrated
+/// while their frontend was cut off. `select_ended` gets an ended fence and a target,
+/// and is otherwise as `select_source` of [`build_inherited_fence`].
+pub(super) fn pass_on_fences(
     context: &Context,
     config: &VolumeConfig,
     draft: &mut VolumeConfig,
     sessions: &Sessions,
-    was_observed: impl Fn(&ClientId) -> bool,
+    select_ended: impl Fn(&Fence, &ClientId) -> Option<Exemption>,
 ) {
+    if draft.fenced_clients == config.fenced_clients {
+        return;
+    }
     // No guest has migrated to a client that is still in its first handshake.
     let unnumbered = ConnectionNumber::default();
     let connected = list_connected_targets(context, sessions, unnumbered)
         .filter(|target| target.connection != unnumbered);
-    for target in connected.chain(list_recorded_targets(config)) {
-        let has_left = |client: &ClientId| {
-            config.find_fence(client).is_some() && draft.find_fence(client).is_none()
+    // The record of a reader that has left is removed by a later change.
+    let recorded = list_recorded_targets(config).filter(|target| {
+        let mut reports = sessions.list_reports().filter(|(id, _)| *id == target.attachment);
+        reports.all(|(_, report)| report.clients.iter().any(|it| it.client.may_be(target.client)))
+    });
+    for target in connected.chain(recorded) {
+        let select_source = |old: &Fence| match draft.find_fence(&old.client) {
+            None => select_ended(old, target.client),
+            Some(new) => (new.is_unseen && !old.is_unseen).then_some(Exemption::WriterDisconnects),
         };
-        let is_source = |client: &ClientId| has_left(client) && !was_observed(client);
+        let has_left =
+            config.find_fence(target.client).is_some() && draft.find_fence(target.client).is_none();
         let writers = config.list_writing_clients();
-        if !has_left(target.client)
-            && let Some(fence) = build_inherited_fence(config, writers, &target, is_source)
+        if !has_left
+            && let Some(fence) = build_inherited_fence(config, writers, &target, select_source)
         {
             add_fence(draft, fence);
         }
@@ -200,7 +252,7 @@ pub(super) fn plan_inherited_fences(
     live_writers: &[ClientId],
     last_number: ConnectionNumber,
 ) -> Option<RoleChange> {
-    let is_alive = |client: &ClientId| live_sources.contains(&client);
+    let is_alive = |fence: &Fence| live_sources.contains(&&fence.client).then_some(Exemption::None);
     let mut fences = list_connected_targets(context, sessions, last_number)
         .filter_map(|target| build_inherited_fence(config, live_writers, &target, is_alive))
         .peekable();

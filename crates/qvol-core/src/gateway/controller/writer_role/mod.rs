@@ -2,25 +2,24 @@
 //!
 //! Timers only decide when a writer is displaced. Fences and connection numbers make that safe at any time.
 
+mod arrivals;
 mod migration;
 mod numbering;
 mod presence;
 mod records;
 mod successor;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::time::Duration;
 
 use self::{
+    arrivals::Arrivals,
     migration::{
-        fence_claimant, fence_early_targets, find_migration_target, has_unverified_source,
-        pass_on_ended_fences, plan_inherited_fences,
+        fence_claimant, fence_early_targets, find_exemption, find_migration_target, pass_on_fences,
+        plan_inherited_fences,
     },
     numbering::Numbering,
     presence::Presence,
-    records::{has_reader_left, may_writer_return, update_sighting},
+    records::{has_reader_left, may_writer_return, update_fence_sighting, update_sighting},
 };
 pub(super) use self::{
     records::{plan_missed_fences, plan_records},
@@ -29,8 +28,8 @@ pub(super) use self::{
 use super::sessions::Sessions;
 use crate::{
     AbsentClients, AttachmentId, AttachmentReport, Claim, ClientId, ClientState, Departure, Epoch,
-    FenceKind, MAX_CLIENT_COUNT, MAX_FENCE_COUNT, MachineId, NodeId, Origin, VolumeConfig, Writer,
-    context::Context, flow::Backoff,
+    Exemption, Fence, FenceKind, MAX_CLIENT_COUNT, MAX_FENCE_COUNT, MachineId, NodeId, Origin,
+    VolumeConfig, Writer, context::Context, flow::Backoff, timing::READER_SETTLE_TIME,
 };
 
 /// How long `handover --to` reserves the role. If the target is absent nobody writes meanwhile, so
@@ -39,8 +38,6 @@ const RESERVATION_DURATION: Duration = Duration::from_secs(2);
 /// The longest intervals between checks for dead clients. A dead writer delays others; a fence does not.
 const WRITER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
-/// A live fenced client is observed more often than this, unless its frontend is unreachable.
-const OBSERVATION_TIMEOUT: Duration = Duration::from_secs(FENCE_CHECK_INTERVAL.as_secs() + 2);
 
 /// The next config, under the version of the current one.
 #[derive(Clone, Debug)]
@@ -87,14 +84,12 @@ impl Claimant<'_> {
 pub(super) struct WriterRole {
     pub numbering: Numbering,
     pub presence: Presence,
+    pub arrivals: Arrivals,
     /// The only frontend whose claims are granted, and until when.
     reservation: Option<(NodeId, Duration)>,
     check_backoff: Backoff,
-    /// The frontends of fences that have answered a check since `expedited_at`.
-    answers: BTreeSet<NodeId>,
+    /// When the clients or the claims of a frontend last changed.
     expedited_at: Duration,
-    /// When each fenced client was last known to be alive, and every connected target to have its fence.
-    observed_at: BTreeMap<ClientId, Duration>,
     has_logged_refusal: bool,
 }
 
@@ -103,11 +98,10 @@ impl WriterRole {
         Self {
             numbering: Numbering::new(epoch),
             presence: Presence::new(now, None),
+            arrivals: Arrivals::default(),
             reservation: None,
             check_backoff: Backoff::default(),
-            answers: BTreeSet::new(),
             expedited_at: now,
-            observed_at: BTreeMap::new(),
             has_logged_refusal: false,
         }
     }
@@ -124,7 +118,7 @@ impl WriterRole {
 
     /// See [`plan_inherited_fences`].
     pub fn plan_inheritance(
-        &mut self,
+        &self,
         context: &Context,
         config: &VolumeConfig,
         sessions: &Sessions,
@@ -132,21 +126,14 @@ impl WriterRole {
     ) -> Option<RoleChange> {
         let fenced = config.fenced_clients.iter().map(|fence| &fence.client);
         let alive = Vec::from_iter(fenced.filter(|client| {
-            let mut connected = sessions.list_live_clients(context.now);
             client.has_id()
                 && (running_clients.contains(client)
-                    || connected.any(|(.., it)| it.client.may_be(client)))
+                    || sessions.has_live_client(context.now, client))
         }));
         let is_silent = self.presence.is_silent(context);
         let live_writers = if is_silent { &[] } else { config.list_writing_clients() };
         let last_number = self.numbering.get_last_number();
-        let change =
-            plan_inherited_fences(context, config, sessions, &alive, live_writers, last_number);
-        self.observed_at.retain(|_, time| context.get_elapsed(*time) < OBSERVATION_TIMEOUT);
-        if change.is_none() {
-            self.observed_at.extend(alive.into_iter().map(|client| (client.clone(), context.now)));
-        }
-        change
+        plan_inherited_fences(context, config, sessions, &alive, live_writers, last_number)
     }
 
     /// Applies the departures and claims of a `report` that was made under `config`. Nothing is
@@ -168,14 +155,14 @@ impl WriterRole {
         for departure in &report.departures {
             is_changed |= self.apply_departure(&mut change.draft, attachment, departure);
         }
-        self.follow_migration(context, config, &mut change.draft, sessions);
+        self.follow_migration(context, config, &mut change.draft, sessions, &report.departures);
         let has_left = |client: &ClientId| {
             sessions.get_age(context, attachment) > context.settings.writer_timeout
                 && report.clients.iter().all(|it| it.is_silent || !it.client.may_be(client))
         };
         for claim in &report.claims {
             let claimant = Claimant { client: &claim.client, attachment, machine: report.machine };
-            if self.must_await_source(context, &change.draft, &claimant, sessions) {
+            if self.must_await_exemption(context, &change.draft, &claim.client) {
                 if context.get_elapsed(self.expedited_at) > context.settings.writer_wait / 2 {
                     fence_claimant(&mut change.draft, claim, attachment);
                     is_changed |= change.draft.fenced_clients != config.fenced_clients;
@@ -189,29 +176,29 @@ impl WriterRole {
         is_changed.then_some(change)
     }
 
-    /// Whether a migration's target may come from a fenced guest whose frontend is cut off. It then gets
-    /// the role only from a writer with its ID that leaves.
-    fn must_await_source(
+    /// Whether `client` may come from a fenced guest, and the writer has yet to show that it is its own target.
+    fn must_await_exemption(
         &self,
         context: &Context,
         config: &VolumeConfig,
-        &Claimant { client, .. }: &Claimant<'_>,
-        sessions: &Sessions,
+        client: &ClientId,
     ) -> bool {
         let writers = config.list_writing_clients();
         let is_beside_guest =
             writers.iter().any(|it| it.shares_id_with(client)) && !self.presence.is_silent(context);
+        // Any other client looks like the guest's restart after the death of its host.
         if writers.iter().any(|it| it.may_be(client))
             || !(client.get_origin() == Origin::Migration || is_beside_guest)
         {
             return false;
         }
-        // A connected source has passed its fence on already.
-        let mut answers = self.answers.clone();
-        answers.extend(
-            sessions.list_live_clients(context.now).map(|(attachment, ..)| attachment.frontend),
-        );
-        has_unverified_source(config, client, &answers)
+        match find_exemption(config, client) {
+            None | Some(Exemption::None) => false,
+            Some(Exemption::WriterDisconnects) => true,
+            Some(Exemption::WriterYields) => {
+                !(is_beside_guest && self.presence.is_connected_after(self.expedited_at))
+            }
+        }
     }
 
     fn apply_departure(
@@ -252,6 +239,7 @@ impl WriterRole {
         }
         if let Some(fence) = draft.fenced_clients.iter_mut().find(|it| it.client.may_be(client))
             && !fence.is_current
+            && fence.exemption == Exemption::None
         {
             fence.kind = FenceKind::Inherited;
             return true;
@@ -360,7 +348,7 @@ impl WriterRole {
 
     /// Makes [`Self::list_due_checks`] return its clients at once.
     pub fn expedite_checks(&mut self, now: Duration) {
-        (self.answers, self.expedited_at) = (BTreeSet::new(), now);
+        self.expedited_at = now;
         self.check_backoff.reset();
     }
 
@@ -413,17 +401,6 @@ impl WriterRole {
         {
             self.presence.record_expected_return(context.now);
         }
-        // The change that passes its fence on may not be proposed yet.
-        let has_exited_source = (absent.states.iter())
-            .any(|(client, state)| *state == ClientState::Exited && config.is_fenced(client));
-        if !has_exited_source
-            && config
-                .fenced_clients
-                .iter()
-                .any(|fence| fence.attachment.is_some_and(|it| it.frontend == frontend))
-        {
-            self.answers.insert(frontend);
-        }
         let running = absent.states.iter().filter(|(_, state)| *state == ClientState::Running);
         let running = Vec::from_iter(running.map(|(client, _)| client));
         if let change @ Some(_) = self.plan_inheritance(context, config, sessions, &running) {
@@ -453,8 +430,23 @@ impl WriterRole {
             self.supersede_connections(draft, members.filter(|it| dead_clients.contains(it)));
         }
         self.remove_fences(draft, &dead_clients);
-        self.follow_migration(context, config, draft, sessions);
-        if draft.writer == config.writer && draft.fenced_clients == config.fenced_clients {
+        let is_settled = context.get_elapsed(self.expedited_at) >= READER_SETTLE_TIME;
+        for fence in draft.fenced_clients.iter_mut().filter(|it| it.client.has_id()) {
+            // A reconnection must not cost two config changes, but a possible target waits for this one.
+            let mut connected = sessions.list_live_clients(context.now);
+            let is_due = is_settled
+                || fence.is_unseen
+                || connected.any(|(.., it)| it.client.may_be_target_of(&fence.client));
+            if is_due && !sessions.has_live_client(context.now, &fence.client) {
+                update_fence_sighting(fence, frontend, absent);
+            }
+        }
+        self.follow_migration(context, config, draft, sessions, &[]);
+        // A sighting changes no client's access, and must not fail an operator's command.
+        let clear_sighting = |fence: &Fence| Fence { is_unseen: false, ..fence.clone() };
+        let [old_fences, new_fences] =
+            [config, draft].map(|it| it.fenced_clients.iter().map(clear_sighting));
+        if draft.writer == config.writer && new_fences.eq(old_fences) {
             draft.writer_generation = config.writer_generation;
         }
         (draft != config).then_some(change)
@@ -463,7 +455,9 @@ impl WriterRole {
     /// Ends the fences of `dead_clients` on an operator's word.
     pub fn plan_unfence(
         &self,
+        context: &Context,
         config: &VolumeConfig,
+        sessions: &Sessions,
         dead_clients: &[ClientId],
     ) -> Result<RoleChange, String> {
         let find_fenced = |client: &ClientId| {
@@ -474,6 +468,9 @@ impl WriterRole {
         let dead_clients = dead_clients.iter().map(find_fenced).collect::<Result<Vec<_>, _>>()?;
         let mut change = RoleChange::new(config);
         self.remove_fences(&mut change.draft, &dead_clients);
+        let select_ended =
+            |fence: &Fence, _: &_| (!fence.is_unseen).then_some(Exemption::WriterDisconnects);
+        pass_on_fences(context, config, &mut change.draft, sessions, select_ended);
         change.description = Some(format!("unfenced clients: {}", dead_clients.len()));
         Ok(change)
     }
@@ -537,14 +534,17 @@ impl WriterRole {
         config: &VolumeConfig,
         draft: &mut VolumeConfig,
         sessions: &Sessions,
+        departures: &[Departure],
     ) {
-        if draft.fenced_clients.len() < config.fenced_clients.len() {
-            let was_observed = |client: &ClientId| self.observed_at.contains_key(client);
-            pass_on_ended_fences(context, config, draft, sessions, was_observed);
-        }
+        pass_on_fences(context, config, draft, sessions, |source, target| {
+            let own = departures.iter().filter(|it| it.client.may_be(&source.client));
+            let age = own.map(|it| it.age).min().unwrap_or_default();
+            (!self.arrivals.is_newer_than(context, target, age)).then_some(Exemption::None)
+        });
         if config.has_writer()
             && !draft.has_writer()
-            && let Some(target) = find_migration_target(config, draft, sessions)
+            && let Some(target) =
+                find_migration_target(config, draft, sessions, !departures.is_empty())
         {
             self.reset_for_new_writer(context.now, None);
             self.appoint_client(config, draft, target, true);

@@ -131,6 +131,11 @@ impl Presence {
         (context.get_elapsed(self.alive_at) < CONNECTED_TIMEOUT).then_some(attachment.frontend)
     }
 
+    /// Whether a report after `time` has shown the writer, and none has missed it since.
+    pub(super) fn is_connected_after(&self, time: Duration) -> bool {
+        matches!(self.state, State::Connected(_)) && self.reported_at > time
+    }
+
     /// Whether the writer's frontend has no connection of it, or has not said so for too long.
     pub(super) fn is_gone(&self, context: &Context) -> bool {
         self.state == State::Absent || self.is_silent(context)

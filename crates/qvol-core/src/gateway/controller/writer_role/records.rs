@@ -3,7 +3,7 @@
 
 use super::RoleChange;
 use crate::{
-    AbsentClients, AttachmentId, AttachmentReport, ClientId, ClientState, MachineId, NodeId,
+    AbsentClients, AttachmentId, AttachmentReport, ClientId, ClientState, Fence, MachineId, NodeId,
     Reader, VolumeConfig, Writer, protocol::writer::MAX_READER_COUNT,
 };
 
@@ -45,9 +45,14 @@ pub(in crate::gateway::controller) fn plan_records(
         readers.push(reader);
     }
 
-    (readers != config.readers).then(|| RoleChange {
-        draft: VolumeConfig { readers, ..config.clone() },
-        description: None,
+    let has_returned = |fence: &Fence| {
+        fence.is_unseen
+            && report.clients.iter().any(|it| !it.is_silent && it.client.may_be(&fence.client))
+    };
+    (readers != config.readers || config.fenced_clients.iter().any(has_returned)).then(|| {
+        let mut draft = VolumeConfig { readers, ..config.clone() };
+        draft.fenced_clients.iter_mut().for_each(|fence| fence.is_unseen &= !has_returned(fence));
+        RoleChange { draft, description: None }
     })
 }
 
@@ -94,6 +99,14 @@ pub(super) fn has_reader_left(reader: &Reader, frontend: NodeId, absent: &Absent
 pub(super) fn update_sighting(reader: &mut Reader, frontend: NodeId, absent: &AbsentClients) {
     if let Some(state) = find_state(absent, frontend, &reader.client, reader.attachment) {
         reader.is_unseen = !matches!(state, ClientState::Running | ClientState::Reset);
+    }
+}
+
+/// Updates [`Fence::is_unseen`] from the answer of `frontend`.
+pub(super) fn update_fence_sighting(fence: &mut Fence, frontend: NodeId, absent: &AbsentClients) {
+    let state = fence.attachment.and_then(|it| find_state(absent, frontend, &fence.client, it));
+    if let Some(state) = state {
+        fence.is_unseen = state != ClientState::Running;
     }
 }
 

@@ -13,8 +13,7 @@ voter's copy. That copy has each bad page rewritten, except an unreadable one, w
 **Fix.** The storage says whether such a defect may remain (`has_lasting_defects`): after an I/O error that lasted, and in the mapped layout after any known damage, since one bad copy of
 a page is not rewritten. The source asks at the recovery and after each query that it answers, and keeps the answer in its record.
 
-**Limit, by reading.** Until three voters, a source with such a defect still accepts later damage to its other pages. A flipped bit beside an
-unreadable sector showed no wrong reply in six runs, so there is no case for it. Ending the salvage page by page would need a new mutation.
+**Limit.** Until three voters, a source with such a defect still accepts later damage to its other pages. That [gave old data, and still gives EIO](bug-salvage-served-outdated-data.md).
 
 **Tests.** The two `table_defect` cases of `recovery_sources`. Four of their seven variants fail without the fix, and the others are controls.
 

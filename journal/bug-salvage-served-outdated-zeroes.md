@@ -6,8 +6,8 @@
 
 **Fix.** A salvage makes the zero entries of a damaged sector corrupt.
 
-**Rejected.** Making its data entries corrupt too would destroy the last copy of blocks that are mostly current. So, by reading, a block whose older data is still on disk
-reads as that version, as `recover` may lose writes.
+**Rejected.** Making its data entries corrupt too would destroy the last copy of blocks that are mostly current. So a block whose older data was still on disk
+[read as that version](bug-salvage-served-outdated-data.md).
 
 **Test.** `recovery_sources.recover_from_unnoticed_outdated_page.outdated` fails without the fix.
 

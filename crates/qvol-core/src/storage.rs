@@ -178,6 +178,9 @@ pub trait Storage {
     /// which has not been read yet.
     /// Its files may be of different ages, so all that is known of its versions is `max_version`.
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex);
+    /// Says that another replica has all blocks, so that those with outdated metadata become corrupt,
+    /// even if their data matches it. A start or [`Self::clear_damage`] forgets that.
+    fn limit_salvage(&mut self, _replica: ReplicaId) {}
     /// Ends the effect of [`Self::clear_damage`]: lost metadata of any age damages the replica again.
     /// That waits until the pages which it has rewritten are on disk. Does nothing if there is no such effect.
     fn end_salvage(&mut self, _replica: ReplicaId) {}

@@ -84,6 +84,7 @@ impl<D: Disk> Storage for AnyEngine<D> {
         fn create_replica(self: &mut Self, replica: ReplicaId) -> Result<(), StorageError>;
         fn delete_replica(self: &mut Self, replica: ReplicaId);
         fn clear_damage(self: &mut Self, replica: ReplicaId, max_version: LogIndex);
+        fn limit_salvage(self: &mut Self, replica: ReplicaId);
         fn end_salvage(self: &mut Self, replica: ReplicaId);
         fn get_last_committed_entry(self: &Self, replica: ReplicaId) -> Option<(Epoch, LogIndex)>;
         fn has_lasting_defects(self: &Self, replica: ReplicaId) -> bool;

@@ -54,6 +54,8 @@ pub struct Replica {
     pub unexamined_blocks: RangeSet<u64>,
     /// A write that was to bypass the WAL failed, so data in memory may not be on its side yet.
     pub has_failed_bypass: bool,
+    /// See [`qvol_core::Storage::limit_salvage`].
+    pub is_salvage_limited: bool,
 }
 
 impl Deref for Replica {
@@ -86,6 +88,7 @@ impl ReplicaState for Replica {
     fn apply_to_layout(&mut self, mutation: ReplicaMutation) {
         match mutation {
             ReplicaMutation::ClearDamage => {
+                self.is_salvage_limited = false;
                 self.synced_files = SyncedFiles::default();
                 self.summary.has_block_file = [false; 2];
                 for extent in self.summary.extents.values_mut() {
@@ -250,6 +253,14 @@ impl Replica {
                 _ => listed.extend(unused),
             }
         }
+    }
+
+    /// Whether a salvage keeps an outdated table entry that has block `index` on `side`. Data that was
+    /// replaced or discarded matches its old checksum until it is punched.
+    pub fn may_salvage_data(&self, index: u64, side: Side) -> bool {
+        !self.is_salvage_limited
+            && !self.unused_blocks[side as usize].contains(&index)
+            && !self.unexamined_blocks.contains(&index)
     }
 
     /// The table of a damaged replica is no evidence that a block is unused.

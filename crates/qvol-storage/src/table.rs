@@ -182,15 +182,17 @@ impl TablePage {
         self.0.iter().all(|sector| sector.is_damaged == 0)
     }
 
-    /// Accepts the damaged sectors. An outdated zero entry may hide a write, and no checksum would show
-    /// that, so its block becomes corrupt.
-    pub fn clear_damage(&mut self) {
-        for sector in self.0.iter_mut().filter(|sector| sector.is_damaged != 0) {
-            for entry in sector.entries.iter_mut().filter(|entry| entry.kind == KIND_ZERO) {
-                *entry = (&Block::new(1, Content::Corrupt)).into();
+    /// Accepts the damaged sectors of `page`. Their blocks become corrupt, except data for whose index and
+    /// side `keeps_data` holds. An outdated zero entry may hide a write, and no checksum would show that.
+    pub fn clear_damage(&mut self, page: u64, keeps_data: impl Fn(u64, Side) -> bool) {
+        for (offset, index) in (page * PAGE_BLOCKS..(page + 1) * PAGE_BLOCKS).enumerate() {
+            if self.0[offset / SECTOR_BLOCKS].is_damaged != 0
+                && !self.get_block(index).get_side().is_some_and(|side| keeps_data(index, side))
+            {
+                self.set_block(index, &Block::new(1, Content::Corrupt));
             }
-            sector.is_damaged = 0;
         }
+        self.0.iter_mut().for_each(|sector| sector.is_damaged = 0);
     }
 
     /// Whether `write_back`, or a later one, wrote a sector of this page.

@@ -6,7 +6,14 @@ Each case checks one of the two. With only two voters, a timeout of the requests
 import os
 import time
 
-from harness.blocks import BLOCK_SIZE, flip_bit, get_label, overwrite_file, read_file
+from harness.blocks import (
+    BLOCK_SIZE,
+    build_block,
+    flip_bit,
+    get_label,
+    overwrite_file,
+    read_file,
+)
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.nbd_client import READ
@@ -119,3 +126,48 @@ def recover_from_unnoticed_outdated_page(defect):
         label in ("data", "EIO"),
         f"block 1 reads as {label}; log lines: {cluster.search_logs('ERROR|table|corrupt')}",
     )
+
+
+@register_case("reverted", "flipped")
+def second_defect_beside_unreadable_sector(defect):
+    """The source cannot read table page 0. At two voters, page 1 is flipped, or reverted with its block."""
+    cluster = DevCluster(
+        4, {"wal_size": "8MiB"}, disk=VOLATILE_DISK, disk_nodes=["node1"]
+    )
+    cluster.create_volume(size="32MiB")
+    cluster.write_block("node1")
+    store_block(cluster, 256)
+    block_location = cluster.find_block("node1", index=256)
+    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
+    old_page = read_file(table)[BLOCK_SIZE : 2 * BLOCK_SIZE]
+    with cluster.connect_client("node1") as client:
+        client.write_block(256, "new")
+    cluster.find_block("node1", "new", 256)
+    time.sleep(2)
+    cluster.stop_nodes("node1")
+    cluster.kill_nodes("node2", "node3")
+    cluster.disks["node1"].add_bad_sectors(table, 0, 512)
+    cluster.start_nodes("node1")
+    cluster.retry_cli("volume recover disk --yes")
+    require_condition(
+        lambda: cluster.search_logs("node4 became a voter"), 90, "a second voter"
+    )
+    cluster.write_block("node1", index=5000)
+    cluster.stop_nodes("node1")
+    # Otherwise the repeated reads of page 0 make node1 late, and node4 answers.
+    cluster.disks["node1"].send_command("bad_end 0")
+    if defect == "reverted":
+        overwrite_file(table, BLOCK_SIZE, old_page)
+        overwrite_file(*block_location, build_block("data", 256))
+    else:
+        flip_bit(table, BLOCK_SIZE + 7)
+    cluster.start_nodes("node1")
+    index, expected = (256, "new") if defect == "reverted" else (257, "zeroes")
+    with cluster.connect_client("node1") as client:
+        client.write_block(5000)  # Moves the controller and the reads to node1.
+        replies = []
+        for _ in range(10):
+            time.sleep(0.5)
+            replies += client.run_requests([(READ, index * BLOCK_SIZE, BLOCK_SIZE)], 1)
+    labels = [it.errno or get_label(it.data) for it in replies]
+    check_promise(set(labels) == {expected}, f"reads of block {index} gave {labels}")

@@ -413,6 +413,9 @@ impl Replica {
                 self.doubt.request_comparison();
             }
         }
+        if config.voters.len() > 1 {
+            disk.storage.limit_salvage(self.id);
+        }
         // The second voter's copy has read every page of a recovery's source. A page that stays
         // defective would put the source in doubt, and only two other voters can replace it.
         if config.voters.len() >= if self.record.is_damaged_source { REPLICA_COUNT } else { 2 } {

@@ -161,6 +161,10 @@ impl Storage for ObservedStorage {
         self.backend.clear_damage(replica, max_version);
     }
 
+    fn limit_salvage(&mut self, replica: ReplicaId) {
+        self.backend.limit_salvage(replica);
+    }
+
     fn end_salvage(&mut self, replica: ReplicaId) {
         self.backend.end_salvage(replica);
     }

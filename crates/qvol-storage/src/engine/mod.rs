@@ -383,6 +383,10 @@ impl<D: Disk> Storage for Engine<D> {
         self.mutate_replica(replica, ReplicaMutation::RaiseMaxVersion(max_version));
     }
 
+    fn limit_salvage(&mut self, replica: ReplicaId) {
+        self.state.replicas.entry(replica).and_modify(|it| it.is_salvage_limited = true);
+    }
+
     fn end_salvage(&mut self, replica: ReplicaId) {
         let Some(state) = self.state.get_replica(replica) else { return };
         if state.summary.extents.values().any(|extent| extent.salvaged_pages != 0) {

@@ -331,11 +331,11 @@ impl<D: Disk> Engine<D> {
                 continue;
             }
             let content = TablePage::view_mut(&mut buffer);
-            let is_intact =
-                content.verify(id, page, self.state.replicas[&id].write_counts.get_count(page));
+            let replica = &self.state.replicas[&id];
+            let is_intact = content.verify(id, page, replica.write_counts.get_count(page));
             let is_salvaged = !is_intact && extent.salvaged_pages & get_page_bit(page) != 0;
             if is_salvaged {
-                content.clear_damage();
+                content.clear_damage(page, |index, side| replica.may_salvage_data(index, side));
             } else if !is_intact {
                 let reason = format!("page {page} of {} is unreadable", FileId::Table(id));
                 self.damage_replica_files(id, reason);

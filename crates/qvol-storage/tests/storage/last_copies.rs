@@ -3,13 +3,16 @@
 use std::{cell::Cell, time::Duration};
 
 use fastrand::Rng;
-use qvol_core::{BlockContent, Query, Storage, StorageError};
-use qvol_storage::{DiskError, EngineOptions, FileId, OpenError, Request, SimulatedDisk};
+use qvol_core::{BLOCK_SIZE, BlockContent, Operation, Query, Storage, StorageError};
+use qvol_storage::{DiskError, EngineOptions, FileId, OpenError, Request, Side, SimulatedDisk};
 
 use crate::{
     damage::{corrupt_frame, create_checkpointed},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, open_engine, repeat_on_mapped_layout},
+    harness::{
+        FIRST, Harness, RECOVERY_INDEX, SECOND, build_data, build_write, build_zero, open_engine,
+        repeat_on_mapped_layout,
+    },
     io_errors::{create_busy_disk, fail_if},
 };
 
@@ -145,6 +148,46 @@ fn salvage_outlasts_the_write_back_of_its_bad_page() {
     let mut harness = harness.restart(|_| {});
     assert_eq!(harness.read(FIRST, 0..1)[0].content, BlockContent::Corrupt);
     assert_eq!(harness.damaged, []);
+}
+
+/// Salvages a replica with blocks 0..64 whose device has lost the table write for `operation`. It has
+/// punched nothing since, and with `loses_data` it has lost the write of block 0 too.
+fn salvage_outdated_page(operation: Operation, loses_data: bool) -> BlockContent {
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::create(options);
+    harness.write(FIRST, 0..64, 1);
+    harness.checkpoint();
+    let mut disk = harness.engine.into_disk();
+    let files = [FileId::Table(FIRST), FileId::Blocks(FIRST, Side::A)];
+    let old_pages = files.map(|file| (file, disk.read_file(file)[..BLOCK_SIZE].to_vec()));
+    let filter = |request: &Request| fail_if(matches!(request, Request::Punch { .. }));
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    harness.apply(FIRST, operation).unwrap();
+    harness.run_until(|harness| harness.get_backlog_bytes() == 0);
+    drop(harness);
+    disk.lose_power();
+    for (file, page) in &old_pages[..1 + usize::from(loses_data)] {
+        disk.overwrite_bytes(*file, 0, page);
+    }
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
+    harness.assert_data(FIRST, 32..64, 1);
+    harness.read(FIRST, 0..1).remove(0).content
+}
+
+#[test]
+fn salvage_serves_no_replaced_data_that_awaits_its_punch() {
+    for operation in [build_write(0..32, 2), build_zero(0..32)] {
+        assert!(salvage_outdated_page(operation, false) == BlockContent::Corrupt);
+    }
+}
+
+/// An expected failure. See `journal/bug-salvage-served-outdated-data.md`.
+#[test]
+#[should_panic(expected = "block 0 has its old data")]
+fn salvage_serves_no_old_block_whose_data_and_table_writes_are_lost() {
+    let content = salvage_outdated_page(build_write(0..1, 2), true);
+    assert!(content != BlockContent::Data(build_data(0..1, 1)), "block 0 has its old data");
 }
 
 repeat_on_mapped_layout! {

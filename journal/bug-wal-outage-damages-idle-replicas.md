@@ -10,13 +10,11 @@ No data is lost then: the damage only has a dead disk's replicas replaced.
 **Fix.** While the WAL is stalled, both engines damage only the replicas with a mutation that is not durable, and the others after 10 minutes. A witness record that is not durable
 after 5 s now raises `disk_unavailable`, since the damage no longer shows that failure.
 
-**Left.** A longer outage of two disks, or one that meets a write or a takeover of the volume, still needs `recover`. So does a checkpoint that fails for 10 s while no WAL write is pending.
-A doubt that ends with the outage would cover all three, and was not tried. The expected failure `idle_disk_triggers.write_outage_with_trigger.own_write` shows the outage that meets a write.
+**Left.** An outage that met a write still needed `recover`, until [a later fix](bug-wal-outage-damages-written-replicas.md).
 
-**Tests.** `idle_disk_triggers`, and `io_errors::wal_outage_damages_only_the_replicas_that_wait_for_it` in `qvol-storage`. `wal_that_keeps_failing_damages_all_replicas` asserted the bug with an outage
+**Tests.** `idle_disk_triggers`, and `io_errors::wal_outage_of_under_10_minutes_only_makes_the_waiting_replicas_unwritable` in `qvol-storage`. `wal_that_keeps_failing_damages_all_replicas` asserted the bug with an outage
 of 20 s, which now lasts 620 s.
 
 **Cost.** A dead disk's idle replicas are replaced after 10 minutes, as a dead host's are, instead of 10 s.
 
-An independent model-run test of the fix showed that a shorter `replace_delay` does not shorten those 10 minutes: the expected failure `wal_outages.replace_delay_with_failed_disk`.
-The fix stays, because the old bug made volumes unavailable.
+An independent model-run test of the fix showed that a shorter `replace_delay` does not shorten those 10 minutes. The later fix covers that too.

@@ -190,6 +190,12 @@ pub trait Storage {
         false
     }
 
+    /// Whether writes of the replica's mutations have failed for so long that it should be replaced.
+    /// They are repeated and nothing is lost, so this ends when they succeed.
+    fn is_unwritable(&self, _replica: ReplicaId) -> bool {
+        false
+    }
+
     /// Whether a start lost mutations of the replica and recovered later ones. Its state is then not
     /// even that of a prefix. This is as durable as the replica's damage, and is cleared with it.
     fn has_mutation_gap(&self, _replica: ReplicaId) -> bool {

@@ -13,6 +13,7 @@ use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, PageErrors, Request, Response,
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
     flow::{IoClass, IoScheduler, SplitWrite},
+    mutation::{Mutation, ReplicaMutation},
     replica_log::ReplicaState,
     state::State,
     wal::Wal,
@@ -24,8 +25,7 @@ const MIN_PROBED_DELAY: Duration = Duration::from_secs(1);
 /// This many successful probes in a row, each between two failures, rule out an outage of the device.
 const MIN_PROBE_COUNT: u32 = 2;
 
-/// A disk whose log has failed for this long loses its idle replicas too, so that they are replaced.
-/// It equals the default `replace_delay`.
+/// A disk whose WAL has failed for this long is dead, and all its replicas are damaged.
 const DEAD_DISK_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Failures of one kind of write, with no success between them.
@@ -33,9 +33,38 @@ const DEAD_DISK_TIMEOUT: Duration = Duration::from_secs(600);
 pub struct FailureStreak {
     start_time: Duration,
     count: u32,
+    /// Sorted. They wait for a stalled WAL whose failures count as permanent.
+    unwritable_replicas: Vec<ReplicaId>,
+    has_probed: bool,
 }
 
 impl FailureStreak {
+    pub fn is_unwritable(&self, replica: ReplicaId) -> bool {
+        self.unwritable_replicas.binary_search(&replica).is_ok()
+    }
+
+    pub fn get_duration(&self, now: Duration) -> Duration {
+        if self.count == 0 { Duration::ZERO } else { now.saturating_sub(self.start_time) }
+    }
+
+    /// Returns mutations without effect, once, before the failures of a write-back count as permanent.
+    /// If the WAL cannot take them either, the whole device has an outage, and no file is at fault.
+    pub fn take_probes(
+        &mut self,
+        now: Duration,
+        state: &State<impl ReplicaState>,
+    ) -> Vec<Mutation> {
+        if self.get_duration(now) < FAILURE_TIMEOUT / 2 || mem::replace(&mut self.has_probed, true)
+        {
+            return Vec::new();
+        }
+        let is_dirty = |id: &ReplicaId| {
+            state.get_healthy_replica(*id).is_some_and(|it| it.get_oldest_generation().is_some())
+        };
+        let replicas = state.list_replicas().into_iter().filter(is_dirty);
+        replicas.map(|id| Mutation::Replica(id, ReplicaMutation::RaiseMaxVersion(0))).collect()
+    }
+
     /// Returns whether the failures count as permanent.
     pub fn record_failure(&mut self, now: Duration) -> bool {
         if self.count == 0 {
@@ -46,7 +75,7 @@ impl FailureStreak {
     }
 
     /// Records a failed write of the WAL or the checkpoint, and returns the replicas to damage. Nothing
-    /// is lost, so while the WAL is stalled, a replica that does not wait for it may outlast the outage.
+    /// is lost, so while the WAL is stalled, those that wait for it are only unwritable.
     pub fn record_log_failure(
         &mut self,
         now: Duration,
@@ -56,7 +85,8 @@ impl FailureStreak {
         if !self.record_failure(now) {
             Vec::new()
         } else if wal.is_writing() && now < self.start_time + DEAD_DISK_TIMEOUT {
-            wal.list_unsynced_replicas()
+            self.unwritable_replicas = wal.list_unsynced_replicas();
+            Vec::new()
         } else {
             state.list_replicas()
         }

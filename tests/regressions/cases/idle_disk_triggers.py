@@ -8,9 +8,14 @@ from harness.processes import run_command
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("ok_to_stop", "unrelated_guest", "unrelated_restart", "own_write")
+@register_case(
+    "ok_to_stop", "unrelated_guest", "unrelated_restart", "own_write", "write_back"
+)
 def write_outage_with_trigger(variant):
-    """Writes on node1 and node2 fail for 20 s. Only with `own_write` does `disk` have a client meanwhile."""
+    """Writes on node1 and node2 fail for 20 s. Only with `own_write` does `disk` have a client meanwhile.
+
+    With `write_back`, the outage starts between a write and its write-back.
+    """
     failing_hosts = ["node1", "node2"]
     cluster = DevCluster(
         6, disk={**XFS_DISK, "file_system": "ext4"}, disk_nodes=failing_hosts
@@ -21,6 +26,9 @@ def write_outage_with_trigger(variant):
     time.sleep(12)
     directories = [cluster.nodes[name].data_directory for name in failing_hosts]
     paths = [path for directory in directories for path in directory.iterdir()]
+    if variant == "write_back":
+        cluster.write_block("node1")
+        time.sleep(2)
     run_command("chattr", "+i", *paths)
     deadline = time.monotonic() + 20
     if variant == "ok_to_stop":
@@ -37,3 +45,5 @@ def write_outage_with_trigger(variant):
     label = cluster.try_read_label("node3", timeout=20)
     cluster.try_cli("status")
     check_promise(label == "data", f"5 s after the outage, a read gave {label!r}")
+    result = cluster.try_write_block("node3", timeout=10, index=2)
+    check_promise(result == "done", f"after the outage, a write gave {result!r}")

@@ -548,7 +548,8 @@ impl Replica {
             allocated_bytes: disk.storage.get_allocated_bytes(self.id),
             is_full: self.is_out_of_space(disk),
             accepts_overwrites: disk.storage.accepts_overwrites(),
-            is_stalled: disk.is_stalled(context),
+            // A stalled member is skipped, which counts towards `replace_delay` even if it is idle.
+            is_stalled: disk.is_stalled(context) || disk.is_hung(context),
             queued_index: disk
                 .writes
                 .find_held_indexes(self.id)

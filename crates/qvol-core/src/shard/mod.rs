@@ -150,7 +150,15 @@ impl<S: Storage> ReplicaSet<S> {
                 let had_resync = replica.resync.is_some();
                 let reply = replica.handle_request(context, &mut self.disk, from, address, request);
                 self.needs_admission |= !had_resync && replica.resync.is_some();
-                reply
+                match reply {
+                    // A controller with a majority replaces the replica. Otherwise it outlasts the outage.
+                    Some(ReplicaReply::Report(_) | ReplicaReply::NeedsConfig)
+                        if self.disk.storage.is_unwritable(replica.id) =>
+                    {
+                        Some(ReplicaReply::Lost)
+                    }
+                    _ => reply,
+                }
             }
             Some(replica) if replica.record.volume == address.volume => {
                 replica.handle_request_in_doubt(context, &mut self.disk, from, address, request)

@@ -177,6 +177,10 @@ impl Storage for ObservedStorage {
         self.backend.has_lasting_defects(replica)
     }
 
+    fn is_unwritable(&self, replica: ReplicaId) -> bool {
+        self.backend.is_unwritable(replica)
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.backend.has_mutation_gap(replica)
     }

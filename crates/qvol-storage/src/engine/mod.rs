@@ -403,6 +403,10 @@ impl<D: Disk> Storage for Engine<D> {
         self.state.get_replica(replica).is_some_and(|replica| replica.has_lasting_io_error)
     }
 
+    fn is_unwritable(&self, replica: ReplicaId) -> bool {
+        self.log_failures.is_unwritable(replica)
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }
@@ -548,6 +552,10 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn submit(&mut self) {
+        for probe in self.checkpointer.failures.streak.take_probes(self.now, &self.state) {
+            self.log_mutation(probe);
+            self.wal.request_sync();
+        }
         self.finish_salvages();
         self.advance_checkpoint();
         self.advance_wal();

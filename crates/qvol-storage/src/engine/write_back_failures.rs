@@ -61,7 +61,7 @@ pub type RequestLocation = (Option<FileId>, u64);
 /// The failures since the last write-back that succeeded.
 #[derive(Default)]
 pub struct WriteBackFailures {
-    streak: FailureStreak,
+    pub streak: FailureStreak,
     /// Set by the attempt's first error: whether errors have lasted too long for another attempt.
     is_permanent: Option<bool>,
     /// For each request that failed in this attempt, and in the previous one: in how many in a row.
@@ -96,6 +96,11 @@ impl WriteBackFailures {
     /// Follows a failed write of the WAL or the checkpoint.
     pub fn record_device_failure(&mut self) {
         self.attempt_counts = <_>::default();
+    }
+
+    /// The WAL keeps failing too, so the errors so far say nothing about a replica's files.
+    pub fn record_device_outage(&mut self) {
+        self.streak = FailureStreak::default();
     }
 
     /// Returns whether to give up on `replica`. `is_blocking` says that other replicas' writes wait.

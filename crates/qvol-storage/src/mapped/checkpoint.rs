@@ -128,7 +128,7 @@ pub struct Checkpointer {
     closed: VecDeque<ClosedGeneration>,
     running: Option<Running>,
     retry_time: Duration,
-    failures: FailureStreak,
+    pub failures: FailureStreak,
 }
 
 impl Checkpointer {

@@ -235,12 +235,36 @@ fn checkpoint_that_keeps_failing_damages_all_replicas() {
 }
 
 #[test]
-fn wal_outage_damages_only_the_replicas_that_wait_for_it() {
+fn wal_outage_of_under_10_minutes_only_makes_the_waiting_replicas_unwritable() {
     let mut harness = create_checkpointed();
-    harness.get_disk_mut().fail_next_writes(200);
-    harness.write(FIRST, 0..1, 2);
+    harness.get_disk_mut().fail_next_writes(u32::MAX);
+    harness.append_entry(FIRST, build_entry(2, build_write(0..1, 2))).unwrap();
+    harness.commit_entries(FIRST, 2);
+    harness.request_sync();
+    for (seconds, expected) in [(9, false), (2, true), (584, true)] {
+        harness.run_for(Duration::from_secs(seconds));
+        assert_eq!([FIRST, SECOND].map(|id| harness.is_unwritable(id)), [expected, false]);
+    }
+    harness.get_disk_mut().fail_next_writes(0);
     harness.sync();
-    assert_damage(harness, &[FIRST]).assert_data(SECOND, 0..4, 1);
+    assert!(!harness.is_unwritable(FIRST));
+    let mut harness = assert_damage(harness, &[]);
+    harness.assert_data(FIRST, 0..1, 2);
+    harness.assert_data(SECOND, 0..4, 1);
+}
+
+#[test]
+fn write_outage_that_starts_before_a_write_back_damages_nothing() {
+    let mut harness = create_checkpointed();
+    harness.write(FIRST, 0..1, 2);
+    harness.get_disk_mut().fail_next_writes(u32::MAX);
+    harness.run_for(Duration::from_secs(30));
+    assert_eq!([FIRST, SECOND].map(|id| harness.is_unwritable(id)), [true, false]);
+    harness.get_disk_mut().fail_next_writes(0);
+    harness.write(FIRST, 1..2, 2);
+    harness.checkpoint();
+    assert!(!harness.is_unwritable(FIRST));
+    assert_damage(harness, &[]).assert_data(FIRST, 0..2, 2);
 }
 
 #[test]
@@ -315,7 +339,8 @@ repeat_on_mapped_layout! {
     one_failed_write_or_sync_is_repeated,
     failed_sync_of_the_table_does_not_bring_back_a_discarded_page,
     failed_punch_damages_nothing,
-    wal_outage_damages_only_the_replicas_that_wait_for_it,
+    wal_outage_of_under_10_minutes_only_makes_the_waiting_replicas_unwritable,
+    write_outage_that_starts_before_a_write_back_damages_nothing,
     wal_that_keeps_failing_damages_all_replicas,
     failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable,
 }

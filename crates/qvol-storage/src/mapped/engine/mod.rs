@@ -502,6 +502,11 @@ impl<D: Disk> Storage for MappedEngine<D> {
         replica.is_some_and(|it| it.has_lasting_io_error || it.damage.is_some())
     }
 
+    fn is_unwritable(&self, replica: ReplicaId) -> bool {
+        self.wal_failures.is_unwritable(replica)
+            || self.checkpointer.failures.is_unwritable(replica)
+    }
+
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
         self.store.state.get_replica(replica).is_some_and(|replica| replica.has_mutation_gap)
     }
@@ -669,6 +674,10 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn submit(&mut self) {
+        for probe in self.checkpointer.failures.take_probes(self.now, &self.store.state) {
+            self.log_mutation(probe, false);
+            self.wal.request_sync();
+        }
         self.close_generation_if_due();
         self.advance_wal();
         self.advance_space();

@@ -18,3 +18,18 @@ before a side is free.
 
 Three variations of `stalls.slow_disk_in_only_majority.light_writers`, with six large writers at depth 8, did not delay the small writers by more than 2.8 s, in one run each:
 small writers at depth 16, a restart of the slow host, and a fault of 180 s. None was added as a case.
+
+**Once the WAL is full (open).** Those tests end while the slow host still spends its WAL's free space. A model ran longer ones in the simulator, once each:
+
+| Load | `wal_size` | Run | Longest wait | With a restart of the slow host |
+|---|---|---|---|---|
+| 45 volumes, 4 KiB at depth 16 | 256MiB | 400 s | 176 s | 207 s |
+| The same at depth 128 | 256MiB | 400 s | 255 s | |
+| The same at depth 16 | 16MiB | 60 s | 23 s | 32 s |
+| The same at depth 1 | 16MiB | 60 s | 2.2 s | 3.7 s |
+| One small writer, beside six of 512 KiB at depth 8 | 256MiB | 40 s | 0.6 s; the large ones 20 s | 0.9 s; 26 s |
+
+`isolation` has the third row as an expected failure, and the last two with a restart as passing tests. No fix was tried.
+
+The audit's untraced wait of 11.2 s, when all volumes slowed fivefold, was not reproduced: with all disks at 200 instead of 1,000 operations a second for 10 s,
+the longest wait is 6.2 s (`a_fivefold_slowdown_of_all_disks_delays_no_write_by_10_s`).

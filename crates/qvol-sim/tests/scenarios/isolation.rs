@@ -25,6 +25,7 @@ const LIGHT_WRITES: Load =
     Load { interval: from_millis(10), ..Load::random(Access::Write, 4 * KIB, 1) };
 const LIGHT_READS: Load = Load { access: Access::Read, ..LIGHT_WRITES };
 const LARGE_WRITES: Load = Load::sequential(Access::Fill, MIB, 16);
+const SMALL_WRITES: Load = Load::random(Access::Fill, 4 * KIB, 1);
 const DEEP_WRITES: Load = Load::random(Access::Fill, 4 * KIB, 256);
 const LARGE_READS: Load = Load::sequential(Access::Read, MIB, 16);
 const SECOND: Duration = from_millis(1000);
@@ -291,21 +292,34 @@ fn overload_alone_causes_no_takeover_skip_or_resync() {
 }
 
 /// C is dead with no host to replace it, and B takes 100 operations a second. Returns the longest
-/// wait in 90 s.
-fn measure_slow_majority(queue_depth: usize, is_restarting: bool) -> Duration {
-    let mut cluster = start_cluster(3, EngineOptions::default().wal_bytes);
-    let load = Load::random(Access::Fill, 4 * KIB, queue_depth);
-    let mut guests = start_crowd(&mut cluster, 64 * MIB, &[A], load);
+/// wait of a guest for each of `loads`.
+fn measure_slow_majority_waits(
+    wal_bytes: u64,
+    loads: &[Load],
+    duration: Duration,
+    is_restarting: bool,
+) -> Vec<Duration> {
+    let mut cluster = start_cluster(3, wal_bytes);
+    let mut guests = Guest::start_all(&mut cluster, 64 * MIB, &vec![A; loads.len()]);
+    guests.iter_mut().zip(loads).for_each(|(guest, load)| guest.load = Some(*load));
     cluster.cut_power(C);
     let operation_time = from_millis(10);
     cluster.set_disk_conditions(B, DiskConditions { operation_time, ..Default::default() });
-    let start = run_guests(&mut cluster, &mut guests, 45 * SECOND).start;
+    let start = run_guests(&mut cluster, &mut guests, duration / 2).start;
     if is_restarting {
         cluster.restart(B);
     }
-    let end = run_guests(&mut cluster, &mut guests, 45 * SECOND).end;
+    let end = run_guests(&mut cluster, &mut guests, duration / 2).end;
     cluster.check_no_request_failed();
-    let longest_wait = find_longest_wait(&cluster, &guests, &(start..end));
+    guests.chunks(1).map(|guest| find_longest_wait(&cluster, guest, &(start..end))).collect()
+}
+
+/// Returns the longest wait of 45 small writers in 90 s.
+fn measure_slow_majority(queue_depth: usize, is_restarting: bool) -> Duration {
+    let (wal_bytes, loads) =
+        (EngineOptions::default().wal_bytes, [Load { queue_depth, ..SMALL_WRITES }; 45]);
+    let waits = measure_slow_majority_waits(wal_bytes, &loads, 90 * SECOND, is_restarting);
+    let longest_wait = waits.into_iter().max().unwrap();
     println!("the longest wait is {longest_wait:?}");
     longest_wait
 }
@@ -322,6 +336,50 @@ fn a_slow_majority_serves_45_volumes_at_depth_128_within_10_s() {
     let longest_wait = measure_slow_majority(128, false);
     assert!(longest_wait < 30 * SECOND, "{longest_wait:?}");
     assert!(longest_wait < 10 * SECOND, "a write waits over 10 s: {longest_wait:?}");
+}
+
+#[test]
+fn a_slow_majority_with_a_full_wal_serves_45_volumes_at_depth_1_within_10_s_across_a_restart() {
+    let waits = measure_slow_majority_waits(16 * MIB, &[SMALL_WRITES; 45], 60 * SECOND, true);
+    assert!(waits.iter().all(|wait| *wait < 10 * SECOND), "{waits:?}");
+}
+
+/// An expected failure. See `journal/bug-large-writes-wait-for-slow-disk.md`.
+#[test]
+#[should_panic(expected = "a write waits over 10 s")]
+fn a_slow_majority_with_a_full_wal_serves_45_volumes_at_depth_16_within_10_s() {
+    let loads = [Load { queue_depth: 16, ..SMALL_WRITES }; 45];
+    let waits = measure_slow_majority_waits(16 * MIB, &loads, 60 * SECOND, false);
+    assert!(waits.iter().all(|wait| *wait < 10 * SECOND), "a write waits over 10 s: {waits:?}");
+}
+
+#[test]
+fn a_slow_majority_serves_a_small_writer_beside_6_large_ones_across_a_restart() {
+    let mut loads = [Load::random(Access::Fill, 512 * KIB, 8); 7];
+    loads[0] = SMALL_WRITES;
+    let waits =
+        measure_slow_majority_waits(EngineOptions::default().wal_bytes, &loads, 40 * SECOND, true);
+    assert!(waits[0] < 3 * SECOND, "{waits:?}");
+}
+
+/// All three disks go from 1,000 operations a second to 200 for 10 s.
+#[test]
+fn a_fivefold_slowdown_of_all_disks_delays_no_write_by_10_s() {
+    let mut cluster = start_cluster(3, EngineOptions::default().wal_bytes);
+    let mut guests = Guest::start_all(&mut cluster, 64 * MIB, &[A; 6]);
+    guests.iter_mut().for_each(|guest| guest.load = Some(SMALL_WRITES));
+    guests[0].load = Some(LARGE_WRITES);
+    let start = cluster.get_time();
+    for (millis, seconds) in [(1, 4), (5, 10), (1, 2)] {
+        let conditions =
+            DiskConditions { operation_time: from_millis(millis), ..Default::default() };
+        [A, B, C].into_iter().for_each(|node| cluster.set_disk_conditions(node, conditions));
+        run_guests(&mut cluster, &mut guests, seconds * SECOND);
+    }
+    cluster.check_no_request_failed();
+    let longest_wait = find_longest_wait(&cluster, &guests, &(start..cluster.get_time()));
+    println!("the longest wait is {longest_wait:?}");
+    assert!(longest_wait < 10 * SECOND);
 }
 
 /// B falls behind and is not slow enough to be skipped. Then the quorum needs it.

@@ -1,4 +1,4 @@
-# After one failover, repeated pauses still cause repeated takeovers (open)
+# After one failover, repeated pauses still caused repeated takeovers
 
 **Found by** an independent model-run test of the [fix for the takeover loop](bug-repeated-pauses-cause-takeover-loop.md), whose own tests all increase the pauses gradually.
 
@@ -6,6 +6,11 @@
 
 **Cause, by reading.** A deposed controller sends no leases, so the estimate of its delay expires. After the handover back to it, its first prompt lease replaces that estimate (`add_sample` in `flow/latency.rs`).
 
-**Not tried,** for lack of time: no handover to a host that has paused for `failure_timeout` in the last minute.
+**Fix.** The successor already measures how late each member's reports come. After a failover, it invites no member whose mean delay exceeds another's by an eighth of `failure_timeout`.
+The comparison keeps a successor's own pauses, which delay all reports, from holding the controller on it.
 
-**Test.** Both variants of `abrupt_pauses.pauses_after_a_takeover` are expected failures.
+**Left, by reading.** A preferred node that has no replica sends no reports, and a pause of over 3 s gives no sample. Only the doubling wait limits those takeovers.
+
+**Tests.** Both variants of `abrupt_pauses.pauses_after_a_takeover`, and the scenario `controller_returns_to_a_pausing_host_once_its_pauses_end`.
+
+**Cost.** Writes take a second hop until about 4 s after the last pause.

@@ -24,6 +24,6 @@ both fixes, the scenarios pass without it.
 
 **Tests.** `overload.repeated_pauses_of_controller`, and the two `repeated_pauses` scenarios of `overloaded_hosts.rs`. Each scenario fails without one of the fixes.
 
-**Still open.** The loop remains [after a first failover](bug-pauses-after-failover-repeat-takeovers.md).
+**Left.** The loop remained [after a first failover](bug-pauses-after-failover-repeat-takeovers.md).
 
 **Cost.** A host that dies soon after a pause is replaced up to 2 s later.

@@ -105,3 +105,24 @@ fn repeated_pauses_of_an_idle_controller_cause_no_takeover() {
     cluster.run_for(from_millis(3000));
     check_repeated_pauses_cause_no_takeover(cluster);
 }
+
+#[test]
+fn controller_returns_to_a_pausing_host_once_its_pauses_end() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.attach_writer(A);
+    cluster.connect(B);
+    cluster.wait_for_controller(A);
+    let first_count = cluster.count_epochs(VOLUME);
+    for step in 0..20 {
+        cluster.set_paused(A, true);
+        cluster.run_for(from_millis(2000));
+        cluster.set_paused(A, false);
+        cluster.run_for(from_millis(300 + step * 530 % 1200));
+    }
+    // Only the second pause is measured by the successor.
+    let takeover_count = cluster.count_epochs(VOLUME) - first_count;
+    assert!(takeover_count <= 3, "{takeover_count} takeovers");
+    cluster.run_for(from_millis(6000));
+    assert_eq!(cluster.count_epochs(VOLUME) - first_count, takeover_count + 1);
+    cluster.wait_for_controller(A);
+}

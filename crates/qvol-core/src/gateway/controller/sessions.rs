@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::replication::{Group, Replication};
+use super::replication::{Follower, Group, Replication};
 use crate::{
     AttachmentId, AttachmentReport, ClientId, ConnectedClient, ControllerMessage, Epoch, Location,
     MachineId, Message, NodeId, SessionAddress, SessionStatus, WriterStatus,
     context::Context,
+    flow::Exchange,
     timing::{CONNECTED_TIMEOUT, READER_SETTLE_TIME, STARTUP_GRACE},
 };
 
@@ -16,6 +17,18 @@ const RETURN_DELAY: Duration = Duration::from_secs(2);
 const OVERLOADED_RETURN_DELAY: Duration = Duration::from_secs(8);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(64);
 const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Whether the reports of the member on `node` have come much later than another member's. That holds
+/// for about 4 s after a pause of `failure_timeout`.
+fn has_paused_recently(context: &Context, group: &Group, node: NodeId) -> bool {
+    let find_delay = |follower: &Follower| {
+        context.latencies.get(follower.get_member(), Exchange::Lease).find_recent_mean(context.now)
+    };
+    let followers = group.get_followers();
+    let min_delay = followers.iter().filter_map(find_delay).min().unwrap_or_default();
+    let delay = followers.iter().find(|it| it.get_member().node == node).and_then(find_delay);
+    delay > Some(min_delay + context.settings.failure_timeout / 8)
+}
 
 #[derive(Clone, Debug, Hash)]
 struct Session {
@@ -223,7 +236,11 @@ impl Sessions {
         is_owner
             && !(is_starting && config.failover_streak > 0)
             && session.is_open()
-            && session.report.preferred_controller.is_some_and(|node| node != context.id)
+            && session.report.preferred_controller.is_some_and(|node| {
+                // Its next pause would cause the next failover.
+                node != context.id
+                    && !(config.failover_streak > 0 && has_paused_recently(context, group, node))
+            })
             && group.is_settled()
             && context.get_elapsed(self.started_at) >= return_delay
             && self.invited_at.is_none_or(|at| context.get_elapsed(at) >= INVITATION_INTERVAL)

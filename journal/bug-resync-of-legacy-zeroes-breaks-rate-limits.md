@@ -14,7 +14,8 @@ unthrottled read of all members, which confirms nothing while one is down.
 
 **Tests.** `legacy_resync_rates`. `legacy_copies` shows that a damaged block is still not multiplied.
 
-**Cost.** Until a scrub, such a chunk takes one more round trip for each 256 KiB, and a read on each other voter. A dead voter delays a resync by 3 s, and by 1 s every 30 s. A resync no longer confirms the blocks that it copies.
+**Cost.** Until a scrub, such a chunk takes one more round trip for each 256 KiB, and a read on each other voter. A dead voter delays a resync by 3 s, and was then [skipped for too long](bug-resync-skips-returned-voter.md). A resync no longer confirms the blocks that it copies.
 
 **Still open.** An independent model-run test moved 64 MiB off a disk that takes 50 ms for each request: 21 s with this fix and 19 s without, in one run each. By reading,
 the comparisons go to every voter, one at a time. No fix was tried. The expected failure is `legacy_comparisons.move_from_slow_disk`.
+Ending a comparison at the first voter that agrees was rejected by reading: the slow voter is the one that the move deletes, and it may have the only intact copy.

@@ -1,13 +1,21 @@
 """A resync does not multiply a damaged block of 0.1.0 whose CRC32C still matches."""
 
 import collections
+import os
 import signal
 import time
 
-from harness.blocks import BLOCK_SIZE, build_block, find_content, overwrite_file
+from harness.blocks import BLOCK_SIZE, MIB, build_block, find_content, overwrite_file
 from harness.deployment import Deployment
+from harness.dev_cluster import DevCluster
 from harness.processes import get_program
-from harness.verdicts import Skipped, check_promise, log_message, register_case
+from harness.verdicts import (
+    Skipped,
+    check_promise,
+    log_message,
+    register_case,
+    require_condition,
+)
 
 
 def move_replica(cluster, source, target, is_source_dead):
@@ -80,3 +88,46 @@ def torn_legacy_block_is_copied():
     client = cluster.connect_client()
     labels = collections.Counter(client.read_label(0) for _ in range(20))
     check_promise(set(labels) == {"new"}, f"20 reads gave {labels}")
+
+
+@register_case()
+def voters_return_during_copy():
+    """node4 copies from node1, which has zeroed the last block. node2 returns stale, and then node3 dies."""
+    rates = {
+        f"{name}.resync_{bound}_rate": rate
+        for name, rate in [("node2", "256KiB"), ("node4", "1MiB")]
+        for bound in ("min", "max")
+    }
+    cluster = DevCluster(4, rates, program="QVOL_OLD")
+    cluster.create_volume(size="64MiB")
+    last_index = 12 * MIB // BLOCK_SIZE
+    data = (bytes(BLOCK_SIZE) + os.urandom(7 * BLOCK_SIZE)) * 32
+    with cluster.connect_at_controller() as client:
+        for index in range(12):
+            client.write(index * MIB, data)
+        client.write(last_index * BLOCK_SIZE, build_block("data", last_index))
+    path, offset = cluster.find_block("node1", index=last_index)
+    time.sleep(2)
+    cluster.stop_nodes(*cluster.nodes)
+    overwrite_file(path, offset, bytes(BLOCK_SIZE))
+    cluster.program = get_program()
+    cluster.start_nodes(*cluster.nodes)
+    cluster.wait_for_hosts()
+    with cluster.connect_at_controller() as client:
+        cluster.kill_nodes("node2")
+        for index in range(32, 36):
+            client.write(index * MIB, os.urandom(MIB))
+    cluster.retry_cli("volume move disk --from node3 --to node4 --no-wait")
+    time.sleep(5)
+    cluster.start_nodes("node2")
+    time.sleep(1)
+    cluster.kill_nodes("node3")
+    require_condition(
+        lambda: cluster.search_logs("node4 replaced node3"), 90, "the end of the move"
+    )
+    time.sleep(1)
+    cluster.kill_nodes("node2")
+    client = cluster.connect_client("node4")
+    labels = collections.Counter(client.read_label(last_index) for _ in range(20))
+    log_message(cluster.search_logs("resync finished"))
+    check_promise(set(labels) == {"data"}, f"20 reads gave {labels}")

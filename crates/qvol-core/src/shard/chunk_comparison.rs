@@ -15,23 +15,27 @@ use crate::{
     ReplicaRequest, VolumeConfig,
 };
 
-/// After this many timeouts in a row, a voter is skipped for [`SKIP_DURATION`] after each.
+/// After this many timeouts in a row, no chunk waits for a voter until it answers in time.
 const MAX_TIMEOUT_COUNT: u8 = 3;
-const SKIP_DURATION: Duration = Duration::from_secs(30);
 
-/// For each voter, the number of its timeouts in a row, and the time of the last.
 #[derive(Clone, Debug, Default, Hash)]
-pub(super) struct VoterTimeouts(BTreeMap<ReplicaId, (u8, Duration)>);
+struct VoterTimeout {
+    count: u8,
+    /// The token and the deadline of the last request that no chunk waits for.
+    probe: Option<(u64, Duration)>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct VoterTimeouts(BTreeMap<ReplicaId, VoterTimeout>);
 
 impl VoterTimeouts {
     pub fn record_reachable_voter(&mut self, voter: Member) {
         self.0.remove(&voter.replica);
     }
 
-    fn is_skipped(&self, context: &Context, voter: Member) -> bool {
-        self.0.get(&voter.replica).is_some_and(|&(count, time)| {
-            count >= MAX_TIMEOUT_COUNT && context.get_elapsed(time) < SKIP_DURATION
-        })
+    pub fn record_reply(&mut self, token: u64, now: Duration) {
+        let is_answered = |(probe_token, deadline)| probe_token == token && now < deadline;
+        self.0.retain(|_, timeout| !timeout.probe.is_some_and(is_answered));
     }
 }
 
@@ -72,11 +76,18 @@ impl ChunkComparison {
         };
         timeouts.0.retain(|replica, _| config.has_voter(*replica));
         for voter in config.get_members().filter(|member| config.has_voter(member.replica)) {
-            if voter != source
-                && voter.replica != target.replica
-                && !timeouts.is_skipped(context, voter)
-            {
-                comparison.request_versions(context, voter, 0);
+            if voter == source || voter.replica == target.replica {
+                continue;
+            }
+            match timeouts.0.get_mut(&voter.replica).filter(|it| it.count >= MAX_TIMEOUT_COUNT) {
+                None => comparison.request_versions(context, voter, 0),
+                Some(timeout)
+                    if timeout.probe.is_none_or(|(_, deadline)| deadline <= context.now) =>
+                {
+                    let token = comparison.send_request(context, voter, 0);
+                    timeout.probe = token.map(|token| (token, context.now + COMPARISON_TIMEOUT));
+                }
+                Some(_) => {}
             }
         }
         comparison
@@ -94,16 +105,22 @@ impl ChunkComparison {
         self.pending_voters.contains_key(&token)
     }
 
-    /// Requests one short range, because the voter reads all of it, and a chunk can span the volume.
     fn request_versions(&mut self, context: &mut Context, voter: Member, min_block: u64) {
-        let Some(&first_block) = self.unconfirmed_blocks.range(min_block..).next() else { return };
+        if let Some(token) = self.send_request(context, voter, min_block) {
+            self.pending_voters.insert(token, voter);
+            self.requested_at = context.now;
+        }
+    }
+
+    /// Requests one short range, because the voter reads all of it, and a chunk can span the volume.
+    fn send_request(&self, context: &mut Context, voter: Member, min_block: u64) -> Option<u64> {
+        let first_block = *self.unconfirmed_blocks.range(min_block..).next()?;
         let mut blocks = self.unconfirmed_blocks.range(..first_block + MAX_ENTRY_BLOCKS);
         let last_block = *blocks.next_back().unwrap_or(&first_block);
         let token = context.allocate_token();
-        self.pending_voters.insert(token, voter);
-        self.requested_at = context.now;
         let request = ReplicaRequest::ListVersions { token, blocks: first_block..last_block + 1 };
         context.send_to_replica(self.target.volume, self.target.epoch, voter, request);
+        Some(token)
     }
 
     /// Takes a [`ReplicaReply::Versions`], and has the controller repair the blocks that differ.
@@ -124,10 +141,10 @@ impl ChunkComparison {
         self.request_versions(context, voter, versions.get_blocks().end);
     }
 
-    pub fn record_timeouts(&self, context: &Context, timeouts: &mut VoterTimeouts) {
+    pub fn record_timeouts(&self, timeouts: &mut VoterTimeouts) {
         for voter in self.pending_voters.values() {
-            let (count, time) = timeouts.0.entry(voter.replica).or_default();
-            (*count, *time) = (count.saturating_add(1), context.now);
+            let count = &mut timeouts.0.entry(voter.replica).or_default().count;
+            *count = count.saturating_add(1);
         }
     }
 }

@@ -215,7 +215,7 @@ impl Replica {
         let history = &mut self.resync_history;
         let uncompared = resync.chunk.take_if(|late| !late.comparisons.is_empty());
         for comparison in uncompared.iter().flat_map(|late| &late.comparisons) {
-            comparison.record_timeouts(context, &mut history.voter_timeouts);
+            comparison.record_timeouts(&mut history.voter_timeouts);
         }
         if let Some(late) = &resync.chunk {
             history.max_chunk_bytes = Some((late.max_bytes / 2).max(MIN_CHUNK_BYTES as u32));
@@ -299,6 +299,7 @@ impl Replica {
         token: u64,
         versions: &VersionList,
     ) -> Option<ReceivedChunk> {
+        self.resync_history.voter_timeouts.record_reply(token, context.now);
         let chunk = self.resync.as_mut()?.chunk.as_mut()?;
         let index = chunk.comparisons.iter().position(|it| it.has_request(token))?;
         let comparison = &mut chunk.comparisons[index];

@@ -1,0 +1,15 @@
+# A resync copied a damaged block of 0.1.0 beside a voter that had returned
+
+**Found by** a model's reading of [an earlier fix](bug-resync-of-legacy-zeroes-breaks-rate-limits.md), and then shown on real processes.
+
+**Symptom.** During a move, one voter returned stale and another died. The learner copied a block that its source's device had zeroed, and 20 of 20 reads returned zeroes once the returned voter was down again.
+
+**Cause.** After three timeouts, the comparison skipped a voter for 30 s. Only its naming as a source ended that sooner, and a stale voter is no source.
+
+**Fix.** A skipped voter still gets one request a second, for which no chunk waits. An answer within that second ends the skip, which no longer has a duration.
+
+**Left.** A block that is copied while no other voter answers, or in the second after a return, is not compared.
+
+**Test.** `legacy_copies.voters_return_during_copy` fails without the fix.
+
+**Cost.** One message a second to a dead voter.

@@ -19,6 +19,6 @@ It does not call `shutdown`, which would also end systemd's listener.
 **Test.** `hosts.killed_node_with_hung_disk.node` fails without the fix.
 
 **Still open.** A SIGKILL that also reaches the child: `hosts.killed_node_with_hung_disk.with_child` is an expected failure. That needs a process for each disk.
-Guests also [stall under systemd](bug-hung-disk-stalls-restart-under-systemd.md).
+Guests also [stalled under systemd](bug-hung-disk-stalls-restart-under-systemd.md).
 
 **Cost.** One idle process for each node. After any kill, the node's descriptors stay open until the child has run.

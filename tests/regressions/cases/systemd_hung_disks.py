@@ -7,7 +7,7 @@ from harness.disks import XFS_DISK, LoopDisk
 from harness.guest import Guest
 from harness.processes import run_command
 from harness.routed_cluster import RoutedCluster
-from harness.verdicts import log_message, register_case, wait_until
+from harness.verdicts import check_promise, log_message, register_case, wait_until
 
 
 class LoopDiskHost(systemd_host.SystemdHost):
@@ -23,9 +23,7 @@ class LoopDiskHost(systemd_host.SystemdHost):
         )
 
 
-@register_case("KILL", "STOP", "ABRT", "restart")
-def node_ends_with_hung_disk(variant):
-    """Only the main process gets the signal. `STOP` triggers the watchdog."""
+def start_host_with_hung_disk():
     cluster = RoutedCluster()
     host = LoopDiskHost(cluster)
     host.join_cluster()
@@ -34,6 +32,25 @@ def node_ends_with_hung_disk(variant):
     time.sleep(3)
     host.disk.freeze_file_system()
     time.sleep(6)
+    return host, guest
+
+
+@register_case()
+def stop_waits_for_slow_disk():
+    """The disk answers 2 s after SIGTERM, which is later than the unit's `TimeoutStopSec`."""
+    host, _ = start_host_with_hung_disk()
+    host.run_shell("systemctl stop --no-block qvol.socket qvol")
+    time.sleep(2)
+    host.disk.thaw_file_system()
+    wait_until(lambda: host.run_shell("systemctl show -P MainPID qvol") == "0", 10)
+    result = host.run_shell("systemctl show -P Result qvol")
+    check_promise(result == "success", f"the stop ended with {result=}")
+
+
+@register_case("KILL", "STOP", "ABRT", "restart")
+def node_ends_with_hung_disk(variant):
+    """Only the main process gets the signal. `STOP` triggers the watchdog."""
+    host, guest = start_host_with_hung_disk()
     pid, fault_time = host.run_shell("systemctl show -P MainPID qvol"), time.monotonic()
     if variant == "restart":
         host.run_shell("systemctl restart --no-block qvol")

@@ -107,8 +107,11 @@ class LoopDisk:
 
     def freeze_file_system(self):
         assert self.mount_point.is_mount()
-        cleanup_stack.callback(run_command, "fsfreeze", "--unfreeze", self.mount_point)
+        cleanup_stack.callback(self.thaw_file_system)
         run_command("fsfreeze", "--freeze", self.mount_point)
+
+    def thaw_file_system(self):
+        run_command("fsfreeze", "--unfreeze", self.mount_point, check=False)
 
     def fill_free_space(self):
         with open(self.mount_point / "filler", "wb") as file:

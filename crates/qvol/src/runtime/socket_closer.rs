@@ -4,28 +4,44 @@
 //! wait on their open connections, and no successor could bind the ports. The child shares that table,
 //! and touches no disk. See `journal/bug-killed-node-keeps-sockets.md`.
 
-use std::{io, mem::MaybeUninit, os::fd::RawFd, ptr};
+use std::{
+    fs::File,
+    io,
+    mem::MaybeUninit,
+    os::{fd::RawFd, unix::fs::FileExt},
+    ptr,
+};
 
 use rustix::{
     fs::{Mode, OFlags, RawDir},
     process::{self, Pid, Signal, WaitOptions},
 };
 
+const CORE_DUMP_POLL_INTERVAL: libc::timespec = libc::timespec { tv_sec: 1, tv_nsec: 0 };
+
 /// Dropping it ends the child, and closes nothing.
-pub struct SocketCloser(Pid);
+pub struct SocketCloser {
+    child: Pid,
+    /// The child reads it through the shared descriptor table.
+    _status_file: File,
+}
 
 impl SocketCloser {
-    /// The sockets are closed when the calling thread dies.
+    /// The sockets are closed when the calling thread dies, or its process starts a core dump.
     pub fn spawn() -> io::Result<Self> {
         let parent = process::getpid();
+        let status_file = File::open("/proc/self/status")?;
         let flags = libc::c_long::from(libc::CLONE_FILES | libc::SIGCHLD);
         // SAFETY: as after fork, the child has a copy of the memory and only this thread. It neither
         // allocates nor locks, and never returns.
         unsafe {
             match libc::syscall(libc::SYS_clone, flags, 0usize, 0usize, 0usize, 0usize) {
                 ..0 => Err(io::Error::last_os_error()),
-                0 => libc::_exit(run_child(parent).is_err().into()),
-                pid => Ok(Self(Pid::from_raw_unchecked(pid as i32))),
+                0 => libc::_exit(run_child(parent, &status_file).is_err().into()),
+                pid => Ok(Self {
+                    child: Pid::from_raw_unchecked(pid as i32),
+                    _status_file: status_file,
+                }),
             }
         }
     }
@@ -33,18 +49,18 @@ impl SocketCloser {
 
 impl Drop for SocketCloser {
     fn drop(&mut self) {
-        _ = process::kill_process(self.0, Signal::KILL);
-        _ = process::waitpid(Some(self.0), WaitOptions::empty());
+        _ = process::kill_process(self.child, Signal::KILL);
+        _ = process::waitpid(Some(self.child), WaitOptions::empty());
     }
 }
 
-fn run_child(parent: Pid) -> rustix::io::Result<()> {
+fn run_child(parent: Pid, status_file: &File) -> rustix::io::Result<()> {
     // A signal to the node's process group or name must not reach the child.
     process::setpgid(None, None)?;
     rustix::thread::set_name(c"socket-closer")?;
     // Opened now, because the table may be full later.
     let directory = rustix::fs::open(c"/proc/self/fd", OFlags::CLOEXEC, Mode::empty())?;
-    wait_for_parent_death(parent)?;
+    wait_for_parent_death(parent, status_file)?;
 
     let mut buffer = [MaybeUninit::uninit(); 4096];
     let (mut entries, mut last_descriptor) = (RawDir::new(directory, &mut buffer), 0);
@@ -57,7 +73,7 @@ fn run_child(parent: Pid) -> rustix::io::Result<()> {
     Ok(())
 }
 
-fn wait_for_parent_death(parent: Pid) -> rustix::io::Result<()> {
+fn wait_for_parent_death(parent: Pid, status_file: &File) -> rustix::io::Result<()> {
     // SAFETY: zeroes are valid for both structures, and each pointer is to a live local or may be null.
     unsafe {
         let (mut signals, mut info): (libc::sigset_t, libc::siginfo_t) = std::mem::zeroed();
@@ -65,11 +81,21 @@ fn wait_for_parent_death(parent: Pid) -> rustix::io::Result<()> {
         libc::sigprocmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
         process::set_parent_process_death_signal(Some(Signal::USR1))?;
         // While a thread of `parent` hangs, `getppid` does not change. The death signal is from `parent`.
-        while process::getppid() == Some(parent) && info.si_pid() != parent.as_raw_pid() {
-            libc::sigwaitinfo(&signals, &mut info);
+        while process::getppid() == Some(parent)
+            && info.si_pid() != parent.as_raw_pid()
+            && !is_dumping_core(status_file)
+        {
+            libc::sigtimedwait(&signals, &mut info, &CORE_DUMP_POLL_INTERVAL);
         }
     }
     Ok(())
+}
+
+/// A core dump waits for every thread, even after SIGKILL, so a hung one prevents the death signal.
+fn is_dumping_core(status_file: &File) -> bool {
+    let mut buffer = [0; 16 << 10];
+    let length = status_file.read_at(&mut buffer, 0).unwrap_or(0);
+    buffer[..length].split(|byte| *byte == b'\n').any(|line| line == b"CoreDumping:\t1")
 }
 
 /// Files stay open, so the data directory stays locked until the node's last I/O has ended.

@@ -4,6 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use qvol_node::Handle;
 use qvol_transport::credentials::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE};
+use rustix::process;
 use sd_notify::NotifyState;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
@@ -14,6 +15,10 @@ use tokio::{
 use super::{heap::trim_heap_when_idle, logging::LogMonitor};
 
 const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Under systemd, the time for the handovers and for closing the disks.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for `socket-closer`, before systemd kills it too.
+const SOCKET_CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Supervisor {
     pub node: Handle,
@@ -25,12 +30,10 @@ impl Supervisor {
     /// Starts the thread, which also runs `service`. A task that panics there ends alone, and the
     /// event loop keeps serving I/O.
     pub fn spawn(self, service: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
+        spawn_shutdown_thread(self.node.clone())?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         {
             let _context = runtime.enter();
-            for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-                runtime.spawn(shut_down_on(signal(kind)?, self.node.clone()));
-            }
             let hangup = signal(SignalKind::hangup())?;
             runtime.spawn(reload_credentials(hangup, self.credentials));
         }
@@ -58,10 +61,35 @@ fn notify(states: &[NotifyState]) {
     }
 }
 
-async fn shut_down_on(mut signal: Signal, node: Handle) {
-    signal.recv().await;
+/// An admin request can occupy the control thread for longer than the unit's `TimeoutStopSec`.
+fn spawn_shutdown_thread(node: Handle) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (mut terminate, mut interrupt) = {
+        let _context = runtime.enter();
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    thread::Builder::new().name("shutdown".into()).spawn(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        });
+        stop_node(&node);
+    })?;
+    Ok(())
+}
+
+fn stop_node(node: &Handle) {
+    let extension = STOP_TIMEOUT + SOCKET_CLOSE_TIMEOUT;
+    notify(&[NotifyState::ExtendTimeoutUsec(extension.as_micros() as u32)]);
     tracing::info!("shutting down");
     node.request_shutdown();
+    // systemd's own SIGKILL would also reach `socket-closer`.
+    if sd_notify::watchdog_enabled().is_some() {
+        thread::sleep(STOP_TIMEOUT);
+        _ = process::kill_process(process::getpid(), process::Signal::KILL);
+    }
 }
 
 async fn notify_watchdog(node: Handle, watchdog_timeout: Duration) {

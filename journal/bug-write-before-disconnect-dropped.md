@@ -16,5 +16,9 @@ Both fail without clean ranges.
 **Cost.** Only for a volume with several connections on one node: up to 4,096 extents of 40 bytes in a B-tree. In a loop on a busy machine, recording a write took 0.8 µs
 if random and 0.3 µs if sequential, against 0.01 µs.
 
-**Still open.** A write into a merged gap is dropped, and so is one to a merged extent that another connection has since written in part: `write_before_disconnect_between_scattered_writes.many`.
-Only a history of every block could tell that from a late write, at 32 MiB for each connection and TiB. Dropping a write that nobody acknowledged is the safe side.
+**Second fix.** After 5,000 scattered writes, a write into a merged gap was still dropped. `foreign_blocks.rs` now keeps a sparse bitmap for each TCP connection, of the blocks
+that others have written since its proof. A conflict needs both an extent and a bit. `write_before_disconnect_between_scattered_writes.many` failed before.
+It costs up to 32,768 pages of 64 bytes in B-trees for each such volume, and up to 16 insertions for each write, which were not timed.
+
+**Still open.** Beyond those bounds the extents decide: `write_before_disconnect_on_large_volume`. No bounded history can be exact, since that takes 32 MiB for each connection and TiB.
+Not tried: asking the replicas for the blocks' versions, which changes the wire. Dropping a write that nobody acknowledged is the safe side.

@@ -212,6 +212,21 @@ def write_before_disconnect_between_scattered_writes(variant):
     check_write_before_disconnect(cluster, client, 4096)
 
 
+@register_case()
+def write_before_disconnect_on_large_volume():
+    """The other connection writes one block in every 2 MiB of 70 GiB."""
+    cluster = DevCluster()
+    cluster.create_volume(size="70GiB")
+    client, other = (
+        NbdClient(cluster.get_tcp_address("node1"), "disk") for _ in range(2)
+    )
+    client.write(0, b"1" * 4096)
+    for start in range(0, 70 << 30, 1 << 30):
+        offsets = [8192, *range(0, 1 << 30, 2 * MIB)]
+        other.complete_requests([(WRITE, start + it, b"x" * 4096) for it in offsets])
+    check_write_before_disconnect(cluster, client, 4096)
+
+
 def check_write_before_disconnect(cluster, client, offset):
     client.socket.sendall(
         client.encode_request(WRITE, offset, b"2" * 4096)

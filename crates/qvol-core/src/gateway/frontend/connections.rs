@@ -236,6 +236,7 @@ impl Connections {
 
     pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind, has_writes: bool) {
         self.is_changed = true;
+        self.recent_writes.remove_connection(id);
         let Some(Connection {
             client,
             opening_since: None,
@@ -451,6 +452,9 @@ impl Connections {
             {
                 (connection.opening_since, connection.opened_at) = (None, context.now);
                 connection.probe = Probe::for_handshake(&self.recent_writes);
+                if connection.client.is_remote() {
+                    self.recent_writes.add_connection(*id);
+                }
                 is_any_opened = true;
                 let VolumeConfig { volume, size_bytes, .. } = *view.config;
                 let result = Ok(OpenedVolume { volume, size_bytes });

@@ -3,6 +3,7 @@
 mod attachment;
 mod connections;
 mod evicted_writes;
+mod foreign_blocks;
 mod pieces;
 mod probe;
 mod queue;

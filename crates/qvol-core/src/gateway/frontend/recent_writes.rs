@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use super::evicted_writes::EvictedWrites;
+use super::{evicted_writes::EvictedWrites, foreign_blocks::ForeignBlocks};
 use crate::{ConnectionId, MAX_ENTRY_BLOCKS, is_overlapping};
 
 const MAX_WRITE_COUNT: usize = 1024;
@@ -35,6 +35,7 @@ struct CleanRange {
 pub(super) struct RecentWrites {
     writes: VecDeque<(StartedWrite, Range<u64>)>,
     evicted: EvictedWrites,
+    foreign_blocks: ForeignBlocks,
     /// The least recently used come first.
     clean_ranges: VecDeque<CleanRange>,
 }
@@ -44,12 +45,22 @@ impl RecentWrites {
         self.writes.back().map_or(0, |(write, _)| write.sequence)
     }
 
+    /// Call this at the end of a TCP connection's handshake.
+    pub fn add_connection(&mut self, connection: ConnectionId) {
+        self.foreign_blocks.record_proof(connection, self.get_last_sequence());
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.foreign_blocks.remove_connection(connection);
+    }
+
     pub fn record_write(&mut self, now: Duration, connection: ConnectionId, blocks: &Range<u64>) {
         let sequence = self.get_last_sequence() + 1;
         if self.writes.len() == MAX_WRITE_COUNT
             && let Some((oldest, written)) = self.writes.pop_front()
         {
             self.evicted.add_write(oldest.connection, oldest.sequence, &written);
+            self.foreign_blocks.add_write(oldest.connection, oldest.sequence, &written);
             self.clean_ranges.retain_mut(|clean| {
                 if clean.connection != oldest.connection
                     && clean.since_sequence < oldest.sequence
@@ -82,6 +93,11 @@ impl RecentWrites {
         });
         if let Some(clean) = index.and_then(|index| self.clean_ranges.remove(index)) {
             clean_end = clean_end.max(clean.blocks.end);
+        }
+        self.foreign_blocks.record_proof(connection, proven_sequence);
+        if clean_end < blocks.end {
+            clean_end =
+                self.foreign_blocks.find_foreign_block(connection, &searched, proven_sequence);
         }
         let mut unproven =
             self.writes.iter().rev().take_while(|(write, _)| write.sequence > proven_sequence);

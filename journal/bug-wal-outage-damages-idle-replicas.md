@@ -12,8 +12,8 @@ after 5 s now raises `disk_unavailable`, since the damage no longer shows that f
 
 **Left.** An outage that met a write still needed `recover`, until [a later fix](bug-wal-outage-damages-written-replicas.md).
 
+of 20 s, which now lasts 620 s. `an_idle_disk_whose_witness_record_stalls_is_hung` in `qvol-sim` covers `disk_unavailable`.
 **Tests.** `idle_disk_triggers`, and `io_errors::wal_outage_of_under_10_minutes_only_makes_the_waiting_replicas_unwritable` in `qvol-storage`. `wal_that_keeps_failing_damages_all_replicas` asserted the bug with an outage
-of 20 s, which now lasts 620 s.
 
 **Cost.** A dead disk's idle replicas are replaced after 10 minutes, as a dead host's are, instead of 10 s.
 

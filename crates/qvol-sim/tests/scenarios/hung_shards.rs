@@ -56,6 +56,23 @@ fn a_disk_that_finishes_no_sync_is_hung_although_its_thread_runs() {
 }
 
 #[test]
+fn an_idle_disk_whose_witness_record_stalls_is_hung() {
+    run_scenario(|cluster| {
+        // E has no replica, so it saves only the positions that the members acknowledge.
+        let client = cluster.attach_writer(E);
+        cluster.set_disk_stalled(E, true);
+        cluster.write(client, X);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(get_shard_state(cluster, E), ShardState::Running);
+        cluster.run_for(from_millis(4000));
+        assert_eq!(get_shard_state(cluster, E), ShardState::Hung);
+        cluster.set_disk_stalled(E, false);
+        cluster.run_for(from_millis(500));
+        assert_eq!(get_shard_state(cluster, E), ShardState::Running);
+    });
+}
+
+#[test]
 fn a_host_whose_disk_does_not_open_serves_guests_and_keeps_its_replica() {
     run_scenario(|cluster| {
         cluster.publish_catalog();

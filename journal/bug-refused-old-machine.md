@@ -6,9 +6,20 @@ stayed hidden until the new machine's next start, which then cost a volume its m
 A refused process now joins no link and runs no catalog agent until 5 s after its last refusal. Its dials only ask whether the refusal still holds. And a witness of a later boot
 reports it at once. Stopping the agent and reporting early were not enough: a restarted peer still admitted the process, and a replica was lost and rebuilt.
 
-The cost: the older process resumes up to 5 s after the newer has stopped. A peer that admits it before its first refusal can still cause a rebuild.
+The cost: the older process resumes up to 5 s after the newer has stopped.
 
 Tests: `refused_process_joins_no_other_host_until_the_newer_one_has_stopped`, and the case `hosts.old_machine_boots_after_move`, which is a race.
 
-**Still open.** That rebuild showed in one of six runs, 0.1 s after the old machine's start. No fix was tried. The unchanged case is now the expected failure `.whole_run`.
-`.after_its_stop` is an ordinary test of the hidden evidence and the guest's service.
+**Second fix.** A rebuild still showed in one of six runs, 0.1 s after the old machine's start. Each peer admitted any first hello, and the first heartbeat had the position of
+the old disk's new boot, before any witness had disqualified that disk.
+
+- Heartbeats have no position until an intact replica has had a request, from another host, or from its own after a member's witness report. Nobody relies on the boot before that.
+- A host whose disk is older than that of the connected process is refused at its first hello. Otherwise its `Lost` replies would have the successor's replicas replaced.
+
+`an_old_machine_that_has_served_nothing_does_not_disqualify_its_successor` in `qvol-sim` failed before. `a_host_on_an_older_disk_never_replaces_a_connected_one` covers the hello, and the earlier
+unit test beside it now ranks its processes by their start times. The regression case is one strict test again.
+
+The cost: if the newer machine loses power, the older one is refused until the peers' connections to the newer have timed out.
+
+**Still open.** A disk without replicas reports its position at once: `an_empty_old_machine_does_not_disqualify_its_successor`. Withholding that too was tried. Two simulator tests of late
+evidence rely on such a position, so it was undone.

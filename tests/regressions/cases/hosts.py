@@ -104,8 +104,8 @@ def killed_node_with_hung_disk(target):
     )
 
 
-@register_case("whole_run", "after_its_stop", timeout=330)
-def old_machine_boots_after_move(checked_period):
+@register_case(timeout=330)
+def old_machine_boots_after_move():
     """node4 has moved as the runbook says. Its old machine runs while other hosts restart. A race."""
     cluster, members = Deployment(5), ["node2", "node3", "node4"]
     cluster.create_volume("first", members)
@@ -131,7 +131,6 @@ def old_machine_boots_after_move(checked_period):
         time.sleep(1)
         cluster.start_nodes(name)
     time.sleep(3)
-    log_offset = 0 if checked_period == "whole_run" else len(read_log("new"))
     cluster.stop_nodes("node4")
     wait_until(lambda: not cluster.list_problem_kinds(), 60, 1)
     cluster.create_volume(nodes=members)
@@ -141,8 +140,7 @@ def old_machine_boots_after_move(checked_period):
     cluster.kill_nodes("new")
     cluster.start_nodes("new")
     time.sleep(32)
-    log = read_log("new")[log_offset:]
-    lines = [line for line in log.splitlines() if "stops voting" in line]
+    lines = [line for line in read_log("new").splitlines() if "stops voting" in line]
     check_promise(not lines, f"the new machine logged {lines}")
     guest.check_service(0, 30)
 

@@ -35,7 +35,7 @@ pub struct ShardUpdate {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct DiskSummary {
     pub boot_number: u64,
-    /// `None` until this boot is durable.
+    /// `None` until this boot is durable, and a quorum may have relied on it.
     pub position: Option<DiskPosition>,
     pub space: DiskSpace,
     pub marker: MarkerState,

@@ -115,6 +115,9 @@ impl<S: Storage> Shard<S> {
             Message::ToReplica(address, request)
                 if self.rollback_check.is_open_to(context, from) =>
             {
+                if let Some(replica) = replicas.get(&address.replica) {
+                    self.rollback_check.record_request(context, from.node, replica);
+                }
                 self.set.admit_request(context, from, address, request);
             }
             Message::ToReplica(..) => self.rollback_check.hold_request(context, from, message),

@@ -60,7 +60,7 @@ impl Publisher {
             replicas: changed_replicas,
             witness_requests: rollback_check.take_requests(),
             witnesses: if is_whole { disk.witnesses.list_by_node() } else { Vec::new() },
-            disk: summarize_disk(context, disk, marker),
+            disk: summarize_disk(context, disk, marker, rollback_check.has_served()),
             deleted_replicas,
             tombstones,
             incidents,
@@ -98,11 +98,12 @@ fn summarize_disk(
     context: &Context,
     disk: &Disk<impl Storage>,
     marker: MarkerState,
+    has_served: bool,
 ) -> DiskSummary {
     let record = &disk.record;
     DiskSummary {
         boot_number: record.history.get_boot_number(),
-        position: disk.get_published_position(),
+        position: disk.get_published_position().filter(|_| has_served),
         space: disk.storage.get_space(),
         marker,
         is_draining: record.is_draining,

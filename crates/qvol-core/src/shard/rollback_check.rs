@@ -50,11 +50,13 @@ pub(super) struct RollbackCheck {
     restart: Option<DiskRestart>,
     held: Vec<HeldRequest>,
     held_bytes: usize,
+    has_served: bool,
 }
 
 impl RollbackCheck {
     pub fn new(awaited: BTreeSet<NodeId>, restart: Option<DiskRestart>) -> Self {
-        Self { awaited, restart, ..Self::default() }
+        // A disk without peers gets no request, but witnesses still follow its history.
+        Self { has_served: awaited.is_empty(), awaited, restart, ..Self::default() }
     }
 
     pub fn is_starting(&self) -> bool {
@@ -92,6 +94,26 @@ impl RollbackCheck {
     /// Whether `sender`, which would rely on the answer, has said what it saw of this disk.
     pub fn is_open_to(&self, context: &Context, sender: Endpoint) -> bool {
         !self.is_starting() && self.is_checked(context, sender)
+    }
+
+    /// Whether a quorum may have relied on this boot. Until then, witnesses get no position of it, which
+    /// would disqualify a newer copy of this disk.
+    pub fn has_served(&self) -> bool {
+        self.has_served
+    }
+
+    /// Call this before `replica` gets a request from `sender`.
+    pub fn record_request(&mut self, context: &mut Context, sender: NodeId, replica: &Replica) {
+        if self.has_served || !replica.is_intact() {
+            return;
+        }
+        // An old machine that no member admits still runs its own elections.
+        let members = replica.record.config.iter().flat_map(|config| config.get_members());
+        let mut peers = members.map(|it| it.node).filter(|node| *node != context.id).peekable();
+        self.has_served = sender != context.id
+            || peers.peek().is_none()
+            || peers.any(|node| self.unopened_slots.contains_key(&node));
+        context.needs_update |= self.has_served;
     }
 
     pub fn hold_request(&mut self, context: &mut Context, from: Endpoint, message: Message) {

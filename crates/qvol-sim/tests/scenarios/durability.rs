@@ -153,6 +153,54 @@ fn a_rolled_back_disk_does_not_vote() {
 }
 
 #[test]
+fn an_old_machine_that_has_served_nothing_does_not_disqualify_its_successor() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let old_machine = cluster.take_snapshot(C).unwrap();
+        cluster.restart(C);
+        cluster.write(client, X);
+        cluster.run_for(from_millis(5000));
+        let new_machine = cluster.take_snapshot(C).unwrap();
+
+        // The controller refuses the old machine, and B admits it.
+        let refusal = cluster.partition(&[A], &[C]);
+        let losses = cluster.intercept(Action::Drop, &[C], ANY, match_reply!(Lost));
+        cluster.restore_snapshot(old_machine);
+        cluster.start_node(C);
+        cluster.run_for(from_millis(2500));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+
+        cluster.restore_snapshot(new_machine);
+        cluster.remove_rules(&[refusal[0], refusal[1], losses]);
+        cluster.start_node(C);
+        cluster.run_for(from_millis(2500));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 0);
+        cluster.cut_power(B);
+        assert!(cluster.time_write(client, Y) < from_millis(5000));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the new machine lost its replica")]
+fn an_empty_old_machine_does_not_disqualify_its_successor() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    cluster.attach_writer(A);
+    let old_machine = cluster.take_snapshot(D).unwrap();
+    cluster.restart(D);
+    cluster.start_move(C, D);
+    cluster.wait_for_voters(&[A, B, D]);
+    cluster.run_for(from_millis(5000));
+    let new_machine = cluster.take_snapshot(D).unwrap();
+    cluster.partition(&[A], &[D]);
+    for machine in [old_machine, new_machine] {
+        cluster.restore_snapshot(machine);
+        cluster.start_node(D);
+        cluster.run_for(from_millis(2500));
+    }
+    assert!(cluster.get_counters(D).replicas_lost == 0, "the new machine lost its replica");
+}
+
+#[test]
 fn a_promise_that_another_member_contradicts_is_void() {
     run_scenario(|cluster| {
         // The candidate on E has witnessed nothing, and C cannot hear from B and D, which have.

@@ -52,7 +52,8 @@ pub struct PeerProcesses {
 impl PeerProcesses {
     /// Returns `None` for a duplicate. A process that returns after it was replaced is alive. All
     /// peers then choose the one with the higher `rank`, for as long as it is connected, or the
-    /// two would take turns for ever.
+    /// two would take turns for ever. A host on an older disk is no restart of the connected one, so
+    /// its first hello is refused too.
     pub fn record_hello(
         &mut self,
         node: NodeId,
@@ -62,7 +63,15 @@ impl PeerProcesses {
     ) -> Option<Admission> {
         let Succession { current, admission, replaced } = self.successions.entry(node).or_default();
         let process = Some((rank, incarnation));
-        if *replaced == Some(incarnation) && process < *current && admission.is_connected() {
+        let has_older_disk = !node.is_frontend()
+            && !rank[0].is_zero()
+            && current.is_some_and(|([birth_time, _], known)| {
+                known != incarnation && rank[0] < birth_time
+            });
+        if (has_older_disk || *replaced == Some(incarnation))
+            && process < *current
+            && admission.is_connected()
+        {
             self.refused_at.insert(node, now);
             return None;
         }
@@ -121,6 +130,22 @@ mod tests {
     }
 
     #[test]
+    fn a_host_on_an_older_disk_never_replaces_a_connected_one() {
+        for (birth_seconds, is_admitted) in [(0, true), (1, false), (2, true), (3, true)] {
+            let mut processes = PeerProcesses::default();
+            let mut record_hello = |number, birth_seconds| {
+                let rank = [birth_seconds, number].map(Duration::from_secs);
+                processes.record_hello(NodeId(1), Incarnation(number), rank, Instant::now())
+            };
+            let connection = record_hello(1, 2).unwrap();
+            assert_eq!(record_hello(2, birth_seconds).is_some(), is_admitted, "{birth_seconds}");
+            assert_eq!(connection.is_replaced(), is_admitted);
+            drop(connection);
+            assert!(record_hello(2, birth_seconds).is_some());
+        }
+    }
+
+    #[test]
     fn the_older_of_two_live_processes_is_refused_while_the_newer_is_connected() {
         use Arrival::*;
         for hellos in [
@@ -129,7 +154,7 @@ mod tests {
         ] {
             let mut processes = PeerProcesses::default();
             let mut record_hello = |number| {
-                let rank = [Duration::from_secs(number), Duration::ZERO];
+                let rank = [Duration::from_secs(1), Duration::from_secs(number)];
                 processes.record_hello(NodeId(1), Incarnation(number), rank, Instant::now())
             };
             let mut connection: Option<Admission> = None;

@@ -299,6 +299,12 @@ impl Gateway {
         self.frontend.backdate_request(connection, cookie, delay);
     }
 
+    /// Makes other connections' writes to `bytes` wait, for a request that the caller submits in parts.
+    /// It replaces the connection's previous range, so an empty one releases that.
+    pub fn reserve_range(&mut self, connection: ConnectionId, bytes: std::ops::Range<u64>) {
+        self.frontend.reserve_range(connection, bytes);
+    }
+
     /// Requests not yet started never start, and no more events name the connection. After
     /// NBD_CMD_DISC, wait for the answers first. After a hangup, call this before the next
     /// [`Gateway::poll`], and submit nothing that is still unread.

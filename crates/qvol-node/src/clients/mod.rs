@@ -279,9 +279,9 @@ impl Clients {
         let is_refused = matches!(result, Err(IoError::NotWriter));
         if let Phase::Serving(requests) = phase
             && let Some((cookie, request)) =
-                requests.complete_request(cookie, result, output, &mut self.metrics, now)
+                requests.complete_request(cookie, result, output, &mut self.metrics, node, now)
         {
-            requests.submit_request(cookie, request, node);
+            requests.submit_request(cookie, request, output, node);
             if is_refused {
                 node.backdate_request(id, cookie, now - requests.get_start_time(cookie));
             }

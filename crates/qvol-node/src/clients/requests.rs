@@ -281,15 +281,31 @@ impl Requests {
                 return;
             }
         }
-        self.submit_request(cookie, request, node);
+        self.submit_request(cookie, request, output, node);
     }
 
     pub fn get_start_time(&self, cookie: u64) -> Duration {
         self.pending[cookie as usize].start_time
     }
 
-    pub fn submit_request(&mut self, cookie: u64, request: IoRequest, node: &mut Gateway) {
-        if let Some(request) = self.probe.admit(cookie, request) {
+    pub fn submit_request(
+        &mut self,
+        cookie: u64,
+        request: IoRequest,
+        output: &Output,
+        node: &mut Gateway,
+    ) {
+        let part_offset = if let IoRequest::Write { offset, .. } = request { offset } else { 0 };
+        let request = self.probe.admit(cookie, request);
+        if self.serial_cookies.front() == Some(&cookie) {
+            let header = &self.pending[cookie as usize].header;
+            // A connection that another may have replaced must not delay that one. After an early
+            // byte, the handshake's probe sends nothing that it would wait for.
+            let is_suspended = request.is_none() && !output.has_early_bytes();
+            let bytes = part_offset..header.offset + u64::from(header.length);
+            node.reserve_range(self.id, if is_suspended { 0..0 } else { bytes });
+        }
+        if let Some(request) = request {
             node.submit_request(self.id, cookie, request);
         }
     }
@@ -301,6 +317,7 @@ impl Requests {
         result: Result<IoReply, IoError>,
         output: &mut Output,
         metrics: &mut LoopMetrics,
+        node: &mut Gateway,
         now: Duration,
     ) -> Option<(u64, IoRequest)> {
         if cookie == LIVENESS_CHECK_COOKIE {
@@ -343,6 +360,7 @@ impl Requests {
             }
         }
         self.serial_cookies.pop_front_if(|first| *first == cookie)?;
+        node.reserve_range(self.id, 0..0);
         let next_cookie = *self.serial_cookies.front()?;
         Some((next_cookie, self.pending[next_cookie as usize].take_zero_write()))
     }

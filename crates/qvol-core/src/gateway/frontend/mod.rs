@@ -8,6 +8,7 @@ mod pieces;
 mod probe;
 mod queue;
 mod recent_writes;
+mod reservations;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -77,6 +78,12 @@ impl Frontend {
     pub fn backdate_request(&mut self, id: ConnectionId, cookie: u64, delay: Duration) {
         if let Some(attachment) = self.find_attachment(id) {
             attachment.queue.backdate_request(id, cookie, delay);
+        }
+    }
+
+    pub fn reserve_range(&mut self, id: ConnectionId, bytes: std::ops::Range<u64>) {
+        if let Some(attachment) = self.find_attachment(id) {
+            attachment.queue.reservations.reserve_range(id, bytes);
         }
     }
 

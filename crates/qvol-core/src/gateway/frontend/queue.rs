@@ -6,8 +6,9 @@ use std::{
     time::Duration,
 };
 
-use super::pieces::{
-    PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write,
+use super::{
+    pieces::{PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write},
+    reservations::Reservations,
 };
 use crate::{
     BLOCK_BYTES, ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind,
@@ -79,6 +80,7 @@ impl DroppedRequests {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RequestQueue {
+    pub reservations: Reservations,
     requests: BTreeMap<u64, Request>,
     /// By flow, so that no client waits for another's backlog.
     queued_reads: Scheduler<u64, ReadPiece>,
@@ -247,6 +249,9 @@ impl RequestQueue {
         }
         // The writes passed over keep their order against later ones, so that none starves.
         let mut passed_over: Vec<Range<u64>> = Vec::new();
+        let mut reservations = self
+            .reservations
+            .start_pass(|id| gate.get_permission(now, id) != WritePermission::Denied);
         let mut index = 0;
         while let Some(piece) = self.queued_writes.get(index) {
             let number = (self.write_count + 1) * 2;
@@ -258,7 +263,9 @@ impl RequestQueue {
                 break;
             }
             let permission = gate.get_permission(now, piece.connection);
-            if permission == WritePermission::Denied {
+            if permission == WritePermission::Denied
+                || reservations.hold_write(piece.connection, &piece.blocks)
+            {
                 index += 1;
                 continue;
             }
@@ -429,6 +436,7 @@ impl RequestQueue {
 
     /// Forgets the connection's requests. Its writes in flight go on until their outcome is known.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.reservations.reserve_range(connection, 0..0);
         self.requests.retain(|_, request| request.connection != connection);
         self.queued_writes.retain(|piece| piece.connection != connection);
         self.queued_reads.retain(|_, piece| self.requests.contains_key(&piece.request));

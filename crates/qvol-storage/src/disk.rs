@@ -6,7 +6,7 @@ use bytes::Bytes;
 use qvol_core::{MAX_VOLUME_BYTES, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, MAPPED_FORMAT_VERSION, MIN_WAL_BYTES};
+use crate::{Buffer, MAPPED_DIRECTORY_VERSION, MIN_WAL_BYTES};
 
 /// The unit that a device writes atomically, and in which it fails.
 pub const SECTOR_SIZE: usize = 512;
@@ -248,7 +248,7 @@ pub enum OpenError {
     NotEmpty { path: PathBuf, entry: String },
     #[error(
         "data directory {path} has format version {version}, but this qvol reads versions \
-         up to {MAPPED_FORMAT_VERSION}; run the qvol version that wrote it"
+         up to {MAPPED_DIRECTORY_VERSION}; run the qvol version that wrote it"
     )]
     UnsupportedFormat { path: PathBuf, version: u32 },
     #[error(

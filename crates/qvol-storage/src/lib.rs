@@ -44,9 +44,13 @@ pub use mapped::{MappedEngine, SpaceReport};
 #[cfg(feature = "simulation")]
 pub use simulated_disk::{DeviceCosts, SectorDefect, SimulatedDisk, SimulatedDiskOptions};
 
-/// The version of every on-disk format in a data directory. Version 1 is migrated at start.
+/// The version in a data directory's `format` file. It also covers the values of records.
+pub const DIRECTORY_VERSION: u32 = 6;
+/// The same in the mapped layout.
+pub const MAPPED_DIRECTORY_VERSION: u32 = 7;
+/// The version of frames and tables. Version 1 is migrated at start.
 pub const FORMAT_VERSION: u32 = 4;
-/// The version of a data directory, and of its checkpoints, in the mapped layout.
+/// The version of checkpoints in the mapped layout.
 pub const MAPPED_FORMAT_VERSION: u32 = 5;
 /// The predecessors of those two. They differ only in having CRC32Cs for all blocks, and no hash of
 /// a checkpoint's payloads, so a start converts nothing.

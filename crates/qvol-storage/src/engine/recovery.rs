@@ -10,7 +10,7 @@ use super::{
     file_check::{adopt_file_lengths, find_file_defects},
 };
 use crate::{
-    Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request,
+    DIRECTORY_VERSION, Disk, DiskError, FORMAT_VERSION, FileId, OpenError, Request,
     blocking::{run_with_retries, write_durably},
     checkpoint_copies::{CheckpointHeader, StoredCheckpoint},
     format_1,
@@ -80,7 +80,7 @@ impl<D: Disk> Engine<D> {
         engine.state.load_tails(&mut engine.io.disk, &mut engine.write_arena)?;
 
         // Everything has decoded. Nothing was written before this point.
-        engine.io.disk.record_format(FORMAT_VERSION)?;
+        engine.io.disk.record_format(DIRECTORY_VERSION)?;
         engine.initialize_space(get_length(FileId::Reserve));
         engine.record_defects(checkpoint, defects)?;
         engine.events.extend(engine.state.report_damage());

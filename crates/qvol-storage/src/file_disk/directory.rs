@@ -15,7 +15,9 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use crate::{Buffer, FORMAT_VERSION, FileId, MAPPED_FORMAT_VERSION, MAX_FILE_BYTES, OpenError};
+use crate::{
+    Buffer, DIRECTORY_VERSION, FileId, MAPPED_DIRECTORY_VERSION, MAX_FILE_BYTES, OpenError,
+};
 
 const FORMAT_FILE: &str = "format";
 const FORMAT_PREFIX: &str = "qvol data directory, format version ";
@@ -54,7 +56,7 @@ impl Directory {
         directory.check_file_system()?;
         if !is_formatted {
             directory
-                .record_format(FORMAT_VERSION)
+                .record_format(DIRECTORY_VERSION)
                 .map_err(|cause| directory.build_error("formatting", cause))?;
         }
         // A killed process may have left unsynced directory entries.
@@ -118,7 +120,7 @@ impl Directory {
     fn check_format(&self, may_format: bool) -> Result<bool, OpenError> {
         let path = self.path.clone();
         match self.read_format() {
-            Some(1..=MAPPED_FORMAT_VERSION) => return Ok(true),
+            Some(1..=MAPPED_DIRECTORY_VERSION) => return Ok(true),
             Some(version) => return Err(OpenError::UnsupportedFormat { path, version }),
             None => {}
         }

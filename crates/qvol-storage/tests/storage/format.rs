@@ -4,8 +4,8 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use qvol_core::{BlockContent, Operation, RecordKey, Storage};
 use qvol_storage::{
-    Disk, DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId, Layout,
-    MAPPED_FORMAT_VERSION, Request, SimulatedDisk,
+    DIRECTORY_VERSION, Disk, DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions,
+    FileId, Layout, MAPPED_DIRECTORY_VERSION, MAPPED_FORMAT_VERSION, Request, SimulatedDisk,
 };
 
 use crate::{
@@ -58,7 +58,7 @@ fn assert_sample(harness: &mut Harness<impl TestDisk>, version: u32) {
 fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
     for version in 1..=MAPPED_FORMAT_VERSION {
         let is_mapped = [3, MAPPED_FORMAT_VERSION].contains(&version);
-        let new_version = if is_mapped { MAPPED_FORMAT_VERSION } else { FORMAT_VERSION };
+        let new_version = if is_mapped { MAPPED_DIRECTORY_VERSION } else { DIRECTORY_VERSION };
         let directory = create_directory();
         for (name, bytes) in read_sample(version) {
             fs::write(directory.path().join(name), bytes).unwrap();

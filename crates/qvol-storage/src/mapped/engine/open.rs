@@ -6,7 +6,7 @@ use qvol_core::{BLOCK_BYTES, MAX_ENTRY_BLOCKS};
 
 use super::MappedEngine;
 use crate::{
-    Disk, DiskError, EngineOptions, FileId, MAPPED_FORMAT_VERSION, OpenError, Request,
+    Disk, DiskError, EngineOptions, FileId, MAPPED_DIRECTORY_VERSION, OpenError, Request,
     blocking::{run_with_retries, write_durably},
     generation::{MAX_START_ATTEMPT_COUNT, RETRY_DELAY},
     mapped::{
@@ -41,7 +41,7 @@ impl<D: Disk> MappedEngine<D> {
         engine.store.state.load_tails(&mut engine.io.disk, engine.placer.get_arena_mut())?;
         engine.reserve_replayed_space(holds);
 
-        engine.io.disk.record_format(MAPPED_FORMAT_VERSION)?;
+        engine.io.disk.record_format(MAPPED_DIRECTORY_VERSION)?;
         // The damage is stored first, because what follows could remove its evidence.
         let mutations = build_damage_mutations(mem::take(&mut engine.store.defects));
         if let Some(checkpoint) = checkpoint {

@@ -98,7 +98,8 @@ def recover_and_delete_before_upgrade():
     time.sleep(15)
     cluster.retry_cli("volume delete disk")
     cluster.upgrade_nodes("node1", "node4", "node5", "node6")
-    cluster.retry_cli("volume create disk --size 1GiB")
+    # node1 knows of the deletion, so it must stop with the new volume.
+    cluster.retry_cli("volume create disk --size 1GiB --nodes node1,node4,node5")
     cluster.write_block("node1", "new")
     assert wait_until(lambda: "migrated-tombstones" in read_store(), 40, 1)
     time.sleep(3)

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, File, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -24,13 +24,17 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-/// Replaces `path` atomically, and creates its directory if need be.
+/// Replaces `path` atomically, keeps its owner, and creates its directory if need be.
 pub fn write_atomically(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(&path);
     create_directory(directory, PUBLIC_DIRECTORY_MODE)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.as_file().set_permissions(Permissions::from_mode(mode))?;
+    if let Ok(old) = fs::symlink_metadata(&path) {
+        // Only root may do this. The service's user must keep its access if root then crashes.
+        _ = fchown(file.as_file(), Some(old.uid()), None);
+    }
     file.write_all(content.as_ref())?;
     file.as_file().sync_all()?;
     file.persist(&path)?;

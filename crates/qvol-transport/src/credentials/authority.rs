@@ -50,8 +50,9 @@ impl Authority {
     pub fn open(directory: &Path) -> Result<Self, CredentialsError> {
         let (bundle_path, key_path) =
             (directory.join(CA_CERTIFICATE_FILE), directory.join(CA_KEY_FILE));
-        let key = KeyPair::try_from(&files::read_key(&key_path)?)
-            .map_err(|error| CredentialsError::invalid_file(&key_path, error))?;
+        let key = files::find_key(&key_path, |key| {
+            KeyPair::try_from(&key).map_err(|error| error.to_string())
+        })?;
         let reject_bundle = |reason: String| CredentialsError::invalid_file(&bundle_path, reason);
         let (expiry, certificate) = files::read_certificates(&bundle_path)?
             .into_iter()
@@ -128,8 +129,11 @@ impl Authority {
             _ => (CERTIFICATE_FILE, KEY_FILE),
         };
         files::write_file(output_directory, CA_CERTIFICATE_FILE, &self.bundle, PUBLIC_MODE)?;
-        files::write_file(output_directory, key_file, &key.serialize_pem(), PRIVATE_MODE)?;
-        files::write_file(output_directory, certificate_file, &certificate.pem(), PUBLIC_MODE)
+        install_key_pair(
+            output_directory,
+            (key_file, &key.serialize_pem()),
+            (certificate_file, &certificate.pem()),
+        )
     }
 
     fn generate(

@@ -31,6 +31,7 @@ use rustls::{
 pub use self::{
     authority::Authority,
     external::{check_key_pair, parse_expiry},
+    files::install_key_pair,
     identity::{Identity, Role},
     peer::{ConnectedPeer, PeerCertificate},
     permission::Permission,
@@ -116,10 +117,9 @@ impl Snapshot {
             },
         )?;
         let leaf = identity::parse_certificate(&chain[0]).map_err(reject_certificate)?;
-        let certified_key = CertifiedKey::from_der(chain, files::read_key(&key_path)?, &provider)
-            .map_err(|error| {
-            let reason = format!("it is not the key of {CERTIFICATE_FILE} ({error})");
-            CredentialsError::invalid_file(&key_path, reason)
+        let certified_key = files::find_key(&key_path, |key| {
+            CertifiedKey::from_der(chain.clone(), key, &provider)
+                .map_err(|error| format!("it is not the key of {CERTIFICATE_FILE} ({error})"))
         })?;
         let rotation_count = previous.map_or(0, |previous| {
             let has_new_root = roots.roots.iter().any(|root| !previous.roots.roots.contains(root));

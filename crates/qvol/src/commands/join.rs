@@ -8,7 +8,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use qvol_transport::credentials::{
-    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role, is_outdated,
+    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, Role, install_key_pair,
+    is_outdated,
 };
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, Table, value};
@@ -165,11 +166,10 @@ impl JoinArgs {
 
 impl Invitation {
     fn write_credentials(&self, directory: &Path) -> anyhow::Result<()> {
-        CREDENTIAL_FILES.into_iter().try_for_each(|name| {
-            let pem = self.credentials.get(name).with_context(|| format!("{name} is missing"))?;
-            let mode = if name == KEY_FILE { PRIVATE_MODE } else { PUBLIC_MODE };
-            files::write_atomically(&directory.join(name), pem, mode)
-        })
+        let [bundle, key, certificate] = CREDENTIAL_FILES
+            .map(|name| self.credentials.get(name).with_context(|| format!("{name} is missing")));
+        files::write_atomically(&directory.join(CA_CERTIFICATE_FILE), bundle?, PUBLIC_MODE)?;
+        Ok(install_key_pair(directory, (KEY_FILE, key?), (CERTIFICATE_FILE, certificate?))?)
     }
 }
 

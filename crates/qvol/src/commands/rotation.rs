@@ -137,8 +137,11 @@ impl RotationArgs {
 fn prepare_rotation(config: &Config, authority: &Authority) -> anyhow::Result<&'static str> {
     let next_directory = get_next_directory(config);
     let next_bundle_path = next_directory.join(CA_CERTIFICATE_FILE);
-    if !next_directory.join(CA_KEY_FILE).exists() {
+    let next_key_path = next_directory.join(CA_KEY_FILE);
+    // An interrupted step leaves only one of the two.
+    if !(next_key_path.try_exists()? && next_bundle_path.try_exists()?) {
         let _ = fs::remove_file(&next_bundle_path);
+        let _ = fs::remove_file(&next_key_path);
         authority.create_successor(&next_directory)?;
     }
     let bundle_path = config.get_ca_directory().join(CA_CERTIFICATE_FILE);

@@ -223,6 +223,14 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
                 "if the takeover does not finish in seconds, check the links between its hosts"
                     .into()
             };
+            let action = match &list_nodes(|replica| replica.is_copied)[..] {
+                [] => action,
+                nodes => format!(
+                    "run `qvol host declare-exact HOST` for each of {} whose data directory is the \
+                     original or an exact copy; otherwise: {action}",
+                    nodes.join(", ")
+                ),
+            };
             (ProblemKind::VolumeUnavailable, "unavailable, requests block", action)
         }
         VolumeState::Unknown => {
@@ -241,6 +249,9 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
 pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
     let defect = match (replica.fault, replica.state, replica.role) {
         (Some(ReplicaFault::Full), ..) => "is full",
+        (Some(ReplicaFault::Lost), ..) if replica.is_copied => {
+            "may have an old copy of its data directory"
+        }
         (Some(ReplicaFault::Lost), ..) => "lost its replica",
         (Some(ReplicaFault::Diverged), ..) => "has diverged",
         (Some(ReplicaFault::Misplaced), ..) => "has its data directory on another host",

@@ -233,6 +233,9 @@ pub struct ReplicaReport {
     /// Its host is alive, and answers only now and then or much later than the others.
     #[serde(default)]
     pub is_slow: bool,
+    /// It is lost only because its data directory may be an old copy, which `declare-exact` can deny.
+    #[serde(default)]
+    pub is_copied: bool,
     pub allocated_bytes: Option<u64>,
     pub resync: Option<ResyncProgress>,
 }

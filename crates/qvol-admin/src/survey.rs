@@ -279,6 +279,7 @@ impl Survey {
             state,
             fault,
             is_slow: member_status.is_some_and(|status| status.is_slow),
+            is_copied: own_status.is_some_and(|it| it.condition == ReplicaCondition::Copied),
             allocated_bytes: own_status.map(|status| status.allocated_bytes),
             resync: own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
                 is_running: resync.is_running,
@@ -296,6 +297,7 @@ impl Survey {
             state: ReplicaState::Unreachable,
             fault: self.has_listed_replicas(*node).then_some(ReplicaFault::Lost),
             is_slow: false,
+            is_copied: false,
             allocated_bytes: None,
             resync: None,
         });

@@ -13,4 +13,7 @@ for a drain that the store had lost.
 
 **Tests.** `cancelled_drains.all_hosts_crash_after_cancel` and `crash_does_not_revive_a_cancelled_drain` in qvol-catalog fail without the fix.
 
-**Cost.** One more call to the host for each cancellation. By reasoning, the drain can still return if the store is lost in the same second as every node crashes.
+**Cost.** One more call to the host for each cancellation.
+
+**Still open.** The drain returns if the store is lost while every node that has saved the cancellation is down: the expected failure
+`cancelled_drains.store_loss_without_witness_of_cancel`. The running nodes then have the same state and inputs as after the loss of a dead host's current drain, which they must resume.

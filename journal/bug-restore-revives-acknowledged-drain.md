@@ -12,4 +12,6 @@
 
 **Cost.** By reasoning, a restore also drops a current drain if the host died before the reconciler had cached its flag. That drain resumes when the host returns.
 
-**Still open.** The same test emptied a running host by a restore within 500 ms of the cancellation, in two of two runs: the running move never sees that its intent was gone. No fix was tried.
+**A restore within 500 ms of the cancellation** emptied a running host too: the task of a move never saw that its intent was gone, and restarted the aborted move.
+It now makes the same comparison in each poll, and aborts its move. `restored_drains.restore_immediately_after_cancel` fails without that. By reasoning, a move can still finish
+in the seconds until the reconciler has the host's flag. Asking the host in each poll was rejected, because its status lists all its replicas.

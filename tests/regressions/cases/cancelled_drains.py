@@ -2,8 +2,9 @@
 
 import time
 
+from cases.recovered_names import wipe_etcd
 from harness.deployment import Deployment, read_store
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import check_promise, register_case, wait_until
 
 
 @register_case()
@@ -29,3 +30,22 @@ def all_hosts_crash_after_cancel():
         not is_draining and host in hosts,
         f"{host} has {is_draining=}, and the volume has {hosts=}",
     )
+
+
+@register_case()
+def store_loss_without_witness_of_cancel():
+    """Only the store and the drained host know of the cancellation, and both then fail."""
+    cluster = Deployment(4)
+    cluster.create_volume()
+    # Without a target, the replica stays on node3.
+    cluster.stop_nodes("node4")
+    cluster.run_cli("host drain node3 --no-wait")
+    time.sleep(3)
+    cluster.stop_nodes("node1", "node2")
+    cluster.run_cli("host drain node3 --cancel", via="node3")
+    cluster.kill_nodes("node3")
+    wipe_etcd(cluster)
+    cluster.start_etcd()
+    cluster.start_nodes("node1", "node2", "node4")
+    has_moved = wait_until(lambda: "node4" in cluster.list_replica_hosts(), 45, 1)
+    check_promise(not has_moved, "the cancelled drain moved the replica of node3")

@@ -40,6 +40,13 @@ pub(super) async fn drain_host(
         if is_revoked(context, intent, node, true).await? {
             return remove_intent(context, intent, Err(build_revoked_error(host))).await;
         }
+        // Otherwise the host's return, with a clear flag, would count as a revocation.
+        if needs_renewal(context, intent) {
+            let next =
+                Intent { history: Some(context.syncer.state.borrow().history), ..intent.clone() };
+            replace_intent(context, intent, Some(&next), Transaction::default()).await?;
+            return Ok(Some(next));
+        }
         if set_flag(context, intent, node, true).await? {
             let action = Action::Drain { host: host.into(), is_acknowledged: true };
             let next = Intent { action, last_error: None, ..intent.clone() };
@@ -125,8 +132,19 @@ async fn is_revoked(
     is_draining: bool,
 ) -> Result<bool, Failure> {
     let hosts = context.io.get_local_catalog().await?.hosts;
-    Ok(intent.history.is_some_and(|history| history != context.syncer.state.borrow().history)
+    Ok(is_restored(context, intent)
         && hosts.get(&node).is_some_and(|host| host.is_draining != is_draining))
+}
+
+fn is_restored(context: &Context, intent: &Intent) -> bool {
+    intent.history.is_some_and(|history| history != context.syncer.state.borrow().history)
+}
+
+/// Whether `intent` is the drain of an absent host, and has outlasted the repair after a restore.
+fn needs_renewal(context: &Context, intent: &Intent) -> bool {
+    matches!(intent.action, Action::Drain { is_acknowledged: false, .. })
+        && is_restored(context, intent)
+        && context.syncer.state.borrow().is_repaired
 }
 
 fn build_revoked_error(host: &str) -> IntentError {
@@ -136,7 +154,7 @@ fn build_revoked_error(host: &str) -> IntentError {
 }
 
 /// Returns whether the host has stored the flag. If it is down, sets the flag in its record, which
-/// peers pass on without the store. The host corrects that record when it returns.
+/// peers pass on without the store. When the host returns, it accepts a cleared flag, and corrects a set one.
 async fn set_flag(
     context: &Rc<Context>,
     intent: &Intent,
@@ -203,12 +221,24 @@ async fn move_volume(
     from: NodeId,
 ) -> Result<(), Failure> {
     let (mut to, mut tried_nodes) = (None, vec![from]);
+    let mut has_started = false;
     loop {
         if !context.syncer.state.borrow().is_leader() || context.io.health.borrow().is_unavailable()
         {
             return Err(Failure::Cluster("the reconciler has lost its lease or the store".into()));
         }
         ensure_current(context, intent).await?;
+        // A restore can undo a cancellation between two polls, and this task then restarts its move.
+        if is_revoked(context, intent, from, true).await? {
+            if has_started {
+                abort_move(context, location, from).await;
+            }
+            return Err(StoreError::Conflict.into());
+        }
+        if needs_renewal(context, intent) {
+            return Err(StoreError::Conflict.into());
+        }
+        has_started = true;
         let result = context.io.call_volume(location, VolumeCall::Move { from, to }).await;
         // A controller needs a timeout to rule out each dead host, and may prefer a dead rack.
         let needs_target = matches!(

@@ -8,6 +8,8 @@ use std::{
 
 use crate::{CatalogCopy, HostInfo, NodeId, VolumeConfig, VolumeId, VolumeLocation};
 
+/// Every node fetches each new version of a host's record, and a drain request can be repeated.
+const MIN_RENEWAL_SECONDS: u64 = 5;
 /// Further successors are dropped.
 const MAX_SUCCESSOR_COUNT: usize = 1 << 16;
 /// Further orphaned rivals are dropped.
@@ -18,6 +20,8 @@ pub(crate) struct Directory {
     catalog: CatalogCopy,
     /// The truth about this host. `None` in a standalone frontend.
     own_host: Option<HostInfo>,
+    /// A newer record has cleared this host's draining flag, which a disk may still have.
+    is_drain_cancelled: bool,
     host_digest: u64,
     has_changed: bool,
     last_chosen_host: Option<NodeId>,
@@ -33,7 +37,14 @@ impl Directory {
             .hosts
             .iter()
             .fold(0, |digest, (id, host)| digest ^ hash_pair(id.0, host.version));
-        Self { catalog, own_host: None, host_digest, has_changed: false, last_chosen_host: None }
+        Self {
+            catalog,
+            own_host: None,
+            is_drain_cancelled: false,
+            host_digest,
+            has_changed: false,
+            last_chosen_host: None,
+        }
     }
 
     pub fn get_catalog(&self) -> &CatalogCopy {
@@ -80,6 +91,28 @@ impl Directory {
         self.own_host = Some(host);
     }
 
+    /// Publishes the draining flag of this host's disks. Returns false instead if that drain has been
+    /// cancelled, and the caller must then clear their flag.
+    pub fn publish_draining_flag(&mut self, is_draining: bool, unix_time: u64) -> bool {
+        self.is_drain_cancelled &= is_draining;
+        let is_draining = is_draining && !self.is_drain_cancelled;
+        if let Some(host) = self.own_host.take_if(|host| host.is_draining != is_draining) {
+            self.set_own_host(HostInfo { is_draining, ..host }, unix_time);
+        }
+        !self.is_drain_cancelled
+    }
+
+    /// Makes a new drain of this host outrank the cancellations that it has not heard of yet.
+    pub fn record_drain_request(&mut self, unix_time: u64) {
+        self.is_drain_cancelled = false;
+        if let Some(host) = &self.own_host
+            && host.is_draining
+            && host.version.saturating_add(MIN_RENEWAL_SECONDS) <= unix_time
+        {
+            self.merge_host(host.get_id(), &HostInfo { version: unix_time, ..host.clone() });
+        }
+    }
+
     pub fn merge_host(&mut self, id: NodeId, host: &HostInfo) {
         let known = self.catalog.hosts.get(&id);
         // A drain may have given another record of this host the same version.
@@ -92,7 +125,11 @@ impl Directory {
             return;
         }
         self.insert_host(id, host.clone());
-        if let Some(own_host) = self.own_host.take_if(|own_host| own_host.name == host.name) {
+        if let Some(mut own_host) = self.own_host.take_if(|own_host| own_host.name == host.name) {
+            // The drain was cancelled in this host's absence, or after its cache was last saved.
+            if own_host.is_draining && !host.is_draining && host.version > own_host.version {
+                (own_host.is_draining, self.is_drain_cancelled) = (false, true);
+            }
             self.set_own_host(own_host, 0);
         }
     }

@@ -147,6 +147,8 @@ impl Gateway {
             _ => {
                 if let HostCall::TombstoneVolume(volume) = call {
                     self.controllers.remove(&volume);
+                } else if call == HostCall::SetDraining(true) {
+                    self.context.directory.record_drain_request(self.context.unix_time);
                 }
                 let caller = Caller { endpoint: from, token, allocating_volume: None };
                 self.shard_calls.forward_call(&mut self.context, &self.shards, caller, &call);

@@ -2,7 +2,7 @@
 
 use super::Gateway;
 use crate::{
-    DiskPosition, Endpoint, GatewayUpdate, HostInfo, Location, Message, NodeId, ShardUpdate, Slot,
+    DiskPosition, Endpoint, GatewayUpdate, HostCall, Location, Message, NodeId, ShardUpdate, Slot,
     VolumeConfig, VolumeLocation, timing::ORPHAN_DELAY,
 };
 
@@ -14,10 +14,12 @@ impl Gateway {
             return self.send_gateway_update(slot, Vec::new());
         }
         let is_draining = self.shards.list_disks().any(|(_, disk)| disk.is_draining);
-        let own_host = context.directory.get_own_host();
-        if let Some(host) = own_host.filter(|host| host.is_draining != is_draining) {
-            let host = HostInfo { is_draining, ..host.clone() };
-            context.directory.set_own_host(host, context.unix_time);
+        if !context.directory.publish_draining_flag(is_draining, context.unix_time)
+            && update.disk.is_draining
+            && !update.disk.is_hung
+        {
+            let (token, call) = (context.allocate_token(), HostCall::SetDraining(false));
+            context.send(Endpoint::shard(context.id, slot), Message::CallHost { token, call });
         }
         context.is_restarted |= was_opening && self.shards.get_configs().next().is_some();
         self.lookups.is_dirty |= was_opening;

@@ -1,0 +1,34 @@
+"""A starting host does not revive a cancelled drain from its cached catalog."""
+
+import time
+
+from harness.dev_cluster import DevCluster
+from harness.verdicts import check_promise, register_case
+
+
+@register_case("crash_0s", "crash_5s", "stop_0s")
+def restart_after_cancel(variant):
+    """Only the drained host restarts. Its disk takes 3 s to open, as a long WAL replay does."""
+    cluster = DevCluster(4, {"resync_min_rate": "1MiB", "resync_max_rate": "1MiB"})
+    cluster.create_volume()
+    cluster.fill_volume("node1", 32)
+    host = "node2" if cluster.get_reconciler() == "node3" else "node3"
+    cluster.run_cli(f"host drain {host} --no-wait")
+    time.sleep(5)
+    cluster.run_cli(f"host drain {host} --cancel")
+    time.sleep(5 * (variant == "crash_5s"))
+    (cluster.stop_nodes if variant == "stop_0s" else cluster.kill_nodes)(host)
+    time.sleep(3)
+    assert not cluster.get_host(host)["is_draining"]
+    prefix = ["strace", "-D", "-f", "--seccomp-bpf", "-o", "strace.log"]
+    prefix += ["-P", cluster.nodes[host].data_directory / "cluster-id"]
+    prefix += ["-e", "trace=read", "-e", "inject=read:delay_enter=3s:when=1"]
+    cluster.start_nodes(host, prefix=prefix)
+    cluster.run_cli("host resync-limits --max-rate 200MiB --min-rate 200MiB")
+    time.sleep(15)
+    is_draining = cluster.get_host(host)["is_draining"]
+    hosts = cluster.list_replica_hosts()
+    check_promise(
+        not is_draining and host in hosts,
+        f"{host} has {is_draining=}, and the volume has {hosts=}",
+    )

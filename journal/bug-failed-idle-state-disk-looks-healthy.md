@@ -1,4 +1,4 @@
-# A failed state disk looks healthy while its host is idle (open)
+# A failed state disk looks healthy while its host is idle
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -7,7 +7,6 @@ and the next timed out after 15 s.
 
 **Cause.** An idle host does not write its marker. Only `ok-to-stop` calls `MarkerWriter::start_probe`.
 
-**Not tried.** Calling it periodically. That needs a test of a temporary write outage first: see
-[the probe of the data disk](bug-failed-idle-disk-looks-healthy.md), which was undone.
+**Fix.** The [probe of the data disk](bug-failed-idle-disk-looks-healthy.md), with its limits and cost, also reads the marker. A failure raises `marker_unwritable`, and silences no replica.
 
-**Test.** `status.failed_idle_state_disk`, expected to fail.
+**Test.** `status.failed_idle_state_disk` fails without the fix.

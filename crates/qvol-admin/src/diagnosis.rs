@@ -376,7 +376,7 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
             ShardState::Running => continue,
             ShardState::Opening => "is not open yet",
             ShardState::Hung if status.marker == MarkerState::Unwritable => continue,
-            ShardState::Hung => "hangs",
+            ShardState::Hung => "hangs or has failed",
         };
         problems.push(Problem::new(
             ProblemKind::DiskUnavailable,

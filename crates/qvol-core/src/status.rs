@@ -76,8 +76,8 @@ pub enum ShardState {
     /// The disk is not open yet.
     Opening,
     Running,
-    /// The shard's thread has been silent for `failure_timeout`, its disk has long finished no sync, or
-    /// it answers nothing because its marker is unwritable.
+    /// The shard's thread has been silent for `failure_timeout`, its disk has long finished no sync or
+    /// has failed a probe, or it answers nothing because its marker is unwritable.
     Hung,
 }
 

@@ -7,6 +7,7 @@
 
 mod catalog_cache;
 mod clients;
+mod disk_probe;
 mod event_loop;
 mod fallback;
 mod gateway_actor;

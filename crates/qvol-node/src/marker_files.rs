@@ -36,6 +36,10 @@ struct StoredMarker {
     checksum: Option<u32>,
 }
 
+pub fn get_marker_path(directory: &Path, disk: qvol_core::DiskId) -> PathBuf {
+    directory.join(format!("{disk}.{EXTENSION}"))
+}
+
 fn encode_marker(marker: DiskMarker) -> io::Result<Vec<u8>> {
     let checksum = Some(compute_checksum(&serde_json::to_vec(&marker)?));
     let mut bytes = serde_json::to_vec(&StoredMarker { marker, checksum })?;
@@ -195,7 +199,7 @@ impl MarkerWriter {
                 file
             }
             _ => {
-                let path = self.directory.join(format!("{}.{EXTENSION}", position.disk));
+                let path = get_marker_path(&self.directory, position.disk);
                 Arc::new(MarkerFile::write_durably(path, &bytes)?)
             }
         };

@@ -19,6 +19,7 @@ pub struct Options {
     pub cache_directory: Option<PathBuf>,
 }
 
+#[derive(Clone)]
 pub struct MarkerOptions {
     /// Belongs to this node alone, and is outside its data directory.
     pub directory: PathBuf,

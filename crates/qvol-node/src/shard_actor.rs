@@ -10,10 +10,11 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{Endpoint, HostCall, Message, ReplicaReply, Shard, Storage};
+use qvol_core::{Endpoint, HostCall, MarkerState, Message, ReplicaReply, Shard, Storage};
 use qvol_transport::{LinkEvent, LinkMetrics, Links};
 
 use crate::{
+    disk_probe::DiskProbe,
     event_loop::{Actor, Iteration, METRICS_INTERVAL},
     marker_files::MarkerWriter,
 };
@@ -60,6 +61,8 @@ pub(crate) struct ShardActor<S> {
     marker_writer: Option<MarkerWriter>,
     /// A [`HostCall::SyncDisks`] and its sender, held until the marker's disk has completed a write.
     marker_probe: Option<(JoinHandle<bool>, Endpoint, Message)>,
+    /// Of the data directory, and of the state directory.
+    disk_probes: Option<[DiskProbe; 2]>,
     monitor: Arc<ShardMonitor>,
     /// Called once the gateway has been sent the shard's state.
     on_serving: Option<Box<dyn FnOnce()>>,
@@ -70,11 +73,20 @@ impl<S: Storage> ShardActor<S> {
     pub fn new(
         shard: Shard<S>,
         marker_writer: Option<MarkerWriter>,
+        disk_probes: Option<[DiskProbe; 2]>,
         monitor: Arc<ShardMonitor>,
         on_serving: Box<dyn FnOnce()>,
     ) -> Self {
         let (on_serving, next_metrics_time) = (Some(on_serving), Duration::ZERO);
-        Self { shard, marker_writer, marker_probe: None, monitor, on_serving, next_metrics_time }
+        Self {
+            shard,
+            marker_writer,
+            marker_probe: None,
+            disk_probes,
+            monitor,
+            on_serving,
+            next_metrics_time,
+        }
     }
 
     /// Records the clean stop, and closes the disk. The links must be closed.
@@ -125,12 +137,21 @@ impl<S: Storage> ShardActor<S> {
         is_saved
     }
 
-    fn run_periodic_tasks(&mut self, links: &Links) {
+    fn run_periodic_tasks(&mut self, links: &Links, now: Duration) {
+        let poll_failure =
+            |probe: &mut DiskProbe| probe.poll_failure(now, self.shard.get_disk_position());
+        let [has_data_disk_failed, has_state_disk_failed] = self
+            .disk_probes
+            .as_mut()
+            .map_or([false; 2], |probes| probes.each_mut().map(poll_failure));
+        self.shard.set_probe_failure(has_data_disk_failed);
         if let Some(writer) = &mut self.marker_writer {
             if let Some(position) = self.shard.get_disk_position() {
                 writer.retry_failed_save(position);
             }
-            self.shard.set_marker_state(writer.get_state());
+            let state =
+                if has_state_disk_failed { MarkerState::Unwritable } else { writer.get_state() };
+            self.shard.set_marker_state(state);
         }
         let metrics = links.get_metrics();
         *self.monitor.lock_link_metrics() = metrics;
@@ -151,7 +172,7 @@ impl<S: Storage> Actor for ShardActor<S> {
         self.shard.set_time(iteration.uptime);
         if iteration.uptime >= self.next_metrics_time {
             self.next_metrics_time = iteration.uptime + METRICS_INTERVAL;
-            self.run_periodic_tasks(links);
+            self.run_periodic_tasks(links, iteration.uptime);
         }
         if let Some((probe, from, message)) = self.marker_probe.take_if(|it| it.0.is_finished())
             && probe.join().unwrap_or(false)

@@ -18,8 +18,9 @@ use qvol_transport::{LinkMetrics, Links, Router};
 
 use crate::{
     Handle, MarkerOptions,
+    disk_probe::DiskProbe,
     event_loop::EventLoop,
-    marker_files::{MarkerWriter, load_evidence, read_wal_identity},
+    marker_files::{MarkerWriter, get_marker_path, load_evidence, read_wal_identity},
     shard_actor::{ShardActor, ShardMonitor},
 };
 
@@ -182,8 +183,13 @@ impl ShardLaunch {
             Ok(opened) => opened,
             Err(error) => return on_start(Err(error)),
         };
+        let disk_probes = match self.marker.as_ref().map(start_disk_probes).transpose() {
+            Ok(probes) => probes,
+            Err(error) => return on_start(Err(error.into())),
+        };
         let on_serving = Box::new(|| on_start(Ok(())));
-        let mut actor = ShardActor::new(shard, marker_writer, self.monitor, on_serving);
+        let mut actor =
+            ShardActor::new(shard, marker_writer, disk_probes, self.monitor, on_serving);
         event_loop.run(&mut actor).expect("epoll_wait fails only on invalid arguments");
         actor.finish();
     }
@@ -216,7 +222,7 @@ impl ShardLaunch {
             evidence,
         };
         let shard = Shard::new(options, storage)?;
-        Ok((shard, self.marker.take().map(MarkerWriter::start).transpose()?))
+        Ok((shard, self.marker.clone().map(MarkerWriter::start).transpose()?))
     }
 
     fn publish_birth_time(&self) {
@@ -225,4 +231,12 @@ impl ShardLaunch {
             self.router.record_disk_birth_time(birth_time);
         }
     }
+}
+
+fn start_disk_probes(options: &MarkerOptions) -> std::io::Result<[DiskProbe; 2]> {
+    let MarkerOptions { directory, wal_path, .. } = options.clone();
+    Ok([
+        DiskProbe::start(move |_| wal_path.clone())?,
+        DiskProbe::start(move |disk| get_marker_path(&directory, disk))?,
+    ])
 }

@@ -89,6 +89,19 @@ def failed_idle_disk():
 
 
 @register_case()
+def idle_disk_with_failed_writes():
+    cluster = DevCluster(disk={**XFS_DISK, "file_system": "ext4"}, disk_nodes=["node3"])
+    cluster.create_volume()
+    cluster.write_block("node1")
+    time.sleep(20)
+    paths = list(cluster.nodes["node3"].data_directory.iterdir())
+    run_command("chattr", "+i", *paths)
+    kinds = wait_until(cluster.list_problem_kinds, 25, 2)
+    run_command("chattr", "-i", *paths)
+    check_promise("disk_unavailable" in kinds, f"after 25 s, status has {kinds}")
+
+
+@register_case()
 def failed_idle_state_disk():
     """The device of node3's `state_directory` returns EIO for 70 s."""
     disk = LoopDisk(**VOLATILE_DISK)

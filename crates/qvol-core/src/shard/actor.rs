@@ -216,6 +216,11 @@ impl<S: Storage> Shard<S> {
         }
     }
 
+    /// Only makes the status report the disk as hung.
+    pub fn set_probe_failure(&mut self, has_failed: bool) {
+        self.set.disk.has_failed_probe = has_failed;
+    }
+
     /// Only sets what the status reports.
     pub fn set_marker_state(&mut self, state: MarkerState) {
         self.marker_state = state;

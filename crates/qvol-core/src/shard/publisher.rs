@@ -107,7 +107,7 @@ fn summarize_disk(
         space: disk.storage.get_space(),
         marker,
         is_draining: record.is_draining,
-        is_hung: disk.is_hung(context),
+        is_hung: disk.has_failed_probe || disk.is_hung(context),
         resync_limits: disk.get_resync_limits(context),
         counters: context.counters.clone(),
     }

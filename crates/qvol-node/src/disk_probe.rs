@@ -1,0 +1,82 @@
+//! Finds the failure of an idle disk, for the status only.
+//!
+//! It never writes: a file system shuts down if it cannot write its journal, so even a write to a
+//! separate file could make a short outage permanent.
+
+use std::{
+    fs::OpenOptions,
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, SyncSender},
+    },
+    thread,
+    time::Duration,
+};
+
+use qvol_core::{DiskId, DiskPosition};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+const BLOCK_BYTES: u64 = 4096;
+
+#[repr(align(4096))]
+struct AlignedBlock([u8; BLOCK_BYTES as usize]);
+
+/// Reads one file on its own thread, so that a hung disk blocks no other.
+pub(crate) struct DiskProbe {
+    sender: SyncSender<DiskId>,
+    has_failed: Arc<AtomicBool>,
+    last_position: Option<DiskPosition>,
+    next_probe_time: Duration,
+}
+
+impl DiskProbe {
+    pub fn start(get_path: impl Fn(DiskId) -> PathBuf + Send + 'static) -> io::Result<Self> {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        let has_failed = Arc::new(AtomicBool::new(false));
+        let failure_flag = has_failed.clone();
+        thread::Builder::new().name("disk-probe".into()).spawn(move || {
+            for disk in receiver {
+                let path = get_path(disk);
+                let failure = read_block(&path).err().filter(is_disk_failure);
+                if !failure_flag.swap(failure.is_some(), Relaxed)
+                    && let Some(error) = failure
+                {
+                    tracing::error!(path = %path.display(), %error, "an idle disk has failed");
+                }
+            }
+        })?;
+        Ok(Self { sender, has_failed, last_position: None, next_probe_time: PROBE_INTERVAL })
+    }
+
+    /// Returns whether the disk has failed, and starts a probe if one is due. While the shard's
+    /// `position` advances, its own writes show a failure.
+    pub fn poll_failure(&mut self, now: Duration, position: Option<DiskPosition>) -> bool {
+        if std::mem::replace(&mut self.last_position, position) != position {
+            self.next_probe_time = now + PROBE_INTERVAL;
+            self.has_failed.store(false, Relaxed);
+        } else if let Some(position) = position.filter(|_| now >= self.next_probe_time) {
+            self.next_probe_time = now + PROBE_INTERVAL;
+            _ = self.sender.try_send(position.disk);
+        }
+        self.has_failed.load(Relaxed)
+    }
+}
+
+fn read_block(path: &Path) -> io::Result<()> {
+    // Write access is refused if an error has made the file system read-only.
+    let flags = libc::O_DIRECT | libc::O_NOATIME;
+    let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
+    let last_offset = file.metadata()?.len().saturating_sub(1) / BLOCK_BYTES * BLOCK_BYTES;
+    let mut block = AlignedBlock([0; _]);
+    // One bad sector is no failure of the disk.
+    file.read_at(&mut block.0, 0).or_else(|_| file.read_at(&mut block.0, last_offset)).map(drop)
+}
+
+/// Other errors, such as a shortage of descriptors, say nothing about the disk.
+fn is_disk_failure(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::ENXIO | libc::ENODEV | libc::EROFS))
+}

@@ -13,5 +13,8 @@
 **Cost.** By reasoning, a restore also drops a current drain if the host died before the reconciler had cached its flag. That drain resumes when the host returns.
 
 **A restore within 500 ms of the cancellation** emptied a running host too: the task of a move never saw that its intent was gone, and restarted the aborted move.
-It now makes the same comparison in each poll, and aborts its move. `restored_drains.restore_immediately_after_cancel` fails without that. By reasoning, a move can still finish
-in the seconds until the reconciler has the host's flag. Asking the host in each poll was rejected, because its status lists all its replicas.
+It now asks the host for its flag before it restarts a move, and a clear flag ends the whole pass. That costs one more call to the volume in each poll.
+`restored_drains.restore_immediately_after_cancel` fails without that.
+
+A first attempt aborted the move once the task saw the restore and the cached flag. It failed that test. By reading, the node that notices a restore takes the lease, which ends the task first.
+By reasoning, a move that finishes just before such a cancellation can still start the next volume's.

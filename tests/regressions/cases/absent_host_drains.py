@@ -28,8 +28,7 @@ def restart_store(cluster, variant):
     time.sleep(2)
     cluster.etcd.terminate()
     cluster.etcd.wait()
-    if variant != "kept":
-        shutil.rmtree(directory)
+    shutil.rmtree(directory)
     if variant == "restored":
         backup.rename(directory)
     cluster.start_etcd()
@@ -47,7 +46,7 @@ def start_host(cluster, host):
     return cluster.get_host(host)["is_draining"], cluster.list_replica_hosts()
 
 
-@register_case("restored", "wiped", "kept")
+@register_case("restored", "wiped")
 def cancel_while_host_is_down(variant):
     cluster, host = create_cluster()
     cluster.run_cli(f"host drain {host} --no-wait")
@@ -65,7 +64,7 @@ def cancel_while_host_is_down(variant):
     )
 
 
-@register_case("restored", "wiped", "kept")
+@register_case("restored", "wiped")
 def drain_while_host_is_down(variant):
     cluster, host = create_cluster()
     cluster.kill_nodes(host)

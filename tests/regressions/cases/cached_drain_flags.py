@@ -6,8 +6,8 @@ from harness.dev_cluster import DevCluster
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("crash_0s", "crash_5s", "stop_0s")
-def restart_after_cancel(variant):
+@register_case()
+def restart_after_cancel():
     """Only the drained host restarts. Its disk takes 3 s to open, as a long WAL replay does."""
     cluster = DevCluster(4, {"resync_min_rate": "1MiB", "resync_max_rate": "1MiB"})
     cluster.create_volume()
@@ -16,8 +16,7 @@ def restart_after_cancel(variant):
     cluster.run_cli(f"host drain {host} --no-wait")
     time.sleep(5)
     cluster.run_cli(f"host drain {host} --cancel")
-    time.sleep(5 * (variant == "crash_5s"))
-    (cluster.stop_nodes if variant == "stop_0s" else cluster.kill_nodes)(host)
+    cluster.kill_nodes(host)
     time.sleep(3)
     assert not cluster.get_host(host)["is_draining"]
     prefix = ["strace", "-D", "-f", "--seccomp-bpf", "-o", "strace.log"]

@@ -69,10 +69,17 @@ pub(super) async fn drain_host(
         }
         Err(_) => list_cached_locations(context, node).await?,
     };
-    let moves = stream::iter(locations.values())
+    let mut moves = stream::iter(locations.values())
         .map(|location| move_volume(context, intent, location, node))
         .buffer_unordered(MAX_CONCURRENT_MOVE_COUNT);
-    let result = moves.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>();
+    let mut result = Ok(());
+    while let Some(outcome) = moves.next().await {
+        match outcome {
+            Ok(()) | Err(Failure::Cluster(_)) => result = result.and(outcome),
+            // The drain may have ended, so no further move starts.
+            Err(error) => return Err(error),
+        }
+    }
     let cause = match (result, status) {
         (Err(Failure::Cluster(cause)), _) => cause,
         (Err(error), _) => return Err(error),
@@ -227,17 +234,12 @@ async fn move_volume(
         {
             return Err(Failure::Cluster("the reconciler has lost its lease or the store".into()));
         }
+        if needs_renewal(context, intent)
+            || (has_started && is_move_cancelled(context, intent, location, from).await?)
+        {
+            return Err(StoreError::Conflict.into());
+        }
         ensure_current(context, intent).await?;
-        // A restore can undo a cancellation between two polls, and this task then restarts its move.
-        if is_revoked(context, intent, from, true).await? {
-            if has_started {
-                abort_move(context, location, from).await;
-            }
-            return Err(StoreError::Conflict.into());
-        }
-        if needs_renewal(context, intent) {
-            return Err(StoreError::Conflict.into());
-        }
         has_started = true;
         let result = context.io.call_volume(location, VolumeCall::Move { from, to }).await;
         // A controller needs a timeout to rule out each dead host, and may prefer a dead rack.
@@ -263,6 +265,36 @@ async fn move_volume(
         }
         context.io.sleep(MOVE_POLL_INTERVAL).await;
     }
+}
+
+/// Whether a cancellation has aborted the move off `from`. The intent does not show that if a restore
+/// has brought it back between two polls.
+async fn is_move_cancelled(
+    context: &Context,
+    intent: &Intent,
+    location: &VolumeLocation,
+    from: NodeId,
+) -> Result<bool, Failure> {
+    if !matches!(intent.action, Action::Drain { is_acknowledged: true, .. })
+        || is_voter_leaving(context, location, from).await != Some(false)
+    {
+        return Ok(false);
+    }
+    match context.io.get_host_status(from).await {
+        Ok(status) => Ok(!status.host.is_draining),
+        Err(_) => is_revoked(context, intent, from, true).await,
+    }
+}
+
+/// Whether the volume's voter on `node` is being replaced. `None` means no such voter, or no answer.
+async fn is_voter_leaving(
+    context: &Context,
+    location: &VolumeLocation,
+    node: NodeId,
+) -> Option<bool> {
+    let config = context.io.call_volume(location, VolumeCall::GetStatus).await.ok()?.config;
+    let voter = config.voters.iter().find(|voter| voter.node == node)?;
+    Some(config.outgoing_voter == Some(voter.replica))
 }
 
 /// Returns a host that has answered a recent survey, for the replica on `from`. Returns `None` too
@@ -332,13 +364,7 @@ pub(super) async fn cancel_drain(
 
 /// Aborts the replacement of the volume's voter on `node`. One that cannot be aborted does no harm.
 async fn abort_move(context: &Context, location: &VolumeLocation, node: NodeId) {
-    if let Ok(status) = context.io.call_volume(location, VolumeCall::GetStatus).await
-        && status
-            .config
-            .voters
-            .iter()
-            .any(|it| it.node == node && Some(it.replica) == status.config.outgoing_voter)
-    {
+    if is_voter_leaving(context, location, node).await == Some(true) {
         let _ = context.io.call_volume(location, VolumeCall::AbortMove).await;
     }
 }

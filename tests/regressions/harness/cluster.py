@@ -21,6 +21,15 @@ from .processes import (
 )
 from .verdicts import log_message, require_condition
 
+
+def is_listening(path):
+    """A Unix socket's file exists from `bind`, but connections are refused until `listen`."""
+    unconnected = rf"(?m) 00000000 0001 01 +\d+ {re.escape(str(path))}$"
+    return path.exists() and not re.search(
+        unconnected, Path("/proc/net/unix").read_text()
+    )
+
+
 DEFAULT_SETTINGS = {"wal_size": "32MiB", "busy_poll": False}
 
 
@@ -112,7 +121,7 @@ class Cluster:
         process = self.start_cli(
             f"attach --socket {path}", *arguments, log_name=name, **options
         )
-        require_condition(path.exists, 20, path, 0.02)
+        require_condition(lambda: is_listening(path), 20, path, 0.02)
         return path, process
 
     def build_command(self, command, via=None):

@@ -1,6 +1,6 @@
 //! Weighted fair queueing by cost.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use crate::Weight;
 
@@ -231,6 +231,11 @@ impl<K: Copy + Ord, T> Scheduler<K, T> {
 
     pub fn get_backlog(&self, key: K) -> Backlog {
         self.flows.get(&key).map(|flow| flow.backlog).unwrap_or_default()
+    }
+
+    /// Returns the flows among `keys` that have a backlog.
+    pub fn list_backlogged(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = K> {
+        self.flows.range(keys).filter(|(_, flow)| flow.backlog.item_count > 0).map(|(key, _)| *key)
     }
 
     pub fn get_total_backlog(&self) -> Backlog {

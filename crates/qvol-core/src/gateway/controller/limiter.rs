@@ -82,8 +82,8 @@ pub(super) struct Limiter {
     /// For requests and for bytes.
     buckets: [TokenBucket; 2],
     refilled_at: Duration,
-    /// Each client's reads, and the writes (`None`), get equal shares, so that none waits for the
-    /// backlog of another.
+    /// Each attachment's reads, and its writes (`None`), get equal shares, so that none waits for the
+    /// backlog of another. Its reading clients divide their share equally.
     queue: Scheduler<(AttachmentId, Option<u64>), ReceivedRequest>,
     /// When the frontend last sent or checked each queued request, and the highest
     /// `writer_generation` under which it sent it.
@@ -148,7 +148,10 @@ impl Limiter {
             duration = duration.max(bucket.get_delay(cost, 0));
         }
         self.heard_at.insert(key, (now, generation));
-        self.queue.push(flow, Weight::default(), duration.as_micros() as u64 + 1, request);
+        let readers = self.queue.list_backlogged((flow.0, Some(0))..=(flow.0, Some(u64::MAX)));
+        let sharing_count = 1 + client.map_or(0, |_| readers.filter(|it| *it != flow).count());
+        let cost = (duration.as_micros() as u64 + 1) * sharing_count as u64;
+        self.queue.push(flow, Weight::default(), cost, request);
     }
 
     /// Returns when the buckets can pay for the next request.

@@ -25,7 +25,7 @@ use super::{
     stream::Stream,
 };
 
-/// The seconds that a client may keep a handshake or a close waiting, in total.
+/// The seconds that a client may keep a handshake waiting in total, or a close without reading.
 const CLIENT_TIMEOUT_SECONDS: u32 = 10;
 
 /// Why a connection ends.
@@ -58,8 +58,8 @@ pub enum Phase {
     /// Waits for [`qvol_core::Event::Opened`].
     Opening(ConnectionId),
     Serving(Box<Requests>),
-    /// Only the rest of the output is left to send.
-    Closing,
+    /// Only the rest of the output is left to send. After NBD_CMD_DISC, it still counts towards the budget.
+    Closing(Option<Box<Requests>>),
 }
 
 /// What a connection needs from the event loop.
@@ -105,6 +105,8 @@ pub struct Connection {
     is_output_discarded: bool,
     is_flush_deferred: bool,
     waited_seconds: u32,
+    /// For how long probes have run since NBD_CMD_DISC.
+    final_probe_seconds: u32,
     silence: SilenceMonitor,
 }
 
@@ -134,6 +136,7 @@ impl Connection {
             is_output_discarded: false,
             is_flush_deferred: false,
             waited_seconds: 0,
+            final_probe_seconds: 0,
             silence: SilenceMonitor::default(),
         })
     }
@@ -148,11 +151,14 @@ impl Connection {
     }
 
     pub fn get_requests(&self) -> Option<&Requests> {
-        if let Phase::Serving(requests) = &self.phase { Some(requests) } else { None }
+        match &self.phase {
+            Phase::Serving(requests) | Phase::Closing(Some(requests)) => Some(requests),
+            _ => None,
+        }
     }
 
     pub fn is_probing(&self) -> bool {
-        self.get_requests().is_some_and(|requests| requests.probe.is_running())
+        matches!(&self.phase, Phase::Serving(requests) if requests.probe.is_running())
     }
 
     /// Says what the end of a connection proves, before all its requests are answered.
@@ -192,7 +198,10 @@ impl Connection {
     /// whether that has changed.
     pub fn report_finishing_writes(&mut self, node: &mut Gateway) -> bool {
         let Phase::Serving(requests) = &self.phase else { return false };
+        let is_paused = self.final_probe_seconds > CLIENT_TIMEOUT_SECONDS && self.is_probing();
         let is_finishing = match requests.wait {
+            // Its writes start only if it proves not to have left, so handshakes need not wait.
+            Wait::Disconnect if is_paused && !self.stream.has_hung_up() => false,
             Wait::Disconnect => requests.has_writes(),
             _ if self.is_draining => self.has_unfinished_writes(),
             _ => self.stream.has_hung_up(),
@@ -248,7 +257,7 @@ impl Connection {
                 Wait::Budget(_) => true,
                 Wait::Disconnect => requests.is_idle(),
             },
-            Phase::Closing => is_readable,
+            Phase::Closing(_) => is_readable,
             Phase::StartingTls | Phase::Opening(..) => false,
         };
         if is_runnable { Readiness::Runnable } else { Readiness::Idle }
@@ -309,11 +318,12 @@ impl Connection {
         }
         let Phase::Serving(requests) = &mut self.phase else { return Ok(()) };
         let has_passed = match is_acknowledged {
+            // The writes before an NBD_CMD_DISC take effect, unless they could replace newer ones.
+            _ if requests.wait == Wait::Disconnect && !requests.probe.is_awaited() => Some(true),
             Some(true) if self.output.is_empty() => {
                 requests.probe.advance(&requests.session, &mut self.output)
             }
             Some(_) => Some(false),
-            // The writes before an NBD_CMD_DISC take effect, unless they could replace newer ones.
             None => (self.is_draining && !requests.probe.is_awaited()).then_some(true),
         };
         if has_passed.ok_or(CloseReason::Replaced)? {
@@ -342,7 +352,7 @@ impl Connection {
                 let is_orderly = requests.session.has_queued_disconnect(&self.input);
                 is_orderly.then_some(()).ok_or(CloseReason::Disconnected)
             }
-            Phase::Closing => Ok(()),
+            Phase::Closing(_) => Ok(()),
             _ => Err(CloseReason::Disconnected),
         }
     }
@@ -364,11 +374,15 @@ impl Connection {
                 let wait = requests.wait;
                 if wait == Wait::Disconnect && requests.is_idle() {
                     node.close_connection(requests.id, CloseKind::Disconnected);
-                    self.phase = Phase::Closing;
+                    if let Phase::Serving(requests) =
+                        std::mem::replace(&mut self.phase, Phase::Closing(None))
+                    {
+                        self.phase = Phase::Closing(Some(requests));
+                    }
                 }
                 Ok(wait == Wait::Input)
             }
-            Phase::Closing => {
+            Phase::Closing(_) => {
                 self.input = Input::default();
                 Ok(true)
             }
@@ -386,7 +400,7 @@ impl Connection {
         match event {
             HandshakeEvent::NeedInput | HandshakeEvent::Answered => {}
             HandshakeEvent::StartTls => self.phase = Phase::StartingTls,
-            HandshakeEvent::Abort => self.phase = Phase::Closing,
+            HandshakeEvent::Abort => self.phase = Phase::Closing(None),
             HandshakeEvent::List => {
                 let names = node.list_volume_names();
                 let names = names.iter().map(String::as_str).filter(|name| policy.allows(name));
@@ -486,9 +500,13 @@ impl Connection {
             let result = self.stream.send(&mut self.output, registry);
             if let sent_bytes @ 1.. = unsent_bytes - self.output.len() {
                 budget.charge_call(sent_bytes);
-                if let Phase::Serving(requests) = &mut self.phase {
+                if let Phase::Serving(requests) | Phase::Closing(Some(requests)) = &mut self.phase {
                     requests.probe.record_output(now);
                     requests.has_client_progress = true;
+                    // A slow reader must not prolong the wait of the volume's handshakes.
+                    if !self.is_finishing_writes {
+                        self.waited_seconds = 0;
+                    }
                 }
             }
             match result {
@@ -501,9 +519,11 @@ impl Connection {
         if self.is_output_discarded {
             self.output = Output::default();
         }
-        match &mut self.phase {
-            Phase::Serving(requests) => requests.update_account(&self.output),
-            Phase::Closing if is_sent => {
+        if let Phase::Serving(requests) | Phase::Closing(Some(requests)) = &mut self.phase {
+            requests.update_account(&self.output);
+        }
+        match self.phase {
+            Phase::Closing(_) if is_sent => {
                 let is_finished = self.is_output_discarded
                     || self.stream.finish_output()
                     || self.stream.send(&mut self.output, registry).is_err();
@@ -528,8 +548,12 @@ impl Connection {
         self.output.release_capacity();
         self.stream.release_capacity();
         let has_only_reads = self.is_draining && !self.has_unfinished_writes();
-        if let Phase::Serving(requests) = &mut self.phase {
+        if let Phase::Serving(requests) | Phase::Closing(Some(requests)) = &mut self.phase {
             requests.count_second();
+        }
+        if let Phase::Serving(requests) = &self.phase {
+            self.final_probe_seconds +=
+                u32::from(requests.wait == Wait::Disconnect && self.is_probing());
             // Nobody could receive the replies, and the volume may never give them.
             if (has_only_reads || (requests.wait == Wait::Disconnect && !requests.has_writes()))
                 && self.stream.probe_close()
@@ -538,14 +562,14 @@ impl Connection {
             }
         }
         let is_waiting_for_client = match self.phase {
-            Phase::Negotiating | Phase::StartingTls | Phase::Closing => true,
+            Phase::Negotiating | Phase::StartingTls | Phase::Closing(_) => true,
             Phase::Serving(_) => self.is_draining && !self.output.is_empty(),
             Phase::OpenRequested | Phase::Opening(..) => false,
         };
         self.waited_seconds += u32::from(is_waiting_for_client && !self.is_awaiting_turn);
         if self.waited_seconds > CLIENT_TIMEOUT_SECONDS {
             match self.phase {
-                Phase::Serving(_) | Phase::Closing => self.is_output_discarded = true,
+                Phase::Serving(_) | Phase::Closing(_) => self.is_output_discarded = true,
                 _ => return Err(CloseReason::Timeout),
             }
         }

@@ -9,15 +9,16 @@ from harness.processes import start_process
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("64x2048", "64x3072", "64x4096")
+@register_case("64x2048", "64x3072", "64x4096", "64x3072_plain", "64x4096_plain")
 def concurrent_reads_beside_many_readers(variant):
-    """`variant` has fio's connection count and the guest's read size in KiB."""
-    job_count, read_kib = map(int, variant.split("x"))
+    """`variant` has fio's connection count and the guest's read size in KiB. A plain guest has no ID."""
+    sizes, _, is_plain = variant.partition("_")
+    job_count, read_kib = map(int, sizes.split("x"))
     cluster = DevCluster()
     cluster.create_volume(size="64MiB")
     cluster.fill_volume("node1", 64)
     cluster.run_cli("volume set disk --bandwidth 100MiB")
-    guest = cluster.connect_client("node1", "disk@guest", 60)
+    guest = cluster.connect_client("node1", "disk" if is_plain else "disk@guest", 60)
     guest.write_block(0)
     command = "fio --name=read --ioengine=nbd --thread --bs=4M --rw=read --time_based --runtime=60"
     arguments = [f"--numjobs={job_count}", f"--uri={cluster.get_uri('node1')}"]

@@ -6,6 +6,9 @@
 //! one large request at a time, and only of a volume that has just answered. Slow volumes take turns
 //! among themselves, so an outage strands at most two there. If slow requests use it up all the same, an *oversized* one that has
 //! stalled loses its connection.
+//!
+//! Each `NAME@ID` counts as a volume of its own here. So a guest never queues behind a tool's
+//! connections, or behind writes that wait for its writer role.
 
 use std::{
     cell::{Cell, RefCell},
@@ -23,13 +26,11 @@ const SHARE_DIVISOR: usize = 16;
 const RESERVE_BYTES: usize = 80 << 20;
 /// Larger requests are oversized. They leave twice this much free.
 pub const MAX_REGULAR_REQUEST_BYTES: usize = 5 << 20;
-/// Writes overtake a waiting read while the requests that have overtaken one hold at most this much.
-const MAX_OVERTAKING_BYTES: usize = 32 << 20;
 
 /// A volume whose last large request took longer, as under a rate limit, is slow.
 const SLOW_LATENCY: Duration = Duration::from_millis(500);
 
-/// Shared by the connections of a volume.
+/// Shared by the connections of a volume that have the same ID, or none.
 pub type Usage = Rc<VolumeUsage>;
 
 #[derive(Debug, Default)]
@@ -60,6 +61,14 @@ impl HostUsage {
     pub fn unlock_reserve(&self) {
         self.reserve_locks.iter().for_each(|lock| _ = lock.take());
     }
+}
+
+/// Whether a connection's first request of `bytes` fits, beside `volume_bytes` of its volume.
+fn has_room(free_bytes: usize, volume_bytes: usize, bytes: usize) -> bool {
+    // One request of any size, even beside stuck connections to the same volume. Its
+    // volume takes at most half of the limit.
+    let max_margin = 2 * MAX_REGULAR_REQUEST_BYTES + volume_bytes;
+    volume_bytes + bytes + bytes.min(max_margin) <= free_bytes
 }
 
 /// One connection's part of the budget, returned when it is dropped.
@@ -117,24 +126,16 @@ impl Account {
             <= if is_short { share.min(4 * MAX_LIGHT_BYTES) } else { share }
     }
 
-    /// Whether a connection's first request fits, beside `volume_bytes` of its volume.
-    fn has_room(&self, volume_bytes: usize, bytes: usize) -> bool {
-        // One request of any size, even beside stuck connections to the same volume. Its
-        // volume takes at most half of the limit.
-        let max_margin = 2 * MAX_REGULAR_REQUEST_BYTES + volume_bytes;
-        volume_bytes + bytes + bytes.min(max_margin) <= self.get_free_bytes()
-    }
-
     pub fn can_admit(&self, bytes: usize) -> bool {
         match self.held_bytes {
-            0 => self.has_room(self.volume.bytes.get(), bytes),
+            0 => has_room(self.get_free_bytes(), self.volume.bytes.get(), bytes),
             _ => self.has_share(bytes),
         }
     }
 
     /// Whether a request of `bytes` would not fit even if it were the only one of its volume.
     pub fn is_host_full(&self, bytes: usize) -> bool {
-        !self.has_room(0, bytes)
+        !has_room(self.get_free_bytes(), 0, bytes)
     }
 
     pub fn needs_reserve(&self, bytes: usize) -> bool {
@@ -173,14 +174,16 @@ impl Account {
 
     /// Whether a request of `bytes` must let an earlier one of its volume go first.
     ///
-    /// In a strict order, each request of a guest would wait for all queued reads. So requests overtake a
-    /// read, but hold so little memory together that it fits once the earlier ones have ended.
+    /// In a strict order, each request of a guest would wait for all queued reads. So writes and smaller
+    /// reads overtake a read, while it would fit beside twice their memory. It therefore starts before
+    /// all earlier requests have ended, whatever other volumes hold.
     pub fn has_predecessor(&self, bytes: usize) -> bool {
-        let overtaking_bytes = self.volume.overtaking_bytes.get();
-        let may_overtake = |read_bytes| match self.is_write_next {
-            true => overtaking_bytes <= MAX_OVERTAKING_BYTES,
-            // Any smaller read may be the first. The factor leaves room for reads of half its size.
-            false => overtaking_bytes + 2 * bytes < 2 * read_bytes,
+        let volume_bytes = 2 * self.volume.overtaking_bytes.get() + bytes;
+        let free_bytes =
+            (self.get_free_bytes() + self.volume.bytes.get()).saturating_sub(volume_bytes);
+        let may_overtake = |read_bytes| {
+            (self.is_write_next || bytes < read_bytes)
+                && has_room(free_bytes, volume_bytes, read_bytes)
         };
         self.is_large_first_request(bytes)
             && (self.find_earlier_request(true).is_some()
@@ -284,10 +287,14 @@ mod tests {
 
     /// Each load has a connection count, a request size and `is_write`. Each connection repeats its
     /// request, and the volume serves all at the same rate. Returns each load's longest wait for
-    /// admission, in bytes that the volume served meanwhile.
-    fn measure_waits<const N: usize>(loads: [(usize, usize, bool); N]) -> [usize; N] {
+    /// admission, in bytes that the volume served meanwhile. Other volumes hold `other_bytes`.
+    fn measure_waits<const N: usize>(
+        other_bytes: usize,
+        loads: [(usize, usize, bool); N],
+    ) -> [usize; N] {
         const PIECE_BYTES: usize = 64 << 10;
         let (host, volume) = (Rc::<HostUsage>::default(), Usage::default());
+        host.bytes.set(other_bytes);
         let indexes = (0..N).flat_map(|index| std::iter::repeat_n(index, loads[index].0));
         let mut connections = Vec::from_iter(
             indexes.map(|index| (index, Account::new(host.clone(), volume.clone()), 0, 0)),
@@ -326,12 +333,17 @@ mod tests {
 
     #[test]
     fn smaller_requests_starve_no_large_read() {
-        for is_write in [false, true] {
+        for (is_write, other_mib) in
+            [0, 80, 140].into_iter().flat_map(|it| [(false, it), (true, it)])
+        {
             for (count, bytes, read_bytes) in [(160, 1 << 20, 4 << 20), (48, 4 << 20, 32 << 20)] {
-                let waits = measure_waits([(count, bytes, is_write), (1, read_bytes, false)]);
+                let waits = measure_waits(
+                    other_mib << 20,
+                    [(count, bytes, is_write), (1, read_bytes, false)],
+                );
                 assert!(
                     waits.iter().all(|wait| *wait <= HOST_LIMIT_BYTES),
-                    "is_write={is_write}, count={count}, waits={waits:?}"
+                    "is_write={is_write}, other_mib={other_mib}, count={count}, waits={waits:?}"
                 );
             }
         }
@@ -340,10 +352,10 @@ mod tests {
     #[test]
     fn a_guest_overtakes_larger_reads() {
         for guest in [(1, 64 << 10, false), (1, 4 << 20, true)] {
-            assert_eq!(measure_waits([(8, 32 << 20, false), guest])[1], 0, "guest={guest:?}");
+            assert_eq!(measure_waits(0, [(8, 32 << 20, false), guest])[1], 0, "guest={guest:?}");
         }
         for bytes in [2 << 20, 3 << 20] {
-            let [wait, _] = measure_waits([(1, bytes, false), (64, 4 << 20, false)]);
+            let [wait, _] = measure_waits(0, [(1, bytes, false), (64, 4 << 20, false)]);
             assert!(wait <= 8 << 20, "bytes={bytes}, wait={wait}");
         }
     }

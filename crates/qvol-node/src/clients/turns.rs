@@ -1,7 +1,7 @@
 //! The order in which connections with input are read: fairly by volume, however many each has.
 
 use qvol_core::{
-    Weight,
+    VolumeId, Weight,
     flow::{MAX_LIGHT_BYTES, Scheduler, WorkBudget},
 };
 use slab::Slab;
@@ -12,7 +12,7 @@ use super::connection::Connection;
 #[derive(Default)]
 pub struct Turns {
     /// Connection indexes by volume. The handshakes are one flow.
-    scheduler: Scheduler<Option<usize>, usize>,
+    scheduler: Scheduler<Option<VolumeId>, usize>,
 }
 
 impl Turns {
@@ -44,6 +44,6 @@ impl Turns {
     }
 }
 
-fn get_flow(connection: &Connection) -> Option<usize> {
-    connection.get_requests().map(|requests| requests.account.get_volume_key())
+fn get_flow(connection: &Connection) -> Option<VolumeId> {
+    connection.get_requests().and(connection.volume_id)
 }

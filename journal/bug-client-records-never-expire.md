@@ -17,6 +17,7 @@ A frontend that stops removes its readers without an ID. The controller also ask
 
 **Cost.** One SYN a second for each idle TCP guest after a restart, for up to three hours. An idle guest behind a proxy,
 with `NAME@ID` on a Unix socket, or whose node was down for over a minute has no such evidence. It counts as unconnected, and is fenced if another client writes.
+A QEMU with `NAME@ID` [has since got it](bug-idle-unpinned-guest-loses-role.md).
 
 **Rejected.** Dropping a reader's record whenever its socket is gone: a guest that waits to reconnect, or whose keepalive has failed, has no socket either, and a delete would destroy its volume.
 So only a FIN that the running node sees counts.

@@ -19,7 +19,12 @@ pub enum ClientId {
     Remote { address: IpAddr, label: Option<String> },
     /// A client on a Unix socket with the export `NAME@ID`. It outlives the connecting process,
     /// which may be a proxy that serves only one connection.
-    Labeled { boot_id: String, label: String },
+    Labeled {
+        boot_id: String,
+        label: String,
+        #[serde(default)]
+        last_process: ProcessHint,
+    },
     /// A process on a Unix socket, with a plain name or the export `NAME:VOLUME_ID@ID`.
     Local { process: ProcessId, label: Option<String> },
 }
@@ -167,7 +172,11 @@ fn parse_client(text: &str) -> Option<ClientId> {
     }
     let Some((boot_id, attributes)) = location.split_once("/process") else {
         validate_name(location).ok()?;
-        return Some(ClientId::Labeled { boot_id: location.to_owned(), label: label? });
+        return Some(ClientId::Labeled {
+            boot_id: location.to_owned(),
+            label: label?,
+            last_process: ProcessHint::default(),
+        });
     };
     let mut attributes = attributes.split(',').peekable();
     attributes.next_if_eq(&"")?;
@@ -198,6 +207,35 @@ pub struct NamespacedPid {
     /// The inode number of the namespace. It is reused only once all its processes have exited.
     pub namespace: u64,
     pub number: u32,
+}
+
+/// The process behind a connection of a [`ClientId::Labeled`]. It is no part of the identity, so all
+/// hints are equal.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessHint(pub Option<Box<ProcessId>>);
+
+impl PartialEq for ProcessHint {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for ProcessHint {}
+
+impl PartialOrd for ProcessHint {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for ProcessHint {
+    fn cmp(&self, _: &Self) -> Ordering {
+        Ordering::Equal
+    }
+}
+
+impl hash::Hash for ProcessHint {
+    fn hash<H: hash::Hasher>(&self, _: &mut H) {}
 }
 
 /// Where a process has its guest from.

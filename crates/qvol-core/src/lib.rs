@@ -47,7 +47,7 @@ pub use client::{
     ClientCheck, ClientState, CloseKind, ConnectionId, IoError, IoReply, IoRequest, OpenError,
     OpenedVolume, Segment,
 };
-pub use client_id::{ClientId, NamespacedPid, Origin, ProcessId};
+pub use client_id::{ClientId, NamespacedPid, Origin, ProcessHint, ProcessId};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::{

@@ -2,7 +2,8 @@
 
 use crate::{
     AttachmentReport, ClientId, ControllerMessage, Credit, FrontendMessage, HostCall,
-    MAX_CLIENT_COUNT, MAX_COUNTER, Message, NameAnswer, ReplicaReply, ReplicaRequest, VolumeConfig,
+    MAX_CLIENT_COUNT, MAX_COUNTER, Message, NameAnswer, ProcessHint, ReplicaReply, ReplicaRequest,
+    VolumeConfig,
 };
 
 impl Message {
@@ -43,6 +44,11 @@ fn is_bounded(report: &AttachmentReport) -> bool {
     const MAX_TEXT_BYTES: usize = 128;
     let is_short = |client: &ClientId| {
         let boot_id = match client {
+            ClientId::Labeled { boot_id, last_process: ProcessHint(Some(process)), .. }
+                if process.boot_id != *boot_id =>
+            {
+                return false;
+            }
             ClientId::Process { boot_id, .. } | ClientId::Labeled { boot_id, .. } => boot_id,
             ClientId::Local { process, .. } => &process.boot_id,
             ClientId::Remote { .. } => "",

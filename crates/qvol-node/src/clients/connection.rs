@@ -4,7 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use mio::{Registry, Token};
 use qvol_core::{
-    ClientId, CloseKind, ConnectionId, Gateway, OpenError, OpenedVolume, VolumeId, VolumeSelector,
+    ClientId, CloseKind, ConnectionId, Gateway, OpenError, OpenedVolume, ProcessHint, VolumeId,
+    VolumeSelector,
     flow::{MAX_LIGHT_BYTES, WorkBudget},
 };
 use qvol_nbd::{
@@ -18,7 +19,7 @@ use super::{
     export_name::ExportName,
     identity::Peer,
     listener::Accepted,
-    origin::{OriginLookup, OriginLookups},
+    origin::{OriginLookup, OriginLookups, has_qemu_name},
     requests::{Requests, Wait},
     resets::{AddressPair, get_address_pair},
     silence::SilenceMonitor,
@@ -430,9 +431,18 @@ impl Connection {
 
     /// Completes `client`, if it may be a guest's process. Returns false to be called again.
     pub fn find_origin(&mut self, lookups: &OriginLookups, now: Duration) -> bool {
-        let ClientId::Local { process, label: Some(_) } = &mut self.client else { return true };
+        let (process, is_pinned) = match &mut self.client {
+            ClientId::Local { process, label } => (process, label.is_some()),
+            ClientId::Labeled { last_process: ProcessHint(Some(process)), .. } => {
+                (&mut **process, false)
+            }
+            _ => return true,
+        };
         // A start time shows that `/proc` has the process under this pid.
         let Some((pid, _)) = process.pid.zip(process.start_time) else { return true };
+        if self.origin_lookup.is_none() && !is_pinned && !has_qemu_name(pid.number) {
+            return true;
+        }
         let lookup = self.origin_lookup.get_or_insert_with(|| OriginLookup::new(pid.number, now));
         let Some(origin) = lookups.poll_lookup(lookup, now) else { return false };
         (process.origin, self.origin_lookup) = (origin, None);

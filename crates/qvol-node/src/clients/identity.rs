@@ -14,7 +14,7 @@ use nix::sys::socket::{
     getsockopt,
     sockopt::{PeerCredentials, PeerPidfd},
 };
-use qvol_core::{ClientId, ClientState, NamespacedPid, Origin, ProcessId};
+use qvol_core::{ClientId, ClientState, NamespacedPid, Origin, ProcessHint, ProcessId};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -87,6 +87,14 @@ impl ProcessTable {
     }
 
     pub fn get_state(&self, client: &ClientId) -> ClientState {
+        // A proxy may outlive its guest. An exit proves nothing, because another process can have this identity.
+        if let ClientId::Labeled { last_process: ProcessHint(Some(process)), .. } = client
+            && process.origin != Origin::Unknown
+            && self.get_state(&ClientId::Local { process: *process.clone(), label: None })
+                == ClientState::Running
+        {
+            return ClientState::Running;
+        }
         let is_visible = |process: ProcessId| {
             process.pidfs_inode.is_some_and(|inode| self.watched.contains_key(&inode))
                 || process.pid.is_some_and(|pid| pid.namespace == self.pid_namespace)
@@ -157,7 +165,8 @@ impl Peer {
             (&Self::Remote(address), label) => ClientId::Remote { address, label },
             // With `NAME@ID` the process may be a proxy, whose exit proves nothing.
             (Self::Local(process), Some(label)) if export.volume.id.is_none() => {
-                ClientId::Labeled { boot_id: process.boot_id.clone(), label }
+                let last_process = ProcessHint(Some(Box::new(process.clone())));
+                ClientId::Labeled { boot_id: process.boot_id.clone(), label, last_process }
             }
             (Self::Local(process), label) => ClientId::Local { process: process.clone(), label },
         }

@@ -3,7 +3,7 @@
 //! QEMU accepts a migration only if its command line has `-incoming`.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::Read,
     sync::Arc,
     thread::{self, JoinHandle},
@@ -52,6 +52,11 @@ impl OriginLookups {
         }
         (now >= lookup.deadline).then_some(Origin::Unknown)
     }
+}
+
+/// Saves most other clients a lookup. Reading `/proc/PID/comm` does not wait for the process.
+pub fn has_qemu_name(pid: u32) -> bool {
+    fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it.starts_with(b"qemu") || it == b"kvm\n")
 }
 
 fn read_origin(pid: u32) -> Option<Origin> {

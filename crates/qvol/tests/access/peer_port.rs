@@ -75,7 +75,11 @@ fn a_frontend_cannot_use_the_session_of_another() {
     let has_session =
         |id: NodeId| cluster.show_volume("disk")["frontends"].to_string().contains(&id.to_string());
     // A session is listed only while it reports a client.
-    let client = ClientId::Labeled { boot_id: "machine".into(), label: "guest".into() };
+    let client = ClientId::Labeled {
+        boot_id: "machine".into(),
+        label: "guest".into(),
+        last_process: Default::default(),
+    };
     let clients = vec![ConnectedClient::new(client)];
     let report = Arc::new(AttachmentReport { clients, ..AttachmentReport::default() });
     // Directly and through each relay, and last under its own id, which must work.

@@ -307,6 +307,10 @@ impl WriterRole {
                 }
             }
         }
+        if matches!(client, ClientId::Labeled { .. }) {
+            // This replaces `last_process`.
+            new.clients.retain(|member| member != client);
+        }
         if !new.has_client(client) {
             new.clients.push(client.clone());
         }
@@ -376,7 +380,7 @@ impl WriterRole {
         }
         let members = writer.into_iter().flat_map(|writer| {
             (writer.clients.iter())
-                .filter(|it| is_observable(it))
+                .filter(|it| it.has_id() || is_observable(it))
                 .map(|client| (client, Some(writer.attachment)))
         });
         let readers = readers.map(|reader| (&reader.client, Some(reader.attachment)));
@@ -592,7 +596,7 @@ impl WriterRole {
     }
 }
 
-/// Whether a frontend may know the [`ClientState`] of `client`.
+/// Whether a frontend may see the end of `client`.
 fn is_observable(client: &ClientId) -> bool {
     client.get_process().is_some() || (client.is_remote() && client.has_id())
 }

@@ -118,5 +118,5 @@ pub(super) fn may_writer_return(writer: &Writer, frontend: NodeId, absent: &Abse
     // A machine that joins under a dead host's name is another frontend.
     [absent.machine, MachineId::default()].contains(&writer.machine)
         && writer.attachment.incarnation != absent.incarnation
-        && writer.clients.iter().any(|client| client.has_id() && is_running(client))
+        && writer.clients.iter().any(|it| (it.has_id() || it.owns_its_socket()) && is_running(it))
 }

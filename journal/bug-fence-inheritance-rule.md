@@ -39,7 +39,7 @@ The simulator's `migrations.rs` has scenarios for the last four rows, and for th
 - The wire version is 4. The stored config has two more optional fields.
 - While the node of a fence does not answer, a new possible target's handshake takes about 0.5 s longer.
 - A destination with an exemption gets EPERM if its source is killed before the destination has the role. It also does if it connected before the reboot or the `unfence`, and its source stays for 10 s.
-- A format that reads past offset 0 at start-up, such as qcow2 or LUKS, makes an unused destination keep the role against the guest's restart until it exits. That comes from reading, and was not run.
+- A format that reads past offset 0 at start-up, such as qcow2 or LUKS, makes an unused destination keep the role against the guest's restart until it exits: [bug-image-format-confirms-role.md](bug-image-format-confirms-role.md).
 
 ## Histories that no rule tells apart
 

@@ -14,7 +14,7 @@ The cases are in `fence_timing`, unless another file is named. The counts are th
 
 **Cost.** A migrated guest that has read only at offset 0 counts as idle. The 3 hours for which a node remembers a reset start again with the node.
 
-**Not covered.** An image format such as qcow2 inside the volume can read other offsets at start-up. No test has run that.
+**Not covered.** An image format such as qcow2 inside the volume can read other offsets at start-up: [bug-image-format-confirms-role.md](bug-image-format-confirms-role.md).
 
 The same test found that no unit test of `recent_writes.rs` failed without `clean.since_sequence <= proven_sequence`. `evicted_write_stays_a_conflict_until_the_proof` does.
 

@@ -18,6 +18,8 @@ pub enum Call {
     GetCatalog,
     /// Merges the hosts by version and replaces the volume locations. Returns [`Reply::Done`].
     SetCatalog(CatalogCopy),
+    /// Removes a deleted volume from the values of [`CatalogCopy::successors`]. Returns [`Reply::Done`].
+    RemoveSuccessor(VolumeId),
     /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`], or
     /// [`CallError::NotFound`] only if the name is known not to exist. A selector with the id of a
     /// deleted volume gets [`CallError::Deleted`].

@@ -129,6 +129,13 @@ impl CatalogCopy {
         self.find_listed_successor(name, volume).or_else(|| self.successors.get(&volume))
     }
 
+    /// Returns each listed volume that has a successor, with its name.
+    pub(crate) fn list_outdated_owners(&self) -> impl Iterator<Item = (VolumeId, &String)> {
+        let listings = self.volumes.iter().take_while(|_| !self.successors.is_empty());
+        let owners = listings.map(|(name, listed)| (listed.volume, name));
+        owners.filter(|(volume, _)| self.successors.contains_key(volume))
+    }
+
     /// Returns each abandoned volume and each rival, with its name.
     pub(crate) fn list_former_owners(&self) -> impl Iterator<Item = (VolumeId, &String)> {
         let rivals =

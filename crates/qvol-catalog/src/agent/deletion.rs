@@ -18,7 +18,8 @@ use super::{
     volume::{build_call_failure, build_not_found_error},
 };
 use crate::{
-    Entry, Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
+    Entry, Guard, IntentError, MAX_OPERATION_COUNT, OperationReply, OperationResult, StoreError,
+    StoreRequest, Transaction, records::*,
 };
 
 const MAX_ABANDONMENTS_PER_COMMIT: usize = 32;
@@ -77,6 +78,25 @@ pub(super) async fn run_queued_delete(
     let result = replace_intent(context, intent, None, transaction).await;
     report_outcome(context, intent, Ok(None));
     Ok(result.map(|()| None)?)
+}
+
+/// Removes the cached successors that have a tombstone. This node may never have seen their record.
+pub(super) async fn remove_deleted_successors(context: &Context) -> Result<(), Failure> {
+    let cached = context.io.get_local_catalog().await?;
+    let mut unlisted = BTreeSet::from_iter(cached.successors.values().map(|it| it.volume));
+    if unlisted.is_empty() {
+        return Ok(());
+    }
+    cached.volumes.values().for_each(|listed| _ = unlisted.remove(&listed.volume));
+    let keys = Vec::from_iter(unlisted.into_iter().map(get_tombstone_key));
+    for keys in keys.chunks(MAX_OPERATION_COUNT) {
+        for tombstone in context.io.execute(StoreRequest::Get(keys.to_vec())).await?.entries {
+            if let Ok(volume) = tombstone.key[DELETED_PREFIX.len()..].parse() {
+                context.io.call(Call::RemoveSuccessor(volume), CALL_TIMEOUT).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Records again each former owner of a name that this node knows of and a wiped or restored store lacks.

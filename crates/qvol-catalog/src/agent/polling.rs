@@ -3,7 +3,10 @@
 use std::{rc::Rc, time::Duration};
 
 use super::{
-    context::Context, deletion::restore_former_owners, reconciler::Election, reporter::Reporter,
+    context::Context,
+    deletion::{remove_deleted_successors, restore_former_owners},
+    reconciler::Election,
+    reporter::Reporter,
     sync::MIN_POLL_INTERVAL,
 };
 
@@ -30,6 +33,9 @@ pub(super) async fn run_polling(context: &Rc<Context>) {
             && restore_former_owners(context).await.is_ok()
         {
             restored_history = history;
+        }
+        if is_available && let Err(error) = remove_deleted_successors(context).await {
+            tracing::debug!(%error, "reading the successors' tombstones failed and will be retried");
         }
         if !context.syncer.state.borrow().is_leader() {
             context.surveyor.state.borrow_mut().release_if_idle(io.get_time());

@@ -395,3 +395,76 @@ fn former_owner_regains_a_free_name() {
         assert_eq!(resolve_name(&mut cluster, index), Ok(volume));
     }
 }
+
+/// Recovers the volume of hosts 1 to 3 on hosts 1, 4 and 5. The store and hosts 2 and 3 stay down.
+fn recover_without_store() -> Cluster {
+    let mut cluster = Cluster::new(6);
+    cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+    cluster.run_call(0, Call::Host(get_node_id(0), HostCall::SetDraining(true))).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    cluster.recover_volume(1, VolumeId(7));
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster
+}
+
+#[test]
+fn one_replica_of_an_unrecorded_recovered_volume_protects_the_name() {
+    assert_witness_protects_name(&mut recover_without_store(), 5);
+}
+
+#[test]
+fn node_that_has_opened_an_unrecorded_recovered_volume_protects_the_name() {
+    let mut cluster = recover_without_store();
+    assert_eq!(resolve_name(&mut cluster, 0), Ok(VolumeId(7)));
+    assert_witness_protects_name(&mut cluster, 0);
+}
+
+#[test]
+fn node_that_missed_a_deletion_removes_the_successor() {
+    let mut cluster = recover_without_store();
+    cluster.start_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    assert_name_is_refused(&mut cluster, 0);
+    assert_eq!(cluster.get_catalog(0).successors.len(), 1);
+    cluster.kill_host(0);
+    cluster.store_fault = StoreFault::None;
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.delete_volume(1, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.start_host(0);
+    cluster.run_for(from_secs(10));
+    assert!(cluster.get_catalog(0).successors.is_empty());
+}
+
+#[test]
+fn outdated_peer_does_not_restore_a_deleted_successor() {
+    let mut cluster = recover_without_store();
+    cluster.store_fault = StoreFault::None;
+    cluster.start_hosts(2..4);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.kill_host(3);
+    cluster.delete_volume(1, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    let volume = cluster.list_volumes()["disk"].volume;
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_host(3);
+    for _ in 0..2 {
+        assert_eq!(resolve_name(&mut cluster, 2), Ok(volume));
+    }
+    assert!(cluster.get_catalog(2).successors.is_empty());
+}
+
+#[test]
+fn one_replica_protects_the_name_while_the_store_lists_its_predecessor() {
+    let mut cluster = recover_without_store();
+    cluster.kill_hosts([0, 1, 4]);
+    cluster.store_fault = StoreFault::RejectingWrites;
+    cluster.start_hosts(2..4);
+    cluster.run_for(from_secs(10));
+    // A handshake's own search would race with the store's answer.
+    assert_eq!(cluster.get_catalog(2).successors.len(), 1);
+    assert_name_is_refused(&mut cluster, 2);
+}

@@ -191,9 +191,14 @@ impl Directory {
     }
 
     /// Records the serving volume of `config` as the successor of its name's former owners, if that
-    /// name is not listed. A store outage can delay the first record of a volume that is in use.
+    /// name is not listed, or of the listed volume that it was recovered from. A store outage can
+    /// delay the first record of a volume that is in use.
     pub fn record_serving_volume(&mut self, config: &VolumeConfig) {
-        if !self.catalog.volumes.contains_key(&config.name) {
+        if let Some(volume) = config.recovered_from
+            && self.catalog.is_listed(&config.name, volume)
+        {
+            self.record_successor(&config.name, volume, &config.into());
+        } else if !self.catalog.volumes.contains_key(&config.name) {
             let former =
                 self.catalog.list_former_owners().filter(|(_, name)| **name == config.name);
             for volume in Vec::from_iter(former.map(|(volume, _)| volume)) {

@@ -75,13 +75,16 @@ impl Gateway {
         let names =
             self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
         let names = BTreeSet::from_iter(names);
+        let predecessors = self.list_unrecorded_predecessors();
         for (broadcast, _) in batch.iter() {
             let mut volumes = BTreeSet::new();
             for &target in &broadcast.targets {
-                let named = names.range((target, VolumeId(0))..=(target, VolumeId(u64::MAX)));
-                volumes.extend(named.map(|(_, volume)| *volume));
+                let range = (target, VolumeId(0))..=(target, VolumeId(u64::MAX));
+                volumes.extend(names.range(range.clone()).map(|(_, volume)| *volume));
                 match target {
-                    SearchTarget::Name(_) => {}
+                    SearchTarget::Name(_) => predecessors
+                        .range(range)
+                        .for_each(|(_, volume)| self.send_successor(broadcast.origin, *volume)),
                     SearchTarget::Witnesses(restart) => {
                         let positions = self.witnesses.get(broadcast.origin);
                         if positions.iter().any(|position| restart.is_contradicted_by(position)) {
@@ -103,6 +106,18 @@ impl Gateway {
         }
     }
 
+    /// Returns by name the replaced volumes that the store may still list. Their members must learn the
+    /// successor from their own search, because the store's answer ends that of a handshake.
+    fn list_unrecorded_predecessors(&self) -> BTreeSet<(SearchTarget, VolumeId)> {
+        let catalog = self.context.directory.get_catalog();
+        let unlisted = self.shards.get_configs().filter_map(|config| {
+            let volume = config.recovered_from?;
+            (!catalog.is_listed(&config.name, config.volume)).then_some((volume, &config.name))
+        });
+        let volumes = unlisted.chain(catalog.list_outdated_owners());
+        volumes.map(|(volume, name)| (SearchTarget::from_name(name), volume)).collect()
+    }
+
     fn build_search_result(&self, volume: VolumeId) -> Option<SearchResult> {
         let known = self.get_location(volume)?;
         if !(known.has_controller || (known.is_committed && known.config.is_deleted)) {
@@ -121,14 +136,31 @@ impl Gateway {
     }
 
     fn send_successor(&mut self, to: NodeId, volume: VolumeId) {
+        let Some((name, successor)) = self.find_successor(volume) else { return };
+        let mut result = self.describe_location(name, successor);
+        if !result.predecessors.contains(&volume) {
+            result.predecessors.push(volume);
+        }
+        self.context.send(to, Message::SearchResult(Box::new(result)));
+    }
+
+    /// Returns the name that `volume` has lost and its successor, which need not serve.
+    fn find_successor(&self, volume: VolumeId) -> Option<(&String, VolumeLocation)> {
         let catalog = self.context.directory.get_catalog();
-        let former_owner = catalog.list_former_owners().find(|(it, _)| *it == volume);
-        if let Some((_, name)) = former_owner
+        let outdated =
+            catalog.successors.contains_key(&volume).then(|| catalog.list_outdated_owners());
+        let mut owners = catalog.list_former_owners().chain(outdated.into_iter().flatten());
+        if let Some((_, name)) = owners.find(|(it, _)| *it == volume)
             && let Some(successor) = catalog.find_successor(name, volume)
         {
-            let result = self.describe_location(name, successor.clone());
-            self.context.send(to, Message::SearchResult(Box::new(result)));
+            return Some((name, successor.clone()));
         }
+        // The catalog follows a recovery only with the next report.
+        let config = self.shards.get_configs().find(|config| {
+            config.recovered_from == Some(volume)
+                && !catalog.has_lost_name(&config.name, config.volume)
+        })?;
+        Some((&config.name, VolumeLocation::from(&**config)))
     }
 
     fn describe_location(&self, name: &str, location: VolumeLocation) -> SearchResult {
@@ -155,7 +187,7 @@ impl Gateway {
         let context = &mut self.context;
         result.hosts.iter().for_each(|host| context.directory.merge_host(host.get_id(), host));
         for volume in &result.predecessors {
-            context.directory.record_successor(&result.name, *volume, &result.location);
+            context.record_successor(&result.name, *volume, &result.location);
         }
         for frontend in context.searches.list_frontends(&result) {
             context.send(frontend, Message::SearchResult(result.clone()));

@@ -32,6 +32,10 @@ impl Gateway {
                 context.directory.set_stored_volumes(catalog);
                 Ok(Reply::Done)
             }
+            Call::RemoveSuccessor(volume) => {
+                context.directory.remove_successors(|_, successor| successor == volume);
+                Ok(Reply::Done)
+            }
             Call::TakeNameQueries => return self.wait_for_store_queries(token),
             Call::AnswerNameQueries(answers) => {
                 self.answer_store_queries(answers);

@@ -196,7 +196,7 @@ impl Gateway {
 
     pub(super) fn handle_name_answer(&mut self, from: NodeId, answer: NameAnswer) {
         for (volume, successor) in &answer.successors {
-            self.context.directory.record_successor(&answer.name, *volume, successor);
+            self.context.record_successor(&answer.name, *volume, successor);
         }
         self.lookups.update_resolutions(&answer.name, |resolution| {
             if resolution.get_token() == answer.token {

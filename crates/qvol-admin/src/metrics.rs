@@ -230,7 +230,11 @@ fn write_volumes(
     host: &HostStatus,
     catalog: &CatalogCopy,
 ) -> fmt::Result {
-    let list_volumes = |state| host.volumes.iter().filter(move |volume| volume.state == state);
+    let get_state = |volume: &qvol_core::VolumeStatus| match volume.config.lacks_write_voters() {
+        true => VolumeState::Unavailable,
+        false => volume.state,
+    };
+    let list_volumes = |state| host.volumes.iter().filter(move |volume| get_state(volume) == state);
     let states = [
         ("healthy", VolumeState::Healthy),
         ("rebuilding", VolumeState::Rebuilding),
@@ -254,7 +258,7 @@ fn write_volumes(
     });
     writer.write_gauges(
         "volume_unavailable_seconds",
-        "How long a controller here has had no majority, or a voter here no controller.",
+        "How long a controller here has had too few voters for writes, or a voter here no controller.",
         "volume",
         list_ages(VolumeState::Unavailable).chain(absences),
     )?;

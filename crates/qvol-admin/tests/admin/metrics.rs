@@ -67,6 +67,22 @@ fn only_volumes_in_use_or_with_a_fault_have_series() {
 }
 
 #[test]
+fn recovered_volume_is_unavailable_while_its_writes_wait_for_a_voter() {
+    for min_write_voter_count in [1, 2] {
+        let mut fleet = Fleet::new(3);
+        fleet.add_volume("vm", [0, 1, 2]);
+        let controller = fleet.get_controller("vm");
+        controller.state = VolumeState::Degraded;
+        let config = std::sync::Arc::make_mut(&mut controller.config);
+        config.voters.truncate(1);
+        config.min_write_voter_count = min_write_voter_count;
+        let text = run_command(&mut TestServer::start(fleet).build_read_only_request("/metrics"));
+        let is_unavailable = text.contains(r#"qvol_volume_unavailable_seconds{volume="vm"} 90.0"#);
+        assert_eq!(is_unavailable, min_write_voter_count == 2);
+    }
+}
+
+#[test]
 fn rules_and_manual_name_exactly_the_metrics_that_exist() {
     let text = scrape_node_with_every_fault();
     let samples: Vec<&str> = text.lines().filter(|line| !line.starts_with('#')).collect();

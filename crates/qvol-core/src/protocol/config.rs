@@ -176,6 +176,11 @@ impl VolumeConfig {
         self.voters.iter().chain(&self.next_voters).any(|member| member.replica == replica)
     }
 
+    /// Whether writes wait for another voter, as they do after a recovery.
+    pub fn lacks_write_voters(&self) -> bool {
+        self.voters.len() < self.min_write_voter_count.into()
+    }
+
     pub fn get_retained(&self, replica: ReplicaId) -> Option<&RetainedReplica> {
         self.retained.iter().find(|retained| retained.member.replica == replica)
     }

@@ -184,8 +184,7 @@ impl Writes {
         if !self.has_queued() || !replication.is_serving() || get_admitted_writer(group).is_none() {
             return;
         }
-        let lacks_voters = |it: &VolumeConfig| it.voters.len() < it.min_write_voter_count.into();
-        if group.get_committed_config().is_some_and(|config| lacks_voters(config)) {
+        if group.get_committed_config().is_some_and(|config| config.lacks_write_voters()) {
             return;
         }
         let mut waiting = Vec::new();

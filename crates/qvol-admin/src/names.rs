@@ -79,15 +79,15 @@ impl NameGroup<'_> {
                             .catalog
                             .has_lost_name(&volume.report.name, volume.location.volume)
                 };
+                let successor = self.survey.catalog.successors.get(&sole.location.volume);
                 let may_be_owner = |other: &SurveyedVolume| match self.survey.is_catalog_current {
+                    _ if successor.is_some_and(|it| it.volume == other.location.volume) => true,
                     true => !self.is_listed(sole),
                     // A volume that an outdated catalog does not know is newer than the listed one.
-                    false => !self.is_listed(other),
+                    false => other.config.is_some() && !self.is_listed(other),
                 };
                 let has_other_owner = self.volumes.iter().any(|it| {
-                    !it.is_serving()
-                        && !has_lost_name(it)
-                        && (it.is_silent() || (it.config.is_some() && may_be_owner(it)))
+                    !it.is_serving() && !has_lost_name(it) && (it.is_silent() || may_be_owner(it))
                 });
                 self.volumes.len() > 1 && (has_other_owner || has_lost_name(sole))
             }
@@ -95,9 +95,19 @@ impl NameGroup<'_> {
         }
     }
 
+    /// Returns the successor of a serving volume, if only the node's cache knows of it.
+    pub fn find_unreported_successor(&self) -> Option<SurveyedVolume> {
+        self.volumes.iter().filter(|volume| volume.is_serving()).find_map(|volume| {
+            let successor = self.survey.catalog.successors.get(&volume.location.volume)?;
+            let is_reported = self.survey.is_deleted(successor.volume)
+                || self.volumes.iter().any(|it| it.location.volume == successor.volume);
+            (!is_reported).then(|| self.survey.describe_unknown(&volume.report.name, successor))
+        })
+    }
+
     /// Reports a conflict, and each leftover.
     pub fn diagnose(&self) -> Vec<Problem> {
-        let (leftovers, contenders): (Vec<_>, Vec<_>) =
+        let (leftovers, mut contenders): (Vec<_>, Vec<_>) =
             self.volumes.iter().partition(|volume| self.is_leftover(volume));
         let mut problems = Vec::from_iter(leftovers.into_iter().map(|volume| {
             let kind = if self.is_superseded(volume) { "the recovery kept" } else { "hosts hold" };
@@ -111,7 +121,9 @@ impl NameGroup<'_> {
                 format!("if nothing in them is needed, run {}", format_delete_command(volume)),
             )
         }));
-        if self.is_in_conflict() {
+        let successor = self.find_unreported_successor();
+        contenders.extend(&successor);
+        if successor.is_some() || self.is_in_conflict() {
             let descriptions = Vec::from_iter(contenders.iter().map(|it| describe_volume(it)));
             let commands = Vec::from_iter(contenders.iter().map(|it| format_delete_command(it)));
             problems.push(Problem::new(

@@ -158,7 +158,7 @@ impl Survey {
         })
     }
 
-    /// Includes the volume that the catalog lists, even if another serves: its hosts may only be down.
+    /// Includes the listed volume and a cached successor, even if another serves: their hosts may only be down.
     fn list_candidates(&self, name: &str) -> Vec<SurveyedVolume> {
         let mut volumes = self.find_volumes(name);
         if let Some(listed) = self.catalog.volumes.get(name)
@@ -167,6 +167,7 @@ impl Survey {
         {
             volumes.push(self.describe_unknown(name, listed));
         }
+        volumes.extend(NameGroup { volumes: &volumes, survey: self }.find_unreported_successor());
         volumes
     }
 

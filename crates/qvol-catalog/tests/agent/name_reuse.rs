@@ -468,3 +468,19 @@ fn one_replica_protects_the_name_while_the_store_lists_its_predecessor() {
     assert_eq!(cluster.get_catalog(2).successors.len(), 1);
     assert_name_is_refused(&mut cluster, 2);
 }
+
+#[test]
+fn store_that_missed_a_recovery_does_not_override_a_known_successor() {
+    let mut cluster = recover_without_store();
+    assert_witness_protects_name(&mut cluster, 5);
+    cluster.kill_hosts([2, 3, 5]);
+    cluster.store_fault = StoreFault::None;
+    cluster.start_hosts([0, 2, 3]);
+    cluster.run_for(CONVERGENCE_TIME);
+    [0, 2].into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
+    let abandon = Operation::AbandonVolume { name: "disk".into(), volume: VolumeId(7) };
+    cluster.run_operation(0, abandon).unwrap();
+    cluster.run_for(from_secs(5));
+    let volume = cluster.list_volumes()["disk"].volume;
+    [0, 2].into_iter().for_each(|index| assert_eq!(resolve_name(&mut cluster, index), Ok(volume)));
+}

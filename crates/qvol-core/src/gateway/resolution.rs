@@ -323,8 +323,9 @@ impl Resolution {
             catalog.find_successor(&config.name, config.volume)
         };
         // The catalog follows a recovery only with the next report.
-        let owner = listed?.volume;
-        (owner != config.volume && Some(owner) != config.recovered_from).then_some(owner)
+        let locations = listed.into_iter().chain(catalog.successors.get(&config.volume));
+        let mut owners = locations.map(|location| location.volume);
+        owners.find(|owner| *owner != config.volume && Some(*owner) != config.recovered_from)
     }
 
     /// Returns `Some` when the resolution has failed.

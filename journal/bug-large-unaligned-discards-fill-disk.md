@@ -17,4 +17,4 @@ stayed free, against a limit of 256. The WAL weight now counts both pages: 15 of
 **Cost.** While a commit needs that member and it has under a quarter of its reserve, a large unaligned discard of a range in which it stores nothing gets ENOSPC, as a small one does.
 That ends a guest's `fstrim` or `blkdiscard` until the other host returns. In the mapped layout, the condition is a shortage of map space.
 
-**Left, by reading.** The member accepts a discard if it has any table entry in the range, although the ends may take two pages and free only one block.
+**Left, by reading.** The member accepts a discard if it has any table entry in the range, although the ends may take two pages and free only one block. [A later fix](bug-discard-ends-exhaust-full-disks.md) leaves out the ends that are holes on a complete member.

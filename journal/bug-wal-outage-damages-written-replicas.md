@@ -16,6 +16,7 @@
 **Left.** Doubt after 10 minutes, and in the sparse layout after 10 s of failed writes of a checkpoint file with no WAL write pending. There a WAL write that succeeds restarts the timeout, so a probe would keep it from ever expiring.
 
 **Tests.** `idle_disk_triggers.write_outage_with_trigger` (`own_write`, `write_back`) and `wal_outages.replace_delay_with_failed_disk` fail without the fix. `wal_outages.written_replica_on_failed_disk` shows that the early replacement remains.
+Another independent model-run test found that a reader or a disconnect suffices, since each changes the config: `outage_readers`.
 In `io_errors`, `wal_outage_damages_only_the_replicas_that_wait_for_it` asserted the bug. Its successor also bounds `DEAD_DISK_TIMEOUT` from below.
 
 **Cost.** If two disks of a volume are dead for writes, `recover` finds a majority for 10 minutes instead of 10 s, unless their nodes are stopped.

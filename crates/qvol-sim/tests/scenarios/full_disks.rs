@@ -172,3 +172,21 @@ fn a_large_discard_of_holes_is_logged_only_for_a_stale_full_member() {
         cluster.run_for(from_millis(1000));
     }
 }
+
+/// The ends of the discard are inside table pages 0 and 2.
+#[test]
+fn a_discard_on_full_disks_zeroes_exactly_its_blocks_whichever_ends_are_holes() {
+    for written_blocks in [&[100][..], &[255], &[256, 511], &[512], &[699], &[100, 300, 699]] {
+        let mut cluster = Cluster::new(build_options(), 1024 * 4096);
+        let client = cluster.attach_writer(A);
+        let zeroes = cluster.read(client, 0);
+        let values = [99, 700].map(|block| cluster.write(client, block));
+        written_blocks.iter().for_each(|block| _ = cluster.write(client, *block));
+        fill_disks(&mut cluster, &[A, B, C]);
+        cluster.check_success(client, Access::Zero, get_sectors(100).start..get_sectors(700).start);
+        assert_eq!([99, 700].map(|block| cluster.read(client, block)), values);
+        for block in written_blocks {
+            assert_eq!(cluster.read(client, *block), zeroes, "block {block}");
+        }
+    }
+}

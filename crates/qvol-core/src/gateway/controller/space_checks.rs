@@ -15,6 +15,8 @@ use crate::{
 /// How long a shortage blocks writes before they fail. An error pauses a guest until an operator
 /// resumes it, while a checkpoint, a punch or a member's restart may end the shortage.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A discard that ends inside so many aligned blocks takes a table page for them.
+const TABLE_PAGE_BLOCKS: u64 = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SpaceVerdict {
@@ -23,15 +25,29 @@ pub(super) enum SpaceVerdict {
     Refuse,
     /// It zeroes only holes. An entry would take space for their versions, and change no byte.
     Redundant,
-    /// It zeroes only holes, but a full member may lack the space for their many versions. An entry
-    /// for [`get_whole_units`] replaces those by one.
-    AdmitWholeUnits,
+    /// It needs an entry only for these blocks. The others that it zeroes are holes.
+    AdmitPart {
+        first_block: u64,
+        block_count: u64,
+    },
+}
+
+impl SpaceVerdict {
+    fn admit_part(blocks: Range<u64>) -> Self {
+        Self::AdmitPart { first_block: blocks.start, block_count: blocks.end - blocks.start }
+    }
 }
 
 /// Returns the part of `blocks` that is aligned to [`DISCARD_UNIT_BLOCKS`], which may be empty.
-pub(super) fn get_whole_units(blocks: Range<u64>) -> Range<u64> {
+fn get_whole_units(blocks: Range<u64>) -> Range<u64> {
     blocks.start.next_multiple_of(DISCARD_UNIT_BLOCKS)
         ..blocks.end - blocks.end % DISCARD_UNIT_BLOCKS
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Allocation {
+    Holes,
+    Data,
 }
 
 /// Asks one member whether all of `blocks` are holes, or whether none is.
@@ -55,7 +71,8 @@ struct DiscardQuery {
 
 #[derive(Clone, Debug, Default, Hash)]
 struct Check {
-    queries: BTreeMap<Member, AllocationQuery>,
+    /// By member, expected answer, first block and end block.
+    queries: BTreeMap<(Member, Allocation, u64, u64), AllocationQuery>,
     discard_queries: BTreeMap<Member, DiscardQuery>,
     /// A redundant write is answered as a read is, once a quorum has confirmed the epoch.
     round: Option<u64>,
@@ -76,12 +93,14 @@ impl Check {
         context: &mut Context,
         replication: &Replication,
         member: Member,
-        write: &Write,
+        blocks: Range<u64>,
+        expected: Allocation,
     ) -> Option<bool> {
-        let query = self.queries.entry(member).or_insert_with(|| AllocationQuery {
+        let key = (member, expected, blocks.start, blocks.end);
+        let query = self.queries.entry(key).or_insert_with(|| AllocationQuery {
             token: context.allocate_token(),
-            blocks: write.get_blocks(),
-            expects_holes: write.is_zeroing(),
+            blocks,
+            expects_holes: expected == Allocation::Holes,
             retry_at: context.now,
             result: None,
         });
@@ -130,21 +149,17 @@ impl Check {
         let is_stale_and_full = |it: &Follower| it.is_full() && !it.has_all_writes(context);
         let has_stale_full_member = group.get_followers().iter().any(is_stale_and_full);
         match self.check_holes(context, replication, confirmations, write) {
-            // An unaligned end can take a table page, whatever the length of the discard.
-            SpaceVerdict::Admit if has_stale_full_member && units != write.get_blocks() => {
-                poll_full_members(context, group, |context, follower| {
-                    match follower.has_all_writes(context) {
-                        true => Some(true),
-                        false => self.poll_discard(context, group, follower, write.get_blocks()),
-                    }
-                })
+            SpaceVerdict::Admit if matches!(write, Write::Patch(_)) => {
+                self.check_zeroing_patch(context, replication, write.get_blocks())
             }
+            SpaceVerdict::Admit => self.check_discard(context, replication, write.get_blocks()),
+            // That member may lack the space for the holes' many versions, which an entry replaces by one.
             SpaceVerdict::Redundant if has_stale_full_member && !units.is_empty() => {
                 let verdict = poll_full_members(context, group, |context, follower| {
                     self.poll_discard(context, group, follower, units.clone())
                 });
                 match verdict {
-                    SpaceVerdict::Admit => SpaceVerdict::AdmitWholeUnits,
+                    SpaceVerdict::Admit => SpaceVerdict::admit_part(units),
                     SpaceVerdict::Refuse => SpaceVerdict::Redundant,
                     verdict => verdict,
                 }
@@ -153,7 +168,96 @@ impl Check {
         }
     }
 
-    /// The first answer of a complete member decides.
+    /// The patch stores its whole block, which a stale member may lack.
+    fn check_zeroing_patch(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        blocks: Range<u64>,
+    ) -> SpaceVerdict {
+        if replication.get_log().has_write_to(&blocks) {
+            return SpaceVerdict::Wait;
+        }
+        poll_full_members(context, replication.get_group(), |context, follower| {
+            if follower.has_all_writes(context) {
+                return Some(true);
+            }
+            let member = follower.get_member();
+            self.poll_member(context, replication, member, blocks.clone(), Allocation::Data)
+        })
+    }
+
+    fn check_discard(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        blocks: Range<u64>,
+    ) -> SpaceVerdict {
+        let Some(blocks) = self.trim_hole_ends(context, replication, blocks) else {
+            return SpaceVerdict::Wait;
+        };
+        let group = replication.get_group();
+        let verdict = poll_full_members(context, group, |context, follower| {
+            // An unaligned end can take a table page, whatever the length of the discard.
+            match follower.has_all_writes(context) || get_whole_units(blocks.clone()) == blocks {
+                true => Some(true),
+                false => self.poll_discard(context, group, follower, blocks.clone()),
+            }
+        });
+        if verdict == SpaceVerdict::Admit { SpaceVerdict::admit_part(blocks) } else { verdict }
+    }
+
+    /// Returns `blocks` without each end that is a hole and would take a table page, once that is known.
+    fn trim_hole_ends(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        blocks: Range<u64>,
+    ) -> Option<Range<u64>> {
+        let head = blocks.start..blocks.start.next_multiple_of(TABLE_PAGE_BLOCKS);
+        let tail = blocks.end - blocks.end % TABLE_PAGE_BLOCKS..blocks.end;
+        if head.end > tail.start {
+            return Some(blocks);
+        }
+        let [is_head_hole, is_tail_hole] = [&head, &tail].map(|end| match end.is_empty() {
+            true => Some(false),
+            false => self.poll_holes(context, replication, end.clone()),
+        });
+        let start = if is_head_hole? { head.end } else { head.start };
+        let end = if is_tail_hole? { tail.start } else { tail.end };
+        Some(if start < end { start..end } else { blocks })
+    }
+
+    /// Returns whether all of `blocks` are known to be holes. The first answer of a complete member decides.
+    fn poll_holes(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        blocks: Range<u64>,
+    ) -> Option<bool> {
+        if replication.get_log().has_write_to(&blocks) {
+            return Some(false);
+        }
+        let (mut has_asked, mut result) = (false, None);
+        for follower in replication.get_group().get_followers() {
+            if follower.has_all_writes(context) {
+                has_asked = true;
+                let member = follower.get_member();
+                match self.poll_member(
+                    context,
+                    replication,
+                    member,
+                    blocks.clone(),
+                    Allocation::Holes,
+                ) {
+                    Some(false) => return Some(false),
+                    answer => result = result.or(answer),
+                }
+            }
+        }
+        if has_asked { result } else { Some(false) }
+    }
+
     fn check_holes(
         &mut self,
         context: &mut Context,
@@ -161,23 +265,13 @@ impl Check {
         confirmations: &mut Confirmations,
         write: &Write,
     ) -> SpaceVerdict {
-        let mut verdict = SpaceVerdict::Admit;
-        if replication.get_log().has_write_to(&write.get_blocks()) {
-            return verdict;
-        }
-        for follower in replication.get_group().get_followers() {
-            if !follower.has_all_writes(context) {
-                continue;
-            }
-            verdict = SpaceVerdict::Wait;
-            match self.poll_member(context, replication, follower.get_member(), write) {
-                None => {}
-                Some(false) => return SpaceVerdict::Admit,
-                Some(true) => _ = self.round.get_or_insert_with(|| confirmations.request_round()),
-            }
+        match self.poll_holes(context, replication, write.get_blocks()) {
+            None => {}
+            Some(false) => return SpaceVerdict::Admit,
+            Some(true) => _ = self.round.get_or_insert_with(|| confirmations.request_round()),
         }
         let is_confirmed = self.round.is_some_and(|round| confirmations.is_confirmed(round));
-        if is_confirmed { SpaceVerdict::Redundant } else { verdict }
+        if is_confirmed { SpaceVerdict::Redundant } else { SpaceVerdict::Wait }
     }
 
     /// Each full member answers for itself, because a stale one lacks blocks that the others have.
@@ -188,8 +282,9 @@ impl Check {
         write: &Write,
     ) -> SpaceVerdict {
         poll_full_members(context, replication.get_group(), |context, follower| {
+            let (member, blocks) = (follower.get_member(), write.get_blocks());
             match follower.get_report().is_some_and(|report| report.accepts_overwrites) {
-                true => self.poll_member(context, replication, follower.get_member(), write),
+                true => self.poll_member(context, replication, member, blocks, Allocation::Data),
                 false => Some(false),
             }
         })
@@ -279,8 +374,11 @@ impl SpaceChecks {
         is_complete: bool,
         extents: &[Extent],
     ) -> bool {
-        let mut queries = self.checks.values_mut().filter_map(|it| it.queries.get_mut(&member));
-        let Some(query) = queries.find(|query| query.token == token) else { return false };
+        let mut queries = self.checks.values_mut().flat_map(|it| &mut it.queries);
+        let Some((_, query)) = queries.find(|(key, it)| key.0 == member && it.token == token)
+        else {
+            return false;
+        };
         // A stale replica cannot tell a hole from a write that it missed.
         let is_expected = (is_complete || !query.expects_holes)
             && extents.iter().all(|extent| extent.is_zero == query.expects_holes);

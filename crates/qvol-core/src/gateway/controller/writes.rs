@@ -9,7 +9,7 @@ use super::{
     meter::Receipt,
     reads::{FinishedPatch, Reads},
     replication::{Group, Replication},
-    space_checks::{SpaceChecks, SpaceVerdict, get_whole_units},
+    space_checks::{SpaceChecks, SpaceVerdict},
 };
 use crate::{
     AttachmentId, IoError, IoReply, Operation, SessionAddress, VolumeConfig, Write,
@@ -218,14 +218,12 @@ impl Writes {
                         self.finish_write(number, Ok(IoReply::Written));
                         continue;
                     }
-                    _ if verdict == SpaceVerdict::AdmitWholeUnits => {
-                        let blocks = get_whole_units(write.get_blocks());
-                        Operation::Zero {
-                            first_block: blocks.start,
-                            block_count: blocks.end - blocks.start,
+                    Write::Blocks(operation) => match verdict {
+                        SpaceVerdict::AdmitPart { first_block, block_count } => {
+                            Operation::Zero { first_block, block_count }
                         }
-                    }
-                    Write::Blocks(operation) => operation,
+                        _ => operation,
+                    },
                     // Otherwise a short last block could never be overwritten once it is corrupt.
                     Write::Patch(patch) if patch.covers_block(size_bytes) => patch.apply_to(None),
                     // The base of a patch is read from the committed blocks, so none may be pending.

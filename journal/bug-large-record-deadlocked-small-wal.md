@@ -12,3 +12,5 @@ the checkpoint of its own generation would have freed space.
 **Tests.** `resources::records_of_almost_half_the_wal_do_not_block_it`, and the regression case `full_disks.large_record_in_smallest_wal`.
 
 **Cost.** None. A record must still be under half the WAL.
+
+**It returned** when each fence got two more fields, 37 bytes of JSON: the regression case blocked at 994 to 1,019 fences, in 3 of 3 runs. A stored fence now leaves out its default values.

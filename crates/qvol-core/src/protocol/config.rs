@@ -92,6 +92,7 @@ pub struct VolumeConfig {
     pub writer: Option<Writer>,
     /// Counts changes of `writer` and `fenced_clients`; frontends compare and swap on it.
     pub writer_generation: u64,
+    #[serde(serialize_with = "crate::protocol::writer::serialize_fences")]
     #[serde(deserialize_with = "crate::protocol::writer::deserialize_fences")]
     pub fenced_clients: Vec<Fence>,
     /// No connection at or below this number writes, except the writer's.

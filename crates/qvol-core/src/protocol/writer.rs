@@ -164,6 +164,38 @@ impl Fence {
     };
 }
 
+/// Leaves default values out of the stored JSON, because a record must stay under half of the WAL.
+pub(crate) fn serialize_fences<S: serde::Serializer>(
+    fences: &[Fence],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    fn is_default<T: Default + PartialEq>(value: &&T) -> bool {
+        **value == T::default()
+    }
+    #[derive(Serialize)]
+    struct StoredFence<'a> {
+        client: &'a ClientId,
+        attachment: &'a Option<AttachmentId>,
+        connections: &'a RangeInclusive<ConnectionNumber>,
+        #[serde(skip_serializing_if = "is_default")]
+        kind: &'a FenceKind,
+        #[serde(skip_serializing_if = "is_default")]
+        is_current: &'a bool,
+        #[serde(skip_serializing_if = "is_default")]
+        exemption: &'a Exemption,
+        #[serde(skip_serializing_if = "is_default")]
+        is_unseen: &'a bool,
+    }
+    if !serializer.is_human_readable() {
+        return fences.serialize(serializer);
+    }
+    serializer.collect_seq(fences.iter().map(
+        |Fence { client, attachment, connections, kind, is_current, exemption, is_unseen }| {
+            StoredFence { client, attachment, connections, kind, is_current, exemption, is_unseen }
+        },
+    ))
+}
+
 /// Also accepts the stored JSON of 0.1.0, in which a fence is only its client.
 pub(crate) fn deserialize_fences<'de, D: Deserializer<'de>>(
     deserializer: D,

@@ -8,7 +8,8 @@
 
 **Fix.** A skipped voter still gets one request a second, for which no chunk waits. An answer within that second ends the skip, which no longer has a duration.
 
-**Left.** A block that is copied while no other voter answers, or in the second after a return, is not compared.
+**Left.** A block that is copied while no other voter answers, or in the second after a return, is not compared. By reading, and untested: once a wait for the repair of a differing block has expired,
+that replica waits no more until its node restarts, in later resyncs too.
 
 **Test.** `legacy_copies.voters_return_during_copy` fails without the fix.
 

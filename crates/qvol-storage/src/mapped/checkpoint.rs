@@ -247,6 +247,9 @@ impl Checkpointer {
             if let Some(reason) = running.error.take() {
                 let replicas = self.failures.record_log_failure(now, wal, &store.state);
                 store.report_defects(replicas, &reason);
+            } else {
+                // Otherwise two short bursts of errors on a full disk would count as one long outage.
+                self.failures = FailureStreak::default();
             }
             match running.stage {
                 Stage::WritingBack(write_back) | Stage::SyncingData(write_back) => {

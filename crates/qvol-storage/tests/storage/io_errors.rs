@@ -11,7 +11,8 @@ use crate::{
     damage::{assert_damage, create_checkpointed, create_with_unreadable_tail_entry},
     filtered_disk::FilteredDisk,
     harness::{
-        FIRST, Harness, SECOND, build_entry, build_write, build_zero, repeat_on_mapped_layout,
+        FIRST, Harness, LAYOUT, SECOND, build_entry, build_write, build_zero,
+        repeat_on_mapped_layout,
     },
 };
 
@@ -197,7 +198,8 @@ fn failed_punch_damages_nothing() {
 
 #[test]
 fn short_bursts_of_errors_on_a_disk_that_stays_full_damage_nothing() {
-    for file in [FileId::Checkpoint(0), FileId::Checkpoint(1), FileId::Table(FIRST)] {
+    let table = (LAYOUT.get() == Layout::Sparse).then_some(FileId::Table(FIRST));
+    for file in [FileId::Checkpoint(0), FileId::Checkpoint(1)].into_iter().chain(table) {
         let mut disk = create_checkpointed().engine.into_disk();
         let (error_count, is_full) = (Cell::new(0), Cell::new(true));
         let filter = |request: &Request| match request {
@@ -339,6 +341,7 @@ repeat_on_mapped_layout! {
     one_failed_write_or_sync_is_repeated,
     failed_sync_of_the_table_does_not_bring_back_a_discarded_page,
     failed_punch_damages_nothing,
+    short_bursts_of_errors_on_a_disk_that_stays_full_damage_nothing,
     wal_outage_of_under_10_minutes_only_makes_the_waiting_replicas_unwritable,
     write_outage_that_starts_before_a_write_back_damages_nothing,
     wal_that_keeps_failing_damages_all_replicas,

@@ -71,7 +71,7 @@ Independent model-run tests judged these later changes:
 | [The test guest's memory size](guest-memory-after-migration.md) | As strict |
 | Two workloads in `recent_writes.rs` | As strict: each fails on the same mutants of 12 |
 | A longer outage in `wal_that_keeps_failing_damages_all_replicas` | Acceptable, by reading: the old test asserted the bug. No test pins the 10 minutes from below |
-| B3's short commits as an expected failure | Less strict, because the panic skipped other checks. An ordinary test now makes them on eight seeds, and bounds the miss at 0.5 ms |
+| B3's short commits as an expected failure | Less strict, because the panic skipped other checks. An ordinary test now makes them on eight seeds, and bounds the miss at 0.1 ms |
 | `full_disks.mapped_trim_without_data`, whose set-up once timed out on a busy machine while waiting for three full disks. Free space inside a data file reproduces that, but the run was not traced | It still fails on 63c5d30, but no longer checked the metric. It now requires two full disks and under 32 MiB on the third, which no write can fill after the others |
 
 Still too loose: any rival excuses EPERM in the simulator, and any planned full disk excuses ENOSPC.

@@ -203,7 +203,7 @@ fn light_guests_are_isolated_from_large_writes_that_fill_a_link() {
 fn p99_stays_near_its_target_on_a_disk_with_short_commits() {
     for seed in 0..8 {
         let mut neighbors = Neighbors::start_on(DEVICE, SHORT_LATENCY, seed);
-        neighbors.p99_margin += from_micros(500);
+        neighbors.p99_margin += from_micros(100);
         neighbors.check_beside([LARGE_WRITES; 4]);
     }
 }

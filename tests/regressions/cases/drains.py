@@ -40,6 +40,28 @@ def host_with_only_intact_copy():
     cluster.stop_nodes("node1", "node2")
     cluster.corrupt_block("node2")
     cluster.start_nodes("node2", "node3")
+    check_drain_waits_for_repair(cluster)
+
+
+@register_case(timeout=330)
+def dead_host_beside_two_corrupt_copies():
+    """node1 is switched off and drained, and both other copies of a block are corrupt."""
+    cluster = DevCluster(4)
+    cluster.create_volume(size="64MiB")
+    cluster.wait_until_healthy()
+    cluster.write_block("node2")
+    for name in ("node1", "node2", "node3"):
+        cluster.find_block(name)
+    time.sleep(6)
+    cluster.kill_nodes("node1")
+    for name in ("node2", "node3"):
+        cluster.stop_nodes(name)
+        cluster.corrupt_block(name)
+        cluster.start_nodes(name)
+    check_drain_waits_for_repair(cluster)
+
+
+def check_drain_waits_for_repair(cluster):
     drain = cluster.start_cli("host drain node1", log_name="drain")
     require_condition(
         lambda: "retained to repair" in cluster.try_cli("volume show disk").text,

@@ -77,8 +77,13 @@ def plain_name_without_store(fault):
             cluster.restart_nodes(name)
             time.sleep(4)
         time.sleep(10)
-    label = cluster.try_read_label("node2", timeout=20)
-    check_promise(label != "deleted", f"the plain name on node2 gave {label!r}")
+    label = cluster.try_read_label("node2")
+    check_promise(
+        label == "live" or label.startswith("refused: "),
+        f"the plain name on node2 gave {label!r}",
+    )
+    if label == "live":
+        cluster.write_block("node2", index=1)
 
 
 def restore_store_beside_paused_hosts():

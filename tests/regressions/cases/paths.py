@@ -77,6 +77,9 @@ def renumbered_hosts():
     time.sleep(5)
     restart_at_address(cluster, "node3", "10.77.1.3", 3)
     time.sleep(30)
+    # These queries can open further connections between the hosts.
+    cluster.try_cli("status")
+    cluster.try_cli("host ok-to-stop node1")
     cluster.kill_nodes("node1")
     fault_time = time.monotonic()
     time.sleep(60)

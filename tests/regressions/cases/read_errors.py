@@ -2,7 +2,14 @@
 
 import time
 
-from harness.blocks import BLOCK_SIZE, build_block, build_blocks, flip_bit, read_file
+from harness.blocks import (
+    BLOCK_SIZE,
+    build_block,
+    build_blocks,
+    count_wrong_blocks,
+    flip_bit,
+    read_file,
+)
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.nbd_client import READ
@@ -13,22 +20,30 @@ from harness.verdicts import Skipped, check_promise, register_case
 @register_case(timeout=300)
 def intermittent_errors_at_start():
     """node3 is down. node1 restarts while 8 of 10 reads of its intact disk fail, for 5 s."""
+    indexes = range(1024)
+
+    def verify_and_write(client):
+        wrong_counts = count_wrong_blocks(client, ["data"], indexes)
+        return wrong_counts or client.try_write_block(0)
+
     for _ in range(5):
         cluster = DevCluster(disk=VOLATILE_DISK, disk_nodes=["node1"])
         cluster.create_volume(size="16MiB")
-        cluster.fill_volume("node2", 4)
+        with cluster.connect_client("node2") as client:
+            client.write(0, build_blocks("data", indexes))
         time.sleep(5)
-        cluster.write_block("node2")
+        with cluster.connect_client("node2") as client:
+            client.write(0, build_blocks("data", indexes[:16]))
         cluster.stop_nodes("node1", "node3")
         log_length, old_files = (
             len(read_log("node1")),
-            cluster.list_block_files("node1"),
+            list(cluster.nodes["node1"].data_directory.iterdir()),
         )
         cluster.disks["node1"].send_command("read_error 800")
         cluster.start_nodes("node1", wait=False)
         time.sleep(5)
         cluster.disks["node1"].send_command("read_error 0")
-        label = cluster.try_read_label("node2", timeout=20)
+        result = cluster.try_client("node2", "disk", 20, verify_and_write)
         errors = [
             line
             for line in read_log("node1")[log_length:].splitlines()
@@ -36,8 +51,8 @@ def intermittent_errors_at_start():
         ]
         deleted_files = [path.name for path in old_files if not path.exists()]
         check_promise(
-            label == "data" and not errors and not deleted_files,
-            f"a read gave {label!r}; {deleted_files=}, {errors=}",
+            result == "done" and not errors and not deleted_files,
+            f"the reads and a write gave {result!r}; {deleted_files=}, {errors=}",
         )
         cluster.kill_nodes(*cluster.nodes)
 

@@ -36,7 +36,7 @@ def rollback_while_holder_crashes(scope):
     time.sleep(10)
     labels.append(cluster.connect_client().read_label(0))
     check_promise(
-        "old" not in labels,
+        labels in (["timeout", "new"], ["new", "new"]),
         f"without and with node1, the block that was acknowledged as 'new' reads as {labels}",
     )
 

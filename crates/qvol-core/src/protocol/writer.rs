@@ -164,7 +164,8 @@ impl Fence {
     };
 }
 
-/// Leaves default values out of the stored JSON, because a record must stay under half of the WAL.
+/// Leaves default values and `last_process` out of the stored JSON, because a record must
+/// stay under half of the WAL.
 pub(crate) fn serialize_fences<S: serde::Serializer>(
     fences: &[Fence],
     serializer: S,
@@ -174,7 +175,7 @@ pub(crate) fn serialize_fences<S: serde::Serializer>(
     }
     #[derive(Serialize)]
     struct StoredFence<'a> {
-        client: &'a ClientId,
+        client: ClientId,
         attachment: &'a Option<AttachmentId>,
         connections: &'a RangeInclusive<ConnectionNumber>,
         #[serde(skip_serializing_if = "is_default")]
@@ -191,6 +192,10 @@ pub(crate) fn serialize_fences<S: serde::Serializer>(
     }
     serializer.collect_seq(fences.iter().map(
         |Fence { client, attachment, connections, kind, is_current, exemption, is_unseen }| {
+            let mut client = client.clone();
+            if let ClientId::Labeled { last_process, .. } = &mut client {
+                last_process.0 = None;
+            }
             StoredFence { client, attachment, connections, kind, is_current, exemption, is_unseen }
         },
     ))

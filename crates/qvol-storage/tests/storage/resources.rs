@@ -544,6 +544,19 @@ fn stuck_wal_ends_the_credit_before_any_write_back() {
     assert!(harness.has_credit());
 }
 
+/// An expected failure. See `journal/bug-large-record-deadlocked-small-wal.md`.
+#[test]
+#[should_panic(expected = "the WAL is blocked")]
+fn record_of_over_half_the_wal_does_not_block_it() {
+    let mut harness = Harness::create(EngineOptions::for_simulation());
+    for kib_count in [500, 560] {
+        harness.put_record(qvol_core::RecordKey::Replica(FIRST), vec![0; kib_count << 10].into());
+        let position = harness.request_sync();
+        harness.run_for(Duration::from_secs(10));
+        assert!(harness.get_durable_position() >= position, "the WAL is blocked");
+    }
+}
+
 repeat_on_mapped_layout! {
     tail_larger_than_the_wal_survives_checkpoints_and_a_restart,
     stalled_disk_gives_busy_at_a_bounded_backlog_and_then_recovers,

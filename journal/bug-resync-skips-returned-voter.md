@@ -6,11 +6,13 @@
 
 **Cause.** After three timeouts, the comparison skipped a voter for 30 s. Only its naming as a source ended that sooner, and a stale voter is no source.
 
-**Fix.** A skipped voter still gets one request a second, for which no chunk waits. An answer within that second ends the skip, which no longer has a duration.
+**Fix.** A skipped voter still gets up to one request a second, for which no chunk waits. An answer within that second ends the skip, and so do 2 s without a request.
 
-**Left.** A block that is copied while no other voter answers, or in the second after a return, is not compared. By reading, and untested: once a wait for the repair of a differing block has expired,
+The first version lacked that second condition. Only a chunk with an unconfirmed block sends the request, so an independent model-run test had a block copied uncompared over 30 s after the voter's return.
+
+**Left.** A block that is copied while no other voter answers, or in the 2 s after a return, is not compared. By reading, and untested: once a wait for the repair of a differing block has expired,
 that replica waits no more until its node restarts, in later resyncs too.
 
-**Test.** `legacy_copies.voters_return_during_copy` fails without the fix.
+**Test.** `legacy_copies.voters_return_during_copy` fails without the fix, and `skipped_voters` with its first version.
 
-**Cost.** One message a second to a dead voter.
+**Cost.** One message a second to a dead voter. A chunk with such a block waits 1 s for it, and is fetched twice, if there was none for 2 s.

@@ -15,7 +15,7 @@ use crate::{
     ReplicaRequest, VolumeConfig,
 };
 
-/// After this many timeouts in a row, no chunk waits for a voter until it answers in time.
+/// After this many timeouts in a row, chunks stop waiting for a voter.
 const MAX_TIMEOUT_COUNT: u8 = 3;
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -23,6 +23,15 @@ struct VoterTimeout {
     count: u8,
     /// The token and the deadline of the last request that no chunk waits for.
     probe: Option<(u64, Duration)>,
+}
+
+impl VoterTimeout {
+    /// Only a comparison sends a probe, and an old one says nothing about the voter. The first
+    /// comparison after a timeout always skips it, so that the resync advances.
+    fn is_skipped(&self, now: Duration) -> bool {
+        self.count >= MAX_TIMEOUT_COUNT
+            && self.probe.is_none_or(|(_, deadline)| now < deadline + COMPARISON_TIMEOUT)
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -79,7 +88,7 @@ impl ChunkComparison {
             if voter == source || voter.replica == target.replica {
                 continue;
             }
-            match timeouts.0.get_mut(&voter.replica).filter(|it| it.count >= MAX_TIMEOUT_COUNT) {
+            match timeouts.0.get_mut(&voter.replica).filter(|it| it.is_skipped(context.now)) {
                 None => comparison.request_versions(context, voter, 0),
                 Some(timeout)
                     if timeout.probe.is_none_or(|(_, deadline)| deadline <= context.now) =>
@@ -143,8 +152,8 @@ impl ChunkComparison {
 
     pub fn record_timeouts(&self, timeouts: &mut VoterTimeouts) {
         for voter in self.pending_voters.values() {
-            let count = &mut timeouts.0.entry(voter.replica).or_default().count;
-            *count = count.saturating_add(1);
+            let timeout = timeouts.0.entry(voter.replica).or_default();
+            *timeout = VoterTimeout { count: timeout.count.saturating_add(1), probe: None };
         }
     }
 }

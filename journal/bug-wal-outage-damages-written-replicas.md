@@ -20,3 +20,7 @@ Another independent model-run test found that a reader or a disconnect suffices,
 In `io_errors`, `wal_outage_damages_only_the_replicas_that_wait_for_it` asserted the bug. Its successor also bounds `DEAD_DISK_TIMEOUT` from below.
 
 **Cost.** If two disks of a volume are dead for writes, `recover` finds a majority for 10 minutes instead of 10 s, unless their nodes are stopped.
+
+**Found later** by an independent model-run test of this fix:
+
+- An unwritable replica ignored the reads that a controller sends to a lost member, so its only intact copy of a block repaired nothing. It now answers them as a replica in doubt does (`unwritable_sources`).

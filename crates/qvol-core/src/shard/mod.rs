@@ -142,8 +142,15 @@ impl<S: Storage> ReplicaSet<S> {
             _ => {}
         }
         let is_append = matches!(request, ReplicaRequest::Append { .. });
+        // The controller counts this member as lost, because it is or was unwritable.
+        let is_counted_as_lost = matches!(&request, ReplicaRequest::ReadRetained { config, .. }
+            if config.has_member(address.replica));
         let reply = match self.replicas.get_mut(&address.replica) {
-            Some(replica) if replica.is_intact() && replica.record.volume == address.volume => {
+            Some(replica)
+                if replica.is_intact()
+                    && !is_counted_as_lost
+                    && replica.record.volume == address.volume =>
+            {
                 if is_append {
                     self.dirty.insert(replica.id);
                 }

@@ -186,9 +186,14 @@ impl TablePage {
     /// side `keeps_data` holds. An outdated zero entry may hide a write, and no checksum would show that.
     pub fn clear_damage(&mut self, page: u64, keeps_data: impl Fn(u64, Side) -> bool) {
         for (offset, index) in (page * PAGE_BLOCKS..(page + 1) * PAGE_BLOCKS).enumerate() {
-            if self.0[offset / SECTOR_BLOCKS].is_damaged != 0
-                && !self.get_block(index).get_side().is_some_and(|side| keeps_data(index, side))
-            {
+            let is_kept = match self.get_block(index).content {
+                // A punched block would match the checksum of zeroes.
+                Content::Data { checksum, side: Some(side), .. } => {
+                    keeps_data(index, side) && !checksum.is_matched_by(&[0; BLOCK_SIZE])
+                }
+                _ => false,
+            };
+            if self.0[offset / SECTOR_BLOCKS].is_damaged != 0 && !is_kept {
                 self.set_block(index, &Block::new(1, Content::Corrupt));
             }
         }

@@ -24,3 +24,4 @@ In `io_errors`, `wal_outage_damages_only_the_replicas_that_wait_for_it` asserted
 **Found later** by an independent model-run test of this fix:
 
 - An unwritable replica ignored the reads that a controller sends to a lost member, so its only intact copy of a block repaired nothing. It now answers them as a replica in doubt does (`unwritable_sources`).
+- In the mapped layout, a failing WAL did not restart the checkpoint's timeout, so an outage that ended 1 s later for the other files caused doubt (`uneven_outages`).

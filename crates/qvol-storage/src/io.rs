@@ -27,6 +27,8 @@ const MIN_PROBE_COUNT: u32 = 2;
 
 /// A disk whose WAL has failed for this long is dead, and all its replicas are damaged.
 const DEAD_DISK_TIMEOUT: Duration = Duration::from_secs(600);
+/// Shorter failures of the WAL may be sporadic, and must not excuse a file that fails for good.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
 /// Failures of one kind of write, with no success between them.
 #[derive(Default)]
@@ -43,7 +45,11 @@ impl FailureStreak {
         self.unwritable_replicas.binary_search(&replica).is_ok()
     }
 
-    pub fn get_duration(&self, now: Duration) -> Duration {
+    pub fn is_outage(&self, now: Duration) -> bool {
+        self.get_duration(now) >= MIN_OUTAGE_DURATION
+    }
+
+    fn get_duration(&self, now: Duration) -> Duration {
         if self.count == 0 { Duration::ZERO } else { now.saturating_sub(self.start_time) }
     }
 

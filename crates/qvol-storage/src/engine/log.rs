@@ -1,7 +1,5 @@
 //! The write path: admission and logging.
 
-use std::time::Duration;
-
 use qvol_core::{BLOCK_SIZE, Priority, ReplicaId, StorageError, WalPosition};
 
 use super::{Engine, Purpose};
@@ -15,8 +13,6 @@ use crate::{
 
 /// A smaller copy loses more by the fence after it than it gains. See `journal/wal-stamps.md`.
 const MIN_UNCACHED_BYTES: usize = 32 << 10;
-/// Shorter failures of the WAL may be sporadic, and must not excuse a file that fails for good.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
 impl<D: Disk> Engine<D> {
     pub(super) fn admit_changes(&self, replica: ReplicaId) -> Result<(), StorageError> {
@@ -101,7 +97,7 @@ impl<D: Disk> Engine<D> {
             }
             (WalWrite::Frame { sequence, .. }, Err(error)) => {
                 self.wal.fail_frame(sequence, self.now);
-                if self.log_failures.get_duration(self.now) >= MIN_OUTAGE_DURATION {
+                if self.log_failures.is_outage(self.now) {
                     self.checkpointer.failures.record_device_outage();
                 }
                 self.handle_log_failure(error);

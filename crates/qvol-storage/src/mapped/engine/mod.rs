@@ -417,6 +417,9 @@ impl<D: Disk> MappedEngine<D> {
             (WalWrite::Frame { sequence, .. }, Err(error)) => {
                 tracing::warn!(%error, "a write of the WAL failed");
                 self.wal.fail_frame(sequence, self.now);
+                if self.wal_failures.is_outage(self.now) {
+                    self.checkpointer.failures = FailureStreak::default();
+                }
                 if let DiskError::Failed(reason) = error {
                     let replicas = self.wal_failures.record_log_failure(
                         self.now,

@@ -174,12 +174,13 @@ impl RequestQueue {
             IoRequest::Write { .. } | IoRequest::Zero { .. } => {
                 let data = if let IoRequest::Write { data, .. } = io { Some(data) } else { None };
                 let has_data = data.is_some();
+                let blocks = bytes.start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES);
                 let mut writes = split_write(bytes, data).peekable();
                 while let Some(write) = writes.next() {
                     request.unanswered_count += 1;
                     let data_bytes = if has_data { write.get_payload_bytes() as u64 } else { 0 };
                     let share = PieceShare::new(writes.peek().is_none(), data_bytes, context.now);
-                    self.queue_write(id, connection, write, share);
+                    self.queue_write(id, connection, blocks.clone(), write, share);
                 }
             }
         }
@@ -192,6 +193,7 @@ impl RequestQueue {
         &mut self,
         request: u64,
         connection: ConnectionId,
+        request_blocks: Range<u64>,
         write: Write,
         share: PieceShare,
     ) {
@@ -211,6 +213,7 @@ impl RequestQueue {
                 superseded: Vec::new(),
                 connection,
                 blocks,
+                request_blocks,
                 write,
                 share,
             }),
@@ -264,7 +267,7 @@ impl RequestQueue {
             }
             let permission = gate.get_permission(now, piece.connection);
             if permission == WritePermission::Denied
-                || reservations.hold_write(piece.connection, &piece.blocks)
+                || reservations.hold_write(piece.connection, &piece.request_blocks)
             {
                 index += 1;
                 continue;

@@ -39,7 +39,7 @@ pub(super) struct ReservationPass {
 }
 
 impl ReservationPass {
-    /// Returns whether the write must wait. Later ones of `connection` to `blocks` then wait too.
+    /// Returns whether a request to `blocks` must wait, with all its pieces. Later ones of `connection` to them then wait too.
     pub fn hold_write(&mut self, connection: ConnectionId, blocks: &Range<u64>) -> bool {
         // Waiting only for older reservations excludes a deadlock.
         let own_index = self.active.iter().position(|(owner, _)| *owner == connection);

@@ -301,6 +301,26 @@ fn a_host_that_stays_down_is_replaced_after_the_delay() {
 }
 
 #[test]
+fn a_replacement_asks_a_returned_host_before_it_repeats_the_silent_ones() {
+    let settings = Settings { replace_delay: Duration::from_secs(5), ..Settings::default() };
+    run_scenario_with(WorldOptions { settings, host_count: 8, ..build_options() }, |cluster| {
+        let is_allocation = |message: &Message| matches!(message, Message::AllocateReplica { .. });
+        let drop_allocations = |host| cluster.intercept(Action::Drop, ANY, &[host], is_allocation);
+        let rules = Vec::from_iter((D..8).map(drop_allocations));
+        let find_matched =
+            |world: &World| rules.iter().copied().find(|rule| !world.get_matches(*rule).is_empty());
+        cluster.cut_power(C);
+        cluster.run_until(TIMEOUT, |world| find_matched(world).is_some());
+        let first_rule = find_matched(cluster).unwrap();
+        cluster.run_for(from_millis(4000));
+        cluster.remove_rules(&[first_rule]);
+        // Five timeouts of 3 s and the pause of 5 s end 16 s from now.
+        cluster.run_for(from_millis(18_500));
+        assert!(!cluster.list_voters().contains(&C));
+    });
+}
+
+#[test]
 fn a_move_to_a_full_host_is_refused() {
     run_scenario_with(build_options(), |cluster| {
         cluster.attach_writer(E);

@@ -45,6 +45,8 @@ pub(super) struct Membership {
     allocation: Option<Allocation>,
     /// Hosts that did not admit a replica in this attempt, with the reason.
     refusals: Vec<(NodeId, String)>,
+    /// Hosts that timed out since the last success, least recently first.
+    silent_hosts: Vec<NodeId>,
     retry_at: Duration,
     /// While joint: every entry above this index is committed on a majority of the next voters.
     barrier: u64,
@@ -395,6 +397,7 @@ impl Membership {
             // A pending move needs them, or it would ask the same host for ever.
             if !has_calls {
                 self.refusals.clear();
+                self.silent_hosts.clear();
             }
             return;
         }
@@ -449,7 +452,7 @@ impl Membership {
             .and_then(|member| group.find_follower(member))
             .is_some_and(|follower| follower.is_lost());
         let mean_free_bytes = context.peers.get_mean_free_bytes().max(1 << 30);
-        let candidates: Vec<PlacementCandidate<'_>> = hosts
+        let mut candidates: Vec<PlacementCandidate<'_>> = hosts
             .iter()
             .filter(|(node, host)| {
                 // A wiped host has no peers to send heartbeats to, so it only seems to be down.
@@ -468,6 +471,10 @@ impl Membership {
                 Some(PlacementCandidate { node: *node, rack: &host.rack, weight })
             })
             .collect();
+        // Each dead host costs a timeout, so a further attempt keeps the order of the last.
+        let get_rank = |node| self.silent_hosts.iter().position(|silent| *silent == node);
+        let first_rank = candidates.iter().map(|it| get_rank(it.node)).min()?;
+        candidates.retain(|it| get_rank(it.node) == first_rank);
         choose_host(&candidates, &racks, &mut context.rng)
     }
 
@@ -501,6 +508,7 @@ impl Membership {
             let description =
                 format!("added a learner on {host}{}", cause.as_deref().unwrap_or_default());
             self.allocation = None;
+            self.silent_hosts.clear();
             context.counters.replacements_started += 1;
             replication.propose_config(context, Some(description), |config| {
                 config.learners.push(member);
@@ -509,6 +517,8 @@ impl Membership {
             });
         } else if context.get_elapsed(allocation.started_at) > ALLOCATION_TIMEOUT {
             self.allocation = None;
+            self.silent_hosts.retain(|silent| *silent != node);
+            self.silent_hosts.push(node);
             self.refusals.push((node, format!("host {host} does not answer")));
         } else if allocation.backoff.try_attempt(context.now, RETRANSMIT_INTERVAL) {
             let required_bytes = get_required_bytes(context, group);

@@ -32,6 +32,46 @@ def idle_writer_after_node_restart():
     )
 
 
+@register_case(core_count=2)
+def idle_writers_after_frontend_restart():
+    """`qvol attach` restarts, and its only seed controls none of its guests' volumes."""
+    cluster = DevCluster(10, {"wal_size": "8MiB"})
+    seed, full_config = (
+        cluster.nodes["node10"].peer_address,
+        cluster.config_path.read_text(),
+    )
+
+    def start_frontend():
+        # A frontend also dials the hosts that its config lists.
+        cluster.edit_config(r"(?m)^seeds = .*$", f'seeds = ["{seed}"]')
+        cluster.edit_config(r"(?ms)^\[hosts\..*", "")
+        result = cluster.start_frontend("frontend")
+        cluster.config_path.write_text(full_config)
+        return result
+
+    path, frontend = start_frontend()
+    guests = {}
+    for index in (1, 4, 7):
+        name = f"disk{index}"
+        cluster.create_volume(name, [f"node{index + offset}" for offset in range(3)])
+        guests[name] = Qemu(cluster.get_qemu_arguments(f"--socket {path}", name))
+        guests[name].complete_io("aio_write -P 1 0 4k")
+    frontend.kill()
+    frontend.wait()
+    start_frontend()
+    time.sleep(6)
+    outcomes = list(
+        ThreadPoolExecutor(3).map(
+            lambda name: cluster.try_write_block("node10", name), guests
+        )
+    )
+    outputs = [guest.run_io("aio_read -P 1 0 4k") for guest in guests.values()]
+    check_promise(
+        set(outcomes) == {"EPERM"} and all(map(is_successful, outputs)),
+        f"the rivals' writes gave {outcomes}, and the guests' reads {outputs}",
+    )
+
+
 @register_case()
 def idle_reader_after_node_restart():
     cluster = DevCluster()

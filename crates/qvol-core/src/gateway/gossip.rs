@@ -17,6 +17,8 @@ const MIN_PEER_COUNT: usize = 4;
 const RANDOM_HOST_INTERVAL: Duration = Duration::from_secs(2);
 /// Each such host costs a TLS handshake, so a large fleet of empty hosts asks less often.
 const RANDOM_HOST_INTERVAL_PER_HOST: Duration = Duration::from_millis(50);
+/// A frontend's random requests keep this many connections open anyway, as links close after 60 s idle.
+const MAX_CONTACTED_HOST_COUNT: usize = 30;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Gossip {
@@ -24,6 +26,8 @@ pub(super) struct Gossip {
     /// The last host table pulled. Its owner may simply be behind, so it is not pulled again.
     pulled_digest: u64,
     random_host_asked_at: Duration,
+    /// How many hosts a frontend knew when it last contacted all of them.
+    contacted_host_count: usize,
     /// The disk positions and host digest that heartbeats carry, and when either last changed.
     state: (Vec<Option<DiskPosition>>, u64),
     state_changed_at: Duration,
@@ -71,6 +75,24 @@ impl Gateway {
             self.gossip.random_host_asked_at = context.now;
             if let Some(node) = context.directory.choose_next_host(&mut context.rng) {
                 self.introduce_host(node);
+            }
+        }
+        if !self.is_host() {
+            self.contact_all_hosts();
+        }
+    }
+
+    /// No host can dial a frontend. Any of them may be the controller of a guest that has not reconnected
+    /// since this frontend's restart, and has to ask about that guest within `writer_timeout`.
+    fn contact_all_hosts(&mut self) {
+        let directory = &self.context.directory;
+        let hosts = directory.get_catalog().hosts.clone();
+        if hosts.len() > self.gossip.contacted_host_count && hosts.len() <= MAX_CONTACTED_HOST_COUNT
+        {
+            self.gossip.contacted_host_count = hosts.len();
+            let host_digest = directory.get_host_digest();
+            for node in hosts.keys() {
+                self.context.send(*node, Message::GetCatalog { host_digest, volume_digest: None });
             }
         }
     }

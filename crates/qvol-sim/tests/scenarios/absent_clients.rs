@@ -7,12 +7,16 @@ use crate::{cluster::*, writer_role::*};
 
 const DELETE: CommandAction = CommandAction::Delete(DeleteCondition::Unused);
 
-fn restart_node(cluster: &mut Cluster, node: NodeIndex, is_orderly: bool) {
+fn stop_and_start_node(cluster: &mut Cluster, node: NodeIndex, is_orderly: bool) {
     match is_orderly {
         true => _ = cluster.shut_down(node),
         false => cluster.crash(node),
     }
     cluster.start_node(node);
+}
+
+fn restart_node(cluster: &mut Cluster, node: NodeIndex, is_orderly: bool) {
+    stop_and_start_node(cluster, node, is_orderly);
     cluster.run_for(TIMEOUT);
 }
 
@@ -40,6 +44,37 @@ fn an_idle_guest_keeps_the_role_while_it_has_not_reconnected_to_its_restarted_no
             });
         }
     }
+}
+
+/// Restarts the standalone frontend of an idle guest. A rival writes soon after `writer_timeout`.
+fn check_role_after_frontend_restart(host_count: usize) {
+    for is_orderly in [false, true] {
+        run_scenario_with(WorldOptions { host_count, ..build_options() }, |cluster| {
+            let frontend = host_count;
+            let guest = start_writer(cluster, frontend, build_local_guest(1, frontend));
+            cluster.set_lazy_reconnection(guest);
+            stop_and_start_node(cluster, frontend, is_orderly);
+            cluster.run_for(WRITER_TIMEOUT);
+            let rival = cluster.connect(B);
+            let write = cluster.start_write(rival, X);
+            cluster.run_for(WRITER_TIMEOUT);
+            assert!(cluster.get_request(write).outcome.is_none(), "the rival took the role");
+            cluster.remove_client(rival);
+            cluster.write(guest, X);
+        });
+    }
+}
+
+#[test]
+fn a_restarted_frontend_is_reachable_for_the_controller_of_its_idle_guest() {
+    check_role_after_frontend_restart(12);
+}
+
+/// An expected failure. See `journal/bug-restarted-frontend-is-unreachable.md`.
+#[test]
+#[should_panic(expected = "the rival took the role")]
+fn a_restarted_frontend_is_reachable_for_a_controller_among_over_30_hosts() {
+    check_role_after_frontend_restart(31);
 }
 
 #[test]

@@ -136,10 +136,26 @@ fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
             blocked_count.set(blocked_count.get() + u32::from(is_blocked));
             cluster.start_node(holder);
             assert_eq!(cluster.finish_read(read), value);
+            scrub_if_corrupt(cluster, damaged);
         });
     }
     // Half of the 32 runs are on the model, where all damage counts. Some on the engine is harmless.
     assert!(blocked_count.get() > 16, "{blocked_count:?}");
+}
+
+/// Damage to the data of a block that no client reads lasts until a scrub.
+fn scrub_if_corrupt(cluster: &mut Cluster, node: NodeIndex) {
+    cluster.wait_until_healthy(VOLUME);
+    let (config, id) = (cluster.get_config(VOLUME).clone(), cluster.get_node_id(node));
+    if let Some(voter) = config.voters.iter().find(|voter| voter.node == id)
+        && cluster
+            .inspect_blocks(*voter, 16)
+            .iter()
+            .any(|it| it.is_corrupt() && it.first_block != X)
+    {
+        cluster.call_host(node, HostCall::StartScrub(config.volume)).unwrap();
+        cluster.run_for(TIMEOUT);
+    }
 }
 
 /// Recovers the volume from C, whose table or map is damaged. Returns that replica.

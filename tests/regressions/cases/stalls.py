@@ -62,10 +62,12 @@ class Writer:
         return round(max(end - max(start, since) for start, end in waits), 1)
 
 
-@register_case("all_writers", "light_writers", core_count=4)
+@register_case("all_writers", "light_writers", "long_timeout", core_count=4)
 def slow_disk_in_only_majority(variant):
     """The disk completes 100 operations a second. Five volumes write 4 KiB at depth 1, and others 1 MiB at depth 16."""
     settings = {"wal_size": "64MiB", "node3.wal_size": "256MiB"}
+    if variant == "long_timeout":
+        settings["failure_timeout"] = "30s"
     cluster = DevCluster(
         3, settings, disk={**XFS_DISK, "size": 2 * GIB}, disk_nodes=["node3"]
     )

@@ -38,13 +38,14 @@ fn start_cluster(host_count: usize, wal_bytes: u64) -> Cluster {
 }
 
 fn start_seeded_cluster(host_count: usize, wal_bytes: u64, seed: u64) -> Cluster {
+    Cluster::new(WorldOptions { seed, ..build_engine_options(host_count, wal_bytes) }, 64 * KIB)
+}
+
+fn build_engine_options(host_count: usize, wal_bytes: u64) -> WorldOptions {
     // A block cache would spare the device all reads of such small volumes.
     let engine = EngineOptions { wal_bytes, block_cache_bytes: 0, ..EngineOptions::default() };
     let (storage, skips_entry_checks) = (StorageKind::Engine, true);
-    Cluster::new(
-        WorldOptions { seed, host_count, storage, engine, skips_entry_checks, ..build_options() },
-        64 * KIB,
-    )
+    WorldOptions { host_count, storage, engine, skips_entry_checks, ..build_options() }
 }
 
 pub fn set_costs(cluster: &mut Cluster, nodes: &[NodeIndex], costs: DeviceCosts) {
@@ -383,9 +384,13 @@ fn a_fivefold_slowdown_of_all_disks_delays_no_write_by_10_s() {
 }
 
 /// B falls behind and is not slow enough to be skipped. Then the quorum needs it.
-#[test]
-fn a_light_write_does_not_wait_for_the_committed_backlog_of_a_needed_member() {
-    let mut cluster = start_cluster(3, EngineOptions::default().wal_bytes);
+fn measure_wait_behind_backlog(
+    failure_timeout: Duration,
+    stop_member: fn(&mut Cluster),
+) -> Duration {
+    let mut options = build_engine_options(3, EngineOptions::default().wal_bytes);
+    options.settings.failure_timeout = failure_timeout;
+    let mut cluster = Cluster::new(options, 64 * KIB);
     let mut guests = Guest::start_all(&mut cluster, 32 * MIB, &[A; 11]);
     let light_writes = Load { interval: from_millis(5), ..Load::random(Access::Fill, 4 * KIB, 1) };
     let large_writes = Load { interval: from_millis(50), ..LARGE_WRITES };
@@ -399,10 +404,22 @@ fn a_light_write_does_not_wait_for_the_committed_backlog_of_a_needed_member() {
     run_guests(&mut cluster, &mut guests, SECOND);
     cluster.set_disk_conditions(B, DiskConditions { operation_time, ..Default::default() });
     run_guests(&mut cluster, &mut guests, 8 * SECOND);
-    cluster.crash(C);
+    stop_member(&mut cluster);
     let period = run_guests(&mut cluster, &mut guests, 10 * SECOND);
-    let longest_wait = find_longest_wait(&cluster, &guests[..5], &period);
+    find_longest_wait(&cluster, &guests[..5], &period)
+}
+
+#[test]
+fn a_light_write_does_not_wait_for_the_committed_backlog_of_a_needed_member() {
+    let longest_wait =
+        measure_wait_behind_backlog(build_options().settings.failure_timeout, |it| it.crash(C));
     assert!(longest_wait < 3 * SECOND, "{longest_wait:?}");
+}
+
+#[test]
+fn a_light_write_behind_a_backlog_does_not_wait_for_a_long_failure_timeout() {
+    let longest_wait = measure_wait_behind_backlog(30 * SECOND, |it| it.set_paused(C, true));
+    assert!(longest_wait < 5 * SECOND, "{longest_wait:?}");
 }
 
 /// Returns the longest wait of a guest of weight 1 beside 7 of weight 10,000.

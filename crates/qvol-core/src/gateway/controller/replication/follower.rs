@@ -16,6 +16,9 @@ use crate::{
 
 /// A skipped member rests at least this long, so that a slow one rarely holds up a guest.
 pub(super) const SKIP_DURATION: Duration = from_millis(500);
+/// After this silence, a member is no reason to do without another. It is the most that overload
+/// makes of the default `failure_timeout`.
+const MAX_QUORUM_SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Follower {
@@ -152,8 +155,17 @@ impl Follower {
     }
 
     pub fn is_reachable(&self, context: &Context) -> bool {
-        let timeout =
-            get_lease_duration(context.latencies.get_failure_timeout(self.member), self.is_idle);
+        self.is_heard_within(context, context.latencies.get_failure_timeout(self.member))
+    }
+
+    /// As [`Self::is_reachable`], but a long `failure_timeout` excuses only `MAX_QUORUM_SILENCE`.
+    pub(super) fn is_responsive(&self, context: &Context) -> bool {
+        let timeout = context.latencies.get_failure_timeout(self.member);
+        self.is_heard_within(context, timeout.min(MAX_QUORUM_SILENCE))
+    }
+
+    fn is_heard_within(&self, context: &Context, timeout: Duration) -> bool {
+        let timeout = get_lease_duration(timeout, self.is_idle);
         !self.is_lost
             && self.refused_since.is_none()
             && self.heard_at.is_some_and(|at| context.get_elapsed(at) < timeout)

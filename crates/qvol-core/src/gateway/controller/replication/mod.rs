@@ -390,7 +390,7 @@ impl Replication {
     fn is_dispensable(&self, context: &Context, follower_index: usize) -> bool {
         let member = self.group.get_followers()[follower_index].get_member();
         self.group.has_quorum(|other| {
-            other.get_member() != member && other.is_following() && other.is_reachable(context)
+            other.get_member() != member && other.is_following() && other.is_responsive(context)
         })
     }
 

@@ -156,6 +156,7 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
         replicas.map(|replica| replica.node.as_str()).collect()
     };
     let unreachable = list_nodes(|r| r.state == ReplicaState::Unreachable && r.fault.is_none());
+    let without_disk = list_nodes(|replica| replica.is_disk_unavailable);
     let full = list_nodes(|replica| replica.fault == Some(ReplicaFault::Full));
     let lost = list_nodes(|replica| replica.fault == Some(ReplicaFault::Lost));
     let recover = format!("`qvol volume recover {name}`, which can lose writes");
@@ -183,6 +184,10 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
         VolumeState::Degraded => {
             let slow = list_nodes(|replica| replica.is_slow);
             let action = match (unreachable.first(), full.first()) {
+                (Some(node), _) if without_disk.contains(node) => format!(
+                    "check the data and state disks of {node}, wait for replace_delay, or run \
+                     `qvol volume move {name} --from {node}`"
+                ),
                 (Some(node), _) if slow.contains(node) => format!(
                     "check the load of {node}, wait for replace_delay, or run \
                      `qvol volume move {name} --from {node}`"
@@ -211,6 +216,14 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
         VolumeState::Unavailable => {
             let action = if !misplaced.is_empty() {
                 format!("return the data directory of {} to that host", misplaced.join(" or "))
+            } else if !without_disk.is_empty() {
+                let silent = unreachable.iter().filter(|node| !without_disk.contains(node));
+                format!(
+                    "check the data and state disks of {}{}; only if their data is gone for good, \
+                     run {recover}",
+                    without_disk.join(" and "),
+                    silent.map(|node| format!(", or start {node}")).collect::<String>()
+                )
             } else if !unreachable.is_empty() {
                 format!("start {}; if gone for good, run {recover}", unreachable.join(" or "))
             } else if !full.is_empty() {
@@ -255,6 +268,7 @@ pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
         (Some(ReplicaFault::Lost), ..) => "lost its replica",
         (Some(ReplicaFault::Diverged), ..) => "has diverged",
         (Some(ReplicaFault::Misplaced), ..) => "has its data directory on another host",
+        (None, ..) if replica.is_disk_unavailable => "runs but cannot use its data or state disk",
         (None, ReplicaState::Unreachable | ReplicaState::Stale, _) if replica.is_slow => {
             "is slow, not dead"
         }

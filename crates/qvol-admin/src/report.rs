@@ -236,6 +236,9 @@ pub struct ReplicaReport {
     /// It is lost only because its data directory may be an old copy, which `declare-exact` can deny.
     #[serde(default)]
     pub is_copied: bool,
+    /// It is unreachable although its host answers: its disk is not open or hangs, or its marker cannot be saved.
+    #[serde(default)]
+    pub is_disk_unavailable: bool,
     pub allocated_bytes: Option<u64>,
     pub resync: Option<ResyncProgress>,
 }

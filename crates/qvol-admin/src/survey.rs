@@ -280,6 +280,7 @@ impl Survey {
             fault,
             is_slow: member_status.is_some_and(|status| status.is_slow),
             is_copied: own_status.is_some_and(|it| it.condition == ReplicaCondition::Copied),
+            is_disk_unavailable: !has_answered && self.answers.contains_key(&member.node),
             allocated_bytes: own_status.map(|status| status.allocated_bytes),
             resync: own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
                 is_running: resync.is_running,
@@ -298,6 +299,8 @@ impl Survey {
             fault: self.has_listed_replicas(*node).then_some(ReplicaFault::Lost),
             is_slow: false,
             is_copied: false,
+            is_disk_unavailable: !self.has_listed_replicas(*node)
+                && self.answers.contains_key(node),
             allocated_bytes: None,
             resync: None,
         });

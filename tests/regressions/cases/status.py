@@ -10,7 +10,7 @@ from harness.disks import VOLATILE_DISK, XFS_DISK, LoopDisk
 from harness.nbd_client import READ, WRITE
 from harness.processes import run_command
 from harness.routed_cluster import RoutedCluster
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
 @register_case()
@@ -147,3 +147,27 @@ def corrupt_data_after_takeover():
     check_promise(wait_until(is_reported, 10), "the new controller's data_corrupt")
     client.write_block(0)
     assert wait_until(lambda: not is_reported(), 10)
+
+
+@register_case()
+def advice_for_unwritable_marker():
+    """node3 is down, and node2 restarts with a read-only state directory."""
+    cluster = DevCluster()
+    directory = cluster.nodes["node2"].state_directory
+    cluster.create_volume()
+    cluster.write_block("node1")
+    cluster.stop_nodes("node2", "node3")
+    run_command("mount", "--bind", "-o", "ro", directory, directory)
+    cluster.start_nodes("node2", wait=False)
+
+    def find_problem():
+        status = cluster.query_json("status", via="node1")
+        problems = {it["kind"]: it for it in status.get("problems", [])}
+        return "marker_unwritable" in problems and problems.get("volume_unavailable")
+
+    problem = require_condition(find_problem, 60, "an unavailable volume", 1)
+    check_promise(
+        "node2 runs" in problem["cause"]
+        and "disks of node2, or start node3;" in problem["action"],
+        f"status says {problem['cause']!r}, and advises {problem['action']!r}",
+    )

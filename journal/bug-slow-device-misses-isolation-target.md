@@ -9,3 +9,6 @@ On a device of 1 GiB/s with commits of 0.2 ms, the p99 is 2.7 to 3.24 ms beside 
 **Cause.** One merged write of 1 MiB takes that device 3.3 ms. This is a speed target, and no tuning was tried.
 
 **Test.** The expected failures `light_guests_are_isolated_from_large_writes_on_a_disk_of_300_mib_per_second` and `..._on_a_disk_with_short_commits`, in the simulator.
+
+**Later.** [A frontend's first messages](bug-restarted-frontend-is-unreachable.md) shifted the simulator's random draws. Seed 0 had missed the target with short commits, and now none of 88 did.
+That is no fix. The test on short commits is now an ordinary one, with the same seeds and limit, and another shift can make it fail again.

@@ -209,9 +209,8 @@ fn p99_stays_near_its_target_on_a_disk_with_short_commits() {
     }
 }
 
-/// An expected failure, of some seeds. See `journal/bug-slow-device-misses-isolation-target.md`.
+/// Rare timings miss the target. See `journal/bug-slow-device-misses-isolation-target.md`.
 #[test]
-#[should_panic(expected = "the p99 misses its target")]
 fn light_guests_are_isolated_from_large_writes_on_a_disk_with_short_commits() {
     for seed in 0..32 {
         Neighbors::start_on(DEVICE, SHORT_LATENCY, seed).check_beside([LARGE_WRITES; 4]);

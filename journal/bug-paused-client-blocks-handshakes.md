@@ -6,11 +6,9 @@
 
 **Cause.** The write waited for a probe, which needs the client to acknowledge all output. Handshakes wait for the writes of a client that has left, and nothing timed out.
 
-**Fix.** `NBD_CMD_DISC` passes a probe that only a handshake caused, as it already did after a close. For any other probe, handshakes stop waiting after 10 s.
-That write starts only if its client proves to be still there, and handshakes then wait for it again.
+**Fix.** `NBD_CMD_DISC` passes a probe that only a handshake caused, as it already did after a close.
 
-**Rejected,** by reasoning: closing the connection after 10 s would drop a live client's write before `NBD_CMD_DISC`.
+**Test.** `client_contention.handshake_beside_paused_tcp_client.disconnect`.
 
-**Test.** `client_contention.handshake_beside_paused_tcp_client`.
-
-**Cost.** In the second form, handshakes still wait for 10 s, and the paused client's unanswered write can take effect after them.
+**Still open** for any other probe (`.overwrite`). Handshakes stopped waiting after 10 s in a first attempt, which was undone: the paused client's write then
+[replaced a newer one](bug-write-before-disconnect-replaces-newer.md). Closing the connection after 10 s would drop a live client's write before `NBD_CMD_DISC`.

@@ -58,7 +58,7 @@ impl Input {
         self.buffer.shrink_to_fit();
     }
 
-    pub(crate) fn get_unread(&self) -> &[u8] {
+    pub fn get_unread(&self) -> &[u8] {
         &self.buffer[self.consumed_bytes..]
     }
 

@@ -101,13 +101,13 @@ pub struct Connection {
     has_undecoded_input: bool,
     /// The client has hung up, and the input holds all that it sent, up to NBD_CMD_DISC.
     is_draining: bool,
+    /// [`Self::find_disconnect`] has found NBD_CMD_DISC behind requests that had not started.
+    has_queued_disconnect: bool,
     /// As last reported to the node.
     is_finishing_writes: bool,
     is_output_discarded: bool,
     is_flush_deferred: bool,
     waited_seconds: u32,
-    /// For how long probes have run since NBD_CMD_DISC.
-    final_probe_seconds: u32,
     silence: SilenceMonitor,
 }
 
@@ -133,11 +133,11 @@ impl Connection {
             tls_config: accepted.tls_config,
             has_undecoded_input: false,
             is_draining: false,
+            has_queued_disconnect: false,
             is_finishing_writes: false,
             is_output_discarded: false,
             is_flush_deferred: false,
             waited_seconds: 0,
-            final_probe_seconds: 0,
             silence: SilenceMonitor::default(),
         })
     }
@@ -199,12 +199,9 @@ impl Connection {
     /// whether that has changed.
     pub fn report_finishing_writes(&mut self, node: &mut Gateway) -> bool {
         let Phase::Serving(requests) = &self.phase else { return false };
-        let is_paused = self.final_probe_seconds > CLIENT_TIMEOUT_SECONDS && self.is_probing();
         let is_finishing = match requests.wait {
-            // Its writes start only if it proves not to have left, so handshakes need not wait.
-            Wait::Disconnect if is_paused && !self.stream.has_hung_up() => false,
             Wait::Disconnect => requests.has_writes(),
-            _ if self.is_draining => self.has_unfinished_writes(),
+            _ if self.is_draining || self.has_queued_disconnect => self.has_unfinished_writes(),
             _ => self.stream.has_hung_up(),
         };
         let is_changed =
@@ -219,6 +216,26 @@ impl Connection {
     fn has_unfinished_writes(&self) -> bool {
         self.get_requests()
             .is_some_and(|it| it.has_writes() || it.session.has_queued_write(&self.input))
+    }
+
+    /// Returns by how much the undecoded input exceeds its usual capacity.
+    pub fn get_read_ahead_bytes(&self) -> usize {
+        self.input.get_unread().len().saturating_sub(INPUT_CAPACITY)
+    }
+
+    /// Looks for NBD_CMD_DISC behind the requests that have not started. If those may wait for the client
+    /// to read its replies, this first receives about `max_bytes` at most. Returns the received count.
+    pub fn find_disconnect(&mut self, max_bytes: usize) -> io::Result<usize> {
+        let Phase::Serving(requests) = &self.phase else { return Ok(0) };
+        let mut total_bytes = 0;
+        while (!self.output.is_empty() || requests.probe.is_running())
+            && total_bytes < max_bytes
+            && let received_bytes @ 1.. = self.stream.receive(self.input.get_receive_buffer())?
+        {
+            total_bytes += received_bytes;
+        }
+        self.has_queued_disconnect |= requests.session.has_queued_disconnect(&self.input);
+        Ok(total_bytes)
     }
 
     /// Another connection of `client` has asked for the volume, and may replace this one.
@@ -318,9 +335,10 @@ impl Connection {
             self.check_hangup().map_err(|_| CloseReason::Replaced)?;
         }
         let Phase::Serving(requests) = &mut self.phase else { return Ok(()) };
+        let has_disconnected = requests.wait == Wait::Disconnect || self.has_queued_disconnect;
         let has_passed = match is_acknowledged {
             // The writes before an NBD_CMD_DISC take effect, unless they could replace newer ones.
-            _ if requests.wait == Wait::Disconnect && !requests.probe.is_awaited() => Some(true),
+            _ if has_disconnected && !requests.probe.is_awaited() => Some(true),
             Some(true) if self.output.is_empty() => {
                 requests.probe.advance(&requests.session, &mut self.output)
             }
@@ -513,10 +531,7 @@ impl Connection {
                 if let Phase::Serving(requests) | Phase::Closing(Some(requests)) = &mut self.phase {
                     requests.probe.record_output(now);
                     requests.has_client_progress = true;
-                    // A slow reader must not prolong the wait of the volume's handshakes.
-                    if !self.is_finishing_writes {
-                        self.waited_seconds = 0;
-                    }
+                    self.waited_seconds = 0;
                 }
             }
             match result {
@@ -562,8 +577,6 @@ impl Connection {
             requests.count_second();
         }
         if let Phase::Serving(requests) = &self.phase {
-            self.final_probe_seconds +=
-                u32::from(requests.wait == Wait::Disconnect && self.is_probing());
             // Nobody could receive the replies, and the volume may never give them.
             if (has_only_reads || (requests.wait == Wait::Disconnect && !requests.has_writes()))
                 && self.stream.probe_close()
@@ -571,9 +584,12 @@ impl Connection {
                 return Err(CloseReason::Disconnected);
             }
         }
+        // An open TCP connection keeps its output, without which its writes could pass no probe.
+        let may_discard =
+            self.is_draining || (self.has_queued_disconnect && !self.client.is_remote());
         let is_waiting_for_client = match self.phase {
             Phase::Negotiating | Phase::StartingTls | Phase::Closing(_) => true,
-            Phase::Serving(_) => self.is_draining && !self.output.is_empty(),
+            Phase::Serving(_) => may_discard && !self.output.is_empty(),
             Phase::OpenRequested | Phase::Opening(..) => false,
         };
         self.waited_seconds += u32::from(is_waiting_for_client && !self.is_awaiting_turn);

@@ -46,7 +46,7 @@ use self::{
     listener::{Accepted, Listener, ListenerSocket},
     origin::OriginLookups,
     probe::PROBE_POLL_INTERVAL,
-    requests::Requests,
+    requests::{Requests, Wait},
     resets::Resets,
     silence::CHECK_BATCH_INTERVAL,
     turns::Turns,
@@ -64,6 +64,9 @@ const MAX_ACCEPTS_PER_ITERATION: usize = 32;
 
 /// Longer than a failover, and than the largest request takes on a link of 100 Mb/s.
 const MIN_EVICTION_SECONDS: u32 = 4;
+
+/// The input that all connections together may receive early, in search of NBD_CMD_DISC.
+const MAX_READ_AHEAD_BYTES: usize = 16 << 20;
 
 pub struct ExportPolicy {
     allowed_volumes: Option<BTreeSet<String>>,
@@ -220,6 +223,7 @@ impl Clients {
             }
         }
         self.turns = turns;
+        self.find_disconnects(node);
         for position in 0..self.scheduled.len() {
             self.connections[self.scheduled[position]].report_finishing_writes(node);
             self.open_if_requested(self.scheduled[position], node, now);
@@ -427,6 +431,33 @@ impl Clients {
             self.close_connection(index, &error.into(), node);
         }
         Ok(())
+    }
+
+    /// Makes the requested handshakes wait for writes before an NBD_CMD_DISC that is not yet decoded.
+    fn find_disconnects(&mut self, node: &mut Gateway) {
+        let scheduled = self.scheduled.iter().map(|index| &self.connections[*index]);
+        let opening = scheduled.filter(|it| matches!(it.phase, Phase::OpenRequested));
+        let names = BTreeSet::from_iter(opening.map(|it| &it.volume.name));
+        if names.is_empty() {
+            return;
+        }
+        let blocked = self.connections.iter().filter(|(_, it)| {
+            it.get_requests().is_some_and(|requests| matches!(requests.wait, Wait::Budget(_)))
+                && names.contains(&it.volume.name)
+        });
+        let mut total_bytes =
+            self.connections.iter().map(|(_, it)| it.get_read_ahead_bytes()).sum();
+        for index in Vec::from_iter(blocked.map(|(index, _)| index)) {
+            self.schedule(index);
+            let connection = &mut self.connections[index];
+            match connection.find_disconnect(MAX_READ_AHEAD_BYTES.saturating_sub(total_bytes)) {
+                Ok(received_bytes) => {
+                    total_bytes += received_bytes;
+                    connection.report_finishing_writes(node);
+                }
+                Err(error) => self.close_connection(index, &error.into(), node),
+            }
+        }
     }
 
     fn open_if_requested(&mut self, index: usize, node: &mut Gateway, now: Duration) {

@@ -12,4 +12,11 @@
 
 **Test.** `client_contention.writes_beside_readers_on_other_node.processes`.
 
-**Cost.** Queueing a read visits its frontend's flows. A guest's reads still get one client's share beside reader processes on its own node.
+**Regression,** found by a second model-run test. Reads kept their multiplied cost after the other readers had left. After a burst of 64 processes at 100 IOPS,
+a guest's read waited 41 s behind its own writes. The limiter now lowers the queued costs whenever over half of a frontend's readers have left
+(`reader_bursts.guest_reads_after_reader_burst`). Undoing the fix was worse: no choice of node avoided the first stall.
+
+**Cost.** Queueing a read visits its frontend's flows, and so does serving a request beside over two readers. Lowering the costs rebuilds the volume's queue.
+
+**Still open.** A guest's reads get one client's share beside reader processes on its own node. Beside 64 at 25 MiB/s, 16 reads of 1 MiB take 42 s
+(`shared_request_memory.reads_beside_reader_processes`).

@@ -224,6 +224,27 @@ impl<K: Copy + Ord, T> Scheduler<K, T> {
         self.remove_idle_flows();
     }
 
+    /// Lowers each item's cost to at most `get_max_cost`, and refunds the difference to its flow.
+    pub fn reduce_costs(&mut self, mut get_max_cost: impl FnMut(K, &T) -> u64) {
+        let mut refunds = BTreeMap::<K, VirtualTime>::new();
+        for ((finish_time, arrival), mut queued) in std::mem::take(&mut self.items) {
+            let total_refund = refunds.entry(queued.key).or_default();
+            let duration = finish_time - queued.start_time;
+            queued.start_time -= *total_refund;
+            if let excess @ 1.. = queued.cost.saturating_sub(get_max_cost(queued.key, &queued.item))
+                && let Some(flow) = self.flows.get_mut(&queued.key)
+            {
+                let refund = duration / VirtualTime::from(queued.cost) * VirtualTime::from(excess);
+                *total_refund += refund;
+                flow.finish_time -= refund;
+                flow.backlog.cost -= excess;
+                self.total_backlog.cost -= excess;
+                queued.cost -= excess;
+            }
+            self.items.insert((finish_time - *total_refund, arrival), queued);
+        }
+    }
+
     /// Returns each item with its key and cost, in the order of service.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (K, u64, &T)> {
         self.items.values().map(|queued| (queued.key, queued.cost, &queued.item))

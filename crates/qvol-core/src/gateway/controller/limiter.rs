@@ -65,6 +65,12 @@ impl ReceivedRequest {
         (self.address.attachment, self.number)
     }
 
+    /// Returns the microseconds in which `buckets` earn the request's costs, plus one.
+    fn compute_queue_cost(&self, buckets: &[TokenBucket; 2]) -> u64 {
+        let delays = buckets.iter().zip(self.get_costs()).map(|(it, cost)| it.get_delay(cost, 0));
+        delays.max().unwrap_or_default().as_micros() as u64 + 1
+    }
+
     /// Returns the requests and the bytes to charge. A share cannot understate the data of a piece.
     fn get_costs(&self) -> [u64; 2] {
         let piece_bytes = match &self.message {
@@ -85,6 +91,8 @@ pub(super) struct Limiter {
     /// Each attachment's reads, and its writes (`None`), get equal shares, so that none waits for the
     /// backlog of another. Its reading clients divide their share equally.
     queue: Scheduler<(AttachmentId, Option<u64>), ReceivedRequest>,
+    /// The highest factor in the costs of each attachment's queued reads, if it is above 2.
+    max_reader_counts: BTreeMap<AttachmentId, u64>,
     /// When the frontend last sent or checked each queued request, and the highest
     /// `writer_generation` under which it sent it.
     heard_at: BTreeMap<(AttachmentId, u64), (Duration, u64)>,
@@ -142,16 +150,44 @@ impl Limiter {
         if self.queue.get_backlog(flow).item_count + self.heard_at.len() >= MAX_QUEUED_COUNT {
             return;
         }
-        let mut duration = Duration::ZERO;
         for (bucket, cost) in self.buckets.iter_mut().zip(request.get_costs()) {
             bucket.max_cost = bucket.max_cost.max(cost);
-            duration = duration.max(bucket.get_delay(cost, 0));
         }
         self.heard_at.insert(key, (now, generation));
-        let readers = self.queue.list_backlogged((flow.0, Some(0))..=(flow.0, Some(u64::MAX)));
-        let sharing_count = 1 + client.map_or(0, |_| readers.filter(|it| *it != flow).count());
-        let cost = (duration.as_micros() as u64 + 1) * sharing_count as u64;
+        let other_readers = self.list_readers(flow.0).filter(|it| *it != flow);
+        let reader_count = 1 + client.map_or(0, |_| other_readers.count() as u64);
+        if reader_count > 2 {
+            let max_count = self.max_reader_counts.entry(flow.0).or_default();
+            *max_count = reader_count.max(*max_count);
+        }
+        let cost = request.compute_queue_cost(&self.buckets) * reader_count;
         self.queue.push(flow, Weight::default(), cost, request);
+    }
+
+    fn list_readers(
+        &self,
+        attachment: AttachmentId,
+    ) -> impl Iterator<Item = (AttachmentId, Option<u64>)> {
+        self.queue.list_backlogged((attachment, Some(0))..=(attachment, Some(u64::MAX)))
+    }
+
+    /// Gives queued reads the share of the readers that have left, once those are more than half.
+    fn reduce_read_costs(&mut self) {
+        let mut max_counts = std::mem::take(&mut self.max_reader_counts);
+        max_counts.retain(|attachment, max_count| {
+            let reader_count = self.list_readers(*attachment).count() as u64;
+            if 2 * reader_count < *max_count {
+                *max_count = reader_count;
+                self.queue.reduce_costs(|flow, request| match flow {
+                    (owner, Some(_)) if owner == *attachment => {
+                        request.compute_queue_cost(&self.buckets) * reader_count
+                    }
+                    _ => u64::MAX,
+                });
+            }
+            *max_count > 2
+        });
+        self.max_reader_counts = max_counts;
     }
 
     /// Returns when the buckets can pay for the next request.
@@ -168,6 +204,7 @@ impl Limiter {
         self.refill_buckets(now, limits);
         self.get_deadline().filter(|deadline| *deadline <= now)?;
         let (_, mut request) = self.queue.pop()?;
+        self.reduce_read_costs();
         for (bucket, cost) in self.buckets.iter_mut().zip(request.get_costs()) {
             bucket.balance = bucket.balance.saturating_sub(u128::from(cost) * NANOS_PER_SECOND);
         }

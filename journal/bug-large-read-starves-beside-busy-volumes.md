@@ -11,4 +11,7 @@ The factor leaves room for small requests and slow clients.
 
 **Tests.** `client_contention.large_read_beside_busy_volumes`, and `smaller_requests_starve_no_large_read` in `budget.rs`.
 
+**Regression,** found by a second model-run test. Smaller reads could use up the whole allowance, so a guest's 64 writes of 2 MiB took over 45 s instead of 4.4 s.
+A write now counts only the overtaking writes. Both kinds together stay within the factor of two (`shared_request_memory.plain_writes_beside_readers_of_two_sizes`).
+
 **Cost.** The more other volumes hold, the closer the order of a volume's large requests is to that of their arrival.

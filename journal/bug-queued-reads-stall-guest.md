@@ -13,6 +13,6 @@ The guest has no share of the memory, so it starts one read at a time, and each 
 
 **Cost.** Overtaking reads can hold twice as much memory as before, so the waiting read may start later.
 
-**Still open** for a client without an ID (`.64x4096_plain`). One with an ID [has its own queue](bug-waiting-writer-stalls-guest.md), and [the bound has changed](bug-large-read-starves-beside-busy-volumes.md).
+**Still open** (`.64x4096`). A queue for each ID [was undone](bug-waiting-writer-stalls-guest.md), and [the bound has changed](bug-large-read-starves-beside-busy-volumes.md).
 Reads at least as large as the waiting ones take turns with them, one for each connection. That case took 46 s, and 53 s before either fix.
 Rejected, by reasoning: one ticket for all requests that are already in a connection's socket. A single read would then wait for the whole queue of every other connection.

@@ -1,6 +1,7 @@
 """Guests and tools beside other clients of their volume or node."""
 
 import os
+import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -44,15 +45,19 @@ def check_batch_latency(guest, requests):
     check_promise(seconds < 30, f"{len(requests)} requests took {seconds:.1f} s")
 
 
-@register_case("node1x8x32M", "node1x80x4M")
+@register_case("node1x8x32M", "node1x80x4M", "node1x8x32M_same_id")
 def guest_beside_waiting_rival(variant):
     """fio writes to a guest's volume, which has no rate limit."""
-    node, job_count, block_size = variant.split("x")
+    load, _, has_same_id = variant.partition("_")
+    node, job_count, block_size = load.split("x")
     cluster = DevCluster()
     cluster.create_volume()
-    guest = QemuIo(cluster.get_qemu_arguments("--node node1"))
+    arguments = cluster.get_qemu_arguments("--node node1")
+    guest_export_name = re.findall(r"disk:\w+@[\w-]+", str(arguments))[0]
+    export_name = guest_export_name if has_same_id else "disk"
+    guest = QemuIo(arguments)
     assert is_successful(guest.run_io("write 0 64k"))
-    start_fio(cluster.get_uri(node), job_count, block_size, "write")
+    start_fio(cluster.get_uri(node, export_name), job_count, block_size, "write")
     time.sleep(3)
     start_time = time.monotonic()
     output = guest.run_io("read 0 64k", 45)

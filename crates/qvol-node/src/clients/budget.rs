@@ -6,9 +6,6 @@
 //! one large request at a time, and only of a volume that has just answered. Slow volumes take turns
 //! among themselves, so an outage strands at most two there. If slow requests use it up all the same, an *oversized* one that has
 //! stalled loses its connection.
-//!
-//! Each `NAME@ID` counts as a volume of its own here. So a guest never queues behind a tool's
-//! connections, or behind writes that wait for its writer role.
 
 use std::{
     cell::{Cell, RefCell},
@@ -30,7 +27,7 @@ pub const MAX_REGULAR_REQUEST_BYTES: usize = 5 << 20;
 /// A volume whose last large request took longer, as under a rate limit, is slow.
 const SLOW_LATENCY: Duration = Duration::from_millis(500);
 
-/// Shared by the connections of a volume that have the same ID, or none.
+/// Shared by the connections of a volume.
 pub type Usage = Rc<VolumeUsage>;
 
 #[derive(Debug, Default)]
@@ -41,8 +38,8 @@ pub struct VolumeUsage {
     /// an order, smaller requests would take each freed byte.
     queues: [RefCell<BTreeMap<u64, usize>>; 2],
     next_ticket: Cell<u64>,
-    /// The part of `bytes` that has overtaken a waiting read.
-    overtaking_bytes: Cell<usize>,
+    /// The part of `bytes` that has overtaken a waiting read. The index is `is_write`.
+    overtaking_bytes: [Cell<usize>; 2],
 }
 
 #[derive(Debug, Default)]
@@ -81,6 +78,7 @@ pub struct Account {
     ticket: Option<u64>,
     is_write_next: bool,
     overtaking_bytes: usize,
+    is_overtaking_write: bool,
 }
 
 impl Account {
@@ -93,6 +91,7 @@ impl Account {
             ticket: None,
             is_write_next: false,
             overtaking_bytes: 0,
+            is_overtaking_write: false,
         }
     }
 
@@ -178,7 +177,10 @@ impl Account {
     /// reads overtake a read, while it would fit beside twice their memory. It therefore starts before
     /// all earlier requests have ended, whatever other volumes hold.
     pub fn has_predecessor(&self, bytes: usize) -> bool {
-        let volume_bytes = 2 * self.volume.overtaking_bytes.get() + bytes;
+        let [read_bytes, write_bytes] = self.volume.overtaking_bytes.each_ref().map(Cell::get);
+        // Reads must not use up the allowance of writes. The factor has room for both kinds.
+        let volume_bytes =
+            2 * (write_bytes + if self.is_write_next { 0 } else { read_bytes }) + bytes;
         let free_bytes =
             (self.get_free_bytes() + self.volume.bytes.get()).saturating_sub(volume_bytes);
         let may_overtake = |read_bytes| {
@@ -191,7 +193,8 @@ impl Account {
     }
 
     fn set_overtaking_bytes(&mut self, bytes: usize) {
-        self.volume.overtaking_bytes.update(|total| total + bytes - self.overtaking_bytes);
+        self.volume.overtaking_bytes[usize::from(self.is_overtaking_write)]
+            .update(|total| total + bytes - self.overtaking_bytes);
         self.overtaking_bytes = bytes;
     }
 
@@ -212,6 +215,8 @@ impl Account {
     /// Call this for each admitted request, before its bytes are held.
     pub fn record_admission(&mut self, bytes: usize) {
         if self.is_large_first_request(bytes) && self.find_earlier_request(false).is_some() {
+            self.set_overtaking_bytes(0);
+            self.is_overtaking_write = self.is_write_next;
             self.set_overtaking_bytes(bytes);
         }
         if self.needs_reserve(bytes) {
@@ -300,7 +305,7 @@ mod tests {
             indexes.map(|index| (index, Account::new(host.clone(), volume.clone()), 0, 0)),
         );
         let (mut served_bytes, mut waits) = (0, [0; N]);
-        for step in 0..20_000 {
+        for step in 0..100_000 {
             for (index, account, remaining_bytes, wait_start) in &mut connections {
                 let (_, data_bytes, is_write) = loads[*index];
                 let bytes = data_bytes + REQUEST_OVERHEAD_BYTES;
@@ -327,7 +332,7 @@ mod tests {
         }
         assert!(served_bytes > HOST_LIMIT_BYTES, "served_bytes={served_bytes}");
         drop(connections);
-        assert_eq!(volume.overtaking_bytes.get(), 0);
+        assert_eq!(volume.overtaking_bytes.each_ref().map(Cell::get), [0, 0]);
         waits
     }
 
@@ -344,6 +349,20 @@ mod tests {
                 assert!(
                     waits.iter().all(|wait| *wait <= HOST_LIMIT_BYTES),
                     "is_write={is_write}, other_mib={other_mib}, count={count}, waits={waits:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn smaller_reads_and_writes_together_starve_no_large_read() {
+        for other_mib in [0, 80, 140] {
+            for (bytes, read_bytes) in [(1 << 20, 4 << 20), (4 << 20, 32 << 20)] {
+                let loads = [(1, read_bytes, false), (80, bytes, false), (80, bytes, true)];
+                let [wait, ..] = measure_waits(other_mib << 20, loads);
+                assert!(
+                    wait <= HOST_LIMIT_BYTES,
+                    "other_mib={other_mib}, bytes={bytes}, wait={wait}"
                 );
             }
         }

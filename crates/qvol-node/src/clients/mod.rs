@@ -257,10 +257,8 @@ impl Clients {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
-        let label = self.connections[index].client.get_label();
         let volume_usage = self.connections.iter().find_map(|(_, other)| {
-            let is_same =
-                other.volume_id == Some(result.ok()?.volume) && other.client.get_label() == label;
+            let is_same = other.volume_id == Some(result.ok()?.volume);
             Some(other.get_requests().filter(|_| is_same)?.account.get_volume_usage())
         });
         let account = Account::new(self.usage.clone(), volume_usage.unwrap_or_default());

@@ -58,3 +58,22 @@ def power_loss_during_repeated_joins():
         lambda: cluster.try_read_label("node1", timeout=5) == "data", 12
     )
     check_promise(is_readable, f"{is_readable=}; node2 logs {read_log('node2')[-200:]}")
+
+
+@register_case()
+def repeated_activate():
+    """The first `rotate-ca activate` ends after it has installed the new CA's key."""
+    cluster = Deployment()
+    activate = "cert rotate-ca activate"
+    assert "prepare" in cluster.try_cli(activate).text
+    cluster.run_cli("cert rotate-ca prepare")
+    for host in cluster.nodes:
+        cluster.join_host(host)
+    path = cluster.directory / "credentials/admin/cert.pem"
+    run_until_rename(cluster.build_command(activate), path)
+    result = cluster.try_cli(activate)
+    check_promise(result.returncode == 0, f"the repetition says {result.text!r}")
+    for host in cluster.nodes:
+        cluster.join_host(host)
+    cluster.run_cli("cert rotate-ca finish")
+    assert "prepare" in cluster.try_cli(activate).text

@@ -15,6 +15,8 @@ use crate::{
     files::{self, PUBLIC_MODE},
 };
 
+const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
+
 #[derive(clap::Args)]
 pub struct RotationArgs {
     step: RotationStep,
@@ -48,13 +50,25 @@ impl RotationArgs {
     }
 
     fn activate_successor(&self, config: &Config) -> anyhow::Result<&'static str> {
-        let successor = open_successor(config)?
-            .context("no new CA is prepared; run `qvol cert rotate-ca prepare` first")?;
-        self.wait_for_cluster(config, &successor, |_, trusted| is_trusted(trusted, &successor))?;
         let (directory, next_directory) = (config.get_ca_directory(), get_next_directory(config));
-        fs::rename(next_directory.join(CA_KEY_FILE), directory.join(CA_KEY_FILE))?;
+        let next_key_path = next_directory.join(CA_KEY_FILE);
+        if let Some(successor) = open_successor(config)? {
+            self.wait_for_cluster(config, &successor, |_, trusted| {
+                is_trusted(trusted, &successor)
+            })?;
+            fs::rename(next_key_path, directory.join(CA_KEY_FILE))?;
+        } else {
+            // An earlier run may have been interrupted after the rename.
+            let bundle = files::read_text(&directory.join(CA_CERTIFICATE_FILE))?;
+            ensure!(
+                !next_key_path.exists() && bundle.matches(END_OF_CERTIFICATE).count() > 1,
+                "no new CA is prepared; run `qvol cert rotate-ca prepare` first"
+            );
+        }
         fs::File::open(&directory)?.sync_all()?;
-        fs::remove_dir_all(next_directory)?;
+        if next_directory.exists() {
+            fs::remove_dir_all(next_directory)?;
+        }
         Ok("Then run `qvol cert rotate-ca finish`.")
     }
 
@@ -63,7 +77,6 @@ impl RotationArgs {
         config: &Config,
         authority: &Authority,
     ) -> anyhow::Result<&'static str> {
-        const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
         ensure!(
             !get_next_directory(config).join(CA_KEY_FILE).exists(),
             "the new CA is unused; run `qvol cert rotate-ca activate` first"

@@ -1,0 +1,13 @@
+# A repeated `rotate-ca activate` advised another `prepare`
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** After an `activate` that was killed late, its repetition failed and advised `prepare`, which starts a second rotation.
+
+**Cause.** The step moves the new key into place before it reissues the admin's certificate, and a repetition looked only for the unmoved key.
+
+**Fix.** If no key is prepared and the bundle still has an older CA, `activate` runs its remaining steps.
+
+**Test.** `interrupted_setup.repeated_activate` fails without the fix.
+
+**Cost.** None known.

@@ -15,4 +15,4 @@ an older cancellation cannot end it. A restored drain of an absent host joins th
 
 **Tests.** `absent_host_drains` and `cached_drain_flags` fail without the fix.
 
-**Cost.** By reasoning, a host that crashes within a second of a cancellation and a new drain can accept that cancellation from an outdated peer. The drain must then be repeated.
+**Cost.** A crash right after a cancellation and a new drain [ended that drain](bug-crash-ends-repeated-drain.md).

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{CatalogCopy, compute_checksum};
+use qvol_core::{CatalogCopy, NodeId, compute_checksum};
 
 pub const CATALOG_FILE: &str = "catalog";
 /// Holds the last working address of each host name.
@@ -84,6 +84,8 @@ pub struct CatalogWriter {
     thread: JoinHandle<()>,
     next_save_time: Duration,
     is_changed: bool,
+    /// This host's flag at the last change.
+    is_draining: Option<bool>,
 }
 
 impl CatalogWriter {
@@ -92,11 +94,27 @@ impl CatalogWriter {
         let thread = thread::Builder::new()
             .name("catalog-cache".into())
             .spawn(move || save_catalogs(&path, &receiver))?;
-        Ok(Self { sender, thread, next_save_time: Duration::ZERO, is_changed: false })
+        Ok(Self {
+            sender,
+            thread,
+            next_save_time: Duration::ZERO,
+            is_changed: false,
+            is_draining: None,
+        })
     }
 
     pub fn mark_changed(&mut self) {
         self.is_changed = true;
+    }
+
+    /// Saves a change of the draining flag of `node` regardless of the rate limit. A host that starts with
+    /// the flag of an earlier drain takes that drain's cancellation for the end of its current one.
+    pub fn save_if_drain_changed(&mut self, now: Duration, node: NodeId, catalog: &CatalogCopy) {
+        let is_draining = catalog.hosts.get(&node).map(|host| host.is_draining);
+        if std::mem::replace(&mut self.is_draining, is_draining) != is_draining {
+            self.next_save_time = now;
+            self.save_if_due(now, catalog);
+        }
     }
 
     pub fn save_if_due(&mut self, now: Duration, catalog: &CatalogCopy) {
@@ -134,7 +152,7 @@ fn save_catalogs(path: &Path, receiver: &Receiver<CatalogCopy>) {
 mod tests {
     use std::sync::Arc;
 
-    use qvol_core::{NodeId, VolumeId, VolumeLocation};
+    use qvol_core::{VolumeId, VolumeLocation};
 
     use super::*;
 

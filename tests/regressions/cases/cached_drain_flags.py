@@ -31,3 +31,24 @@ def restart_after_cancel():
         not is_draining and host in hosts,
         f"{host} has {is_draining=}, and the volume has {hosts=}",
     )
+
+
+@register_case()
+def crash_after_cancel_and_new_drain():
+    """The host's cache has the first drain, and its peers have the cancellation. A race."""
+    cluster = DevCluster(4, {"resync_min_rate": "1MiB", "resync_max_rate": "1MiB"})
+    cluster.create_volume()
+    cluster.fill_volume("node1", 32)
+    host = "node2" if cluster.get_reconciler() == "node3" else "node3"
+    for attempt in range(3):
+        time.sleep(2)
+        cluster.run_cli(f"host drain {host} --no-wait")
+        time.sleep(0.2)
+        cluster.run_cli(f"host drain {host} --cancel")
+        cluster.run_cli(f"host drain {host} --no-wait")
+        cluster.kill_nodes(host)
+        cluster.start_nodes(host)
+        time.sleep(5)
+        is_draining = cluster.get_host(host)["is_draining"]
+        check_promise(is_draining, f"the drain of {host} ended in {attempt=}")
+        cluster.run_cli(f"host drain {host} --cancel")

@@ -68,3 +68,29 @@ def old_hosts_return_before_next_report(delay):
     cluster.start_nodes("node2", "node3")
     label = cluster.try_read_label("node2", timeout=10)
     check_promise(label != "old", f"the plain name gave {label!r}")
+
+
+@register_case()
+def witness_returns_after_election():
+    """The store lists the old volume, which serves before its successor's only witness starts."""
+    cluster = Deployment(7)
+    cluster.create_volume()
+    cluster.write_block("node3", "old")
+    cluster.run_cli("host drain node6")
+    cluster.stop_nodes("node7")
+    time.sleep(2)
+    cluster.etcd.kill()
+    cluster.kill_nodes("node2", "node3")
+    cluster.retry_cli("volume recover disk --yes --without-store")
+    cluster.write_block("node6", "new")
+    cluster.stop_nodes("node1", "node4", "node5", "node6")
+    cluster.start_etcd()
+    cluster.start_nodes("node2", "node3", "node7")
+    assert cluster.try_read_label("node2", timeout=30) == "old"
+    # A handshake that waits for a dead member gives its search time to find the witness.
+    cluster.retry_cli("volume move disk --from node1 --to node7", via="node2")
+    time.sleep(25)
+    cluster.start_nodes("node6")
+    time.sleep(4)
+    labels = {name: cluster.try_read_label(name)[:8] for name in ("node2", "node6")}
+    check_promise("old" not in labels.values(), f"the plain name gave {labels}")

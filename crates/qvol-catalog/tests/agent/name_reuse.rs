@@ -484,3 +484,40 @@ fn store_that_missed_a_recovery_does_not_override_a_known_successor() {
     let volume = cluster.list_volumes()["disk"].volume;
     [0, 2].into_iter().for_each(|index| assert_eq!(resolve_name(&mut cluster, index), Ok(volume)));
 }
+
+#[test]
+fn witness_that_returns_after_the_election_announces_the_successor() {
+    for witness in [0, 5] {
+        let mut cluster = recover_without_store();
+        assert_eq!(resolve_name(&mut cluster, 0), Ok(VolumeId(7)));
+        cluster.kill_hosts([0, 1, 4, 5]);
+        cluster.store_fault = StoreFault::RejectingWrites;
+        cluster.start_hosts(2..4);
+        cluster.run_for(from_secs(10));
+        assert!(cluster.get_catalog(2).successors.is_empty());
+        cluster.start_host(witness);
+        cluster.run_for(from_secs(2));
+        assert_eq!(cluster.get_catalog(2).successors.len(), 1, "witness {witness}");
+        assert_name_is_refused(&mut cluster, 2);
+    }
+}
+
+#[test]
+fn deleted_successor_in_an_outdated_cache_does_not_hide_the_current_one() {
+    let mut cluster = Cluster::new(10);
+    let volume = cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap().volume;
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(OLD_HOSTS);
+    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+    cluster.create_volume(0, "disk", &[0, 7, 8]).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.kill_host(9);
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.kill_hosts(NEW_HOSTS);
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_hosts([2, 3, 9]);
+    cluster.run_for(from_secs(10));
+    [2, 9, 3].into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
+}

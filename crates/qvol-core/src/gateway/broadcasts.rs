@@ -10,6 +10,8 @@ use crate::{
 
 /// A standalone frontend asks this many connected hosts to search, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
+/// For each round. Each announcement of a successor scans the catalog.
+const MAX_ANNOUNCEMENT_COUNT: usize = 32;
 
 impl Gateway {
     pub(super) fn advance_broadcasts(&mut self) {
@@ -76,6 +78,8 @@ impl Gateway {
             self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
         let names = BTreeSet::from_iter(names);
         let predecessors = self.list_unrecorded_predecessors();
+        let predecessors =
+            BTreeSet::from_iter(predecessors.map(|(it, name)| (SearchTarget::from_name(name), it)));
         for (broadcast, _) in batch.iter() {
             let mut volumes = BTreeSet::new();
             for &target in &broadcast.targets {
@@ -106,16 +110,29 @@ impl Gateway {
         }
     }
 
-    /// Returns by name the replaced volumes that the store may still list. Their members must learn the
-    /// successor from their own search, because the store's answer ends that of a handshake.
-    fn list_unrecorded_predecessors(&self) -> BTreeSet<(SearchTarget, VolumeId)> {
+    /// Tells the hosts of each replaced volume that is still listed. They may have searched for its name
+    /// while this node was unreachable.
+    pub(super) fn announce_successors(&mut self) {
+        let catalog = self.context.directory.get_catalog();
+        let listings = self.list_unrecorded_predecessors().filter_map(|(volume, name)| {
+            catalog.volumes.get(name).filter(|listed| listed.volume == volume)
+        });
+        let receivers = listings.flat_map(|it| it.nodes.iter().map(|node| (*node, it.volume)));
+        let receivers = BTreeSet::from_iter(receivers);
+        for (node, volume) in self.context.rng.choose_multiple(receivers, MAX_ANNOUNCEMENT_COUNT) {
+            self.send_successor(node, volume);
+        }
+    }
+
+    /// Returns the replaced volumes that the store may still list, with their names. Their members must
+    /// learn the successor before a handshake, because the store's answer ends the search of that.
+    fn list_unrecorded_predecessors(&self) -> impl Iterator<Item = (VolumeId, &String)> {
         let catalog = self.context.directory.get_catalog();
         let unlisted = self.shards.get_configs().filter_map(|config| {
             let volume = config.recovered_from?;
             (!catalog.is_listed(&config.name, config.volume)).then_some((volume, &config.name))
         });
-        let volumes = unlisted.chain(catalog.list_outdated_owners());
-        volumes.map(|(volume, name)| (SearchTarget::from_name(name), volume)).collect()
+        unlisted.chain(catalog.list_outdated_owners())
     }
 
     fn build_search_result(&self, volume: VolumeId) -> Option<SearchResult> {
@@ -192,7 +209,7 @@ impl Gateway {
         for frontend in context.searches.list_frontends(&result) {
             context.send(frontend, Message::SearchResult(result.clone()));
         }
-        self.lookups.add_hint(&result.name, &result.location);
+        self.lookups.record_search_result(&result);
         context.follow_hint(&result.location);
     }
 }

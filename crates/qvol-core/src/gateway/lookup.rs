@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use super::Gateway;
 use crate::{
     CallError, ClientId, CloseKind, ConnectionId, Event, NameAnswer, NodeId, OpenError, Reply,
-    StoredName, VolumeId, VolumeLocation, VolumeSelector,
+    SearchResult, StoredName, VolumeId, VolumeSelector,
     gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
@@ -67,8 +67,8 @@ impl Lookups {
         });
     }
 
-    pub fn add_hint(&mut self, name: &str, hint: &VolumeLocation) {
-        self.update_resolutions(name, |resolution| resolution.add_hint(hint.clone()));
+    pub fn record_search_result(&mut self, result: &SearchResult) {
+        self.update_resolutions(&result.name, |resolution| resolution.record_search_result(result));
     }
 
     pub fn record_link_failure(&mut self, node: NodeId) {

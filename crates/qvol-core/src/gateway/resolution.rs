@@ -12,8 +12,8 @@ use std::{
 };
 
 use crate::{
-    Message, NameAnswer, NodeId, OpenError, REPLICA_COUNT, SearchTarget, StoredName, VolumeConfig,
-    VolumeId, VolumeLocation, VolumeSelector,
+    Message, NameAnswer, NodeId, OpenError, REPLICA_COUNT, SearchResult, SearchTarget, StoredName,
+    VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
     context::Context,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
@@ -113,6 +113,9 @@ pub(crate) struct Resolution {
     rival_deadline: Option<Duration>,
     /// The volumes that hosts have named during this resolution.
     found: BTreeMap<VolumeId, VolumeLocation>,
+    /// Each volume with each successor that a host has reported during this resolution. The catalog
+    /// holds only one successor, which may be a deleted one.
+    reported_successors: BTreeSet<(VolumeId, VolumeId)>,
     inquiry: Inquiry,
     /// The most hosts that any host that answered knows.
     max_host_count: usize,
@@ -132,11 +135,21 @@ impl Resolution {
         !self.inquiry.asked.is_empty() || self.inquiry.store_asked_at.is_some()
     }
 
-    pub fn add_hint(&mut self, hint: VolumeLocation) {
+    fn add_hint(&mut self, hint: VolumeLocation) {
         self.found.insert(hint.volume, hint);
     }
 
+    pub fn record_search_result(&mut self, result: &SearchResult) {
+        self.add_hint(result.location.clone());
+        let successors = result.predecessors.iter().map(|it| (*it, result.location.volume));
+        self.reported_successors.extend(successors);
+    }
+
     pub fn record_answer(&mut self, from: NodeId, answer: &NameAnswer, now: Duration) {
+        for (volume, successor) in &answer.successors {
+            self.reported_successors.insert((*volume, successor.volume));
+            self.found.entry(successor.volume).or_insert_with(|| successor.clone());
+        }
         self.inquiry.answered.insert(from);
         // The election that this host waits for may start a search.
         let precedes_election = !self.has_serving_candidate
@@ -299,7 +312,7 @@ impl Resolution {
         let rivals = Vec::from_iter(rivals);
         let is_ambiguous = serving.len() > 1
             || rivals.iter().any(|rival| rival.recovered_from == Some(config.volume))
-            || self.get_other_owner(context, config).is_some_and(|it| candidates.contains_key(&it));
+            || self.list_other_owners(context, config).iter().any(|it| candidates.contains_key(it));
         let is_electing = |rival: &&VolumeConfig| {
             rival.has_quorum(|it| self.inquiry.intact_replicas.contains(&(rival.volume, it.node)))
         };
@@ -314,18 +327,24 @@ impl Resolution {
         }
     }
 
-    /// Returns the volume that is known to have the name instead of `config`'s, serving or not.
-    fn get_other_owner(&self, context: &Context, config: &VolumeConfig) -> Option<VolumeId> {
-        let catalog = context.directory.get_catalog();
+    /// Returns the volumes that are known to have taken the name from `config`'s, serving or not.
+    fn list_other_owners(&self, context: &Context, config: &VolumeConfig) -> Vec<VolumeId> {
+        let (catalog, name) = (context.directory.get_catalog(), &config.name);
+        let mut owners = Vec::new();
         let listed = if self.inquiry.get_store_answer_time().is_some() {
             self.inquiry.get_stored_location()
         } else {
-            catalog.find_successor(&config.name, config.volume)
+            let reported = self.reported_successors.iter().filter(|(volume, successor)| {
+                *volume == config.volume && !catalog.has_lost_name(name, *successor)
+            });
+            owners.extend(reported.map(|(_, successor)| *successor));
+            catalog.find_listed_successor(name, config.volume)
         };
-        // The catalog follows a recovery only with the next report.
         let locations = listed.into_iter().chain(catalog.successors.get(&config.volume));
-        let mut owners = locations.map(|location| location.volume);
-        owners.find(|owner| *owner != config.volume && Some(*owner) != config.recovered_from)
+        owners.extend(locations.map(|location| location.volume));
+        // The catalog follows a recovery only with the next report.
+        owners.retain(|owner| *owner != config.volume && Some(*owner) != config.recovered_from);
+        owners
     }
 
     /// Returns `Some` when the resolution has failed.

@@ -116,6 +116,9 @@ impl Gateway {
             self.update_shards(true);
             self.shard_calls.remove_abandoned(&self.context);
             self.locate_orphans();
+            if self.is_host() {
+                self.announce_successors();
+            }
             self.context.routes.remove_idle(self.context.now);
             self.context.latencies.remove_idle(self.context.now);
             self.context.deferred.remove_idle();

@@ -19,7 +19,7 @@ the old disk's new boot, before any witness had disqualified that disk.
 `an_old_machine_that_has_served_nothing_does_not_disqualify_its_successor` in `qvol-sim` failed before. `a_host_on_an_older_disk_never_replaces_a_connected_one` covers the hello, and the earlier
 unit test beside it now ranks its processes by their start times. The regression case is one strict test again.
 
-The cost: if the newer machine loses power, the older one is refused until the peers' connections to the newer have timed out.
+The cost: if the newer machine loses power, the older one is refused until the peers' connections to the newer have timed out. [A third fix](bug-admitted-old-machine-disqualifies-successor.md) bounds that.
 
 **Still open.** A disk without replicas reports its position at once: `an_empty_old_machine_does_not_disqualify_its_successor`. Withholding that too was tried. Two simulator tests of late
 evidence rely on such a position, so it was undone.

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -13,18 +13,42 @@ use qvol_core::{Incarnation, NodeId};
 
 /// A refused process redials well within this time, for as long as it runs.
 const REPORT_DURATION: Duration = Duration::from_secs(30);
+/// An idle host sends each peer a heartbeat every 2 s.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Several threads record input, so they seldom write the shared time.
+const INPUT_RESOLUTION_MILLIS: u64 = 100;
 
 /// A hello's `birth_time`, then its `start_time`. So the late hello of a process that has been
 /// restarted on the same disk does not outrank its successor.
 pub type Rank = [Duration; 2];
 
 /// Held by each connection to one process, on whichever thread.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Admission {
     is_replaced: Arc<AtomicBool>,
+    admitted_at: Instant,
+    /// From `admitted_at` to the last input on any of the connections.
+    input_millis: Arc<AtomicU64>,
 }
 
 impl Admission {
+    fn new(now: Instant) -> Self {
+        Self { is_replaced: Arc::default(), admitted_at: now, input_millis: Arc::default() }
+    }
+
+    pub fn record_input(&self, now: Instant) {
+        let millis = now.duration_since(self.admitted_at).as_millis() as u64;
+        if millis >= self.input_millis.load(Ordering::Relaxed) + INPUT_RESOLUTION_MILLIS {
+            self.input_millis.fetch_max(millis, Ordering::Relaxed);
+        }
+    }
+
+    /// The connections of a process that hangs, or has lost power, stay open for much longer.
+    fn is_silent(&self, now: Instant) -> bool {
+        let input_time = Duration::from_millis(self.input_millis.load(Ordering::Relaxed));
+        now >= self.admitted_at + input_time + SILENCE_TIMEOUT
+    }
+
     /// Whether another process has connected under the same id since.
     pub fn is_replaced(&self) -> bool {
         self.is_replaced.load(Ordering::Relaxed)
@@ -36,7 +60,6 @@ impl Admission {
 }
 
 /// The processes that have connected under one id.
-#[derive(Default)]
 struct Succession {
     current: Option<(Rank, Incarnation)>,
     admission: Admission,
@@ -53,7 +76,7 @@ impl PeerProcesses {
     /// Returns `None` for a duplicate. A process that returns after it was replaced is alive. All
     /// peers then choose the one with the higher `rank`, for as long as it is connected, or the
     /// two would take turns for ever. A host on an older disk is no restart of the connected one, so
-    /// its first hello is refused too.
+    /// its first hello is refused too, unless the connected one is silent.
     pub fn record_hello(
         &mut self,
         node: NodeId,
@@ -61,14 +84,19 @@ impl PeerProcesses {
         rank: Rank,
         now: Instant,
     ) -> Option<Admission> {
-        let Succession { current, admission, replaced } = self.successions.entry(node).or_default();
+        let Succession { current, admission, replaced } =
+            self.successions.entry(node).or_insert_with(|| Succession {
+                current: None,
+                admission: Admission::new(now),
+                replaced: None,
+            });
         let process = Some((rank, incarnation));
         let has_older_disk = !node.is_frontend()
             && !rank[0].is_zero()
             && current.is_some_and(|([birth_time, _], known)| {
                 known != incarnation && rank[0] < birth_time
             });
-        if (has_older_disk || *replaced == Some(incarnation))
+        if ((has_older_disk && !admission.is_silent(now)) || *replaced == Some(incarnation))
             && process < *current
             && admission.is_connected()
         {
@@ -79,7 +107,9 @@ impl PeerProcesses {
         let previous = std::mem::replace(current, process).map(|(_, incarnation)| incarnation);
         if previous != Some(incarnation) {
             *replaced = previous;
-            std::mem::take(admission).is_replaced.store(true, Ordering::Relaxed);
+            std::mem::replace(admission, Admission::new(now))
+                .is_replaced
+                .store(true, Ordering::Relaxed);
         }
         Some(admission.clone())
     }
@@ -93,7 +123,11 @@ impl PeerProcesses {
         now: Instant,
     ) -> bool {
         let is_outranked = (self.successions.get(&node)).is_some_and(|it| {
-            Some((rank, incarnation)) < it.current && it.admission.is_connected()
+            Some((rank, incarnation)) < it.current
+                && it.admission.is_connected()
+                && (node.is_frontend()
+                    || it.replaced == Some(incarnation)
+                    || !it.admission.is_silent(now))
         });
         if is_outranked {
             self.refused_at.insert(node, now);
@@ -143,6 +177,23 @@ mod tests {
             drop(connection);
             assert!(record_hello(2, birth_seconds).is_some());
         }
+    }
+
+    #[test]
+    fn a_host_on_an_older_disk_replaces_a_silent_one_once() {
+        let (mut processes, start_time) = (PeerProcesses::default(), Instant::now());
+        let (node, old, new) = (NodeId(1), Incarnation(1), Incarnation(2));
+        let [old_rank, new_rank] = [1, 2].map(|seconds| [Duration::from_secs(seconds); 2]);
+        let connection = processes.record_hello(node, new, new_rank, start_time).unwrap();
+        let now = start_time + SILENCE_TIMEOUT;
+        connection.record_input(now);
+        assert!(processes.record_hello(node, old, old_rank, now).is_none());
+        assert!(processes.confirm_refusal(node, old, old_rank, now));
+        let now = now + SILENCE_TIMEOUT;
+        assert!(!processes.confirm_refusal(node, old, old_rank, now));
+        let _old_connection = processes.record_hello(node, old, old_rank, now).unwrap();
+        let _new_connection = processes.record_hello(node, new, new_rank, now).unwrap();
+        assert!(processes.record_hello(node, old, old_rank, now + SILENCE_TIMEOUT).is_none());
     }
 
     #[test]

@@ -56,6 +56,9 @@ impl Links {
     /// becomes the sender: the peer may have fallen back on it because the other is dead.
     pub(super) fn record_input(&mut self, index: usize) {
         let connection = &mut self.connections[index];
+        if let Some(admission) = &connection.admission {
+            admission.record_input(self.now);
+        }
         let received_at = mem::replace(&mut connection.received_at, self.now);
         if self.now >= received_at + SILENCE_DURATION
             && connection.is_established()

@@ -26,8 +26,9 @@ use crate::{
 };
 
 /// A refused process redials every second, and joins no link until this long after the last refusal.
-/// A host that has just restarted would admit it.
-const REFUSAL_DURATION: Duration = Duration::from_secs(5);
+/// A host that has just restarted would admit it. Peers need about 5 s to close their connections to a
+/// silent newer process, and a volume that needs the refused one must resume within 10 s.
+const REFUSAL_DURATION: Duration = Duration::from_secs(3);
 
 /// A process's identity, what it knows of its peers, and the mailbox of each of its threads.
 pub struct Router {

@@ -28,7 +28,8 @@ def restart_store(cluster, variant):
     time.sleep(2)
     cluster.etcd.terminate()
     cluster.etcd.wait()
-    shutil.rmtree(directory)
+    if variant != "kept":
+        shutil.rmtree(directory)
     if variant == "restored":
         backup.rename(directory)
     cluster.start_etcd()
@@ -46,7 +47,7 @@ def start_host(cluster, host):
     return cluster.get_host(host)["is_draining"], cluster.list_replica_hosts()
 
 
-@register_case("restored", "wiped")
+@register_case("restored", "wiped", "kept")
 def cancel_while_host_is_down(variant):
     cluster, host = create_cluster()
     cluster.run_cli(f"host drain {host} --no-wait")
@@ -64,7 +65,7 @@ def cancel_while_host_is_down(variant):
     )
 
 
-@register_case("restored", "wiped")
+@register_case("restored", "wiped", "kept")
 def drain_while_host_is_down(variant):
     cluster, host = create_cluster()
     cluster.kill_nodes(host)

@@ -107,11 +107,14 @@ class LoopDisk:
 
     def freeze_file_system(self):
         assert self.mount_point.is_mount()
-        cleanup_stack.callback(self.thaw_file_system)
+        self.thaw_stack = cleanup_stack.enter_context(contextlib.ExitStack())
+        self.thaw_stack.callback(
+            run_command, "fsfreeze", "--unfreeze", self.mount_point
+        )
         run_command("fsfreeze", "--freeze", self.mount_point)
 
     def thaw_file_system(self):
-        run_command("fsfreeze", "--unfreeze", self.mount_point, check=False)
+        self.thaw_stack.close()
 
     def fill_free_space(self):
         with open(self.mount_point / "filler", "wb") as file:

@@ -156,7 +156,7 @@ impl PeerProcesses {
 mod tests {
     use super::*;
 
-    #[derive(Debug, PartialEq)]
+    #[derive(Clone, Copy, Debug, PartialEq)]
     enum Arrival {
         Known,
         Replacement,
@@ -199,13 +199,20 @@ mod tests {
     #[test]
     fn the_older_of_two_live_processes_is_refused_while_the_newer_is_connected() {
         use Arrival::*;
-        for hellos in [
-            [(2, Replacement), (1, Replacement), (2, Replacement), (1, Duplicate), (2, Known)],
-            [(1, Replacement), (2, Replacement), (1, Duplicate), (1, Duplicate), (2, Known)],
+        let newer_first =
+            [(2, Replacement), (1, Replacement), (2, Replacement), (1, Duplicate), (2, Known)];
+        let older_first =
+            [(1, Replacement), (2, Replacement), (1, Duplicate), (1, Duplicate), (2, Known)];
+        // The birth and start times of processes 1 and 2.
+        for (hellos, ranks) in [
+            (newer_first, [[1, 1], [1, 2]]),
+            (newer_first, [[0, 2], [2, 1]]),
+            (older_first, [[1, 1], [1, 2]]),
+            (older_first, [[1, 2], [2, 1]]),
         ] {
             let mut processes = PeerProcesses::default();
-            let mut record_hello = |number| {
-                let rank = [Duration::from_secs(1), Duration::from_secs(number)];
+            let mut record_hello = |number: u64| {
+                let rank = ranks[number as usize - 1].map(Duration::from_secs);
                 processes.record_hello(NodeId(1), Incarnation(number), rank, Instant::now())
             };
             let mut connection: Option<Admission> = None;

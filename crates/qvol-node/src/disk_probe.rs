@@ -25,7 +25,7 @@ const BLOCK_BYTES: u64 = 4096;
 #[repr(align(4096))]
 struct AlignedBlock([u8; BLOCK_BYTES as usize]);
 
-/// Reads one file on its own thread, so that a hung disk blocks no other.
+/// Reads one block on its own thread, so that a hung disk blocks no other.
 pub(crate) struct DiskProbe {
     sender: SyncSender<DiskId>,
     has_failed: Arc<AtomicBool>,
@@ -34,14 +34,18 @@ pub(crate) struct DiskProbe {
 }
 
 impl DiskProbe {
-    pub fn start(get_path: impl Fn(DiskId) -> PathBuf + Send + 'static) -> io::Result<Self> {
+    /// The disk has failed if none of the files from `list_paths` can be read.
+    pub fn start(list_paths: impl Fn(DiskId) -> Vec<PathBuf> + Send + 'static) -> io::Result<Self> {
         let (sender, receiver) = mpsc::sync_channel(0);
         let has_failed = Arc::new(AtomicBool::new(false));
         let failure_flag = has_failed.clone();
         thread::Builder::new().name("disk-probe".into()).spawn(move || {
             for disk in receiver {
-                let path = get_path(disk);
-                let failure = read_block(&path).err().filter(is_disk_failure);
+                let paths = list_paths(disk);
+                let Some((path, other_paths)) = paths.split_first() else { continue };
+                let failure = read_block(path).err().filter(|error| {
+                    is_disk_failure(error) && other_paths.iter().all(|it| read_block(it).is_err())
+                });
                 if !failure_flag.swap(failure.is_some(), Relaxed)
                     && let Some(error) = failure
                 {

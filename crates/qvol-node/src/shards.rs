@@ -236,7 +236,12 @@ impl ShardLaunch {
 fn start_disk_probes(options: &MarkerOptions) -> std::io::Result<[DiskProbe; 2]> {
     let MarkerOptions { directory, wal_path, .. } = options.clone();
     Ok([
-        DiskProbe::start(move |_| wal_path.clone())?,
-        DiskProbe::start(move |disk| get_marker_path(&directory, disk))?,
+        DiskProbe::start(move |_| vec![wal_path.clone()])?,
+        DiskProbe::start(move |disk| {
+            // The marker has only one sector.
+            let entries = std::fs::read_dir(&directory).into_iter().flatten().flatten();
+            let catalog_paths = entries.map(|entry| entry.path().join(crate::CATALOG_FILE));
+            [get_marker_path(&directory, disk)].into_iter().chain(catalog_paths).collect()
+        })?,
     ])
 }

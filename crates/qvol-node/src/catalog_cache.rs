@@ -17,6 +17,9 @@ pub const ADDRESS_FILE: &str = "addresses";
 
 /// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
 const MAGIC: &[u8] = b"qvolcat4";
+/// Names a second link to the saved file. An earlier program replaces the first with an empty catalog
+/// before it refuses the data directory.
+const LINK_EXTENSION: &str = "4";
 /// Version 3 has no orphaned rivals.
 const VERSION_3_MAGIC: &[u8] = b"qvolcat3";
 /// Version 2 has no abandoned volumes and no successors.
@@ -29,6 +32,9 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Returns the saved catalog, or `None` if there is no usable one: peers have it too.
 pub fn load_catalog(path: &Path) -> Option<CatalogCopy> {
     let result = fs::read(path).and_then(|bytes| {
+        let is_older = [VERSION_2_MAGIC, VERSION_3_MAGIC].iter().any(|it| bytes.starts_with(it));
+        let linked = is_older.then(|| fs::read(path.with_added_extension(LINK_EXTENSION)));
+        let bytes = linked.and_then(Result::ok).unwrap_or(bytes);
         decode_catalog(&bytes).ok_or_else(|| io::Error::other("damaged, or of another version"))
     });
     if let Err(error) = &result
@@ -75,6 +81,9 @@ fn save_catalog(path: &Path, catalog: &CatalogCopy) -> io::Result<()> {
     let mut file = File::create(&temporary_path)?;
     file.write_all(&[MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat())?;
     file.sync_data()?;
+    let link_path = path.with_added_extension(LINK_EXTENSION);
+    _ = fs::remove_file(&link_path);
+    _ = fs::hard_link(&temporary_path, link_path);
     fs::rename(temporary_path, path)
 }
 
@@ -172,6 +181,19 @@ mod tests {
         }
         assert!(writer.is_changed);
         writer.finish(&build_catalog("second"));
+        assert_eq!(load_catalog(&path), Some(build_catalog("second")));
+    }
+
+    #[test]
+    fn catalog_outlives_a_save_by_an_earlier_program() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog");
+        save_catalog(&path, &build_catalog("first")).unwrap();
+        save_catalog(&path, &build_catalog("second")).unwrap();
+        let body = postcard::to_stdvec(&CatalogCopy::default()).unwrap();
+        let bytes = [VERSION_3_MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat();
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, bytes).unwrap();
         assert_eq!(load_catalog(&path), Some(build_catalog("second")));
     }
 

@@ -69,8 +69,9 @@ pub(super) async fn drain_host(
         }
         Err(_) => list_cached_locations(context, node).await?,
     };
+    let awaits_return = !is_acknowledged && has_cached_flag(context, node).await?;
     let mut moves = stream::iter(locations.values())
-        .map(|location| move_volume(context, intent, location, node))
+        .map(|location| move_volume(context, intent, location, node, awaits_return))
         .buffer_unordered(MAX_CONCURRENT_MOVE_COUNT);
     let mut result = Ok(());
     while let Some(outcome) = moves.next().await {
@@ -141,6 +142,10 @@ async fn is_revoked(
     let hosts = context.io.get_local_catalog().await?.hosts;
     Ok(is_restored(context, intent)
         && hosts.get(&node).is_some_and(|host| host.is_draining != is_draining))
+}
+
+async fn has_cached_flag(context: &Context, node: NodeId) -> Result<bool, Failure> {
+    Ok(context.io.get_local_catalog().await?.hosts.get(&node).is_some_and(|host| host.is_draining))
 }
 
 fn is_restored(context: &Context, intent: &Intent) -> bool {
@@ -220,12 +225,14 @@ async fn ensure_current(context: &Context, intent: &Intent) -> Result<(), StoreE
     is_current.then_some(()).ok_or(StoreError::Conflict)
 }
 
-/// Returns once the volume has no member on `from`.
+/// Returns once the volume has no member on `from`. `awaits_return` says that only the record of `from`
+/// has the draining flag. The host clears that when it returns, and must then be asked to store it.
 async fn move_volume(
     context: &Context,
     intent: &Intent,
     location: &VolumeLocation,
     from: NodeId,
+    awaits_return: bool,
 ) -> Result<(), Failure> {
     let (mut to, mut tried_nodes) = (None, vec![from]);
     let mut has_started = false;
@@ -235,6 +242,7 @@ async fn move_volume(
             return Err(Failure::Cluster("the reconciler has lost its lease or the store".into()));
         }
         if needs_renewal(context, intent)
+            || (awaits_return && !has_cached_flag(context, from).await?)
             || (has_started && is_move_cancelled(context, intent, location, from).await?)
         {
             return Err(StoreError::Conflict.into());

@@ -521,3 +521,21 @@ fn deleted_successor_in_an_outdated_cache_does_not_hide_the_current_one() {
     cluster.run_for(from_secs(10));
     [2, 9, 3].into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
 }
+
+#[test]
+fn one_replica_protects_the_name_after_two_unrecorded_recoveries() {
+    let mut cluster = Cluster::new(8);
+    cluster.run_call(0, Call::Host(get_node_id(0), HostCall::SetDraining(true))).unwrap();
+    cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+    cluster.run_for(from_secs(15));
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts(4..8);
+    for (lost_hosts, new_hosts, volume) in [([2, 3], [4, 5], 7), ([4, 5], [7, 6], 8)] {
+        cluster.kill_hosts(lost_hosts);
+        cluster.start_hosts(new_hosts);
+        cluster.run_for(from_secs(10));
+        cluster.recover_volume(1, VolumeId(volume));
+        cluster.run_for(CONVERGENCE_TIME);
+    }
+    assert_witness_protects_name(&mut cluster, 6);
+}

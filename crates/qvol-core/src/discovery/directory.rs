@@ -22,6 +22,8 @@ pub(crate) struct Directory {
     own_host: Option<HostInfo>,
     /// A newer record has cleared this host's draining flag, which a disk may still have.
     is_drain_cancelled: bool,
+    /// Neither the cache nor a disk has shown this host's draining flag.
+    is_draining_unknown: bool,
     host_digest: u64,
     has_changed: bool,
     last_chosen_host: Option<NodeId>,
@@ -41,6 +43,7 @@ impl Directory {
             catalog,
             own_host: None,
             is_drain_cancelled: false,
+            is_draining_unknown: false,
             host_digest,
             has_changed: false,
             last_chosen_host: None,
@@ -79,9 +82,18 @@ impl Directory {
         std::mem::take(&mut self.has_changed)
     }
 
+    /// Publishes `host` with its cached draining flag. Without one, the record has the lowest version until
+    /// a disk is open, because a newer record with a clear flag cancels a drain.
+    pub fn start_own_host(&mut self, host: HostInfo, unix_time: u64) {
+        let cached_flag = self.catalog.hosts.get(&host.get_id()).map(|known| known.is_draining);
+        self.is_draining_unknown = cached_flag.is_none();
+        let host = HostInfo { is_draining: cached_flag.unwrap_or(false), ..host };
+        self.set_own_host(host, if self.is_draining_unknown { 0 } else { unix_time });
+    }
+
     /// Publishes `host` as this host's record. `unix_time` makes its version win over an earlier
     /// record that a wiped disk no longer remembers.
-    pub fn set_own_host(&mut self, mut host: HostInfo, unix_time: u64) {
+    fn set_own_host(&mut self, mut host: HostInfo, unix_time: u64) {
         let known = self.catalog.hosts.get(&host.get_id());
         host.version = known.map_or(0, |known| known.version);
         if known != Some(&host) {
@@ -99,7 +111,16 @@ impl Directory {
         if let Some(host) = self.own_host.take_if(|host| host.is_draining != is_draining) {
             self.set_own_host(HostInfo { is_draining, ..host }, unix_time);
         }
+        if std::mem::take(&mut self.is_draining_unknown) {
+            self.raise_own_version(unix_time);
+        }
         !self.is_drain_cancelled
+    }
+
+    fn raise_own_version(&mut self, version: u64) {
+        if let Some(host) = &self.own_host {
+            self.merge_host(host.get_id(), &HostInfo { version, ..host.clone() });
+        }
     }
 
     /// Makes a new drain of this host outrank the cancellations that it has not heard of yet.
@@ -109,7 +130,7 @@ impl Directory {
             && host.is_draining
             && host.version.saturating_add(MIN_RENEWAL_SECONDS) <= unix_time
         {
-            self.merge_host(host.get_id(), &HostInfo { version: unix_time, ..host.clone() });
+            self.raise_own_version(unix_time);
         }
     }
 
@@ -126,8 +147,10 @@ impl Directory {
         }
         self.insert_host(id, host.clone());
         if let Some(mut own_host) = self.own_host.take_if(|own_host| own_host.name == host.name) {
-            // The drain was cancelled in this host's absence, or after its cache was last saved.
-            if own_host.is_draining && !host.is_draining && host.version > own_host.version {
+            if self.is_draining_unknown {
+                own_host.is_draining = host.is_draining;
+            } else if own_host.is_draining && !host.is_draining && host.version > own_host.version {
+                // The drain was cancelled in this host's absence, or after its cache was last saved.
                 (own_host.is_draining, self.is_drain_cancelled) = (false, true);
             }
             self.set_own_host(own_host, 0);
@@ -191,11 +214,17 @@ impl Directory {
     }
 
     /// Records the serving volume of `config` as the successor of its name's former owners, if that
-    /// name is not listed, or of the listed volume that it was recovered from. A store outage can
-    /// delay the first record of a volume that is in use.
+    /// name is not listed, or of the listed volume that it was recovered from, in one or more steps. A
+    /// store outage can delay the first record of a volume that is in use.
     pub fn record_serving_volume(&mut self, config: &VolumeConfig) {
-        if let Some(volume) = config.recovered_from
-            && self.catalog.is_listed(&config.name, volume)
+        if let Some(source) = config.recovered_from
+            && let Some(&VolumeLocation { volume, .. }) = self.catalog.volumes.get(&config.name)
+            && (volume == source
+                || self
+                    .catalog
+                    .successors
+                    .get(&volume)
+                    .is_some_and(|it| [source, config.volume].contains(&it.volume)))
         {
             self.record_successor(&config.name, volume, &config.into());
         } else if !self.catalog.volumes.contains_key(&config.name) {

@@ -117,7 +117,11 @@ impl Gateway {
         let listings = self.list_unrecorded_predecessors().filter_map(|(volume, name)| {
             catalog.volumes.get(name).filter(|listed| listed.volume == volume)
         });
-        let receivers = listings.flat_map(|it| it.nodes.iter().map(|node| (*node, it.volume)));
+        let receivers = listings.flat_map(|listed| {
+            // After a second recovery, the successor's config does not name the listed volume.
+            let locations = [listed].into_iter().chain(catalog.successors.get(&listed.volume));
+            locations.flat_map(|it| &it.nodes).map(|node| (*node, listed.volume))
+        });
         let receivers = BTreeSet::from_iter(receivers);
         for (node, volume) in self.context.rng.choose_multiple(receivers, MAX_ANNOUNCEMENT_COUNT) {
             self.send_successor(node, volume);

@@ -133,12 +133,11 @@ impl Gateway {
     pub fn new(options: GatewayOptions) -> Self {
         let GatewayOptions { role, machine, settings, seed, start_time, catalog, slots } = options;
         let id = role.get_id();
-        let is_draining = catalog.hosts.get(&id).is_some_and(|host| host.is_draining);
         let mut context = Context::new(id, settings, seed, Directory::new(catalog));
         (context.machine, context.unix_time) = (machine, start_time.as_secs());
         let preferred_controller = match role {
             Role::Host(host) => {
-                context.directory.set_own_host(HostInfo { is_draining, ..host }, context.unix_time);
+                context.directory.start_own_host(host, context.unix_time);
                 Some(id)
             }
             Role::Frontend { preferred_controller, .. } => preferred_controller,

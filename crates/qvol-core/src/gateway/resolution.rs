@@ -310,8 +310,15 @@ impl Resolution {
         let rivals = candidates.keys().filter(|volume| **volume != config.volume);
         let rivals = rivals.filter_map(|volume| context.routes.get(*volume)?.config.as_deref());
         let rivals = Vec::from_iter(rivals);
+        let catalog = context.directory.get_catalog();
+        let is_successor = |rival: &&VolumeConfig| {
+            // No host reports the deletion of a volume that was deleted without a majority.
+            let has_returned_name = catalog.abandoned_volumes.contains_key(&rival.volume)
+                && catalog.is_listed(&config.name, config.volume);
+            rival.recovered_from == Some(config.volume) && !has_returned_name
+        };
         let is_ambiguous = serving.len() > 1
-            || rivals.iter().any(|rival| rival.recovered_from == Some(config.volume))
+            || rivals.iter().any(is_successor)
             || self.list_other_owners(context, config).iter().any(|it| candidates.contains_key(it));
         let is_electing = |rival: &&VolumeConfig| {
             rival.has_quorum(|it| self.inquiry.intact_replicas.contains(&(rival.volume, it.node)))

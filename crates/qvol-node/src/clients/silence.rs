@@ -37,7 +37,7 @@ pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
 #[derive(Default)]
 pub struct SilenceMonitor {
     is_silent: bool,
-    /// The client reads nothing, and its kernel answers.
+    /// The client reads nothing, and its kernel has not left probes unanswered for [`CLOSE_TIMEOUT`].
     is_paused: bool,
     /// [`MIN_PROBE_INTERVAL`] is set, which needs Linux 6.15.
     has_min_probe_interval: bool,
@@ -80,8 +80,10 @@ impl SilenceMonitor {
         let timeout = timeout + KEEPALIVE_INTERVAL;
         // Before Linux 6.15 the next of those may be minutes away.
         let is_silent = quiet_time >= timeout && (is_unanswered || quiet_time >= CLOSE_TIMEOUT);
-        // The user timeout would also end a connection whose window stays closed.
-        let is_paused = info.tcpi_backoff > 0 && !is_unanswered;
+        // The user timeout counts from the first window probe, even if the client has answered it.
+        let is_paused = info.tcpi_backoff > 0
+            && info.tcpi_retransmits == 0
+            && (!is_unanswered || quiet_time < CLOSE_TIMEOUT);
         if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
             let timeout_millis = if is_paused { 0 } else { CLOSE_TIMEOUT.as_millis() as u32 };
             sockopt::set_tcp_user_timeout(&socket, timeout_millis).ok();

@@ -106,6 +106,9 @@ pub struct Fence {
     /// Its frontend has no sign of the client, so a target that connects now does not come from it.
     #[serde(default)]
     pub is_unseen: bool,
+    /// A possible target has connected without inheriting the fence, because its frontend did not answer.
+    #[serde(default)]
+    pub has_target: bool,
 }
 
 /// What lifts an inherited fence whose client may equally be the writer's own target. The strictest is first.
@@ -145,6 +148,7 @@ impl Fence {
             is_current: false,
             exemption: Exemption::None,
             is_unseen: false,
+            has_target: false,
         }
     }
 
@@ -186,17 +190,37 @@ pub(crate) fn serialize_fences<S: serde::Serializer>(
         exemption: &'a Exemption,
         #[serde(skip_serializing_if = "is_default")]
         is_unseen: &'a bool,
+        #[serde(skip_serializing_if = "is_default")]
+        has_target: &'a bool,
     }
     if !serializer.is_human_readable() {
         return fences.serialize(serializer);
     }
     serializer.collect_seq(fences.iter().map(
-        |Fence { client, attachment, connections, kind, is_current, exemption, is_unseen }| {
+        |Fence {
+             client,
+             attachment,
+             connections,
+             kind,
+             is_current,
+             exemption,
+             is_unseen,
+             has_target,
+         }| {
             let mut client = client.clone();
             if let ClientId::Labeled { last_process, .. } = &mut client {
                 last_process.0 = None;
             }
-            StoredFence { client, attachment, connections, kind, is_current, exemption, is_unseen }
+            StoredFence {
+                client,
+                attachment,
+                connections,
+                kind,
+                is_current,
+                exemption,
+                is_unseen,
+                has_target,
+            }
         },
     ))
 }

@@ -361,6 +361,22 @@ fn a_source_that_disconnects_in_a_partition_fences_only_an_earlier_target() {
 }
 
 #[test]
+fn a_source_that_disconnects_in_a_partition_fences_the_target_of_its_target() {
+    run_scenario_with(build_options(), |cluster| {
+        let (mut guest, successor) = displace_unreachable_guest(cluster, false);
+        for node in [B, C] {
+            let target = connect_as(cluster, node, build_qemu(node, Origin::Migration));
+            cluster.disconnect_client(std::mem::replace(&mut guest, target));
+            cluster.run_for(from_millis(3000));
+        }
+        cluster.remove_all_rules();
+        cluster.run_for(TIMEOUT);
+        cluster.disconnect_client(successor);
+        check_write_is_refused(cluster, guest);
+    });
+}
+
+#[test]
 fn a_target_from_before_a_reboot_or_an_unfence_gets_the_role_only_from_a_writer_that_disconnects() {
     for (is_reboot, is_successors_target) in
         [(false, false), (false, true), (true, false), (true, true)]

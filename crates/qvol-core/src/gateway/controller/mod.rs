@@ -400,10 +400,16 @@ impl Controller {
         if self.sessions.record_report(attachment, report) {
             self.role.expedite_checks(context.now);
         }
-        let inheritance = plan_missed_fences(config, attachment, report)
+        let mut inheritance = plan_missed_fences(config, attachment, report)
             .or_else(|| self.role.plan_inheritance(context, config, &self.sessions, &[]));
         self.role.arrivals.record_report(context, config, &self.sessions, report);
-        let must_wait = inheritance.is_some() || self.role.arrivals.must_wait(context, report);
+        let is_awaiting_answer = self.role.arrivals.must_wait(context, report);
+        if inheritance.is_none() && !is_awaiting_answer {
+            let last_number = self.role.numbering.get_last_number();
+            inheritance =
+                self.role.arrivals.plan_target_records(config, attachment, report, last_number);
+        }
+        let must_wait = inheritance.is_some() || is_awaiting_answer;
         for token in report.unnumbered_connections.iter().filter(|_| !must_wait) {
             let request_round = || self.confirmations.request_round();
             self.role.numbering.add_handshake(attachment, *token, request_round);

@@ -46,7 +46,7 @@ pub(super) fn find_migration_target<'a>(
 }
 
 /// Whether the frontend of `fence` has yet to report the end of its client.
-fn may_be_running(fence: &Fence) -> bool {
+pub(super) fn may_be_running(fence: &Fence) -> bool {
     !fence.is_unseen && fence.attachment.is_some() && is_observable(&fence.client)
 }
 
@@ -95,6 +95,22 @@ pub(super) fn fence_claimant(draft: &mut VolumeConfig, claim: &Claim, attachment
     add_fence(draft, target.build_fence(false, Exemption::None));
 }
 
+/// Stores the conditional fence of a TCP `client` that [`may_inherit_later`]. After a reset it has no
+/// connection and no record, but may still hold the guest. `last_number` is the last that was issued.
+pub(super) fn store_conditional_fence(
+    draft: &mut VolumeConfig,
+    client: &ClientId,
+    attachment: AttachmentId,
+    last_number: ConnectionNumber,
+) {
+    let target = Target { client, attachment, connection: last_number };
+    let select_source = |it: &Fence| may_be_running(it).then_some(Exemption::WriterDisconnects);
+    let writers = draft.list_writing_clients();
+    if let Some(fence) = build_inherited_fence(draft, writers, &target, select_source) {
+        add_fence(draft, fence);
+    }
+}
+
 /// A client that is not the writer, and could be the target of a migration.
 struct Target<'a> {
     client: &'a ClientId,
@@ -117,6 +133,7 @@ impl Target<'_> {
             is_current,
             exemption,
             is_unseen: false,
+            has_target: false,
         }
     }
 }

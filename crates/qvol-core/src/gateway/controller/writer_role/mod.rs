@@ -543,7 +543,7 @@ impl WriterRole {
         pass_on_fences(context, config, draft, sessions, |source, target| {
             let own = departures.iter().filter(|it| it.client.may_be(&source.client));
             let age = own.map(|it| it.age).min().unwrap_or_default();
-            (!self.arrivals.is_newer_than(context, target, age)).then_some(Exemption::None)
+            self.arrivals.select_exemption(context, source, target, age)
         });
         if config.has_writer()
             && !draft.has_writer()

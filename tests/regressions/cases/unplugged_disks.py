@@ -1,0 +1,38 @@
+"""The writer role of a disk that a running QEMU has closed."""
+
+import time
+
+from harness.dev_cluster import DevCluster
+from harness.qemu import Qemu
+from harness.verdicts import check_promise, log_message, register_case
+
+
+@register_case("plain", "client_id", "handover", "control")
+def write_after_hot_unplug(variant):
+    """QEMU removes an idle data disk while its node is down. The control removes it before."""
+    cluster = DevCluster(3, {"writer_wait": "8s"})
+    cluster.create_volume()
+    cluster.create_volume("root")
+    guest = Qemu(cluster.get_qemu_arguments("--node node2", "root"))
+    guest.execute_command(
+        "blockdev-add",
+        driver="nbd",
+        server={"type": "unix", "path": str(cluster.nodes["node1"].nbd_socket)},
+        export="disk" if variant == "plain" else "disk@guest",
+        **{"node-name": "data"},
+    )
+    for command in ("write 0 4k", "flush"):
+        line = {"command-line": f'qemu-io data "{command}"'}
+        assert not guest.execute_command("human-monitor-command", **line)
+    if variant != "control":
+        cluster.stop_nodes("node1")
+    guest.execute_command("blockdev-del", **{"node-name": "data"})
+    if variant == "control":
+        cluster.stop_nodes("node1")
+    cluster.start_nodes("node1")
+    time.sleep(5)
+    if variant == "handover":
+        cluster.run_cli("volume handover disk")
+    outcome = cluster.try_write_block("node2", "disk@other")
+    log_message(cluster.run_cli("volume show disk").stdout)
+    check_promise(outcome == "done", f"a write after blockdev-del gave {outcome}")

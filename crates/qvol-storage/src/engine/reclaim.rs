@@ -46,6 +46,7 @@ pub struct Reclaimer {
     last_replica: ReplicaId,
     is_removal_next: bool,
     retry_time: Duration,
+    /// A replica whose failures count as permanent is left out of `replicas` until the next checkpoint.
     punch_failures: BTreeMap<ReplicaId, FailureStreak>,
     /// A failed punch has made the write-back start over, and another must not do that again.
     is_waiting_for_checkpoint: bool,
@@ -94,6 +95,7 @@ impl<D: Disk> Engine<D> {
     pub(super) fn resume_reclaim(&mut self) {
         self.reclaimer.is_waiting_for_checkpoint = false;
         self.space.is_exhausted = false;
+        self.reclaimer.replicas.extend(self.reclaimer.punch_failures.keys());
         let replicas = self.reclaimer.replicas.iter().filter_map(|&id| self.state.get_replica(id));
         let ranges = replicas
             .flat_map(|replica| replica.unused_blocks.iter().chain([&replica.unexamined_blocks]))
@@ -203,21 +205,23 @@ impl<D: Disk> Engine<D> {
 
     pub(super) fn finish_punch(&mut self, result: DiskResult) {
         let Some(punch) = self.reclaimer.running_punch.take() else { return };
-        let must_retry = match result {
+        let is_paused = match result {
             Ok(_) => {
                 self.reclaimer.punch_failures.remove(&punch.replica);
                 false
             }
-            Err(DiskError::NoSpace | DiskError::Exhausted(_)) => true,
-            // The blocks are unused, so a punch that fails for good costs only their space.
-            Err(_) => !self
+            Err(DiskError::NoSpace | DiskError::Exhausted(_)) => false,
+            Err(_) => self
                 .reclaimer
                 .punch_failures
                 .entry(punch.replica)
                 .or_default()
                 .record_failure(self.now),
         };
-        if must_retry {
+        if is_paused {
+            // The blocks stay listed, or a salvage could take their data for current.
+            self.reclaimer.replicas.remove(&punch.replica);
+        } else if result.is_err() {
             self.reclaimer.retry_time = self.now + RETRY_DELAY;
         } else if let Some(replica) = self.state.replicas.get_mut(&punch.replica) {
             for bytes in punch.byte_ranges {

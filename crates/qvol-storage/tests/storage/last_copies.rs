@@ -1,6 +1,6 @@
 //! I/O errors destroy nothing that `qvol volume recover` can use, and its salvage ends.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 use fastrand::Rng;
 use qvol_core::{BLOCK_SIZE, BlockContent, Operation, Query, Storage, StorageError};
@@ -150,9 +150,9 @@ fn salvage_outlasts_the_write_back_of_its_bad_page() {
     assert_eq!(harness.damaged, []);
 }
 
-/// Salvages a replica with blocks 0..64 whose device has lost the table write for `operation`. It has
-/// punched nothing since, and with `loses_data` it has lost the write of block 0 too.
-fn salvage_outdated_page(operation: Operation, loses_data: bool) -> BlockContent {
+/// Salvages a replica with blocks 0..64 whose device has lost the table write for `operation`. Its
+/// punches have failed for `delay` since, and with `loses_data` it has lost the write of block 0 too.
+fn salvage_outdated_page(operation: Operation, delay: Duration, loses_data: bool) -> BlockContent {
     let options = EngineOptions::for_simulation();
     let mut harness = Harness::create(options);
     harness.write(FIRST, 0..64, 1);
@@ -163,6 +163,8 @@ fn salvage_outdated_page(operation: Operation, loses_data: bool) -> BlockContent
     let filter = |request: &Request| fail_if(matches!(request, Request::Punch { .. }));
     let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
     harness.apply(FIRST, operation).unwrap();
+    harness.run_for(delay);
+    harness.write(SECOND, 0..1, 1);
     harness.run_until(|harness| harness.get_backlog_bytes() == 0);
     drop(harness);
     disk.lose_power();
@@ -178,7 +180,15 @@ fn salvage_outdated_page(operation: Operation, loses_data: bool) -> BlockContent
 #[test]
 fn salvage_serves_no_replaced_data_that_awaits_its_punch() {
     for operation in [build_write(0..32, 2), build_zero(0..32)] {
-        assert!(salvage_outdated_page(operation, false) == BlockContent::Corrupt);
+        assert!(salvage_outdated_page(operation, Duration::ZERO, false) == BlockContent::Corrupt);
+    }
+}
+
+#[test]
+fn salvage_serves_no_replaced_data_whose_punch_keeps_failing() {
+    for operation in [build_write(0..32, 2), build_zero(0..32)] {
+        let content = salvage_outdated_page(operation, Duration::from_secs(30), false);
+        assert!(content != BlockContent::Data(build_data(0..1, 1)), "block 0 has its old data");
     }
 }
 
@@ -186,8 +196,35 @@ fn salvage_serves_no_replaced_data_that_awaits_its_punch() {
 #[test]
 #[should_panic(expected = "block 0 has its old data")]
 fn salvage_serves_no_old_block_whose_data_and_table_writes_are_lost() {
-    let content = salvage_outdated_page(build_write(0..1, 2), true);
+    let content = salvage_outdated_page(build_write(0..1, 2), Duration::ZERO, true);
     assert!(content != BlockContent::Data(build_data(0..1, 1)), "block 0 has its old data");
+}
+
+/// Returns all files of a disk that has lost the data and the table write of an overwrite of `block`,
+/// and has reused that part of its WAL.
+fn read_files_after_lost_overwrite(block: u64) -> Vec<(FileId, Vec<u8>)> {
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::create(options);
+    harness.write(FIRST, 0..64, 1);
+    harness.checkpoint();
+    let locations = [harness.locate_page(FIRST, block), harness.locate_data(FIRST, block, Side::A)];
+    let old_pages = locations.map(|(file, offset)| {
+        (file, offset, harness.get_disk().read_file(file)[offset as usize..][..BLOCK_SIZE].to_vec())
+    });
+    harness.write(FIRST, block..block + 1, 2);
+    harness.checkpoint();
+    (0..options.wal_bytes / BLOCK_SIZE as u64).for_each(|seed| harness.write(SECOND, 0..1, seed));
+    harness.checkpoint();
+    let mut disk = harness.engine.into_disk();
+    old_pages.iter().for_each(|(file, offset, page)| disk.overwrite_bytes(*file, *offset, page));
+    let files = BTreeSet::from_iter(disk.list_pages().into_iter().map(|(file, _)| file));
+    files.into_iter().map(|file| (file, disk.read_file(file))).collect()
+}
+
+/// The cause of the expected failure: block 0 is outdated on one disk, and current on the other.
+#[test]
+fn lost_overwrites_of_different_blocks_leave_equal_disks() {
+    assert!(read_files_after_lost_overwrite(0) == read_files_after_lost_overwrite(1));
 }
 
 repeat_on_mapped_layout! {

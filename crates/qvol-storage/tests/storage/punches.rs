@@ -57,6 +57,24 @@ fn punches_that_fail_briefly_leak_no_space() {
     assert_eq!(count_pages(&disk, |file| matches!(file, FileId::Blocks(..))), 0);
 }
 
+#[test]
+fn punches_that_keep_failing_pause_until_the_next_checkpoint() {
+    let mut harness = Harness::create(EngineOptions::for_simulation());
+    harness.write(FIRST, 0..64, 1);
+    harness.checkpoint();
+    let (mut disk, is_failing) = (harness.engine.into_disk(), Cell::new(true));
+    let filter =
+        |request: &Request| fail_if(matches!(request, Request::Punch { .. }) && is_failing.get());
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), harness.options);
+    harness.apply(FIRST, build_zero(0..64)).unwrap();
+    harness.checkpoint();
+    is_failing.set(false);
+    harness.write(SECOND, 0..1, 2);
+    harness.checkpoint();
+    drop(harness);
+    assert_eq!(count_pages(&disk, |file| matches!(file, FileId::Blocks(FIRST, _))), 0);
+}
+
 /// Writes 64 blocks at each end of 64 extents, and discards every other one in `round_count`
 /// generations, while no punch succeeds. Returns the disk.
 fn discard_without_punching(round_count: u64) -> SimulatedDisk {

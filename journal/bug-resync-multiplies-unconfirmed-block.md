@@ -9,7 +9,7 @@
 **Fix.** Both ends of a resync report such a block, as they do a corrupt one, and the target waits up to 3 s for the controller to confirm or repair it on the source. A read that has two equal
 copies still waits briefly for the other reachable members.
 
-**Left.** Once a wait was in vain, as it is for a block of zeroes while a member is down, that replica waits no more. It still reports each block, but a busy controller can drop a report.
+**Left.** Once a wait was in vain, as it is for a block of zeroes while a member is down, that replica waited no more. That was [fixed later](bug-resync-stopped-waiting-for-repairs.md).
 
 **Tests.** The regression cases in `legacy_copies`.
 

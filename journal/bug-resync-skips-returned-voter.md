@@ -10,8 +10,8 @@
 
 The first version lacked that second condition. Only a chunk with an unconfirmed block sends the request, so an independent model-run test had a block copied uncompared over 30 s after the voter's return.
 
-**Left.** A block that is copied while no other voter answers, or in the 2 s after a return, is not compared. By reading, and untested: once a wait for the repair of a differing block has expired,
-that replica waits no more until its node restarts, in later resyncs too.
+**Left.** A block that is copied while no other voter answers, or in the 2 s after a return, is not compared. The wait for the repair of a differing block had
+[a bug of its own](bug-resync-stopped-waiting-for-repairs.md).
 
 **Test.** `legacy_copies.voters_return_during_copy` fails without the fix, and `skipped_voters` with its first version.
 

@@ -23,9 +23,9 @@ const RETRY_DELAY: Duration = from_millis(100);
 /// How long a learner waits for its source's corrupt blocks to be repaired. The voter that it
 /// replaces may hold their only intact copy, and once that is replaced, reads stop waiting for it.
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
-/// How long a resync waits for the repair of unconfirmed blocks that differ between the voters.
-/// A copy of one would count as a second opinion.
-const CONFIRMATION_WAIT: Duration = Duration::from_secs(3);
+/// How often a chunk is fetched again for the repair of unconfirmed blocks that differ between the voters.
+/// A copy of one would count as a second opinion. A timeout would also expire while no peer answers.
+const MAX_CONFLICT_RETRY_COUNT: u8 = 30;
 /// The pause between the passes of a replica that has no space for the data that it lacks.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(3);
 /// Above any volume's count of complete copies.
@@ -78,8 +78,8 @@ pub(super) struct ResyncHistory {
     max_chunk_bytes: Option<u32>,
     /// Since when the chunk at the cursor has had corrupt blocks.
     corrupt_since: Option<Duration>,
-    /// The same for unconfirmed blocks that differ between the voters.
-    unconfirmed_since: Option<Duration>,
+    /// The retries of that chunk for unconfirmed blocks that differ between the voters.
+    conflict_retry_count: u8,
     voter_timeouts: VoterTimeouts,
     /// The passes that have found no space since the disk became full.
     refused_pass_count: u8,
@@ -344,9 +344,9 @@ impl Replica {
             && runs.iter().any(BlockRun::is_corrupt)
             && is_repair_pending(*history.corrupt_since.get_or_insert(context.now));
         resync.timeout_count += usize::from(needs_repair);
-        let is_confirmation_pending = |since| context.get_elapsed(since) < CONFIRMATION_WAIT;
-        let needs_confirmation = has_conflict
-            && is_confirmation_pending(*history.unconfirmed_since.get_or_insert(context.now));
+        let needs_confirmation =
+            has_conflict && history.conflict_retry_count < MAX_CONFLICT_RETRY_COUNT;
+        history.conflict_retry_count += u8::from(needs_confirmation);
         if needs_repair
             || needs_confirmation
             || lacks_space
@@ -393,7 +393,7 @@ impl Replica {
         resync.advanced_at = Some(context.now);
         // Once a wait has been in vain there is no other, so that the resync ends.
         history.corrupt_since.take_if(|since| is_repair_pending(*since));
-        history.unconfirmed_since.take_if(|since| is_confirmation_pending(*since));
+        history.conflict_retry_count = 0;
         history.chunk_count = history.chunk_count.wrapping_add(1);
         let is_at_end = resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS;
         let is_full = disk.storage.get_space().is_full;

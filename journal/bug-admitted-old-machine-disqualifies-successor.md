@@ -13,3 +13,7 @@ The first hello from an older disk is refused only if the connected process has 
 **Tests.** The cases of `old_machines` failed before, `power_cut` in one of three runs. `a_host_on_an_older_disk_replaces_a_silent_one_once` covers the hello.
 
 **Cost.** An old machine that runs is admitted 2 s sooner after the new one stops. Its volumes that have a majority then rebuild their replica there, and again on the new machine.
+
+**The alias was undone.** An independent model-run test lost a write through it: witnesses and the marker followed only the alias, so a second revert to the same snapshot
+went unnoticed (`repeated_reverts.second_revert.machine`). `old_machines.new_machine_reboots` and `host_moved_as_disk_image` are expected failures again.
+With the shorter refusal, a stop of 4 s of the new machine is enough for them.

@@ -10,4 +10,5 @@
 
 **Test.** `interrupted_setup.repeated_activate` fails without the fix.
 
-**Cost.** None known.
+**Its regression.** Another independent model-run test removed `credentials/ca/next` after `prepare`. `activate` then succeeded, and `finish` kept only the certificate without a key.
+Both steps now require that the key is that of the bundle's first certificate (`lost_successor_keys`).

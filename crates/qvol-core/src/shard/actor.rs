@@ -129,10 +129,7 @@ impl<S: Storage> Shard<S> {
                 self.set.handle_scan_reply(context, address, reply);
             }
             Message::WitnessReport(report) => {
-                let (positions, has_served) = (&report.positions, self.rollback_check.has_served());
-                check_positions(
-                    context, disk, replicas, scrubber, from.node, positions, has_served,
-                );
+                check_positions(context, disk, replicas, scrubber, from.node, &report.positions);
                 self.rollback_check.record_report(context, from.node, report);
                 self.release_requests();
             }

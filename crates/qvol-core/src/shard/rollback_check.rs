@@ -15,8 +15,8 @@ use super::{
     scrub::Scrubber,
 };
 use crate::{
-    DiskId, DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaCondition,
-    SearchTarget, Slot, Storage, WitnessReport,
+    DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaCondition, SearchTarget,
+    Slot, Storage, WitnessReport,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
     witness::DiskRestart,
@@ -171,8 +171,7 @@ impl RollbackCheck {
     }
 }
 
-/// Compares the disk's history with the `positions` that `witness` saw of it. `has_served` is that of
-/// [`RollbackCheck`].
+/// Compares the disk's history with the `positions` that `witness` saw of it.
 pub(super) fn check_positions(
     context: &mut Context,
     disk: &mut Disk<impl Storage>,
@@ -180,11 +179,10 @@ pub(super) fn check_positions(
     scrubber: &mut Scrubber,
     witness: NodeId,
     positions: &[DiskPosition],
-    has_served: bool,
 ) {
     let lost = positions.iter().filter(|position| disk.record.history.is_contradicted_by(position));
     if let Some(boot_number) = lost.map(|position| position.boot_number).max() {
-        handle_rollback(context, disk, replicas, scrubber, witness, boot_number, has_served);
+        handle_rollback(context, disk, replicas, scrubber, witness, boot_number);
     }
 }
 
@@ -200,7 +198,6 @@ fn handle_rollback(
     scrubber: &mut Scrubber,
     witness: NodeId,
     lost_boot_number: u64,
-    has_served: bool,
 ) {
     let is_affected = |replica: &Replica| {
         replica.may_vote_again() && replica.record.boot_number <= lost_boot_number
@@ -232,10 +229,6 @@ fn handle_rollback(
             let reason = format!("the disk lacks writes that host {host} saw");
             replica.set_condition(context, disk, ReplicaCondition::Lost(reason));
         }
-    }
-    // The lost state may be intact on another machine, and this boot has answered for none of its replicas.
-    if !has_served && !replicas.values().any(Replica::may_vote_again) {
-        disk.record.history.start_alias(DiskId(context.rng.u64(..)));
     }
     // The witness drops its evidence at the next position, which waits until the above is durable.
     disk.record_boot(context, lost_boot_number + 1);

@@ -29,6 +29,7 @@ pub struct Authority {
     name: String,
     issuer: Issuer<'static, KeyPair>,
     bundle: String,
+    is_newest: bool,
     expiry: OffsetDateTime,
     certificate_lifetime: Duration,
 }
@@ -54,10 +55,11 @@ impl Authority {
             KeyPair::try_from(&key).map_err(|error| error.to_string())
         })?;
         let reject_bundle = |reason: String| CredentialsError::invalid_file(&bundle_path, reason);
-        let (expiry, certificate) = files::read_certificates(&bundle_path)?
-            .into_iter()
+        let certificates = files::read_certificates(&bundle_path)?;
+        let (expiry, certificate) = certificates
+            .iter()
             .find_map(|der| {
-                let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
+                let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
                 (certificate.public_key().raw == key.subject_public_key_info())
                     .then(|| (certificate.validity().not_after.to_datetime(), der.clone()))
             })
@@ -67,6 +69,7 @@ impl Authority {
             name: identity::parse_authority_name(&certificate).map_err(reject_bundle)?,
             issuer: Issuer::from_ca_cert_der(&certificate, key)?,
             bundle: files::read_text(&bundle_path)?,
+            is_newest: certificates.first() == Some(&certificate),
             expiry,
             certificate_lifetime: CERTIFICATE_LIFETIME,
         })
@@ -77,6 +80,11 @@ impl Authority {
     /// certificate, and then cut the file down to its first certificate.
     pub fn create_successor(&self, directory: &Path) -> Result<Self, CredentialsError> {
         Self::generate(directory, self.cluster, Some(self))
+    }
+
+    /// Whether the key is that of the first certificate in `ca-cert.pem`.
+    pub fn is_newest(&self) -> bool {
+        self.is_newest
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {

@@ -61,7 +61,9 @@ impl RotationArgs {
             // An earlier run may have been interrupted after the rename.
             let bundle = files::read_text(&directory.join(CA_CERTIFICATE_FILE))?;
             ensure!(
-                !next_key_path.exists() && bundle.matches(END_OF_CERTIFICATE).count() > 1,
+                !next_key_path.exists()
+                    && open_authority(config)?.is_newest()
+                    && bundle.matches(END_OF_CERTIFICATE).count() > 1,
                 "no new CA is prepared; run `qvol cert rotate-ca prepare` first"
             );
         }
@@ -80,6 +82,10 @@ impl RotationArgs {
         ensure!(
             !get_next_directory(config).join(CA_KEY_FILE).exists(),
             "the new CA is unused; run `qvol cert rotate-ca activate` first"
+        );
+        ensure!(
+            authority.is_newest(),
+            "the new CA's key is missing; run `qvol cert rotate-ca prepare` again"
         );
         self.wait_for_cluster(config, authority, |issuer, _| issuer == authority.get_name())?;
         let bundle_path = config.get_ca_directory().join(CA_CERTIFICATE_FILE);

@@ -8,6 +8,10 @@ a0c45fb, and 0 of 1 with a half-close.
 
 **Cause,** from reading the code. `connection.rs` reads ahead only for unsent output or a probe.
 
-**Suggested fix.** Read ahead for every `Wait::Budget`. No fix was tried.
+**Fix.** A handshake reads ahead on every blocked connection of its volume. Those without unsent output or a probe divide
+half of the 16 MiB, so that busy writers do not hide another client's `NBD_CMD_DISC`. The limit now also counts each
+connection's first 128 KiB of read-ahead, which thousands of blocked connections would otherwise each fill.
 
-**Test.** `pending_disconnects.disconnect_behind_full_queue`, an expected failure.
+**Test.** `pending_disconnects.disconnect_behind_full_queue` fails without the fix.
+
+**Cost.** The handshake waits for the rate-limited requests before that write.

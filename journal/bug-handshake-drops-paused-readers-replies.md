@@ -10,6 +10,6 @@ probe.
 
 **Cause,** from reading the code. The second term of `may_discard` also holds for a connection without writes.
 
-**Suggested fix.** Require `has_unfinished_writes()` in that term. No fix was tried.
+**Fix.** That term requires `has_unfinished_writes()`.
 
-**Test.** `pending_disconnects.replies_of_paused_unix_reader`, an expected failure.
+**Test.** `pending_disconnects.replies_of_paused_unix_reader` fails without the fix.

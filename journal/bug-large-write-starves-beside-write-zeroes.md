@@ -9,7 +9,13 @@ parent bc21c0f, with oversubscribed cores. A TRIM of 256 MiB starves on bc21c0f 
 **Cause,** from reading the code. `requests.rs` releases the range, and the next queued request reserves before any held
 write runs. `hold_write` also waits for reservations that are younger than the write.
 
-**Suggested fix.** Number the reservations and the requests, and hold a write only for older reservations. No fix was
-tried.
+**Fix.** A write waits only for the reservations that precede it. A later reservation waits until the older writes to its
+range have started, so that one probe covers them all. The writes of a connection with a reservation keep that
+reservation's rank, which excludes a deadlock. By reading, such a connection's large write can still be overtaken while it
+pipelines WRITE_ZEROES itself.
 
-**Test.** `repeated_reservations.large_request_beside_repeated_zeroes`, an expected failure.
+**Test.** `repeated_reservations.large_request_beside_repeated_zeroes` fails without the fix. `reservations.rs` has a
+randomized test for deadlocks.
+
+**Cost.** Pipelined WRITE_ZEROES alternate with an overlapping writer. Beside fio they completed 47 to 81% as many requests
+as before, in 12 pairs of runs on a shared machine whose load varied.

@@ -9,7 +9,14 @@ runs on faac96d, 2 of 2 on a0c45fb, and 0 of 2 on 63c5d30.
 **Cause,** from reading the code. `may_discard` holds for `is_draining`, which includes a half-closed, live TCP socket.
 `advance_probe` then fails with `Replaced`.
 
-**Suggested fix.** Keep a TCP connection's output while `has_unfinished_writes()` and the socket is not reset. More
-handshakes would then wait behind paused clients. No fix was tried.
+**Fix.** Output is not discarded during a probe. A write that waits for a reply's memory starts its probe only after the
+discard. That probe now passes once the client acknowledges bytes that the kernel had not yet sent (`SIOCOUTQNSD`) when the
+other write started.
 
-**Test.** `pending_disconnects.write_of_paused_libnbd_client`, an expected failure.
+**Rejected,** by reasoning: keeping the output for every unfinished write. Handshakes would then wait without a timeout
+even for a write that needs no probe.
+
+**Test.** `pending_disconnects.write_of_paused_libnbd_client` and `.write_behind_discarded_reply` fail without the fix.
+
+**Cost.** Handshakes wait for such a write until its client resumes, exits or goes silent, as they
+[already did](bug-paused-client-blocks-handshakes.md) without a half-close.

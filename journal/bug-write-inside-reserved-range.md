@@ -11,4 +11,10 @@
 **Test.** `reserved_ranges.large_write_inside_write_zeroes`.
 
 **Still open.** The same tester measured 40 s for a write of 4 KiB at the end of 192 MiB of zeroes, under a limit of 5 MB/s
-(`reserved_ranges.small_write_inside_limited_write_zeroes`). No fix was tried. The reservation stays, because the EIO that it prevents needs no limit.
+(`reserved_ranges.small_write_inside_limited_write_zeroes`). No fix was tried. Two were rejected by reading:
+
+- Letting the write start, and omitting its blocks from the zeroes. If that write fails or covers part of a block, the request acknowledges zeroes that it has not written.
+- Zeroing the awaited part first. `CleanRange` covers only consecutive parts, so without an exact bitmap each jump can cost a probe, and the fifth closes the connection.
+
+**98939c4 and d57ee5a stay,** because the old bug was worse. It gave EIO at default settings, beside any overlapping writer. This one gives no error, and needs the same
+overlap and a low bandwidth limit. A guest with an `ID` has one writing connection, and meets neither.

@@ -55,6 +55,27 @@ def replies_of_paused_unix_reader():
 
 
 @register_case()
+def write_behind_discarded_reply():
+    """The write waits for the reply's memory, and conflicts with one after the node's last send."""
+    cluster = start_filled_cluster()
+    client, other = (
+        NbdClient(cluster.get_tcp_address("node1"), "disk") for _ in range(2)
+    )
+    client.send_request(READ, 0, 32 * MIB)
+    time.sleep(1)
+    other.write(40 * MIB, OLD_DATA)
+    client.send_request(WRITE, 40 * MIB, NEW_DATA)
+    client.send_request(DISCONNECT)
+    client.socket.shutdown(socket.SHUT_WR)
+    time.sleep(14)
+    with contextlib.suppress(ConnectionError):
+        while client.socket.recv(MIB):
+            pass
+    is_written = cluster.connect_client().read(40 * MIB, BLOCK_SIZE) == NEW_DATA
+    check_promise(is_written, "the write before NBD_CMD_DISC did not take effect")
+
+
+@register_case()
 def write_of_paused_libnbd_client():
     """libnbd half-closes its TCP socket after NBD_CMD_DISC, and pauses for 14 s."""
     cluster = start_filled_cluster()

@@ -103,6 +103,8 @@ pub struct Connection {
     is_draining: bool,
     /// [`Self::find_disconnect`] has found NBD_CMD_DISC behind requests that had not started.
     has_queued_disconnect: bool,
+    /// What [`Self::find_disconnect`] has received since the decoder last needed input.
+    read_ahead_bytes: usize,
     /// As last reported to the node.
     is_finishing_writes: bool,
     is_output_discarded: bool,
@@ -134,6 +136,7 @@ impl Connection {
             has_undecoded_input: false,
             is_draining: false,
             has_queued_disconnect: false,
+            read_ahead_bytes: 0,
             is_finishing_writes: false,
             is_output_discarded: false,
             is_flush_deferred: false,
@@ -218,22 +221,27 @@ impl Connection {
             .is_some_and(|it| it.has_writes() || it.session.has_queued_write(&self.input))
     }
 
-    /// Returns by how much the undecoded input exceeds its usual capacity.
+    /// Returns how much of the undecoded input [`Self::find_disconnect`] has received.
     pub fn get_read_ahead_bytes(&self) -> usize {
-        self.input.get_unread().len().saturating_sub(INPUT_CAPACITY)
+        self.input.get_unread().len().min(self.read_ahead_bytes)
     }
 
-    /// Looks for NBD_CMD_DISC behind the requests that have not started. If those may wait for the client
-    /// to read its replies, this first receives about `max_bytes` at most. Returns the received count.
+    /// Whether the next request may be blocked until the client reads its replies.
+    pub fn may_wait_for_client(&self) -> bool {
+        !self.output.is_empty() || self.is_probing()
+    }
+
+    /// Looks for NBD_CMD_DISC behind the requests that have not started. This first receives about
+    /// `max_bytes` at most. Returns the received count.
     pub fn find_disconnect(&mut self, max_bytes: usize) -> io::Result<usize> {
         let Phase::Serving(requests) = &self.phase else { return Ok(0) };
         let mut total_bytes = 0;
-        while (!self.output.is_empty() || requests.probe.is_running())
-            && total_bytes < max_bytes
+        while total_bytes < max_bytes
             && let received_bytes @ 1.. = self.stream.receive(self.input.get_receive_buffer())?
         {
             total_bytes += received_bytes;
         }
+        self.read_ahead_bytes += total_bytes;
         self.has_queued_disconnect |= requests.session.has_queued_disconnect(&self.input);
         Ok(total_bytes)
     }
@@ -328,17 +336,22 @@ impl Connection {
         if !self.is_probing() {
             return Ok(());
         }
-        let is_acknowledged =
-            self.stream.is_output_acknowledged().ok().filter(|_| !self.is_output_discarded);
+        let is_acknowledged = self.stream.is_output_acknowledged().ok();
         if is_acknowledged.is_none() {
             self.stream.probe_hangup();
             self.check_hangup().map_err(|_| CloseReason::Replaced)?;
         }
         let Phase::Serving(requests) = &mut self.phase else { return Ok(()) };
-        let has_disconnected = requests.wait == Wait::Disconnect || self.has_queued_disconnect;
+        let has_disconnected = requests.wait == Wait::Disconnect
+            || self.has_queued_disconnect
+            || (self.is_draining && self.is_output_discarded);
         let has_passed = match is_acknowledged {
             // The writes before an NBD_CMD_DISC take effect, unless they could replace newer ones.
             _ if has_disconnected && !requests.probe.is_awaited() => Some(true),
+            // No probe byte can follow a truncated reply.
+            Some(true) if self.is_output_discarded => {
+                requests.probe.has_later_output().then_some(true)
+            }
             Some(true) if self.output.is_empty() => {
                 requests.probe.advance(&requests.session, &mut self.output)
             }
@@ -391,6 +404,9 @@ impl Connection {
                 self.has_undecoded_input = false;
                 self.input.is_throttled = !requests.account.has_share(INPUT_CAPACITY);
                 let wait = requests.wait;
+                if wait == Wait::Input {
+                    self.read_ahead_bytes = 0;
+                }
                 if wait == Wait::Disconnect && requests.is_idle() {
                     node.close_connection(requests.id, CloseKind::Disconnected);
                     if let Phase::Serving(requests) =
@@ -543,6 +559,13 @@ impl Connection {
         }
         if self.is_output_discarded {
             self.output = Output::default();
+            // The bytes that the kernel has yet to send can still pass a probe.
+            if let Phase::Serving(requests) = &mut self.phase
+                && self.client.is_remote()
+                && self.stream.has_unsent_bytes()
+            {
+                requests.probe.record_output(now);
+            }
         }
         if let Phase::Serving(requests) | Phase::Closing(Some(requests)) = &mut self.phase {
             requests.update_account(&self.output);
@@ -584,9 +607,13 @@ impl Connection {
                 return Err(CloseReason::Disconnected);
             }
         }
-        // An open TCP connection keeps its output, without which its writes could pass no probe.
-        let may_discard =
-            self.is_draining || (self.has_queued_disconnect && !self.client.is_remote());
+        // Discarding the output lets the writes behind it start, but leaves no probe bytes.
+        let may_discard = match self.client.is_remote() {
+            true => self.is_draining && !self.is_probing(),
+            false => {
+                self.is_draining || (self.has_queued_disconnect && self.has_unfinished_writes())
+            }
+        };
         let is_waiting_for_client = match self.phase {
             Phase::Negotiating | Phase::StartingTls | Phase::Closing(_) => true,
             Phase::Serving(_) => may_discard && !self.output.is_empty(),

@@ -445,10 +445,16 @@ impl Clients {
         });
         let mut total_bytes =
             self.connections.iter().map(|(_, it)| it.get_read_ahead_bytes()).sum();
-        for index in Vec::from_iter(blocked.map(|(index, _)| index)) {
+        let indexes = Vec::from_iter(blocked.map(|(index, _)| index));
+        for &index in &indexes {
             self.schedule(index);
             let connection = &mut self.connections[index];
-            match connection.find_disconnect(MAX_READ_AHEAD_BYTES.saturating_sub(total_bytes)) {
+            // A busy writer always has more input, and must not exhaust the limit for the others.
+            let max_bytes = match connection.may_wait_for_client() {
+                true => MAX_READ_AHEAD_BYTES.saturating_sub(total_bytes),
+                false => (MAX_READ_AHEAD_BYTES / 2).saturating_sub(total_bytes) / indexes.len(),
+            };
+            match connection.find_disconnect(max_bytes) {
                 Ok(received_bytes) => {
                     total_bytes += received_bytes;
                     connection.report_finishing_writes(node);

@@ -47,6 +47,11 @@ impl Probe {
         self.is_awaited
     }
 
+    /// Whether an acknowledgement of all output passes the running probe.
+    pub fn has_later_output(&self) -> bool {
+        self.last_send_time > self.min_send_time
+    }
+
     /// Returns `request` if it may start now.
     pub fn admit(&mut self, cookie: u64, request: IoRequest) -> Option<IoRequest> {
         if !request.is_write() {
@@ -64,9 +69,7 @@ impl Probe {
     /// or `None` if the connection has no probe byte left.
     pub fn advance(&mut self, session: &Session, output: &mut Output) -> Option<bool> {
         // Handshakes take at most one byte of a reply, so that any number of them leaves enough.
-        if self.last_send_time > self.min_send_time
-            || (!self.is_awaited && output.has_early_bytes())
-        {
+        if self.has_later_output() || (!self.is_awaited && output.has_early_bytes()) {
             return Some(true);
         }
         session.put_next_magic_byte(output).then_some(false)

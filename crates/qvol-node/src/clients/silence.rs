@@ -15,8 +15,13 @@ const KEEPALIVE_RETRY_DELAY: Duration = Duration::from_millis(1300);
 const MAX_UNANSWERED_KEEPALIVE_COUNT: u8 = 12;
 /// Frees a silent connection. Its client keeps the writer role, and may reconnect.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The kernel closes a connection after 15 unanswered window probes, which must outlast `CLOSE_TIMEOUT`.
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(3);
+/// The kernel closes a connection after this many unanswered window probes (`tcp_retries2`).
+const MAX_WINDOW_PROBE_COUNT: u8 = 15;
+/// Puts the last window probe after the end of an outage of [`CLOSE_TIMEOUT`].
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Replaces [`CLOSE_TIMEOUT`] while the window is closed, so that the last window probe is sent.
+const PAUSED_CLOSE_TIMEOUT: Duration = Duration::from_secs(36);
 /// For the first [`SILENT_WINDOW_PROBE_COUNT`] window probes. It is the shortest that Linux allows.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// At 10% packet loss, fewer unanswered window probes in a row are common.
@@ -29,7 +34,7 @@ pub const CHECK_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
     set_silence_timeout(socket, CLOSE_TIMEOUT)?;
     // A closed window gets no keepalive, only probes with a backoff of up to two minutes.
-    limit_retransmit_interval(socket, MAX_PROBE_INTERVAL).ok();
+    limit_retransmit_interval(socket, MAX_RETRANSMIT_INTERVAL).ok();
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?)
 }
@@ -37,10 +42,10 @@ pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
 #[derive(Default)]
 pub struct SilenceMonitor {
     is_silent: bool,
-    /// The client reads nothing, and its kernel has not left probes unanswered for [`CLOSE_TIMEOUT`].
+    /// The client reads nothing, and its kernel has not left probes unanswered for [`PAUSED_CLOSE_TIMEOUT`].
     is_paused: bool,
-    /// [`MIN_PROBE_INTERVAL`] is set, which needs Linux 6.15.
-    has_min_probe_interval: bool,
+    /// Set instead of [`MAX_RETRANSMIT_INTERVAL`] while the window is closed, which needs Linux 6.15.
+    probe_interval: Option<Duration>,
     next_check_time: Duration,
 }
 
@@ -64,26 +69,27 @@ impl SilenceMonitor {
         let info = read_tcp_info(&socket).ok()?;
         let quiet_time =
             Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
-        let needs_min_interval = info.tcpi_backoff > 0
-            && info.tcpi_retransmits == 0
-            && info.tcpi_probes < SILENT_WINDOW_PROBE_COUNT;
-        let interval = if needs_min_interval { MIN_PROBE_INTERVAL } else { MAX_PROBE_INTERVAL };
-        if self.has_min_probe_interval != needs_min_interval
-            && limit_retransmit_interval(&socket, interval).is_ok()
+        let is_window_closed = info.tcpi_backoff > 0 && info.tcpi_retransmits == 0;
+        // The interval starts at the next probe. After the last probe, it only delays the close.
+        let needs_max_interval =
+            (SILENT_WINDOW_PROBE_COUNT..MAX_WINDOW_PROBE_COUNT - 1).contains(&info.tcpi_probes);
+        let interval = if needs_max_interval { MAX_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL };
+        let interval = is_window_closed.then_some(interval);
+        if self.probe_interval != interval
+            && limit_retransmit_interval(&socket, interval.unwrap_or(MAX_RETRANSMIT_INTERVAL))
+                .is_ok()
         {
-            self.has_min_probe_interval = needs_min_interval;
+            self.probe_interval = interval;
         }
         // One probe may still be on its way.
-        let is_unanswered =
-            (info.tcpi_probes >= 2 && !self.has_min_probe_interval) || info.tcpi_retransmits >= 1;
+        let min_probe_count = self.probe_interval.map_or(2, |_| SILENT_WINDOW_PROBE_COUNT);
+        let is_unanswered = info.tcpi_probes >= min_probe_count || info.tcpi_retransmits >= 1;
         // The client may have had nothing to answer before the first keepalive.
         let timeout = timeout + KEEPALIVE_INTERVAL;
         // Before Linux 6.15 the next of those may be minutes away.
         let is_silent = quiet_time >= timeout && (is_unanswered || quiet_time >= CLOSE_TIMEOUT);
         // The user timeout counts from the first window probe, even if the client has answered it.
-        let is_paused = info.tcpi_backoff > 0
-            && info.tcpi_retransmits == 0
-            && (!is_unanswered || quiet_time < CLOSE_TIMEOUT);
+        let is_paused = is_window_closed && (!is_unanswered || quiet_time < PAUSED_CLOSE_TIMEOUT);
         if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
             let timeout_millis = if is_paused { 0 } else { CLOSE_TIMEOUT.as_millis() as u32 };
             sockopt::set_tcp_user_timeout(&socket, timeout_millis).ok();

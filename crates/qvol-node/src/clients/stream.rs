@@ -177,6 +177,15 @@ impl Stream {
         Ok(unacknowledged_bytes == 0 && !self.is_send_blocked)
     }
 
+    /// Returns whether the kernel holds output that it has never transmitted, on a TCP socket.
+    #[expect(unsafe_code)]
+    pub fn has_unsent_bytes(&self) -> bool {
+        const SIOCOUTQNSD: Opcode = 0x894B;
+        // SAFETY: SIOCOUTQNSD writes one int.
+        let result = unsafe { ioctl(self.get_socket(), Getter::<SIOCOUTQNSD, libc::c_int>::new()) };
+        result.is_ok_and(|unsent_bytes| unsent_bytes > 0)
+    }
+
     /// Appends received bytes within the spare capacity of `buffer`, and returns their count.
     /// 0 means that there are none now, or that the client has hung up.
     pub fn receive(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {

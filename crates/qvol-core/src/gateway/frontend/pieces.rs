@@ -36,6 +36,13 @@ pub(super) struct WritePiece {
     pub share: PieceShare,
 }
 
+impl WritePiece {
+    /// Returns the request that queued this piece.
+    pub fn get_oldest_request(&self) -> u64 {
+        *self.superseded.first().unwrap_or(&self.request)
+    }
+}
+
 /// A [`RequestShare`] whose age is not known yet.
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct PieceShare {

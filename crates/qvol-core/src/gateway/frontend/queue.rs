@@ -252,9 +252,11 @@ impl RequestQueue {
         }
         // The writes passed over keep their order against later ones, so that none starves.
         let mut passed_over: Vec<Range<u64>> = Vec::new();
-        let mut reservations = self
-            .reservations
-            .start_pass(|id| gate.get_permission(now, id) != WritePermission::Denied);
+        let queued = (self.queued_writes.iter())
+            .map(|piece| (piece.connection, piece.get_oldest_request(), &piece.request_blocks));
+        let mut reservations = self.reservations.start_pass(self.last_request, queued, |id| {
+            gate.get_permission(now, id) != WritePermission::Denied
+        });
         let mut index = 0;
         while let Some(piece) = self.queued_writes.get(index) {
             let number = (self.write_count + 1) * 2;
@@ -267,7 +269,11 @@ impl RequestQueue {
             }
             let permission = gate.get_permission(now, piece.connection);
             if permission == WritePermission::Denied
-                || reservations.hold_write(piece.connection, &piece.request_blocks)
+                || reservations.hold_write(
+                    piece.connection,
+                    piece.get_oldest_request(),
+                    &piece.request_blocks,
+                )
             {
                 index += 1;
                 continue;
@@ -394,10 +400,9 @@ impl RequestQueue {
         mut must_fail: impl FnMut(ConnectionId, Duration) -> bool,
     ) {
         for piece in std::mem::take(&mut self.queued_writes) {
-            let oldest = piece.superseded.first().unwrap_or(&piece.request);
             if self
                 .requests
-                .get(oldest)
+                .get(&piece.get_oldest_request())
                 .is_none_or(|request| must_fail(piece.connection, request.submitted_at))
             {
                 self.finish_write(context, piece, Err(IoError::NotWriter));

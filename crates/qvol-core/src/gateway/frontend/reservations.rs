@@ -8,47 +8,89 @@ use rangemap::RangeSet;
 
 use crate::{BLOCK_BYTES, ConnectionId, is_overlapping};
 
+#[derive(Clone, Debug, Hash)]
+struct Reservation {
+    owner: ConnectionId,
+    blocks: Range<u64>,
+    /// The queue's requests up to this id are older. It is `u64::MAX` until a pass finds that `owner` can advance.
+    last_older_request: u64,
+}
+
 /// The blocks of at most one request for each connection, oldest first.
 #[derive(Clone, Debug, Default, Hash)]
-pub(super) struct Reservations(Vec<(ConnectionId, Range<u64>)>);
+pub(super) struct Reservations(Vec<Reservation>);
 
 impl Reservations {
     /// See [`crate::Gateway::reserve_range`].
-    pub fn reserve_range(&mut self, connection: ConnectionId, bytes: Range<u64>) {
+    pub fn reserve_range(&mut self, owner: ConnectionId, bytes: Range<u64>) {
         let blocks = bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES);
-        match self.0.iter_mut().find(|(owner, _)| *owner == connection) {
-            _ if bytes.is_empty() => self.0.retain(|(owner, _)| *owner != connection),
-            Some((_, reserved)) => *reserved = blocks,
-            None => self.0.push((connection, blocks)),
+        match self.0.iter_mut().find(|it| it.owner == owner) {
+            _ if bytes.is_empty() => self.0.retain(|it| it.owner != owner),
+            Some(reservation) => reservation.blocks = blocks,
+            None => self.0.push(Reservation { owner, blocks, last_older_request: u64::MAX }),
         }
     }
 
-    /// Only the reservations of the connections for which `can_advance` holds delay a write. The others
+    /// `queued_writes` has the arguments of [`ReservationPass::hold_write`], with ascending ids up to `last_request`.
+    ///
+    /// Only the connections for which `can_advance` holds delay a write. The reservations of the others
     /// lose their rank, or they would later interrupt a request that has started meanwhile.
-    pub fn start_pass(&mut self, can_advance: impl Fn(ConnectionId) -> bool) -> ReservationPass {
-        self.0.sort_by_key(|(owner, _)| !can_advance(*owner));
-        let active = self.0.iter().filter(|(owner, _)| can_advance(*owner)).cloned().collect();
-        ReservationPass { active, held_blocks: BTreeMap::new() }
+    pub fn start_pass<'a>(
+        &mut self,
+        last_request: u64,
+        queued_writes: impl Iterator<Item = (ConnectionId, u64, &'a Range<u64>)> + Clone,
+        can_advance: impl Fn(ConnectionId) -> bool,
+    ) -> ReservationPass {
+        self.0.sort_by_key(|it| !can_advance(it.owner));
+        for it in &mut self.0 {
+            it.last_older_request = if can_advance(it.owner) {
+                it.last_older_request.min(last_request)
+            } else {
+                u64::MAX
+            };
+        }
+        let active = Vec::from_iter(self.0.iter().filter(|it| can_advance(it.owner)).cloned());
+        // The older writes start first, so that one probe covers them all.
+        let has_older_write = |reservation: &&Reservation| {
+            let mut older = (queued_writes.clone())
+                .take_while(|(_, request, _)| *request <= reservation.last_older_request);
+            older.any(|(connection, _, blocks)| {
+                is_overlapping(blocks, &reservation.blocks)
+                    && can_advance(connection)
+                    && active.iter().all(|it| it.owner != connection)
+            })
+        };
+        let held_blocks = (active.iter().filter(has_older_write))
+            .map(|it| (it.owner, RangeSet::from_iter([it.blocks.clone()])))
+            .collect();
+        ReservationPass { active, held_blocks }
     }
 }
 
 /// One pass over the queued writes, in their order.
 pub(super) struct ReservationPass {
-    active: Vec<(ConnectionId, Range<u64>)>,
+    active: Vec<Reservation>,
     held_blocks: BTreeMap<ConnectionId, RangeSet<u64>>,
 }
 
 impl ReservationPass {
-    /// Returns whether a request to `blocks` must wait, with all its pieces. Later ones of `connection` to them then wait too.
-    pub fn hold_write(&mut self, connection: ConnectionId, blocks: &Range<u64>) -> bool {
-        // Waiting only for older reservations excludes a deadlock.
-        let own_index = self.active.iter().position(|(owner, _)| *owner == connection);
-        let older = &self.active[..own_index.unwrap_or(self.active.len())];
+    /// Returns whether `request` to `blocks` must wait, with all its pieces. Later ones of `connection` to them then wait too.
+    pub fn hold_write(
+        &mut self,
+        connection: ConnectionId,
+        request: u64,
+        blocks: &Range<u64>,
+    ) -> bool {
+        // Waiting only for older reservations excludes a deadlock. An owner's writes have its reservation's age.
+        let own_index = self.active.iter().position(|it| it.owner == connection);
+        let older_count = own_index
+            .unwrap_or_else(|| self.active.partition_point(|it| it.last_older_request < request));
         // A request that followed another part by part would need a probe for each.
-        let own = own_index.map(|index| &self.active[index].1);
+        let own = own_index.map(|index| &self.active[index].blocks);
         let needed = own.filter(|own| is_overlapping(own, blocks)).unwrap_or(blocks);
-        let is_held = older.iter().any(|(_, reserved)| is_overlapping(reserved, needed))
-            || self.held_blocks.get(&connection).is_some_and(|held| held.overlaps(blocks));
+        let is_held =
+            self.active[..older_count].iter().any(|it| is_overlapping(&it.blocks, needed))
+                || self.held_blocks.get(&connection).is_some_and(|held| held.overlaps(blocks));
         if is_held {
             self.held_blocks.entry(connection).or_default().insert(blocks.clone());
         }
@@ -58,6 +100,8 @@ impl ReservationPass {
 
 #[cfg(test)]
 mod tests {
+    use std::iter::{empty, once};
+
     use super::*;
 
     #[test]
@@ -67,13 +111,65 @@ mod tests {
         reservations.reserve_range(first, 0..20 * BLOCK_BYTES);
         reservations.reserve_range(second, 5 * BLOCK_BYTES..15 * BLOCK_BYTES);
         reservations.reserve_range(first, 10 * BLOCK_BYTES..20 * BLOCK_BYTES);
-        let mut pass = reservations.start_pass(|_| true);
-        assert!(pass.hold_write(second, &(5..6)) && !pass.hold_write(first, &(10..11)));
-        assert!(pass.hold_write(other, &(19..21)) && pass.hold_write(other, &(20..21)));
-        assert!(!pass.hold_write(other, &(21..22)));
-        assert!(!reservations.start_pass(|id| id != first).hold_write(second, &(5..6)));
-        assert!(reservations.start_pass(|_| true).hold_write(first, &(10..11)));
+        let mut pass = reservations.start_pass(2, empty(), |_| true);
+        assert!(pass.hold_write(second, 1, &(5..6)) && !pass.hold_write(first, 2, &(10..11)));
+        assert!(pass.hold_write(other, 3, &(19..21)) && pass.hold_write(other, 4, &(20..21)));
+        assert!(!pass.hold_write(other, 5, &(21..22)));
+        assert!(!reservations.start_pass(5, empty(), |id| id != first).hold_write(
+            second,
+            1,
+            &(5..6)
+        ));
+        assert!(reservations.start_pass(5, empty(), |_| true).hold_write(first, 2, &(10..11)));
         reservations.reserve_range(first, 0..0);
-        assert!(!reservations.start_pass(|_| true).hold_write(other, &(19..21)));
+        assert!(!reservations.start_pass(6, empty(), |_| true).hold_write(other, 6, &(19..21)));
+    }
+
+    #[test]
+    fn a_reservation_waits_for_older_writes_that_advance() {
+        let [owner, other] = [1, 2].map(ConnectionId);
+        let (mut reservations, blocks) = (Reservations::default(), 10..30);
+        reservations.reserve_range(owner, 0..20 * BLOCK_BYTES);
+        let mut pass = reservations.start_pass(2, once((other, 1, &blocks)), |_| true);
+        assert!(!pass.hold_write(other, 1, &blocks) && pass.hold_write(owner, 2, &(0..1)));
+        let mut pass = reservations.start_pass(2, once((other, 1, &blocks)), |id| id == owner);
+        assert!(!pass.hold_write(owner, 2, &(0..1)));
+        let mut pass = reservations.start_pass(3, once((other, 3, &blocks)), |_| true);
+        assert!(!pass.hold_write(owner, 2, &(0..1)) && pass.hold_write(other, 3, &blocks));
+    }
+
+    #[test]
+    fn reservations_and_writes_never_deadlock() {
+        for seed in 0..500 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let (mut reservations, mut writes) = (Reservations::default(), Vec::new());
+            for request in 1..60 {
+                let (connection, start) = (ConnectionId(random.u64(..4)), random.u64(..12));
+                let mut blocks = start..start + random.u64(1..8);
+                let is_part =
+                    random.bool() && reservations.0.iter().all(|it| it.owner != connection);
+                if is_part {
+                    reservations
+                        .reserve_range(connection, start * BLOCK_BYTES..blocks.end * BLOCK_BYTES);
+                    blocks.end = start + 1;
+                }
+                writes.push((connection, request, blocks, is_part));
+                let denied = ConnectionId(random.u64(..12));
+                let queued = writes.iter().map(|(id, request, blocks, _)| (*id, *request, blocks));
+                let mut pass = reservations.start_pass(request, queued.clone(), |id| id != denied);
+                let index = queued.clone().position(|(id, request, blocks)| {
+                    id != denied && !pass.hold_write(id, request, blocks)
+                });
+                assert!(
+                    index.is_some() || queued.clone().all(|(id, ..)| id == denied),
+                    "seed {seed}"
+                );
+                if let Some((owner, .., true)) =
+                    index.filter(|_| random.u8(..4) > 0).map(|index| writes.remove(index))
+                {
+                    reservations.reserve_range(owner, 0..0);
+                }
+            }
+        }
     }
 }

@@ -9,7 +9,19 @@ gets EPERM. 2 of 2 runs on both cab3a93 and a0c45fb, and 0 of 2 without the rese
 **Cause,** from reading the code. `records.rs` drops the destination's record at the reset, so `fence_early_targets`
 misses it.
 
-**Suggested fix.** Keep the record of a TCP client with the writer's ID that closed without `NBD_CMD_DISC`, and give it
-a conditional fence at the displacement. No fix was tried.
+**Fix, in part.** The controller remembers the dropped records of the writer's TCP targets (`lost_targets.rs`), and gives
+the recent ones a conditional fence at a displacement or a handover. A migration that follows an aborted one leaves none.
 
-**Test.** `unrecorded_targets.destination_is_reset_before_fence`, an expected failure.
+**Cost.** A TCP destination, or a tool with the guest's options, that exits up to 60 s before a handover or the writer's
+fault can leave a conditional fence. That refuses a post-copy migration to its address until `unfence`.
+
+**Tests.** `unrecorded_targets.destination_is_reset_before_fence`, and the simulator's
+`a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_that_disconnects`.
+
+**Open,** each an expected failure in `unrecorded_targets`.
+
+- `successor_exits_beside_reset_destination`: the fence is conditional. The controller sees the same as in
+  `guest_restarts_at_address_of_killed_destination`, where the partition aborts the migration and the write must succeed.
+  A frontend could tell a FIN from a reset, unless a proxy hides it, but its report has no field for that.
+- `destination_is_reset_before_takeover`: the list is in memory, and the controller usually runs on the writer's node. Keeping
+  the record in the config was not tried: after each cancelled migration it would refuse deletes, and delay an older frontend's stop.

@@ -24,5 +24,5 @@ The simulator's `a_source_that_disconnects_in_a_partition_fences_the_target_of_i
 - The successor's own destination gets EPERM if the partition ends during its migration, and an earlier possible target connected before S left, or a takeover followed the first one. a0c45fb refused it in any case.
 - A TCP destination that is killed meanwhile leaves a conditional fence on its address, which refuses a post-copy migration to it.
 
-**Open.** In the third row the fence stays conditional, so T writes if the successor disconnects first (`.tcp_reset_idle_exit`, an expected failure). A destination that was killed
-looks the same as one that was reset, and the next one at its address may be the successor's.
+In the third row the fence first stayed conditional, so T wrote if the successor disconnected (`.tcp_reset_idle_exit`).
+[Another entry](bug-conditional-fence-lifted-beside-successor.md) has the fix and its cost.

@@ -9,6 +9,8 @@ runs on cab3a93, and 3 of 3 on a0c45fb. It passes with 15 readers, or without th
 **Cause,** from reading the code. `records.rs` records no client beyond `MAX_READER_COUNT`, and `plan_target_records`
 stores a fence only for TCP targets.
 
-**Suggested fix.** Let a possible target of a fence or of the writer replace another reader's record. No fix was tried.
+**Fix.** A possible target of a fence or of the writer replaces another reader's record, and a stopping frontend waits
+for that. The opposite mistake is fixed too: any reader replaced a target's record while the target's node was down.
 
-**Test.** `unrecorded_targets.fenced_guest_migrates_beside_readers`, an expected failure.
+**Tests.** `unrecorded_targets.fenced_guest_migrates_beside_readers`, and the simulator's
+`other_readers_neither_prevent_nor_replace_the_record_of_a_target`.

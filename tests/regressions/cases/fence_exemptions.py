@@ -5,7 +5,7 @@ import time
 from harness.network import set_firewall_rules
 from harness.processes import run_command
 from harness.qemu import Qemu
-from harness.verdicts import log_message, register_case
+from harness.verdicts import log_message, register_case, require_condition
 
 from .fence_timing import check_write_succeeds
 from .migration_faults import (
@@ -178,3 +178,24 @@ def second_tcp_guest_displaces_idle_destination():
     second_guest.complete_io("aio_write -P 2 1M 4k")
     second_guest.quit_process()
     check_fence(cluster, destination, None)
+
+
+@register_case()
+def resumed_source_migrates_to_newer_destination():
+    """The frontends see the same as in next_destination_starts_before_source_exits.unix."""
+    cluster = start_cluster()
+    source = start_guest(cluster, "node1", "unix")
+    source.complete_io("aio_write -P 1 1M 4k")
+    first = start_guest(cluster, "node2", "unix", *INCOMING)
+    run_migration(source, first)
+    require_condition(
+        lambda: source.execute_command("query-status")["status"] == "postmigrate",
+        30,
+        "the end of the migration",
+    )
+    source.execute_command("cont")
+    second = migrate_guest(cluster, source, "node3", "unix")
+    time.sleep(1)
+    first.complete_io("aio_write -P 2 1M 4k")
+    first.quit_process()
+    check_fence(cluster, second, None)

@@ -6,7 +6,7 @@ from harness.blocks import MIB
 from harness.nbd_client import READ, NbdClient
 from harness.network import isolate_node, restart_with_own_group, set_firewall_rules
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import check_promise, register_case, require_condition
 
 from .fence_timing import check_write_succeeds
 from .migration_faults import (
@@ -48,24 +48,65 @@ def fenced_guest_migrates_beside_readers():
     check_fence(cluster, guest, successor)
 
 
-@register_case()
-def destination_is_reset_before_fence():
-    """The destination sends its next request after the partition has ended."""
-    cluster = start_cluster()
+def displace_migrating_guest(cluster, fault):
+    """Returns the destination, which has had no connection since `fault`, and the source's successor."""
     group_id = restart_with_own_group(cluster, "node4")
     source = start_guest(cluster, "node4", "tcp")
     source.complete_io("aio_write -P 1 1M 4k")
     flush_disk(source)
     guest = start_guest(cluster, "node2", "tcp", *INCOMING)
+    if fault == "early_reset":
+        require_condition(
+            lambda: cluster.show_volume()["controller"] == "node4",
+            30,
+            "the controller's move to node4",
+        )
+        reset_node2_connections()
+        time.sleep(1)
     isolate_node(cluster, "node4", group_id)
-    reset_node2_connections()
+    if fault == "reset":
+        reset_node2_connections()
+    if fault == "kill":
+        guest.kill_process()
     successor = start_guest(cluster, "node1", "tcp")
     successor.complete_io("aio_write -P 2 1M 4k")
-    run_migration(source, guest)
+    if fault != "kill":
+        run_migration(source, guest)
     source.quit_process()
     set_firewall_rules()
     time.sleep(10)
-    check_fence(cluster, guest, successor)
+    return guest, successor
+
+
+@register_case()
+def destination_is_reset_before_fence():
+    """The destination sends its next request after the partition has ended."""
+    cluster = start_cluster()
+    check_fence(cluster, *displace_migrating_guest(cluster, "reset"))
+
+
+@register_case()
+def destination_is_reset_before_takeover():
+    """The partition cuts off the only controller that has seen the reset."""
+    cluster = start_cluster()
+    check_fence(cluster, *displace_migrating_guest(cluster, "early_reset"))
+
+
+@register_case()
+def successor_exits_beside_reset_destination():
+    cluster = start_cluster()
+    guest, successor = displace_migrating_guest(cluster, "reset")
+    successor.quit_process()
+    check_fence(cluster, guest, None)
+
+
+@register_case()
+def guest_restarts_at_address_of_killed_destination():
+    """The controller sees the same as in successor_exits_beside_reset_destination."""
+    cluster = start_cluster()
+    _, successor = displace_migrating_guest(cluster, "kill")
+    successor.quit_process()
+    check_write_succeeds(cluster, start_guest(cluster, "node2", "tcp"))
 
 
 @register_case()

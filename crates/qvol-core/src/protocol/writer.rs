@@ -384,6 +384,22 @@ impl VolumeConfig {
         })
     }
 
+    /// Whether the guest of the writer or of a fenced client may migrate to `client`.
+    pub(crate) fn may_be_target(&self, client: &ClientId) -> bool {
+        let fenced = self.fenced_clients.iter().map(|fence| &fence.client);
+        client.has_id()
+            && self
+                .list_writing_clients()
+                .iter()
+                .chain(fenced)
+                .any(|it| client.may_be_target_of(it))
+    }
+
+    /// Whether a fence or the role may pass to the client of `reader`.
+    pub(crate) fn is_target_record(&self, reader: &Reader) -> bool {
+        !reader.is_unseen && self.may_be_target(&reader.client)
+    }
+
     /// Whether `attachment`, which has sent `report`, may stop.
     pub(crate) fn has_recorded_clients(
         &self,
@@ -392,9 +408,13 @@ impl VolumeConfig {
     ) -> bool {
         let has_lasting_readers_only = (self.readers.iter())
             .all(|reader| reader.attachment != attachment || reader.is_confirmed_by(report));
+        let has_room_for = |client| {
+            self.readers.len() < MAX_READER_COUNT
+                || (self.may_be_target(client)
+                    && !self.readers.iter().all(|it| self.is_target_record(it)))
+        };
         has_lasting_readers_only
-            && (self.readers.len() >= MAX_READER_COUNT
-                || !self.list_new_readers(attachment, report).any(ClientId::has_id))
+            && !self.list_new_readers(attachment, report).any(|it| it.has_id() && has_room_for(it))
     }
 
     /// Fences the recorded writer, if there is one, even beyond [`MAX_FENCE_COUNT`].

@@ -444,3 +444,96 @@ fn a_guest_migrates_repeatedly_while_every_source_stays_connected() {
         cluster.check_no_request_failed();
     });
 }
+
+/// Returns a TCP client on B that has read, has lost its connection, and reconnects only for a request.
+fn connect_and_reset_target(cluster: &mut Cluster) -> ClientIndex {
+    let target = connect_as(cluster, B, build_tcp_guest(1, B));
+    cluster.read(target, Z);
+    cluster.run_for(from_millis(1000));
+    cluster.set_lazy_reconnection(target);
+    cluster.reconnect_client(target, B);
+    cluster.run_for(from_millis(1000));
+    target
+}
+
+#[test]
+fn a_source_that_disconnects_in_a_partition_fences_a_target_whose_connection_was_reset() {
+    run_scenario_with(build_options(), |cluster| {
+        let source = start_writer(cluster, D, build_tcp_guest(1, D));
+        isolate_node(cluster, D);
+        let successor = start_writer(cluster, A, build_tcp_guest(1, A));
+        let target = connect_and_reset_target(cluster);
+        cluster.disconnect_client(source);
+        cluster.remove_all_rules();
+        cluster.run_for(TIMEOUT);
+        cluster.disconnect_client(successor);
+        check_write_is_refused(cluster, target);
+    });
+}
+
+#[test]
+fn a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_that_disconnects() {
+    for is_successors_target in [false, true] {
+        run_scenario_with(build_options(), |cluster| {
+            let source = start_writer(cluster, D, build_tcp_guest(1, D));
+            cluster.run_for(TIMEOUT);
+            let target = connect_and_reset_target(cluster);
+            hand_over(cluster, None, None);
+            let successor = start_writer(cluster, A, build_tcp_guest(1, A));
+            cluster.disconnect_client(source);
+            cluster.run_for(TIMEOUT);
+            if is_successors_target {
+                cluster.read(target, Z);
+                cluster.disconnect_client(successor);
+                assert!(write_with_resends(cluster, target, X).1 < PROMPT);
+            } else {
+                check_write_is_refused(cluster, target);
+                cluster.write(successor, X);
+            }
+        });
+    }
+}
+
+#[test]
+fn an_aborted_migration_leaves_no_fence_at_the_next_migration_or_at_a_later_fault() {
+    for is_fault in [false, true] {
+        run_scenario_with(build_options(), |cluster| {
+            let source = start_writer(cluster, D, build_tcp_guest(1, D));
+            cluster.run_for(TIMEOUT);
+            let aborted = connect_and_reset_target(cluster);
+            cluster.remove_client(aborted);
+            if is_fault {
+                cluster.run_for(from_millis(61_000));
+                isolate_node(cluster, D);
+            }
+            start_writer(cluster, A, build_tcp_guest(1, A));
+            let fences = cluster.get_config(VOLUME).fenced_clients.clone();
+            let fenced = Vec::from_iter(fences.into_iter().map(|fence| fence.client));
+            assert_eq!(fenced, [cluster.get_client_id(source)]);
+            cluster.remove_all_rules();
+        });
+    }
+}
+
+#[test]
+fn other_readers_neither_prevent_nor_replace_the_record_of_a_target() {
+    run_scenario_with(build_options(), |cluster| {
+        let (source, successor) = displace_unreachable_guest(cluster, false);
+        for _ in 0..17 {
+            connect_as(cluster, A, build_local_guest(2, A));
+        }
+        cluster.run_for(from_millis(1000));
+        assert_eq!(cluster.get_config(VOLUME).readers.len(), 16);
+        let target = connect_as(cluster, B, build_qemu(B, Origin::Migration));
+        cluster.set_lazy_reconnection(target);
+        cluster.disconnect_client(source);
+        cluster.run_for(from_millis(1000));
+        cluster.crash(B);
+        cluster.run_for(TIMEOUT);
+        cluster.remove_all_rules();
+        cluster.run_for(TIMEOUT);
+        cluster.start_node(B);
+        check_write_is_refused(cluster, target);
+        cluster.write(successor, X);
+    });
+}

@@ -455,6 +455,7 @@ impl Controller {
 
     fn propose_role_change(&mut self, context: &mut Context, change: Option<RoleChange>) {
         if let Some(mut change) = change {
+            self.role.record_proposal(context.now, self.replication.get_config(), &change);
             let description = change.description.take();
             self.replication
                 .propose_config(context, description, |config| _ = change.apply_to(config));

@@ -119,7 +119,15 @@ struct Target<'a> {
     connection: ConnectionNumber,
 }
 
-impl Target<'_> {
+impl<'a> Target<'a> {
+    fn from_reader(reader: &'a Reader) -> Self {
+        Self {
+            client: &reader.client,
+            attachment: reader.attachment,
+            connection: ConnectionNumber::default(),
+        }
+    }
+
     fn build_fence(&self, is_current: bool, exemption: Exemption) -> Fence {
         let epoch = Epoch { number: MAX_COUNTER, ..Epoch::default() };
         Fence {
@@ -153,10 +161,19 @@ fn list_connected_targets<'a>(
 
 /// The record of a reader outlives its frontend's restart, and a takeover.
 fn list_recorded_targets(config: &VolumeConfig) -> impl Iterator<Item = Target<'_>> {
-    config.readers.iter().filter(|it| !it.is_unseen).map(|reader| Target {
-        client: &reader.client,
-        attachment: reader.attachment,
-        connection: ConnectionNumber::default(),
+    config.readers.iter().filter(|it| !it.is_unseen).map(Target::from_reader)
+}
+
+/// Returns the TCP clients that got a conditional fence while they were connected. Those of
+/// [`fence_lost_targets`] are left out, because the writer's fault alone can abort their migration.
+fn list_conditional_targets(config: &VolumeConfig) -> impl Iterator<Item = Target<'_>> {
+    config.fenced_clients.iter().filter_map(|fence| {
+        let (client, attachment, connection) =
+            (&fence.client, fence.attachment?, *fence.connections.start());
+        (client.is_remote()
+            && fence.exemption != Exemption::None
+            && connection != ConnectionNumber::default())
+        .then_some(Target { client, attachment, connection })
     })
 }
 
@@ -221,6 +238,23 @@ pub(super) fn fence_early_targets(
     }
 }
 
+/// Gives a conditional fence to those of `lost_targets` that have the ID of a writer that `draft` displaces.
+pub(super) fn fence_lost_targets<'a>(
+    config: &VolumeConfig,
+    draft: &mut VolumeConfig,
+    lost_targets: impl Iterator<Item = &'a Reader>,
+) {
+    let select_source = |it: &Fence| {
+        config.list_writing_clients().contains(&it.client).then_some(Exemption::WriterDisconnects)
+    };
+    for target in lost_targets.map(Target::from_reader) {
+        let writers = draft.list_writing_clients();
+        if let Some(fence) = build_inherited_fence(draft, writers, &target, select_source) {
+            add_fence(draft, Fence { is_unseen: true, ..fence });
+        }
+    }
+}
+
 /// Passes on the fences of `config` that `draft` ends or marks as unseen. Their clients may have migrated
 /// while their frontend was cut off. `select_ended` gets an ended fence and a target,
 /// and is otherwise as `select_source` of [`build_inherited_fence`].
@@ -252,6 +286,19 @@ pub(super) fn pass_on_fences(
             config.find_fence(target.client).is_some() && draft.find_fence(target.client).is_none();
         let writers = config.list_writing_clients();
         if !has_left
+            && let Some(fence) = build_inherited_fence(config, writers, &target, select_source)
+        {
+            add_fence(draft, fence);
+        }
+    }
+    // After a reset, the fence of `store_conditional_fence` is the only record of a target.
+    let has_ended = |old: &&Fence| old.has_target && draft.find_fence(&old.client).is_none();
+    let ended = Vec::from_iter(config.fenced_clients.iter().filter(has_ended));
+    for target in list_conditional_targets(config).filter(|_| !ended.is_empty()) {
+        let select_source =
+            |old: &Fence| select_ended(old, target.client).filter(|_| ended.contains(&old));
+        let writers = config.list_writing_clients();
+        if draft.find_fence(target.client).is_some()
             && let Some(fence) = build_inherited_fence(config, writers, &target, select_source)
         {
             add_fence(draft, fence);

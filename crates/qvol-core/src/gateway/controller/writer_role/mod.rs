@@ -3,6 +3,7 @@
 //! Timers only decide when a writer is displaced. Fences and connection numbers make that safe at any time.
 
 mod arrivals;
+mod lost_targets;
 mod migration;
 mod numbering;
 mod presence;
@@ -13,9 +14,10 @@ use std::time::Duration;
 
 use self::{
     arrivals::Arrivals,
+    lost_targets::{LostTargets, RETENTION_TIME},
     migration::{
-        fence_claimant, fence_early_targets, find_exemption, find_migration_target, pass_on_fences,
-        plan_inherited_fences,
+        fence_claimant, fence_early_targets, fence_lost_targets, find_exemption,
+        find_migration_target, pass_on_fences, plan_inherited_fences,
     },
     numbering::Numbering,
     presence::Presence,
@@ -85,6 +87,7 @@ pub(super) struct WriterRole {
     pub numbering: Numbering,
     pub presence: Presence,
     pub arrivals: Arrivals,
+    lost_targets: LostTargets,
     /// The only frontend whose claims are granted, and until when.
     reservation: Option<(NodeId, Duration)>,
     check_backoff: Backoff,
@@ -99,6 +102,7 @@ impl WriterRole {
             numbering: Numbering::new(epoch),
             presence: Presence::new(now, None),
             arrivals: Arrivals::default(),
+            lost_targets: LostTargets::default(),
             reservation: None,
             check_backoff: Backoff::default(),
             expedited_at: now,
@@ -108,6 +112,16 @@ impl WriterRole {
 
     pub fn find_reservation(&self, now: Duration) -> Option<NodeId> {
         self.reservation.filter(|(_, expiry)| now <= *expiry).map(|(frontend, _)| frontend)
+    }
+
+    /// Call this when `change` is proposed as the successor of `config`.
+    pub fn record_proposal(&mut self, now: Duration, config: &VolumeConfig, change: &RoleChange) {
+        self.lost_targets.record_change(now, config, &change.draft);
+    }
+
+    /// Returns the time since which a lost target may still receive the writer's guest.
+    fn get_retention_start(&self) -> Duration {
+        self.presence.get_alive_at().saturating_sub(RETENTION_TIME)
     }
 
     fn reset_for_new_writer(&mut self, now: Duration, attachment: Option<AttachmentId>) {
@@ -160,6 +174,11 @@ impl WriterRole {
             sessions.get_age(context, attachment) > context.settings.writer_timeout
                 && report.clients.iter().all(|it| it.is_silent || !it.client.may_be(client))
         };
+        // A connected writer may be yielding to the target of a migration that follows an aborted one.
+        let lost_since = match self.presence.find_frontend(context) {
+            Some(_) => self.presence.get_alive_at(),
+            None => self.get_retention_start(),
+        };
         for claim in &report.claims {
             let claimant = Claimant { client: &claim.client, attachment, machine: report.machine };
             if self.must_await_exemption(context, &change.draft, &claim.client) {
@@ -173,6 +192,7 @@ impl WriterRole {
         }
         let last_number = self.numbering.get_last_number();
         fence_early_targets(context, config, &mut change.draft, sessions, last_number);
+        fence_lost_targets(config, &mut change.draft, self.lost_targets.list_since(lost_since));
         is_changed.then_some(change)
     }
 
@@ -585,12 +605,14 @@ impl WriterRole {
         let displaced = config.list_writing_clients().iter().filter(|member| !is_successor(member));
         check_fence_room(draft, displaced.count())?;
         draft.displace_writer(self.numbering.get_last_number(), is_successor);
+        let lost_since = self.get_retention_start();
         self.reset_for_new_writer(context.now, None);
         if let Successor::Frontend(to) = successor {
             self.reservation = Some((to, context.now + RESERVATION_DURATION));
         }
         self.appoint_client(config, draft, successor, false);
         fence_early_targets(context, config, draft, sessions, self.numbering.get_last_number());
+        fence_lost_targets(config, draft, self.lost_targets.list_since(lost_since));
         change.description = Some(format!("handed over to {target}"));
         Ok(change)
     }

@@ -61,6 +61,10 @@ impl Presence {
             silence.min(context.settings.writer_timeout.saturating_sub(report_timeout));
     }
 
+    pub(super) fn get_alive_at(&self) -> Duration {
+        self.alive_at
+    }
+
     /// Returns zero while the writer is connected.
     pub fn measure_silence(&self, context: &Context) -> Duration {
         match self.find_frontend(context) {

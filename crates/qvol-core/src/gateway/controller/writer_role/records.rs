@@ -31,13 +31,15 @@ pub(in crate::gateway::controller) fn plan_records(
         })
     };
     let mut readers = Vec::from_iter(config.readers.iter().filter_map(update_reader));
-    for client in config.list_new_readers(attachment, report) {
+    let mut new_readers = Vec::from_iter(config.list_new_readers(attachment, report));
+    new_readers.sort_by_cached_key(|client| !config.may_be_target(client));
+    for client in new_readers {
         let reader = Reader { client: client.clone(), attachment, is_unseen: false };
         if readers.contains(&reader) {
             continue;
         }
         if readers.len() >= MAX_READER_COUNT {
-            let Some(index) = readers.iter().position(|it| !has_session(it.attachment)) else {
+            let Some(index) = find_replaced_reader(config, &readers, client, &has_session) else {
                 break;
             };
             readers.remove(index);
@@ -54,6 +56,20 @@ pub(in crate::gateway::controller) fn plan_records(
         draft.fenced_clients.iter_mut().for_each(|fence| fence.is_unseen &= !has_returned(fence));
         RoleChange { draft, description: None }
     })
+}
+
+/// Returns the index in `readers` of the record that `client` replaces. A fence or the role passes
+/// to a disconnected target only through its record, so no other reader replaces that.
+fn find_replaced_reader(
+    config: &VolumeConfig,
+    readers: &[Reader],
+    client: &ClientId,
+    has_session: impl Fn(AttachmentId) -> bool,
+) -> Option<usize> {
+    let priorities =
+        readers.iter().map(|it| (config.is_target_record(it), has_session(it.attachment)));
+    let (index, lowest) = priorities.enumerate().min_by_key(|(_, priority)| *priority)?;
+    (lowest < (config.may_be_target(client), true)).then_some(index)
 }
 
 /// Fences the clients that a recovery has missed. Handshakes and claims must wait for the change.

@@ -10,7 +10,9 @@ A has migrated to B, and C starts with `-incoming`. Later B migrates to C. Each 
 | `second_source_ends_after_migration.killed`: B writes, A exits, and B is killed after its migration. A regression of a63ead4 | C inherits `WriterYields`, which B's death does not lift | A was resumed and migrated to C, and B crashed |
 | `successor_migrates_after_fenced_tcp_guests_exit`: A's node restarts, and A exits 2 s before C starts | Probably the frontend, which polls A's old socket, still reports that A runs | A still ran, was resumed and migrated to C |
 
-**No fix was tried.** The proposed ones give C an exemption, or remove its fence once B has written after A's exit. Each would let C overwrite B's data in the last column.
+**A fix of the first case was tried and rejected.** A provisional writer that an older connection with its ID displaced got the exemption `WriterDisconnects`. Both variants then passed,
+but C overwrote B's block in `second_tcp_guest_displaces_idle_destination` and, on a Unix socket, in `resumed_source_migrates_to_newer_destination`. That is worse than the EPERM.
+For the second case, removing C's fence once B has written after A's exit would also let C overwrite B's data, and was not tried.
 The third case needs a fresh look at the socket for each answer.
 
 The same test found that a fence from before wire version 4 lacks `is_unseen`, so a destination that is connected during the upgrade inherits a conditional fence from a host that rebooted earlier.

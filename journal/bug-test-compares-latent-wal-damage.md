@@ -6,4 +6,4 @@
 
 **Cause.** The test was wrong. In all 28 runs one replica had block 15 as corrupt at its right version, as damage to its data in the WAL leaves it. No client reads that block, so it waits for a scrub.
 
-**Fix.** The scenario scrubs the damaged replica, only if that has a corrupt block other than the one under test. The comparison is unchanged, and passes in 4,800 of 4,800 runs.
+**Fix.** The scenario scrubs the damaged replica, only if block 15 is corrupt there, and [first checks that nothing else differs](review-of-four-lenient-tests.md). The final comparison is unchanged.

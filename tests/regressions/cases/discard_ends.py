@@ -22,4 +22,6 @@ def discards_on_stale_member():
     distances = (-margin, MIB)
     write_blocks(client, [it + distance for it in offsets for distance in distances])
     cluster.kill_nodes("node2")
-    check_requests(cluster, client, [(TRIM, it - margin, 2 * margin) for it in offsets])
+    requests = [(TRIM, it - margin, 2 * margin) for it in offsets]
+    # ENOSPC is the known issue of `full_disks.discards_on_full_member.peer_down`.
+    check_requests(cluster, client, requests, allowed_errors=["ENOSPC"])

@@ -38,14 +38,18 @@ def fill_member(cluster, client):
         time.sleep(4)
 
 
-def check_requests(cluster, client, requests):
-    """ENOSPC for `requests` is a known issue, and is accepted here."""
+def check_requests(cluster, client, requests, allowed_errors=()):
+    """Each of `requests` must succeed, or fail with an errno whose name is in `allowed_errors`."""
     other = cluster.connect_client("node1", "other", timeout=35)
     outcomes, first_cookie = {}, client.last_cookie
     try:
         replies = client.run_requests(requests)
-        names = (errno.errorcode.get(reply.errno, "done") for reply in replies)
-        log_message("replies:", collections.Counter(names))
+        counts = collections.Counter(
+            errno.errorcode[reply.errno] if reply.errno else "done" for reply in replies
+        )
+        log_message("replies:", counts)
+        for name in counts.keys() - allowed_errors:
+            outcomes[f"{counts[name]} requests with {name}"] = name
     except TimeoutError:
         outcomes[f"request {client.last_cookie - first_cookie}"] = "timeout"
     client.close()
@@ -73,7 +77,8 @@ def sector_writes_on_stale_member(variant):
     }[variant]
     offsets = range(2 * GIB, 2 * GIB + 24 * MIB, BLOCK_SIZE)
     offsets = sorted(offsets, key=lambda offset: offset % MIB)
-    check_requests(cluster, client, [(command, it, content) for it in offsets])
+    requests = [(command, it, content) for it in offsets]
+    check_requests(cluster, client, requests, allowed_errors=["ENOSPC"])
 
 
 @register_case("unaligned", "aligned")

@@ -65,8 +65,8 @@ def check_status_settles(cluster, timeout):
     )
 
 
-@register_case()
-def renumbered_hosts():
+@register_case("with_queries", "without_queries")
+def renumbered_hosts(variant):
     """Two hosts that are known by name restart at new addresses. The third dies."""
     cluster = RoutedCluster(has_names=True, late_nodes=["node1"])
     time.sleep(3)
@@ -77,9 +77,10 @@ def renumbered_hosts():
     time.sleep(5)
     restart_at_address(cluster, "node3", "10.77.1.3", 3)
     time.sleep(30)
-    # These queries can open further connections between the hosts.
-    cluster.try_cli("status")
-    cluster.try_cli("host ok-to-stop node1")
+    if variant == "with_queries":
+        # These queries can open further connections between the hosts.
+        cluster.try_cli("status")
+        cluster.try_cli("host ok-to-stop node1")
     cluster.kill_nodes("node1")
     fault_time = time.monotonic()
     time.sleep(60)

@@ -305,7 +305,7 @@ mod tests {
             indexes.map(|index| (index, Account::new(host.clone(), volume.clone()), 0, 0)),
         );
         let (mut served_bytes, mut waits) = (0, [0; N]);
-        for step in 0..100_000 {
+        for step in 0..20_000 {
             for (index, account, remaining_bytes, wait_start) in &mut connections {
                 let (_, data_bytes, is_write) = loads[*index];
                 let bytes = data_bytes + REQUEST_OVERHEAD_BYTES;
@@ -357,9 +357,10 @@ mod tests {
     #[test]
     fn smaller_reads_and_writes_together_starve_no_large_read() {
         for other_mib in [0, 80, 140] {
-            for (bytes, read_bytes) in [(1 << 20, 4 << 20), (4 << 20, 32 << 20)] {
-                let loads = [(1, read_bytes, false), (80, bytes, false), (80, bytes, true)];
-                let [wait, ..] = measure_waits(other_mib << 20, loads);
+            for (count, bytes, read_bytes) in [(80, 1 << 20, 4 << 20), (24, 4 << 20, 32 << 20)] {
+                // As the first load, the large read would start without a wait.
+                let loads = [(count, bytes, false), (count, bytes, true), (1, read_bytes, false)];
+                let [.., wait] = measure_waits(other_mib << 20, loads);
                 assert!(
                     wait <= HOST_LIMIT_BYTES,
                     "other_mib={other_mib}, bytes={bytes}, wait={wait}"

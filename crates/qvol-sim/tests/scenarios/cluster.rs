@@ -25,7 +25,7 @@ pub const VOLUME: VolumeIndex = 0;
 pub const X: u64 = 0;
 pub const Y: u64 = 1;
 pub const Z: u64 = 2;
-const SCRATCH_BLOCK: u64 = 15;
+pub const SCRATCH_BLOCK: u64 = 15;
 pub const TIMEOUT: Duration = from_millis(10_000);
 
 /// Builds a filter for the requests to replicas that match a pattern.

@@ -143,19 +143,29 @@ fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
     assert!(blocked_count.get() > 16, "{blocked_count:?}");
 }
 
-/// Damage to the data of a block that no client reads lasts until a scrub.
+/// No client reads `SCRATCH_BLOCK`, so damage to its data on `node` lasts until a scrub. That would
+/// also repair any other difference between the voters, so there must be none.
 fn scrub_if_corrupt(cluster: &mut Cluster, node: NodeIndex) {
     cluster.wait_until_healthy(VOLUME);
     let (config, id) = (cluster.get_config(VOLUME).clone(), cluster.get_node_id(node));
-    if let Some(voter) = config.voters.iter().find(|voter| voter.node == id)
-        && cluster
-            .inspect_blocks(*voter, 16)
-            .iter()
-            .any(|it| it.is_corrupt() && it.first_block != X)
-    {
-        cluster.call_host(node, HostCall::StartScrub(config.volume)).unwrap();
-        cluster.run_for(TIMEOUT);
+    let Some(damaged) = config.voters.iter().find(|voter| voter.node == id) else { return };
+    if !cluster.inspect_blocks(*damaged, 16)[SCRATCH_BLOCK as usize].is_corrupt() {
+        return;
     }
+    // Each voter learns the commit index.
+    cluster.run_for(from_millis(1000));
+    let actual = cluster.inspect_blocks(*damaged, 16);
+    for voter in config.voters.iter().filter(|voter| *voter != damaged) {
+        for (actual, expected) in actual.iter().zip(cluster.inspect_blocks(*voter, 16)) {
+            assert!(!expected.is_corrupt(), "{voter:?} has {expected:?}");
+            match actual.first_block == SCRATCH_BLOCK && actual.is_corrupt() {
+                true => assert_eq!(actual.version, expected.version),
+                false => assert_eq!(*actual, expected),
+            }
+        }
+    }
+    cluster.call_host(node, HostCall::StartScrub(config.volume)).unwrap();
+    cluster.run_for(TIMEOUT);
 }
 
 /// Recovers the volume from C, whose table or map is damaged. Returns that replica.

@@ -8,9 +8,7 @@
 
 **Fix.** While a member is full, the controller asks the complete members whether each end's part of its table page is a hole, and leaves such an end out of the entry. That changes no byte, like a [discard of holes](bug-discards-of-holes-filled-the-reserve.md).
 
-**Still open.** A stale member still takes a page for an end whose data it has missed, if it has any other entry in the range (`check_discard`). An independent model-run test of this fix
-showed the same symptom after 1,400 to 2,400 such discards with another host down, also without the fix. The expected failure is `discard_ends.discards_on_stale_member`.
-No fix was tried. Requiring entries in the page of each unaligned end would also refuse discards that free much data.
+A stale member needed [a fix of its own](bug-discard-ends-exhaust-stale-member.md).
 
 **Tests.** `discard_space_checks.discards_around_blocks_on_complete_members.unaligned` fails without the fix. The scenario `a_discard_on_full_disks_zeroes_exactly_its_blocks_whichever_ends_are_holes` checks the data.
 

@@ -1,11 +1,11 @@
-# A full member makes each discard of holes take 50 ms (open)
+# A full member made each discard of holes take 50 ms
 
 **Found by** an independent model-run test of the core.
 
 **Symptom.** With one full member, the median discard of holes took 45 to 52 ms at a queue depth of 1, and a read 0.2 ms. No promise is broken.
 
-**Cause, by reading.** The controller runs `admit_writes` before `confirmations.flush` marks the round as confirmed, so the discard waits for `SLOW_TICK`.
+**Cause.** The controller ran `admit_writes` before it marked the round as confirmed, so the discard waited for `SLOW_TICK`. Reads, handshakes and calls check their rounds later in the same flush.
 
-**Fix.** None was tried.
+**Fix.** The controller finishes the confirmed rounds first. The discard needs the same quorum as before. The median fell from 50.1 ms to 0.5 ms.
 
-**Test.** The expected failure `redundant_discards.latency_of_discards_of_holes`.
+**Tests.** `redundant_discards.latency_of_discards_of_holes` and the scenario `a_discard_of_holes_waits_for_no_tick` fail without the fix.

@@ -74,7 +74,12 @@ impl Patch {
         }
     }
 
-    /// A patch that covers its block becomes a whole-block write, which needs no read.
+    fn is_zeroing(&self) -> bool {
+        self.parts.iter().flat_map(|part| &part.bytes).all(|it| *it == 0)
+    }
+
+    /// A patch that covers its block becomes a whole-block write, which needs no read. One of only
+    /// zeroes stays a patch, which needs no space in a hole.
     fn merge(&self, later: &Self) -> Option<Write> {
         let (mut parts, mut covered) = (Vec::new(), RangeSet::new());
         for part in self.parts.iter().chain(&later.parts).rev() {
@@ -85,7 +90,7 @@ impl Patch {
         }
         parts.reverse();
         let merged = Self { block: self.block, parts };
-        if covered.gaps(&(0..BLOCK_SIZE)).next().is_none() {
+        if covered.gaps(&(0..BLOCK_SIZE)).next().is_none() && !merged.is_zeroing() {
             return Some(Write::Blocks(merged.apply_to(None)));
         }
         merged.is_well_formed().then_some(Write::Patch(merged))
@@ -97,9 +102,7 @@ impl Write {
     pub(crate) fn is_zeroing(&self) -> bool {
         match self {
             Self::Blocks(operation) => matches!(operation, Operation::Zero { .. }),
-            Self::Patch(patch) => {
-                patch.parts.iter().flat_map(|part| &part.bytes).all(|it| *it == 0)
-            }
+            Self::Patch(patch) => patch.is_zeroing(),
         }
     }
 
@@ -164,6 +167,14 @@ mod tests {
         assert!(matches!(merged, Some(Write::Blocks(_))));
         let merged = build_patch(101..BLOCK_SIZE, 1).merge(&build_patch(0..100, 2));
         assert!(matches!(merged, Some(Write::Patch(_))));
+    }
+
+    #[test]
+    fn merged_patches_of_zeroes_stay_zeroing() {
+        let merged = build_patch(0..512, 0).merge(&build_patch(512..BLOCK_SIZE, 0)).unwrap();
+        assert!(merged.is_zeroing());
+        let [base, expected] = [1, 0].map(|value| BlockData::new(vec![value; BLOCK_SIZE].into()));
+        assert_eq!(apply_write(&merged, base), expected);
     }
 
     #[test]

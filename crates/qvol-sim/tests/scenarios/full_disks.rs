@@ -79,6 +79,18 @@ fn a_discard_of_holes_on_full_disks_waits_for_a_quorum() {
 }
 
 #[test]
+fn a_discard_of_holes_waits_for_no_tick() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        fill_disks(cluster, &[C]);
+        let start_time = cluster.get_time();
+        (0..10).for_each(|_| _ = cluster.check_success(client, Access::Zero, get_sectors(X)));
+        let elapsed = cluster.get_time() - start_time;
+        assert!(elapsed < from_millis(100), "10 discards took {elapsed:?}");
+    });
+}
+
+#[test]
 fn a_short_shortage_fails_no_write() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);

@@ -11,8 +11,8 @@ use super::{Engine, Purpose, write_back_plan::MAX_ZEROED_RANGE_COUNT};
 use crate::{
     Disk, DiskError, DiskResult, FileId, Request, Response,
     overlay::Content,
-    replica::MissingPage,
-    table::{EXTENT_BLOCKS, PAGE_BLOCKS, get_pages},
+    replica::{MissingPage, Replica},
+    table::{EXTENT_BLOCKS, EXTENT_PAGES, PAGE_BLOCKS, get_page_bit, get_pages},
 };
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
@@ -57,6 +57,19 @@ impl Space {
     }
 }
 
+/// Returns a lower bound of the data blocks in `blocks` for each stored extent. It reads no table page.
+fn list_min_data_block_counts(replica: &Replica, blocks: &Range<u64>) -> impl Iterator<Item = u64> {
+    let indexes = blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS);
+    replica.summary.extents.range(indexes).map(|(index, extent)| {
+        let clamp_start = |page: u64| (page * PAGE_BLOCKS).clamp(blocks.start, blocks.end);
+        let outside_count = (index * EXTENT_PAGES..(index + 1) * EXTENT_PAGES)
+            .filter(|page| extent.stored_pages & get_page_bit(*page) != 0)
+            .map(|page| PAGE_BLOCKS - (clamp_start(page + 1) - clamp_start(page)))
+            .sum();
+        u64::from(extent.data_block_count).saturating_sub(outside_count)
+    })
+}
+
 impl<D: Disk> Engine<D> {
     pub(super) fn estimate_space(&self) -> DiskSpace {
         let unmeasured_bytes = self.wal.appended_weight - self.space.measured_weight;
@@ -95,7 +108,8 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Once half of the reserve is used, refuses a discard that takes a new table page and frees no data.
-    /// One that `is_needed` for a commit may use another quarter.
+    /// One that `is_needed` for a commit may use another quarter. In the last quarter, a discard must
+    /// free at least a data block for each table page that its ends take.
     pub(super) fn check_discard(
         &self,
         id: ReplicaId,
@@ -104,7 +118,8 @@ impl<D: Disk> Engine<D> {
     ) -> Result<(), StorageError> {
         let replica = self.state.get_healthy_replica(id).ok_or(StorageError::Unavailable)?;
         let min_free_bytes = self.get_reserve_bytes() / if is_needed { 4 } else { 2 };
-        if self.estimate_space().free_bytes >= min_free_bytes {
+        let free_bytes = self.estimate_space().free_bytes;
+        if free_bytes >= min_free_bytes {
             return Ok(());
         }
         let has_entries = |pages: Range<u64>| {
@@ -118,7 +133,15 @@ impl<D: Disk> Engine<D> {
         let has_room = replica.summary.zeroed_pages.len() < MAX_ZEROED_RANGE_COUNT;
         let unit = if has_room { PAGE_BLOCKS } else { EXTENT_BLOCKS };
         let is_aligned = blocks.start.is_multiple_of(unit) && blocks.end.is_multiple_of(unit);
-        if is_aligned || has_entries(get_pages(&blocks)) {
+        let new_page_count = [blocks.start, blocks.end]
+            .into_iter()
+            .filter(|end| !end.is_multiple_of(PAGE_BLOCKS))
+            .filter(|end| !has_entries(end / PAGE_BLOCKS..end / PAGE_BLOCKS + 1))
+            .count() as u64;
+        let has_space_for_ends = new_page_count == 0
+            || free_bytes >= self.get_reserve_bytes() / 4
+            || list_min_data_block_counts(replica, &blocks).any(|count| count >= new_page_count);
+        if is_aligned || (has_entries(get_pages(&blocks)) && has_space_for_ends) {
             Ok(())
         } else {
             Err(StorageError::NoSpace)

@@ -162,6 +162,23 @@ fn disk_reports_full_before_it_refuses_and_a_discard_frees_it() {
 }
 
 #[test]
+fn discard_without_a_reserve_frees_as_many_blocks_as_it_takes_table_pages() {
+    let mut harness = create_harness();
+    // Table page 1 has one data block, and page 65, in the next extent, has two.
+    harness.write(FIRST, 256..257, 1);
+    harness.write(FIRST, 65 * 256..65 * 256 + 2, 1);
+    harness.run_for(Duration::from_secs(60));
+    let used_bytes = harness.get_disk().get_used_bytes();
+    harness.get_disk_mut().set_capacity(used_bytes);
+    harness.run_for(Duration::from_secs(3));
+    assert_eq!(harness.apply(FIRST, build_zero(255..513)), Err(StorageError::NoSpace));
+    harness.assert_data(FIRST, 256..257, 1);
+    for blocks in [256..257, 256..513, 65 * 256 - 1..66 * 256 + 1] {
+        assert_eq!(harness.apply(FIRST, build_zero(blocks.clone())), Ok(()), "blocks={blocks:?}");
+    }
+}
+
+#[test]
 fn disk_filled_by_another_program_keeps_records_restarts_and_deletes() {
     let mut harness = create_harness();
     (0..32).for_each(|index| harness.write(SECOND, index * 64..(index + 1) * 64, 1));

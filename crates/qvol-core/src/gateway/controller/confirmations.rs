@@ -74,22 +74,25 @@ impl Confirmations {
         self.members.get(&member).is_some_and(|rounds| rounds.confirmed_round >= round)
     }
 
-    /// Finishes the rounds that a quorum has confirmed, and sends what is due.
-    pub fn flush(&mut self, context: &mut Context, replication: &Replication) {
-        let group = replication.get_group();
+    /// Finishes the rounds that a quorum has confirmed.
+    pub fn finish_rounds(&mut self, context: &Context, group: &Group) {
         if let Some(round) = (self.confirmed_round + 1..=self.sent_round)
             .rfind(|round| group.has_quorum(|it| self.has_confirmed(it.get_member(), *round)))
         {
             self.confirmed_round = round;
             self.backoff = Backoff::after(context.now, self.hedge_delay);
         }
+    }
+
+    /// Sends what is due. Call it after [`Self::finish_rounds`].
+    pub fn flush(&mut self, context: &mut Context, replication: &Replication) {
         if self.requested_round > self.sent_round
             && self.sent_round - self.confirmed_round < MAX_ROUNDS_IN_FLIGHT
         {
             self.start_round(context, replication);
         }
         if self.get_deadline().is_some() && self.backoff.try_attempt(context.now, LEASE_INTERVAL) {
-            self.hedge_round(context, group);
+            self.hedge_round(context, replication.get_group());
         }
     }
 

@@ -515,6 +515,8 @@ impl Controller {
         {
             self.start_request(context, request, false);
         }
+        // A queued discard of holes waits for its round.
+        self.confirmations.finish_rounds(context, self.replication.get_group());
         self.writes.admit_writes(
             context,
             &mut self.replication,

@@ -9,7 +9,13 @@ the reverts. 3 of 3 runs on both faac96d and a0c45fb.
 **Cause,** from reading the code. After the restore, `startup.rs` gives the disk a random alias. Later witnesses and the
 marker follow only that alias. The snapshot's history lacks it, so `has_id` ignores their evidence.
 
-**Suggested fix.** Durably advance the original id's marker before an alias starts, and let an aliased position carry
-the original id and the boot from which it branched. No fix was tried.
+**Fix.** With each heartbeat, a host sends the positions in the markers of its disks' former ids, and the peer stores them as a witness.
+The disk did reach each of them, so the untouched original has them, and an older snapshot lacks them.
+They travel in a `WitnessReport` to the gateway, which earlier builds ignore, so no format changes.
 
-**Test.** `repeated_reverts.second_revert.after_restore`, an expected failure.
+**Rejected.** Advancing the original id's marker: one start on a copy would [disqualify the original](bug-start-on-copy-disqualifies-original.md) again.
+
+**Cost.** One more message of at most 8 positions for each disk with each heartbeat, only from a host that has started on a copy.
+A marker can also be of a boot that served nothing. So an old machine that boots, and then starts on a copy of its own directory, can disqualify its successor.
+
+**Tests.** `repeated_reverts.second_revert.after_restore`, and `a_peer_that_saw_only_an_alias_detects_a_revert_of_the_machine` in the simulator.

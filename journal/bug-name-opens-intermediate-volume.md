@@ -9,7 +9,11 @@ recoveries.
 **Cause,** from reading the code. `record_serving_volume` keeps only D as the successor of the listed volume A.
 `resolution.rs` looks only for a direct `recovered_from` or a successor of B.
 
-**Suggested fix.** For a recovered volume, count the listed volume's successor as another owner too, or keep all
-ancestors. No fix was tried.
+**Fix.** Each recovery skips 2^40 log indexes, so a config's epoch history shows how many recoveries led to it. A recovered volume
+is refused if a rival has had at least two more, under the same conditions as for its direct successor. No format changes.
 
-**Test.** `intermediate_volumes.majority_of_first_recovery_returns`, an expected failure.
+**Rejected.** Counting the listed volume's successor as an owner: a host that knows only B as that successor would refuse D.
+
+**Cost.** The count does not prove descent. A leftover of a third recovery also blocks a reused name that was recovered once, until the leftover is deleted.
+
+**Tests.** `intermediate_volumes.majority_of_first_recovery_returns`, and `one_replica_of_the_last_recovery_protects_the_name_from_each_earlier_one` in `qvol-catalog`.

@@ -416,6 +416,40 @@ fn one_replica_of_an_unrecorded_recovered_volume_protects_the_name() {
 }
 
 #[test]
+fn one_replica_of_the_last_recovery_protects_the_name_from_each_earlier_one() {
+    for returning_index in [1, 2] {
+        let mut cluster = Cluster::new(12);
+        cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+        cluster.run_call(0, Call::Host(get_node_id(0), HostCall::SetDraining(true))).unwrap();
+        cluster.run_for(from_secs(15));
+        cluster.store_fault = StoreFault::Down;
+        let list_other_members = |cluster: &mut Cluster| {
+            let mut hosts = cluster.list_running_hosts();
+            hosts.retain(|it| *it != 1 && !cluster.get_host_status(*it).replicas.is_empty());
+            assert_eq!(hosts.len(), 2);
+            hosts
+        };
+        let lost_hosts = [7, 8, 9, 10].map(|volume| {
+            let hosts = list_other_members(&mut cluster);
+            cluster.kill_hosts(hosts.clone());
+            cluster.run_for(from_secs(10));
+            cluster.recover_volume(1, VolumeId(volume));
+            cluster.run_for(from_secs(30));
+            hosts
+        });
+        let members = list_other_members(&mut cluster);
+        cluster.kill_hosts([1, members[0]]);
+        cluster.start_hosts(lost_hosts[returning_index].clone());
+        let hosts = [lost_hosts[returning_index][0], members[1]];
+        for store_fault in [StoreFault::Down, StoreFault::None] {
+            cluster.store_fault = store_fault;
+            cluster.run_for(CONVERGENCE_TIME);
+            hosts.into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
+        }
+    }
+}
+
+#[test]
 fn node_that_has_opened_an_unrecorded_recovered_volume_protects_the_name() {
     let mut cluster = recover_without_store();
     assert_eq!(resolve_name(&mut cluster, 0), Ok(VolumeId(7)));

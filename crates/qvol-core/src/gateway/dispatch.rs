@@ -53,7 +53,10 @@ impl Gateway {
             }
             _ if !is_host => {}
 
-            Message::ToReplica(..) | Message::WitnessReport(_) | Message::GatewayUpdate(_) => {}
+            Message::ToReplica(..) | Message::GatewayUpdate(_) => {}
+            Message::WitnessReport(report) => {
+                report.positions.into_iter().for_each(|it| self.witnesses.record(from, it, false));
+            }
             Message::ShardUpdate(update) => {
                 if let Some(slot) = local_slot {
                     self.handle_shard_update(slot, *update);

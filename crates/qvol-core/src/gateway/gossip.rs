@@ -114,6 +114,12 @@ impl Gateway {
             free_bytes: running_disks.map(|(_, disk)| disk.space.free_bytes).sum(),
         };
         context.peers.record_sent_heartbeat(node, may_skip_next);
+        let disks = self.shards.list_disks();
+        let positions = Vec::from_iter(disks.flat_map(|(_, disk)| &disk.former_positions).copied());
+        if !positions.is_empty() {
+            let report = WitnessReport { positions, ..WitnessReport::default() };
+            context.send(node, Message::WitnessReport(report));
+        }
         context.send(node, Message::Heartbeat(Box::new(heartbeat)));
     }
 

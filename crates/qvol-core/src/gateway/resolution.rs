@@ -315,7 +315,7 @@ impl Resolution {
             // No host reports the deletion of a volume that was deleted without a majority.
             let has_returned_name = catalog.abandoned_volumes.contains_key(&rival.volume)
                 && catalog.is_listed(&config.name, config.volume);
-            rival.recovered_from == Some(config.volume) && !has_returned_name
+            rival.may_descend_from(config) && !has_returned_name
         };
         let is_ambiguous = serving.len() > 1
             || rivals.iter().any(is_successor)

@@ -129,6 +129,8 @@ pub struct DiskHeartbeat {
 }
 
 /// The positions of the receiving host's disks, as the sending host saw them.
+///
+/// One that is addressed to a gateway has positions of the sender's own disks, for it to witness.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WitnessReport {
     /// Of the [`DiskHeartbeat`] that this answers.

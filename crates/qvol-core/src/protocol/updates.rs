@@ -37,6 +37,8 @@ pub(crate) struct DiskSummary {
     pub boot_number: u64,
     /// `None` until this boot is durable, and a quorum may have relied on it.
     pub position: Option<DiskPosition>,
+    /// The last marked position under each id that the disk no longer publishes.
+    pub former_positions: Vec<DiskPosition>,
     pub space: DiskSpace,
     pub marker: MarkerState,
     pub is_draining: bool,

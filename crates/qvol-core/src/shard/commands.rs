@@ -7,12 +7,10 @@ use super::{
     records::ReplicaRecord, replicas::Replicas,
 };
 use crate::{
-    BlockContent, BlockRun, CommandOutcome, LogIndex, Member, RecoveryHints, ReplicaAction,
-    ReplicaCommand, ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
+    BlockContent, BlockRun, CommandOutcome, Member, RecoveryHints, ReplicaAction, ReplicaCommand,
+    ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
 };
 
-/// A resync may have copied versions from beyond the replica's last index. New writes must win.
-const RECOVERY_INDEX_GAP: LogIndex = 1 << 40;
 /// The storage turns a damaged table page into this many corrupt blocks of version 1, which can reach
 /// past the end of the volume.
 const SALVAGED_BLOCK_COUNT: u64 = 256;
@@ -141,7 +139,7 @@ fn recover_replica(
     config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
     let history = &disk.record.history;
     let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
-    record.recovery_index = source.last_index + RECOVERY_INDEX_GAP;
+    record.recovery_index = source.last_index + VolumeConfig::RECOVERY_INDEX_GAP;
     record.is_damaged_source = disk.storage.has_lasting_defects(id);
     record.last_decided = Some(*source);
     let replica = Replica::new(id, record, context.now);

@@ -99,6 +99,9 @@ pub(super) struct Disk<S> {
     /// Enters `record` once the first marker is durable, so that a crash until then causes no doubt.
     pub first_wal_identity: Option<WalIdentity>,
     pub witnesses: Witnesses,
+    /// What the markers of this disk's other ids held at the start. Peers witness these too, since a
+    /// position under an alias contradicts no snapshot from before that alias.
+    pub former_positions: Vec<DiskPosition>,
     pub queries: BTreeMap<u64, QueryOwner>,
     pub writes: WriteQueue,
     pub reads: ReadQueue,
@@ -123,6 +126,7 @@ impl<S: Storage> Disk<S> {
             record,
             first_wal_identity: None,
             witnesses,
+            former_positions: Vec::new(),
             queries: BTreeMap::new(),
             writes: WriteQueue::default(),
             reads: ReadQueue::default(),

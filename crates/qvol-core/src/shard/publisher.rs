@@ -104,6 +104,7 @@ fn summarize_disk(
     DiskSummary {
         boot_number: record.history.get_boot_number(),
         position: disk.get_published_position().filter(|_| has_served),
+        former_positions: disk.former_positions.clone(),
         space: disk.storage.get_space(),
         marker,
         is_draining: record.is_draining,

@@ -113,6 +113,10 @@ fn record_start(
     if (is_incomplete || is_restored || is_copy) && !replicas.values().any(Replica::is_intact) {
         disk.record.history.start_alias(DiskId(context.rng.u64(..)));
     }
+    let history = &disk.record.history;
+    let positions = evidence.list_positions(history);
+    disk.former_positions =
+        positions.filter(|position| position.disk != history.get_published_disk()).collect();
     // The new identity and the next marker erase the evidence, so they follow the doubt.
     match disk.record.wal_identity {
         Some(_) => disk.record.wal_identity = evidence.wal_identity,

@@ -153,6 +153,31 @@ fn a_rolled_back_disk_does_not_vote() {
 }
 
 #[test]
+fn a_peer_that_saw_only_an_alias_detects_a_revert_of_the_machine() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        cluster.cut_power(B);
+        let [data_disk, machine] = [(); 2].map(|()| cluster.take_snapshot(C).unwrap());
+        let value = cluster.write(client, X);
+        cluster.run_for(from_millis(2500));
+        cluster.cut_power(A);
+        cluster.restore_data_disk(data_disk);
+        cluster.start_node(C);
+        cluster.start_node(B);
+        cluster.run_for(from_millis(2500));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+
+        cluster.restore_snapshot(machine);
+        cluster.start_node(C);
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, from_millis(5000));
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+        cluster.start_node(A);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
 fn an_old_machine_that_has_served_nothing_does_not_disqualify_its_successor() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);

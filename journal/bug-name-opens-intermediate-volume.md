@@ -11,6 +11,7 @@ recoveries.
 
 **Fix.** Each recovery skips 2^40 log indexes, so a config's epoch history shows how many recoveries led to it. A recovered volume
 is refused if a rival has had at least two more, under the same conditions as for its direct successor. No format changes.
+Once the store returns, it can list B. The name stays refused, and `qvol status` reports the conflict, where it used to call D a leftover.
 
 **Rejected.** Counting the listed volume's successor as an owner: a host that knows only B as that successor would refuse D.
 

@@ -40,7 +40,7 @@ pub enum HostCall {
     /// Returns [`Reply::Host`].
     GetStatus,
     /// Returns [`Reply::Host`], whose configs have no `events` and no `epoch_history`. Those are
-    /// most of the bytes, and a survey of all hosts needs neither.
+    /// most of the bytes, and a survey of all hosts needs neither. A recovered volume keeps its last epoch.
     GetBriefStatus,
     /// Returns [`Reply::Volumes`]: those controlled here that have recent requests, with brief configs.
     ListBusyVolumes,

@@ -2,11 +2,11 @@
 
 import time
 
-from harness.deployment import Deployment
-from harness.verdicts import check_promise, register_case
+from harness.deployment import Deployment, read_store
+from harness.verdicts import check_promise, register_case, require_condition
 
 
-@register_case()
+@register_case(timeout=330)
 def majority_of_first_recovery_returns():
     """After three recoveries without the store, one replica of the newest volume runs."""
     cluster = Deployment(10)
@@ -32,3 +32,14 @@ def majority_of_first_recovery_returns():
     time.sleep(5)
     labels = {it: cluster.try_read_label(it)[:7] for it in (lost_hosts[1][0], survivor)}
     check_promise("write1" not in labels.values(), f"the plain name gave {labels}")
+    cluster.start_etcd()
+    require_condition(
+        lambda: "rivals" in read_store()["catalog/volumes/disk"], 90, "the record"
+    )
+    time.sleep(3)
+    actions = [
+        it["action"]
+        for it in cluster.query_json("status")["problems"]
+        if it["kind"] == "leftover_volume" and volume_id in it["action"]
+    ]
+    check_promise(not actions, f"for the newest volume, status advises {actions}")

@@ -62,7 +62,7 @@ impl VolumeConfig {
 
     /// Whether this volume was recovered from `other`, or may have been in several steps. A config names
     /// only the last step. An `other` that is no recovery itself may instead be a reuse of the name.
-    pub(crate) fn may_descend_from(&self, other: &Self) -> bool {
+    pub fn may_descend_from(&self, other: &Self) -> bool {
         self.recovered_from == Some(other.volume)
             || (other.recovered_from.is_some()
                 && self.count_recoveries() > other.count_recoveries() + 1)

@@ -9,7 +9,7 @@ and 2 of 2 on a0c45fb. It did not show with 3 hosts.
 **Cause,** from reading the code. `contact_all_hosts` runs once for a host count. A lost link is dialed again only in
 turn, after up to 2 s times the host count.
 
-**Suggested fix.** With at most 30 hosts, dial every host without a link again, well within `writer_timeout`. No fix was
-tried.
+**Fix.** The controller also asks through the frontend's [rendezvous hosts](bug-restarted-frontend-is-unreachable.md#over-30-hosts),
+which the frontend dials again as soon as it loses them.
 
-**Test.** `frontend_restarts.idle_writer_after_rolling_restart`, an expected failure.
+**Test.** `frontend_restarts.idle_writer_after_rolling_restart`.

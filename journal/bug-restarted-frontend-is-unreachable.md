@@ -15,5 +15,19 @@ The first scenario now passes 9,600 of 9,600 runs.
 
 **Cost.** A frontend's start dials up to 30 hosts. No format or message changed.
 
-**Not fixed.** In a larger fleet, dialling every host would multiply the handshakes of a restart storm, so nothing changes there. It needs a relayed question, which changes the wire,
-or a frontend that saves its volumes. Neither was tried. The expected failure is `a_restarted_frontend_is_reachable_for_a_controller_among_over_30_hosts`.
+## Over 30 hosts
+
+Dialling every host would multiply the handshakes of a restart storm. So a frontend stays connected to three rendezvous hosts, and a controller that gets no report from
+its writer's frontend asks through them too. Hosts already relayed both messages, so the wire is unchanged. A small cluster keeps the dials at the start, because it can serve with all three down.
+
+A relayed answer can arrive after its clients have reconnected, and would count them as absent. The controller therefore drops one while that frontend reports on another path.
+
+**Tests.** `a_restarted_frontend_is_reachable_for_a_controller_among_over_30_hosts` was an expected failure.
+`a_late_answer_through_a_rendezvous_host_changes_no_record_of_a_reconnected_client` covers the late answer.
+
+**Cost.** Each frontend has three more connections, with one empty message every 2 s on each. While a writer's `qvol attach` is down or has no connection of it, its controller sends three messages a second,
+and may dial three hosts. Guests on a node's own socket cost nothing. No fleet of 600 was run with this change.
+
+**Limit.** With all three hosts down and no direct connection, the guest still counts as silent.
+
+**Rejected,** by reasoning. Saving the volumes needs a writable directory that outlives the frontend. A broadcast at each start costs every host a message for every frontend.

@@ -14,6 +14,7 @@ mod lookup;
 mod name_queries;
 mod overload;
 mod path_faults;
+mod rendezvous;
 mod resolution;
 mod rivals;
 mod shard_calls;

@@ -112,6 +112,9 @@ impl Gateway {
             });
         }
         self.send_heartbeats(&turns);
+        if !self.is_host() {
+            self.send_rendezvous_keepalives(&turns);
+        }
         if round.is_multiple_of(HEARTBEAT_ROUNDS.into()) {
             self.update_shards(true);
             self.shard_calls.remove_abandoned(&self.context);

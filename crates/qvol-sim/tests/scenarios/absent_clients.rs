@@ -70,11 +70,34 @@ fn a_restarted_frontend_is_reachable_for_the_controller_of_its_idle_guest() {
     check_role_after_frontend_restart(12);
 }
 
-/// An expected failure. See `journal/bug-restarted-frontend-is-unreachable.md`.
 #[test]
-#[should_panic(expected = "the rival took the role")]
 fn a_restarted_frontend_is_reachable_for_a_controller_among_over_30_hosts() {
     check_role_after_frontend_restart(31);
+}
+
+#[test]
+fn a_late_answer_through_a_rendezvous_host_changes_no_record_of_a_reconnected_client() {
+    run_scenario(|cluster| {
+        let guest = start_writer(cluster, F, build_local_guest(1, F));
+        let reader = connect_as(cluster, F, build_local_guest(2, F));
+        for client in [guest, reader] {
+            cluster.set_lazy_reconnection(client);
+            cluster.read(client, X);
+        }
+        cluster.run_for(PROMPT);
+        let answers = cluster.intercept(Action::Duplicate, &[F], &[B, C, D, E], |message| {
+            matches!(message, Message::ToController(_, FrontendMessage::AbsentClients(_)))
+        });
+        restart_node(cluster, F, false);
+        cluster.wait_for_match(answers);
+        cluster.write(guest, X);
+        cluster.read(reader, X);
+        cluster.run_for(WRITER_TIMEOUT);
+        let expected_version = cluster.get_config(VOLUME).version;
+        cluster.remove_rules(&[answers]);
+        cluster.run_for(PROMPT);
+        assert_eq!(cluster.get_config(VOLUME).version, expected_version);
+    });
 }
 
 #[test]

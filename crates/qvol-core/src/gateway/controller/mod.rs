@@ -293,6 +293,8 @@ impl Controller {
     ) {
         let (group, attachment) = (self.replication.get_group(), address.attachment);
         match message {
+            FrontendMessage::AbsentClients(_)
+                if self.sessions.is_outdated_relay(context.now, attachment.frontend, from) => {}
             FrontendMessage::AbsentClients(absent) => {
                 let config = group.get_config();
                 let change =

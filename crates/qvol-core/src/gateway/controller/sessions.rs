@@ -8,6 +8,7 @@ use crate::{
     MachineId, Message, NodeId, SessionAddress, SessionStatus, WriterStatus,
     context::Context,
     flow::Exchange,
+    gateway::rendezvous::list_rendezvous_hosts,
     timing::{CONNECTED_TIMEOUT, READER_SETTLE_TIME, STARTUP_GRACE},
 };
 
@@ -28,6 +29,17 @@ fn has_paused_recently(context: &Context, group: &Group, node: NodeId) -> bool {
     let min_delay = followers.iter().filter_map(find_delay).min().unwrap_or_default();
     let delay = followers.iter().find(|it| it.get_member().node == node).and_then(find_delay);
     delay > Some(min_delay + context.settings.failure_timeout / 8)
+}
+
+fn build_message(group: &Group, attachment: AttachmentId, message: ControllerMessage) -> Message {
+    let config = group.get_config();
+    let address = SessionAddress {
+        volume: config.volume,
+        epoch: config.version.epoch,
+        attachment,
+        writer_generation: config.writer_generation,
+    };
+    Message::ToFrontend(address, message)
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -148,6 +160,20 @@ impl Sessions {
         self.list_live_clients(now).any(|(.., it)| it.client.may_be(client))
     }
 
+    /// Returns the next hop of each session of `frontend` that has missed at most one report.
+    fn list_next_hops(&self, now: Duration, frontend: NodeId) -> impl Iterator<Item = NodeId> {
+        let live = self.sessions.iter().filter(move |(attachment, session)| {
+            attachment.frontend == frontend && now < session.heard_at + CONNECTED_TIMEOUT
+        });
+        live.map(|(_, session)| session.next_hop)
+    }
+
+    /// Whether `from` relays for a `frontend` whose reports take another path, and so may have overtaken it.
+    pub fn is_outdated_relay(&self, now: Duration, frontend: NodeId, from: NodeId) -> bool {
+        let next_hops = Vec::from_iter(self.list_next_hops(now, frontend));
+        from != frontend && !next_hops.is_empty() && !next_hops.contains(&from)
+    }
+
     pub fn list_frontends(&self) -> Vec<NodeId> {
         let mut frontends = Vec::from_iter(self.list_open().map(|attachment| attachment.frontend));
         frontends.dedup();
@@ -168,14 +194,7 @@ impl Sessions {
     ) {
         let next_hop =
             self.sessions.get(&attachment).map_or(attachment.frontend, |session| session.next_hop);
-        let config = group.get_config();
-        let address = SessionAddress {
-            volume: config.volume,
-            epoch: config.version.epoch,
-            attachment,
-            writer_generation: config.writer_generation,
-        };
-        context.send(next_hop, Message::ToFrontend(address, message));
+        context.send(next_hop, build_message(group, attachment, message));
     }
 
     /// Tells those who may be waiting for a controller.
@@ -267,6 +286,16 @@ impl Sessions {
         let all_clients: Arc<[ClientId]> = checks.iter().map(|check| check.0.clone()).collect();
         let own_attachment = AttachmentId { frontend: context.id, ..Default::default() };
         targets.insert(context.id, (own_attachment, all_clients.to_vec()));
+        if let Some(frontend) = group.get_config().writer.as_ref().map(|it| it.attachment.frontend)
+            && frontend.is_frontend()
+            && self.list_next_hops(context.now, frontend).next().is_none()
+            && let Some((attachment, clients)) = targets.get(&frontend)
+        {
+            let message = ControllerMessage::CheckClients(clients.as_slice().into());
+            for node in list_rendezvous_hosts(context.directory.get_catalog(), frontend) {
+                context.send(node, build_message(group, *attachment, message.clone()));
+            }
+        }
         for attachment in self.list_open() {
             targets.remove(&attachment.frontend);
             let message = ControllerMessage::CheckClients(all_clients.clone());

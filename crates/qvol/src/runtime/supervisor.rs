@@ -1,6 +1,9 @@
 //! The control thread: signals, systemd's watchdog, certificate reloads, and the admin API.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use qvol_node::Handle;
 use qvol_transport::credentials::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE};
@@ -19,6 +22,9 @@ const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time for `socket-closer`, before systemd kills it too.
 const SOCKET_CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
+/// `systemctl daemon-reload` discards the extension of the stop timeout. systemd then reads notifications
+/// before it runs timers, so one has to arrive during the reload.
+const STOP_EXTENSION_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct Supervisor {
     pub node: Handle,
@@ -80,14 +86,22 @@ fn spawn_shutdown_thread(node: Handle) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn stop_node(node: &Handle) {
-    let extension = STOP_TIMEOUT + SOCKET_CLOSE_TIMEOUT;
+fn extend_stop_timeout(remaining_time: Duration) {
+    let extension = remaining_time + SOCKET_CLOSE_TIMEOUT;
     notify(&[NotifyState::ExtendTimeoutUsec(extension.as_micros() as u32)]);
+}
+
+fn stop_node(node: &Handle) {
+    let start_time = Instant::now();
+    extend_stop_timeout(STOP_TIMEOUT);
     tracing::info!("shutting down");
     node.request_shutdown();
     // systemd's own SIGKILL would also reach `socket-closer`.
     if sd_notify::watchdog_enabled().is_some() {
-        thread::sleep(STOP_TIMEOUT);
+        while let Some(remaining_time) = STOP_TIMEOUT.checked_sub(start_time.elapsed()) {
+            extend_stop_timeout(remaining_time);
+            thread::sleep(STOP_EXTENSION_INTERVAL);
+        }
         _ = process::kill_process(process::getpid(), process::Signal::KILL);
     }
 }

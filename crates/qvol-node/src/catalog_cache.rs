@@ -33,7 +33,9 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 pub fn load_catalog(path: &Path) -> Option<CatalogCopy> {
     let result = fs::read(path).and_then(|bytes| {
         let is_older = [VERSION_2_MAGIC, VERSION_3_MAGIC].iter().any(|it| bytes.starts_with(it));
-        let linked = is_older.then(|| fs::read(path.with_added_extension(LINK_EXTENSION)));
+        // With volumes, the earlier program has accepted the data directory, so its file is newer.
+        let is_erased = is_older && decode_catalog(&bytes).is_none_or(|it| it.volumes.is_empty());
+        let linked = is_erased.then(|| fs::read(path.with_added_extension(LINK_EXTENSION)));
         let bytes = linked.and_then(Result::ok).unwrap_or(bytes);
         decode_catalog(&bytes).ok_or_else(|| io::Error::other("damaged, or of another version"))
     });
@@ -184,17 +186,30 @@ mod tests {
         assert_eq!(load_catalog(&path), Some(build_catalog("second")));
     }
 
+    fn replace_with_version_3(path: &Path, catalog: &CatalogCopy) {
+        let body = postcard::to_stdvec(catalog).unwrap();
+        let bytes = [VERSION_3_MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat();
+        fs::remove_file(path).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+
     #[test]
     fn catalog_outlives_a_save_by_an_earlier_program() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("catalog");
         save_catalog(&path, &build_catalog("first")).unwrap();
         save_catalog(&path, &build_catalog("second")).unwrap();
-        let body = postcard::to_stdvec(&CatalogCopy::default()).unwrap();
-        let bytes = [VERSION_3_MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat();
-        fs::remove_file(&path).unwrap();
-        fs::write(&path, bytes).unwrap();
+        replace_with_version_3(&path, &CatalogCopy::default());
         assert_eq!(load_catalog(&path), Some(build_catalog("second")));
+    }
+
+    #[test]
+    fn later_save_with_volumes_by_an_earlier_program_is_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog");
+        save_catalog(&path, &build_catalog("first")).unwrap();
+        replace_with_version_3(&path, &build_catalog("second"));
+        assert_eq!(load_catalog(&path).unwrap().volumes, build_catalog("second").volumes);
     }
 
     #[test]

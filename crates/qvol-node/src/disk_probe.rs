@@ -1,4 +1,4 @@
-//! Finds the failure of an idle disk, for the status only.
+//! Finds the failure of an idle disk, and a marker's bad sector.
 //!
 //! It never writes: a file system shuts down if it cannot write its journal, so even a write to a
 //! separate file could make a short outage permanent.
@@ -29,6 +29,7 @@ struct AlignedBlock([u8; BLOCK_BYTES as usize]);
 pub(crate) struct DiskProbe {
     sender: SyncSender<DiskId>,
     has_failed: Arc<AtomicBool>,
+    has_bad_sector: Arc<AtomicBool>,
     last_position: Option<DiskPosition>,
     next_probe_time: Duration,
 }
@@ -39,13 +40,17 @@ impl DiskProbe {
         let (sender, receiver) = mpsc::sync_channel(0);
         let has_failed = Arc::new(AtomicBool::new(false));
         let failure_flag = has_failed.clone();
+        let has_bad_sector = Arc::new(AtomicBool::new(false));
+        let bad_sector_flag = has_bad_sector.clone();
         thread::Builder::new().name("disk-probe".into()).spawn(move || {
             for disk in receiver {
                 let paths = list_paths(disk);
                 let Some((path, other_paths)) = paths.split_first() else { continue };
-                let failure = read_block(path).err().filter(|error| {
-                    is_disk_failure(error) && other_paths.iter().all(|it| read_block(it).is_err())
-                });
+                let mut failure = read_block(path).err().filter(is_disk_failure);
+                if failure.is_some() && other_paths.iter().any(|it| read_block(it).is_ok()) {
+                    bad_sector_flag.store(true, Relaxed);
+                    failure = None;
+                }
                 if !failure_flag.swap(failure.is_some(), Relaxed)
                     && let Some(error) = failure
                 {
@@ -53,7 +58,18 @@ impl DiskProbe {
                 }
             }
         })?;
-        Ok(Self { sender, has_failed, last_position: None, next_probe_time: PROBE_INTERVAL })
+        Ok(Self {
+            sender,
+            has_failed,
+            has_bad_sector,
+            last_position: None,
+            next_probe_time: PROBE_INTERVAL,
+        })
+    }
+
+    /// Returns whether a probe since the last call could read another file, but not the first.
+    pub fn take_bad_sector(&self) -> bool {
+        self.has_bad_sector.swap(false, Relaxed)
     }
 
     /// Returns whether the disk has failed, and starts a probe if one is due. While the shard's

@@ -18,6 +18,7 @@ mod marker_files;
 mod options;
 mod shard_actor;
 mod shards;
+mod wal_watch;
 
 pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog};
 pub use handle::{CatalogHandle, Handle};

@@ -147,8 +147,9 @@ impl MarkerWriter {
         !self.has_failed
     }
 
-    pub fn retry_failed_save(&mut self, position: DiskPosition) {
-        if self.has_sync_failed.swap(false, Ordering::Relaxed) || self.has_failed {
+    /// Also saves a marker that `is_unreadable`, which would keep the disk closed after a crash.
+    pub fn retry_failed_save(&mut self, position: DiskPosition, is_unreadable: bool) {
+        if self.has_sync_failed.swap(false, Ordering::Relaxed) || self.has_failed || is_unreadable {
             self.saved = None;
             self.save_marker(DiskMarker { position, is_clean_stop: false });
         }
@@ -216,7 +217,8 @@ struct MarkerFile {
 
 impl MarkerFile {
     fn write_durably(path: PathBuf, bytes: &[u8]) -> io::Result<Self> {
-        if !path.try_exists()? {
+        // An overwrite of an uncached page reads it first, so an unreadable file is replaced.
+        if fs::read(&path).is_err() {
             durable_files::write_atomically(&path, bytes, 0o600)?;
         }
         let handle = OpenOptions::new().write(true).open(&path)?;

@@ -17,6 +17,7 @@ use crate::{
     disk_probe::DiskProbe,
     event_loop::{Actor, Iteration, METRICS_INTERVAL},
     marker_files::MarkerWriter,
+    wal_watch::WalWatch,
 };
 
 /// What a shard's thread shares with the others, apart from messages.
@@ -63,6 +64,7 @@ pub(crate) struct ShardActor<S> {
     marker_probe: Option<(JoinHandle<bool>, Endpoint, Message)>,
     /// Of the data directory, and of the state directory.
     disk_probes: Option<[DiskProbe; 2]>,
+    wal_watch: Option<WalWatch>,
     monitor: Arc<ShardMonitor>,
     /// Called once the gateway has been sent the shard's state.
     on_serving: Option<Box<dyn FnOnce()>>,
@@ -74,6 +76,7 @@ impl<S: Storage> ShardActor<S> {
         shard: Shard<S>,
         marker_writer: Option<MarkerWriter>,
         disk_probes: Option<[DiskProbe; 2]>,
+        wal_watch: Option<WalWatch>,
         monitor: Arc<ShardMonitor>,
         on_serving: Box<dyn FnOnce()>,
     ) -> Self {
@@ -83,6 +86,7 @@ impl<S: Storage> ShardActor<S> {
             marker_writer,
             marker_probe: None,
             disk_probes,
+            wal_watch,
             monitor,
             on_serving,
             next_metrics_time,
@@ -90,10 +94,30 @@ impl<S: Storage> ShardActor<S> {
     }
 
     /// Records the clean stop, and closes the disk. The links must be closed.
-    pub fn finish(self) {
+    pub fn finish(mut self) {
+        // A clean stop would make a copy count as exact, although it was made while the node ran.
+        if self.poll_missing_wal() {
+            return;
+        }
         if let Some((writer, position)) = self.marker_writer.zip(self.shard.get_disk_position()) {
             writer.save_clean_stop(position);
         }
+    }
+
+    fn poll_missing_wal(&mut self) -> bool {
+        self.wal_watch.as_mut().is_some_and(WalWatch::poll_missing)
+    }
+
+    /// Blocks as a hung disk does, so that the shard neither acknowledges a write nor creates a file
+    /// in the former directory. Breaks if a stop is requested meanwhile.
+    fn wait_for_wal(&mut self) -> ControlFlow<()> {
+        while self.poll_missing_wal() {
+            if self.monitor.is_stop_requested() {
+                return ControlFlow::Break(());
+            }
+            std::thread::park_timeout(METRICS_INTERVAL);
+        }
+        ControlFlow::Continue(())
     }
 
     fn handle_message(&mut self, from: Endpoint, message: Message) {
@@ -147,7 +171,9 @@ impl<S: Storage> ShardActor<S> {
         self.shard.set_probe_failure(has_data_disk_failed);
         if let Some(writer) = &mut self.marker_writer {
             if let Some(position) = self.shard.get_disk_position() {
-                writer.retry_failed_save(position);
+                let probes = self.disk_probes.as_ref();
+                let is_unreadable = probes.is_some_and(|[_, state]| state.take_bad_sector());
+                writer.retry_failed_save(position, is_unreadable);
             }
             let state =
                 if has_state_disk_failed { MarkerState::Unwritable } else { writer.get_state() };
@@ -172,11 +198,14 @@ impl<S: Storage> Actor for ShardActor<S> {
         self.shard.set_time(iteration.uptime);
         if iteration.uptime >= self.next_metrics_time {
             self.next_metrics_time = iteration.uptime + METRICS_INTERVAL;
+            self.wait_for_wal()?;
             self.run_periodic_tasks(links, iteration.uptime);
         }
         if let Some((probe, from, message)) = self.marker_probe.take_if(|it| it.0.is_finished())
             && probe.join().unwrap_or(false)
         {
+            // `ok-to-stop` can follow a move before the periodic check does.
+            self.wait_for_wal()?;
             self.shard.handle_message(from, message);
         }
         links.receive(iteration.instant, |event| match event {

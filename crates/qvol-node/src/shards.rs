@@ -22,6 +22,7 @@ use crate::{
     event_loop::EventLoop,
     marker_files::{MarkerWriter, get_marker_path, load_evidence, read_wal_identity},
     shard_actor::{ShardActor, ShardMonitor},
+    wal_watch::WalWatch,
 };
 
 const DISK_TOKEN: Token = Token(0);
@@ -165,9 +166,11 @@ impl ShardLaunch {
         let slot = self.slot;
         self.publish_birth_time();
         let result = loop {
-            match opener.open_storage().and_then(|opened| Ok((opened, self.read_evidence()?))) {
-                Ok(((storage, descriptor), evidence)) => {
-                    break self.build_shard(&event_loop, storage, descriptor, evidence);
+            let opened = opener.open_storage();
+            match opened.and_then(|it| Ok((it, self.open_wal_watch()?, self.read_evidence()?))) {
+                Ok(((storage, descriptor), wal_watch, evidence)) => {
+                    let built = self.build_shard(&event_loop, storage, descriptor, evidence);
+                    break built.map(|built| (built, wal_watch));
                 }
                 Err(DiskOpenError::Refused(error)) => break Err(error),
                 Err(DiskOpenError::Unavailable(error)) => {
@@ -179,7 +182,7 @@ impl ShardLaunch {
                 return;
             }
         };
-        let (shard, marker_writer) = match result {
+        let ((shard, marker_writer), wal_watch) = match result {
             Ok(opened) => opened,
             Err(error) => return on_start(Err(error)),
         };
@@ -189,9 +192,14 @@ impl ShardLaunch {
         };
         let on_serving = Box::new(|| on_start(Ok(())));
         let mut actor =
-            ShardActor::new(shard, marker_writer, disk_probes, self.monitor, on_serving);
+            ShardActor::new(shard, marker_writer, disk_probes, wal_watch, self.monitor, on_serving);
         event_loop.run(&mut actor).expect("epoll_wait fails only on invalid arguments");
         actor.finish();
+    }
+
+    fn open_wal_watch(&self) -> Result<Option<WalWatch>, DiskOpenError> {
+        let result = self.marker.as_ref().map(|marker| WalWatch::open(&marker.wal_path));
+        result.transpose().map_err(|error| DiskOpenError::Unavailable(error.into()))
     }
 
     fn read_evidence(&self) -> Result<DiskEvidence, DiskOpenError> {

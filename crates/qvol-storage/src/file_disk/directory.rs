@@ -11,7 +11,7 @@ use std::{
 
 use qvol_core::BLOCK_SIZE;
 use rustix::{
-    fs::{FallocateFlags, OFlags, fallocate},
+    fs::{AtFlags, FallocateFlags, Mode, OFlags, fallocate, openat, unlinkat},
     process::{Resource, getrlimit},
 };
 
@@ -27,7 +27,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Directory {
     pub path: PathBuf,
-    /// Holds the lock.
+    /// Holds the lock. After a rename or a lazy unmount, `path` may name another directory.
     pub handle: File,
 }
 
@@ -70,13 +70,14 @@ impl Directory {
 
     /// Opens the file `name` for direct I/O.
     pub fn open_file(&self, name: &str, may_create: bool) -> io::Result<File> {
-        File::options()
-            .read(true)
-            .write(true)
-            .create(may_create)
-            .mode(0o600)
-            .custom_flags(OFlags::DIRECT.bits().cast_signed())
-            .open(self.path.join(name))
+        let mut flags = OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
+        flags.set(OFlags::CREATE, may_create);
+        let mode = Mode::RUSR | Mode::WUSR;
+        Ok(rustix::io::retry_on_intr(|| openat(&self.handle, name, flags, mode))?.into())
+    }
+
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        Ok(unlinkat(&self.handle, name, AtFlags::empty())?)
     }
 
     pub fn list_names(&self) -> io::Result<Vec<String>> {

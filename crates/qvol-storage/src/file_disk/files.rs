@@ -326,7 +326,7 @@ impl Files {
 
     fn remove(&self, file: FileId) -> io::Result<()> {
         let open_file = lock(&self.open_files).remove(&file);
-        ignore_missing(fs::remove_file(self.directory.path.join(file.to_string())))?;
+        ignore_missing(self.directory.remove_file(&file.to_string()))?;
         // Free the blocks here: the last reference to the file may be dropped by the event loop.
         open_file.map_or(Ok(()), |open_file| open_file.handle.set_len(0))
     }

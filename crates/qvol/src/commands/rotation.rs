@@ -37,6 +37,7 @@ enum RotationStep {
 
 impl RotationArgs {
     pub fn run(self, config: &Config) -> anyhow::Result<()> {
+        let _lock = lock_ca_directory(config)?;
         let authority = open_authority(config)?;
         let next_step = match self.step {
             RotationStep::Prepare => prepare_rotation(config, &authority)?,
@@ -153,16 +154,28 @@ impl RotationArgs {
     }
 }
 
+/// A step's checks precede its wait, so no other step may run meanwhile.
+fn lock_ca_directory(config: &Config) -> anyhow::Result<Option<fs::File>> {
+    // `open_authority` explains a directory that does not open.
+    let Ok(directory) = fs::File::open(config.get_ca_directory()) else { return Ok(None) };
+    // A file system without locks must not prevent a rotation.
+    ensure!(
+        !matches!(directory.try_lock(), Err(fs::TryLockError::WouldBlock)),
+        "another `qvol cert rotate-ca` is running; wait for it, or interrupt it"
+    );
+    Ok(Some(directory))
+}
+
 fn prepare_rotation(config: &Config, authority: &Authority) -> anyhow::Result<&'static str> {
     let next_directory = get_next_directory(config);
     let next_bundle_path = next_directory.join(CA_CERTIFICATE_FILE);
     let next_key_path = next_directory.join(CA_KEY_FILE);
-    // An interrupted step leaves only one of the two.
-    if !(next_key_path.try_exists()? && next_bundle_path.try_exists()?) {
-        let _ = fs::remove_file(&next_bundle_path);
-        let _ = fs::remove_file(&next_key_path);
-        authority.create_successor(&next_directory)?;
-    }
+    // An earlier `prepare`'s CA may have signed the certificate to withdraw, so it is replaced too.
+    // It stays trusted until `finish`.
+    let previous_successor = open_successor(config).ok().flatten();
+    let _ = fs::remove_file(&next_key_path);
+    let _ = fs::remove_file(&next_bundle_path);
+    previous_successor.as_ref().unwrap_or(authority).create_successor(&next_directory)?;
     let bundle_path = config.get_ca_directory().join(CA_CERTIFICATE_FILE);
     files::write_atomically(&bundle_path, &files::read_text(&next_bundle_path)?, PUBLIC_MODE)?;
     Ok("Then repeat `qvol cert issue` for every client, and run `qvol cert rotate-ca activate`.")

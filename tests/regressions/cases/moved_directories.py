@@ -1,0 +1,72 @@
+"""A data directory is moved, deleted or unmounted while its node runs."""
+
+import shutil
+
+from harness.dev_cluster import DevCluster
+from harness.processes import run_command
+from harness.verdicts import check_promise, register_case, wait_until
+
+
+@register_case("deleted", "replaced_by_copy", "moved_files")
+def wal_leaves_directory(variant):
+    cluster = DevCluster()
+    cluster.create_volume()
+    cluster.write_block("node1", "old")
+    cluster.retry_cli("host ok-to-stop node3")
+
+    def move_directory(name):
+        path = cluster.nodes[name].data_directory
+        new_path = path.with_suffix(".new")
+        if variant == "moved_files":
+            new_path.mkdir()
+            run_command("mv", *path.iterdir(), new_path)
+        else:
+            run_command("cp", "-a", path, new_path)
+            shutil.rmtree(path)
+        if variant == "replaced_by_copy":
+            new_path.rename(path)
+
+    def count_unavailable_disks():
+        return cluster.list_problem_kinds().count("disk_unavailable")
+
+    move_directory("node2")
+    result = cluster.try_cli("host ok-to-stop node3")
+    check_promise(result.returncode != 0, f"ok-to-stop says {result.text!r}")
+    is_reported = wait_until(lambda: count_unavailable_disks() == 1, 15)
+    check_promise(is_reported, f"status lists {cluster.list_problem_kinds()}")
+    move_directory("node3")
+    assert wait_until(lambda: count_unavailable_disks() == 2, 15)
+    outcome = cluster.try_write_block("node1", timeout=2)
+    check_promise(outcome == "timeout", f"without two WALs, a write has {outcome=}")
+
+
+@register_case("rename", "lazy_unmount")
+def path_names_empty_directory(variant):
+    """The nodes create their replicas' files afterwards, and restart on the original directories."""
+    cluster = DevCluster()
+    paths = [node.data_directory for node in cluster.nodes.values()]
+    if variant == "lazy_unmount":
+        cluster.stop_nodes(*cluster.nodes)
+    for path in paths:
+        path.rename(path.with_suffix(".original"))
+        path.mkdir()
+
+    def start_on_originals():
+        for path in paths:
+            run_command("mount", "--bind", path.with_suffix(".original"), path)
+        cluster.start_nodes(*cluster.nodes)
+        cluster.wait_for_hosts()
+
+    if variant == "lazy_unmount":
+        start_on_originals()
+        run_command("umount", "--lazy", *paths)
+    cluster.create_volume()
+    cluster.write_block("node1", index=100_000)
+    # Twice the WAL's size forces a write-back and a checkpoint.
+    cluster.fill_volume("node1", 64)
+    cluster.stop_nodes(*cluster.nodes)
+    start_on_originals()
+    label = cluster.try_read_label("node1", timeout=15, index=100_000)
+    run_command("umount", "--lazy", *paths)
+    check_promise(label == "data", f"after the restart, the block has {label=}")
+    cluster.wait_until_healthy()

@@ -32,3 +32,6 @@ Those four scrapes ask every host, and take 1 s while one is down. A rebuild of 
 
 Reports from voters in doubt were rejected: they may hear no controller while the volume is healthy. The reconciler was
 rejected as the reporter, because it needs the store. A new controller still forgets failed reads.
+
+A lasting loss of that alert was not reproduced on 2a41021. In one run with a volume of 16 MiB, another node exported `qvol_volume_failed_reads` within seconds of the controller's restart,
+with no client's read. A large volume was not tried.

@@ -33,4 +33,4 @@ By reasoning: waiting 30 s for a silent frontend does not cover an idle guest, o
 
 ## Still open
 
-A reader whose node fails before its record is committed is not protected. After a forced delete, a reader beyond the 16 still gets a refused handshake.
+A reader whose node fails before its record is committed is not protected: the expected failure `missing_fences.delete_after_new_readers_node_pauses.immediate`. After a forced delete, a reader beyond the 16 still gets a refused handshake.

@@ -18,7 +18,10 @@ fault can leave a conditional fence. That refuses a post-copy migration to its a
 **Tests.** `unrecorded_targets.destination_is_reset_before_fence`, and the simulator's
 `a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_that_disconnects`.
 
-**Open,** each an expected failure in `unrecorded_targets`.
+**Open.** The destination also writes while its successor's node is stopped for 5 s: the expected failure `missing_fences.reset_destination_writes_beside_stopped_node.before_fence`.
+With the reset after the fence (`.after_fence`), it escaped on 2a41021, and does not on 5bb7e64.
+
+**Also open,** each an expected failure in `unrecorded_targets`.
 
 - `successor_exits_beside_reset_destination`: the fence is conditional. The controller sees the same as in
   `guest_restarts_at_address_of_killed_destination`, where the partition aborts the migration and the write must succeed.

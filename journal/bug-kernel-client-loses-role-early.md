@@ -26,4 +26,5 @@ The successor of a guest that died with its frontend waits up to 3 s on another 
 
 ## Still open
 
-After that timeout the kernel client gets EPERM, and no fence is listed.
+After that timeout the kernel client gets EPERM, and no fence is listed: the expected failure `missing_fences.kernel_client_is_displaced.exited`.
+It uses a socket whose connecting process has exited, in place of the kernel's driver.

@@ -14,6 +14,9 @@ range have started, so that one probe covers them all. The writes of a connectio
 reservation's rank, which excludes a deadlock. By reading, such a connection's large write can still be overtaken while it
 pipelines WRITE_ZEROES itself.
 
+**Not reproduced.** No stall followed from that on 2a41021 or 5bb7e64, so it has no test. 17 runs combined writes of 4 to 32 MiB or discards of 32 to 512 MiB with own zeroes inside or
+outside the range, beside another connection's zeroes of 4 to 512 MiB. The longest wait was 3.4 s, with 200 own requests queued.
+
 **Test.** `repeated_reservations.large_request_beside_repeated_zeroes` fails without the fix. `reservations.rs` has a
 randomized test for deadlocks.
 

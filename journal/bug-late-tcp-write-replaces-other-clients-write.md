@@ -42,4 +42,4 @@ on Unix sockets that cannot reconnect.
 
 ## Still open
 
-A proxy hides the close of a client without an ID: see `bug-identities-that-the-server-cannot-separate.md`.
+A proxy hides the close of a client without an ID (the expected failure `late_writes.resend_without_id.proxy`): see `bug-identities-that-the-server-cannot-separate.md`.

@@ -27,3 +27,6 @@ A tool that has a guest's options open when the guest exits holds the role until
 ## Still open
 
 A target whose node has not reported for 0.75 s, or not yet to a new controller, does not get the role.
+
+That was not reproduced on 2a41021, where `find_migration_target` also considers the recorded readers. The target's node was paused for 2.5 s around the source's exit, once with a restart of the
+source's node. Both times a rival got EPERM, and the guest wrote. A target without a record was not tried.

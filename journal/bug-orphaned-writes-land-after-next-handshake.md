@@ -29,3 +29,6 @@ Up to 4 MiB of orphans stay in memory while their volume has no majority.
 ## Still open
 
 By reading: a write of a dead frontend that is still unread in the socket of a paused controller can be admitted after its successor has reported.
+
+That was not reproduced on 2a41021, so it has no test. In 60 rounds, `qvol attach` was killed and restarted after a write of 4 KiB or 8 MiB, while the controller was paused.
+Half of them had a `failure_timeout` of 3 s. No block changed after the next connection's write and read.

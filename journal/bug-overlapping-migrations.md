@@ -15,5 +15,4 @@ but C overwrote B's block in `second_tcp_guest_displaces_idle_destination` and, 
 For the second case, removing C's fence once B has written after A's exit would also let C overwrite B's data, and was not tried.
 The third case needs a fresh look at the socket for each answer.
 
-The same test found that a fence from before wire version 4 lacks `is_unseen`, so a destination that is connected during the upgrade inherits a conditional fence from a host that rebooted earlier.
-The old config does not tell when that was. CHANGELOG.md says to finish migrations first. It has no case, because it needs a0c45fb, which CI does not build.
+The same test found [a fault in the upgrade](bug-upgrade-fences-destination.md).

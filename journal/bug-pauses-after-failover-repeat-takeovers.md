@@ -10,7 +10,7 @@
 The comparison keeps a successor's own pauses, which delay all reports, from holding the controller on it.
 
 **Still open.** A preferred node that has no replica sends no reports, and a pause of over 3 s gives no sample. Only the doubling wait limits those takeovers, and those of pauses 5.5 s apart.
-An independent model-run test counted 7 in 60 s for each pattern: the expected failures of `pause_patterns`. No fix was tried.
+An independent model-run test counted 7 in 60 s for each pattern: the expected failures of `pause_patterns.takeovers_during_pauses`. No fix was tried.
 
 **Tests.** Both variants of `abrupt_pauses.pauses_after_a_takeover`, and the scenario `controller_returns_to_a_pausing_host_once_its_pauses_end`.
 

@@ -36,7 +36,7 @@ its name.
 One case has no fix, and an attempt to refute that failed. Let the store and every host that knows the successor be
 unreachable, and the old members never have heard of it. Their state and their inputs then equal those after a plain outage,
 in which they must serve. Letting the deletion wait for a majority, or leasing names from the store, would each give up a
-promise. An export with the volume's id is safe.
+promise. An export with the volume's id is safe. The expected failure is `names.plain_name_without_any_witness`.
 
 Answering a search for the name from every catalog was rejected: after a power loss, each volume would draw an answer and a
 dial from every host.

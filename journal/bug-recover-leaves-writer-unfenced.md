@@ -35,4 +35,5 @@ next handshake or claim, and only once, so that `unfence` lasts. The tests are `
 ## Left open
 
 Nothing records a writer that only the lost replicas knew, once its frontend has restarted or has had no use of the volume for a minute. The plan says
-so. A guest with the printed options cannot reach the new id.
+so. A guest with the printed options cannot reach the new id. With `NAME@ID`, the old writer overwrites the block of a successor that has disconnected: the expected failure
+`missing_fences.recover_after_writers_frontend_restarts`.

@@ -20,13 +20,13 @@ from harness.verdicts import (
 INCOMING = ("-incoming", "defer")
 
 
-def start_cluster(node_count=4):
+def start_cluster(node_count=4, program="QVOL"):
     """A TCP client of nodeN has the source address 127.88.0.N."""
     settings = {}
     for number in range(1, node_count + 1):
         run_command("ip", "address", "add", f"127.88.0.{number}/32", "dev", "lo")
         settings[f"node{number}.nbd_listen"] = f"127.88.0.{number}:10809"
-    cluster = DevCluster(node_count, settings)
+    cluster = DevCluster(node_count, settings, program=program)
     cluster.create_volume()
     return cluster
 

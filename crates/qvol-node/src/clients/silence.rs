@@ -18,10 +18,10 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(3);
 /// The kernel closes a connection after this many unanswered window probes (`tcp_retries2`).
 const MAX_WINDOW_PROBE_COUNT: u8 = 15;
-/// Puts the last window probe after the end of an outage of [`CLOSE_TIMEOUT`].
+/// From the client's last packet to the last window probe. The close follows after
+/// [`MIN_PROBE_INTERVAL`], which leaves 0.3 s of [`CLOSE_TIMEOUT`] for late kernel timers.
+const LAST_PROBE_DELAY: Duration = Duration::from_millis(28_700);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
-/// Replaces [`CLOSE_TIMEOUT`] while the window is closed, so that the last window probe is sent.
-const PAUSED_CLOSE_TIMEOUT: Duration = Duration::from_secs(36);
 /// For the first [`SILENT_WINDOW_PROBE_COUNT`] window probes. It is the shortest that Linux allows.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// At 10% packet loss, fewer unanswered window probes in a row are common.
@@ -42,10 +42,12 @@ pub fn enable_keepalive(socket: &impl AsFd) -> io::Result<()> {
 #[derive(Default)]
 pub struct SilenceMonitor {
     is_silent: bool,
-    /// The client reads nothing, and its kernel has not left probes unanswered for [`PAUSED_CLOSE_TIMEOUT`].
+    /// The client reads nothing, and its kernel has not left probes unanswered for [`CLOSE_TIMEOUT`].
     is_paused: bool,
     /// Set instead of [`MAX_RETRANSMIT_INTERVAL`] while the window is closed, which needs Linux 6.15.
     probe_interval: Option<Duration>,
+    /// The unanswered probes at the last check.
+    probe_count: u8,
     next_check_time: Duration,
 }
 
@@ -59,6 +61,22 @@ impl SilenceMonitor {
         std::mem::take(&mut self.is_silent)
     }
 
+    /// Returns the interval after the next window probe, whose own timer is already running.
+    fn compute_probe_interval(&self, probe_count: u8, quiet_time: Duration) -> Duration {
+        if !(SILENT_WINDOW_PROBE_COUNT..MAX_WINDOW_PROBE_COUNT - 1).contains(&probe_count) {
+            return MIN_PROBE_INTERVAL;
+        }
+        let current_interval = self.probe_interval.unwrap_or(MAX_RETRANSMIT_INTERVAL);
+        if probe_count == self.probe_count {
+            return current_interval;
+        }
+        // The short intervals come last, because the kernel's timers are more exact for them.
+        let later_count = u32::from(MAX_WINDOW_PROBE_COUNT - 2 - probe_count);
+        LAST_PROBE_DELAY
+            .saturating_sub(quiet_time + current_interval + MIN_PROBE_INTERVAL * later_count)
+            .clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
+    }
+
     /// Returns whether the client is silent, if that has changed. It is silent once its kernel has
     /// sent nothing for `timeout`, though it was asked to.
     pub fn check(&mut self, socket: impl AsFd, timeout: Duration, now: Duration) -> Option<bool> {
@@ -70,10 +88,8 @@ impl SilenceMonitor {
         let quiet_time =
             Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
         let is_window_closed = info.tcpi_backoff > 0 && info.tcpi_retransmits == 0;
-        // The interval starts at the next probe. After the last probe, it only delays the close.
-        let needs_max_interval =
-            (SILENT_WINDOW_PROBE_COUNT..MAX_WINDOW_PROBE_COUNT - 1).contains(&info.tcpi_probes);
-        let interval = if needs_max_interval { MAX_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL };
+        let interval = self.compute_probe_interval(info.tcpi_probes, quiet_time);
+        self.probe_count = info.tcpi_probes;
         let interval = is_window_closed.then_some(interval);
         if self.probe_interval != interval
             && limit_retransmit_interval(&socket, interval.unwrap_or(MAX_RETRANSMIT_INTERVAL))
@@ -89,7 +105,7 @@ impl SilenceMonitor {
         // Before Linux 6.15 the next of those may be minutes away.
         let is_silent = quiet_time >= timeout && (is_unanswered || quiet_time >= CLOSE_TIMEOUT);
         // The user timeout counts from the first window probe, even if the client has answered it.
-        let is_paused = is_window_closed && (!is_unanswered || quiet_time < PAUSED_CLOSE_TIMEOUT);
+        let is_paused = is_window_closed && (!is_unanswered || quiet_time < CLOSE_TIMEOUT);
         if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
             let timeout_millis = if is_paused { 0 } else { CLOSE_TIMEOUT.as_millis() as u32 };
             sockopt::set_tcp_user_timeout(&socket, timeout_millis).ok();

@@ -22,7 +22,7 @@ enum Access {
     /// Writes wait for the role.
     Claim,
     Write,
-    /// At or below the floor: a write may be a delayed one, and closes the connection.
+    /// At or below the floor. A request that would claim the role may be a delayed one, and closes the connection.
     Superseded,
     /// [`Event::Close`] was emitted.
     Closing,
@@ -370,16 +370,17 @@ impl Connections {
     ) -> Result<Option<u64>, IoError> {
         let is_write = request.is_write();
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(None) };
+        // QEMU reads sector 0 while it starts, which can be seconds after its handshake.
+        let is_guest_read = !is_write && !matches!(request, IoRequest::Read { offset: 0, .. });
+        let needs_claim = is_write || (is_guest_read && connection.is_appointed);
         match connection.access {
             Access::Refused(error) => return Err(error),
             Access::ReadOnly if is_write => return Err(IoError::NotWriter),
-            Access::Superseded if is_write => connection.close(context, queue, id),
+            Access::Superseded if needs_claim => connection.close(context, queue, id),
             _ => self.is_changed |= is_write && !connection.may_write(),
         }
         connection.has_sent_write |= is_write;
-        // QEMU reads sector 0 while it starts, which can be seconds after its handshake.
-        let may_be_startup_read = matches!(request, IoRequest::Read { offset: 0, .. });
-        connection.has_guest_arrived |= !is_write && !may_be_startup_read;
+        connection.has_guest_arrived |= is_guest_read;
         self.is_changed |= connection.is_appointed && connection.has_guest_arrived;
         if !is_write && !std::mem::replace(&mut connection.has_read, true) {
             connection.needs_record |= connection.client.has_id();

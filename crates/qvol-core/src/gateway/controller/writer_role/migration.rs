@@ -4,7 +4,7 @@
 //! connected. Where the writer's own migration gives the same evidence without a further fault, the
 //! inherited fence has an [`Exemption`].
 
-use super::{RoleChange, Successor, is_observable};
+use super::{DepartedClients, RoleChange, Successor, is_observable};
 use crate::{
     AttachmentId, Claim, ClientId, ConnectionNumber, Epoch, Exemption, Fence, FenceKind,
     MAX_COUNTER, MAX_FENCE_COUNT, MachineId, Origin, Reader, VolumeConfig, context::Context,
@@ -16,6 +16,7 @@ pub(super) fn find_migration_target<'a>(
     config: &'a VolumeConfig,
     draft: &VolumeConfig,
     sessions: &'a Sessions,
+    departed_clients: &DepartedClients,
     has_disconnected: bool,
 ) -> Option<Successor<'a>> {
     let is_lifted = |fence: &Fence| has_disconnected && fence.exemption != Exemption::None;
@@ -28,7 +29,9 @@ pub(super) fn find_migration_target<'a>(
             .clients
             .iter()
             .filter(|it| it.last_connection.is_some() && !it.was_refused && !it.is_silent);
-        waiting.filter(|it| is_target(&it.client)).map(move |it| (attachment, report.machine, it))
+        waiting
+            .filter(|it| is_target(&it.client) && !departed_clients.contains(it))
+            .map(move |it| (attachment, report.machine, it))
     });
     let is_incoming = |client: &ClientId| client.get_origin() == Origin::Migration;
     let connected = targets

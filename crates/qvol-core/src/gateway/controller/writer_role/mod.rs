@@ -3,6 +3,7 @@
 //! Timers only decide when a writer is displaced. Fences and connection numbers make that safe at any time.
 
 mod arrivals;
+mod departed_clients;
 mod lost_targets;
 mod migration;
 mod numbering;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use self::{
     arrivals::Arrivals,
+    departed_clients::DepartedClients,
     lost_targets::{LostTargets, RETENTION_TIME},
     migration::{
         fence_claimant, fence_early_targets, fence_lost_targets, find_exemption,
@@ -87,6 +89,7 @@ pub(super) struct WriterRole {
     pub numbering: Numbering,
     pub presence: Presence,
     pub arrivals: Arrivals,
+    departed_clients: DepartedClients,
     lost_targets: LostTargets,
     /// The only frontend whose claims are granted, and until when.
     reservation: Option<(NodeId, Duration)>,
@@ -102,6 +105,7 @@ impl WriterRole {
             numbering: Numbering::new(epoch),
             presence: Presence::new(now, None),
             arrivals: Arrivals::default(),
+            departed_clients: DepartedClients::default(),
             lost_targets: LostTargets::default(),
             reservation: None,
             check_backoff: Backoff::default(),
@@ -168,6 +172,9 @@ impl WriterRole {
         let mut is_changed = false;
         for departure in &report.departures {
             is_changed |= self.apply_departure(&mut change.draft, attachment, departure);
+        }
+        if is_changed {
+            self.departed_clients.record_departures(sessions, attachment, &report.departures);
         }
         self.follow_migration(context, config, &mut change.draft, sessions, &report.departures);
         let has_left = |client: &ClientId| {
@@ -567,8 +574,13 @@ impl WriterRole {
         });
         if config.has_writer()
             && !draft.has_writer()
-            && let Some(target) =
-                find_migration_target(config, draft, sessions, !departures.is_empty())
+            && let Some(target) = find_migration_target(
+                config,
+                draft,
+                sessions,
+                &self.departed_clients,
+                !departures.is_empty(),
+            )
         {
             self.reset_for_new_writer(context.now, None);
             self.appoint_client(config, draft, target, true);

@@ -8,6 +8,7 @@
 
 **Fix.** A merged patch of only zeroes stays a patch, and gets the space check of its parts. If it needs an entry, the controller builds the same one as before, without a read.
 
-**Left, by reading.** A discard that merges with a concurrent write of data to the same block shares that write's ENOSPC.
+**Limit.** A discard that merges with a concurrent write of data to the same block shares that write's ENOSPC.
+That is open: the expected failure `redundant_discards.discard_merges_with_refused_write`. 38 and 39 of 40 discards failed in two runs.
 
 **Tests.** `redundant_discards.adjacent_discards_of_holes` and `merged_patches_of_zeroes_stay_zeroing` fail without the fix.

@@ -16,5 +16,6 @@ Dropping only its replies was not enough: write-back then created files in the f
 
 **Limits.** A copy lacks the writes between its start and the check, so moving a majority's directories at once under running nodes still loses those.
 The replicas are then in doubt. A node does not notice `cp -a`, but the original then keeps every write.
+The loss is open: in the expected failure `moved_directories.majority_moves_under_running_nodes`, the volume blocks, and `recover` serves the old data.
 
 **Cost.** One `fstatat` every 0.1 s. The replicas of a deleted directory are no longer a source for a rebuild.

@@ -11,3 +11,4 @@
 **Test.** `marker_probes.crash_after_unreadable_marker` fails without the fix.
 
 **Limit.** A crash before the next probe, which runs every 10 s, still leaves the disk closed.
+That is open: the expected failure `marker_probes.marker_becomes_unreadable_before_probe`.

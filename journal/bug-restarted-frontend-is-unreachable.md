@@ -29,5 +29,6 @@ A relayed answer can arrive after its clients have reconnected, and would count 
 and may dial three hosts. Guests on a node's own socket cost nothing. No fleet of 600 was run with this change.
 
 **Limit.** With all three hosts down and no direct connection, the guest still counts as silent.
+That is open: the expected failure `frontend_restarts.idle_writer_without_rendezvous_hosts`. A rival fenced the guest in 2 of 2 runs, and not in one with a rendezvous host up.
 
 **Rejected,** by reasoning. Saving the volumes needs a writable directory that outlives the frontend. A broadcast at each start costs every host a message for every frontend.

@@ -9,6 +9,6 @@
 **Fix.** The upgrade uses `systemctl kill qvol`, which has no timeout. In one run with 63c5d30, the node stopped cleanly after 1.0 s, and systemd restarted it. No case covers that, because the systemd harness cannot start 0.1.0.
 
 **The reload.** A stopping node repeats the extension every 5 ms, with the same deadline. systemd reads notifications at a higher priority than timers, so one that arrives during the reload
-takes effect before the expired timer. A node that gets no CPU for the whole reload can still be killed. The test is `systemd_stops.daemon_reload_during_stop`.
+takes effect before the expired timer. A node that gets no CPU for the whole reload can still be killed, which is open and has no test. The test is `systemd_stops.daemon_reload_during_stop`.
 
 **Rejected.** A longer timeout [stalls guests beside a hung disk](bug-hung-disk-stalls-restart-under-systemd.md), which is worse.

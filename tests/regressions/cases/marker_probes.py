@@ -56,3 +56,24 @@ def crash_after_unreadable_marker(variant):
         lambda: cluster.try_cli("volume create disk --size 1GiB").returncode == 0, 20
     )
     check_promise(is_created, f"node3 logs {read_log('node3')[-200:]}")
+
+
+@register_case()
+def marker_becomes_unreadable_before_probe():
+    """The node has crashed before a probe could find the bad sector."""
+    disk = LoopDisk(**VOLATILE_DISK)
+    cluster = DevCluster(3, {"node3.state_directory": str(disk.mount_point)})
+    cluster.kill_nodes("node3")
+    path = next(disk.mount_point.rglob("*.marker"))
+    run_command("sync", path)
+    disk.add_bad_sectors(path, 0, 512)
+    run_command("dd", f"if={path}", "iflag=nocache", "count=0")
+    cluster.start_nodes("node3", wait=False)
+    is_created = wait_until(
+        lambda: (
+            cluster.try_cli("volume create disk --size 1GiB", timeout=10).returncode
+            == 0
+        ),
+        10,
+    )
+    check_promise(is_created, f"node3 logs {read_log('node3')[-200:]}")

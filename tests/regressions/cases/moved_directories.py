@@ -1,8 +1,11 @@
 """A data directory is moved, deleted or unmounted while its node runs."""
 
 import shutil
+import time
 
+from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
+from harness.nbd_client import WRITE
 from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, wait_until
 
@@ -70,3 +73,43 @@ def path_names_empty_directory(variant):
     run_command("umount", "--lazy", *paths)
     check_promise(label == "data", f"after the restart, the block has {label=}")
     cluster.wait_until_healthy()
+
+
+@register_case()
+def majority_moves_under_running_nodes():
+    """As in `mv` to another file system, a write is acknowledged between the copy and the deletion."""
+    cluster = DevCluster()
+    cluster.create_volume()
+    cluster.write_block("node1", "old")
+    paths = [node.data_directory for node in cluster.nodes.values()]
+    for path in paths:
+        run_command("cp", "-a", path, path.with_suffix(".new"))
+    cluster.write_block("node1", "new")
+    for path in paths:
+        run_command("rm", "-rf", path, check=False)
+    cluster.kill_nodes(*cluster.nodes)
+    for path in paths:
+        shutil.rmtree(path, ignore_errors=True)
+        path.with_suffix(".new").rename(path)
+    cluster.start_nodes(*cluster.nodes)
+    labels = [cluster.try_read_label("node1", timeout=5)]
+    if labels == ["timeout"]:
+        cluster.retry_cli("volume recover disk --from node1 --yes")
+        labels.append(cluster.try_read_label("node1"))
+    check_promise(labels[-1] == "new", f"the block written as 'new' has {labels=}")
+
+
+@register_case()
+def capacity_of_renamed_directory():
+    """A client writes 192 MiB to disks with a `capacity` of 64 MiB."""
+    cluster = DevCluster(3, {"wal_size": "8MiB", "capacity": "64MiB"})
+    cluster.create_volume()
+    for node in cluster.nodes.values():
+        node.data_directory.rename(node.data_directory.with_suffix(".original"))
+        node.data_directory.mkdir()
+    client = cluster.connect_client(timeout=60)
+    for index in range(192):
+        if (outcome := client.try_request(WRITE, index * MIB, b"w" * MIB)) != "done":
+            break
+        time.sleep(0.02)
+    check_promise(outcome == "ENOSPC", f"the write at {index} MiB has {outcome=}")

@@ -6,7 +6,7 @@ import statistics
 import time
 
 from harness.blocks import BLOCK_SIZE, GIB, MIB
-from harness.nbd_client import READ, TRIM
+from harness.nbd_client import READ, TRIM, WRITE
 from harness.verdicts import check_promise, register_case
 
 from .discard_space_checks import SECTOR_SIZE, fill_member, start_cluster
@@ -46,3 +46,21 @@ def latency_of_discards_of_holes():
         discard_seconds < 3 * read_seconds + 0.02,
         f"the medians are {read_seconds=:.4f} and {discard_seconds=:.4f}",
     )
+
+
+@register_case()
+def discard_merges_with_refused_write():
+    """On full hosts, each write to a hole precedes a discard of another sector of its block."""
+    cluster, client = start_cluster(["node1", "node2", "node3"])
+    fill_member(cluster, client)
+    requests = []
+    for offset in range(2 * GIB, 2 * GIB + 20 * MIB, MIB):
+        discard = (TRIM, offset + SECTOR_SIZE, SECTOR_SIZE)
+        client.complete_requests([discard])
+        requests += [discard, (WRITE, offset, b"w" * SECTOR_SIZE), discard]
+    counts = collections.Counter(
+        errno.errorcode.get(reply.errno, "done")
+        for request, reply in zip(requests, client.run_requests(requests))
+        if request[0] == TRIM
+    )
+    check_promise(set(counts) == {"done"}, f"40 discards of holes gave {counts}")

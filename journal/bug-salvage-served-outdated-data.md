@@ -28,4 +28,4 @@ They give EIO until they are written: the case's `flipped` variant. Doubt would 
 **Tests that showed nothing.** While the source repeats the reads of its unreadable page, the other voter answers the guest. And a page that was rewritten after the recovery is no longer salvaged.
 
 **Cost.** An outdated page in a range that waits to be examined for unused blocks loses its current blocks too.
-By reading, a range that can never be punched now holds up its replica's later ranges, and each failed attempt can make a running write-back start over once.
+The pause had [two faults of its own](bug-paused-punches.md). By reading, each failed attempt can make a running write-back start over once.

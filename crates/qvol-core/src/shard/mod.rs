@@ -346,7 +346,9 @@ impl<S: Storage> ReplicaSet<S> {
             }
             Some(QueryOwner::Comparison { node, address, token, first_block, complete_index }) => {
                 let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
-                if self.replicas.get(&address.replica).is_some_and(Replica::is_intact) {
+                // A replica in doubt must not claim to be complete.
+                let is_valid = |replica: &Replica| replica.is_intact() || complete_index == 0;
+                if self.replicas.get(&address.replica).is_some_and(is_valid) {
                     let versions = VersionList::new(first_block..next_block, complete_index, &runs);
                     let reply = ReplicaReply::Versions { token, versions };
                     context.send(node, Message::FromReplica(address, reply));

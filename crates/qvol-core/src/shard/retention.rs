@@ -50,8 +50,9 @@ impl Replica {
         }
     }
 
-    /// Refuses everything but [`ReplicaRequest::ReadRetained`], and changes nothing. Each block that
-    /// the replica still has is committed, with its version and checksum, whatever else it has lost.
+    /// Refuses everything but [`ReplicaRequest::ReadRetained`] and [`ReplicaRequest::ListVersions`],
+    /// and changes nothing. Each block that the replica still has is committed, with its version and
+    /// checksum, whatever else it has lost.
     pub fn handle_request_in_doubt(
         &self,
         context: &mut Context,
@@ -60,6 +61,15 @@ impl Replica {
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {
+        // A resync compares unconfirmed blocks with this copy. A difference only starts a repair,
+        // whose `ReadRetained` checks the history.
+        if let ReplicaRequest::ListVersions { token, blocks } = &request
+            && self.record.condition != ReplicaCondition::Diverged
+            && disk.storage.get_progress(self.id).is_some()
+        {
+            self.start_version_query(context, disk, node, address, *token, blocks.clone());
+            return None;
+        }
         let ReplicaRequest::ReadRetained { token, blocks, config, commit_index } = request else {
             return Some(ReplicaReply::Lost);
         };

@@ -211,7 +211,8 @@ impl Replica {
         blocks: Range<u64>,
     ) {
         if is_valid_range(&blocks) {
-            let (first_block, complete_index) = (blocks.start, disk.get_indexes(self.id).1);
+            let first_block = blocks.start;
+            let complete_index = if self.is_intact() { disk.get_indexes(self.id).1 } else { 0 };
             let owner =
                 QueryOwner::Comparison { node, address, token, first_block, complete_index };
             // The read queue charges a query its `max_bytes`.
@@ -316,10 +317,13 @@ impl Scrubber {
             false => context.settings.scrub_rate,
         };
         self.budget.charge(bytes.max(BLOCK_BYTES), rate.as_u64());
-        let corrupt_count =
+        let corrupt_count: u64 =
             runs.iter().filter(|run| run.is_corrupt()).map(|run| run.block_count).sum();
         let Some(peer) = peer else {
-            return self.finish_chunk(context.now, job, next_block, corrupt_count);
+            // A verification releases a lost replica, which the repair of unconfirmed blocks reads.
+            let unconfirmed = runs.iter().filter(|run| job.is_verification && run.is_unconfirmed());
+            let defect_count = corrupt_count + unconfirmed.map(|run| run.block_count).sum::<u64>();
+            return self.finish_chunk(context.now, job, next_block, defect_count);
         };
         let (token, blocks) = (context.allocate_token(), job.blocks.start..next_block);
         let versions = VersionList::new(blocks.clone(), complete_index, &runs);

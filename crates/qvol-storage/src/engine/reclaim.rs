@@ -22,16 +22,29 @@ use crate::{
 const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keeps a punch that fails from being repeated in a busy loop.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The longest pause of a replica whose failures count as permanent. A full disk has no checkpoints.
+const RESUME_INTERVAL: Duration = Duration::from_secs(5);
 /// Below this many reserves of free space, a guest's `ENOSPC` is a greater risk than its latency.
 const MIN_PACED_RESERVE_COUNT: u64 = 4;
 /// For each step. A hole takes about as long as any short range.
 const MAX_HOLE_COUNT: usize = 32;
+/// A replica's range lists in the order of their punches: the side, and whether the ranges are holes.
+const RANGE_LISTS: [(Side, bool); 4] =
+    [(Side::A, false), (Side::B, false), (Side::A, true), (Side::B, true)];
+
+/// Where a replica's next punch starts. Only a failure moves it, so that one range blocks no other.
+#[derive(Clone, Copy, Default)]
+struct PunchCursor {
+    list_index: usize,
+    first_blocks: [u64; RANGE_LISTS.len()],
+}
 
 struct RunningPunch {
     replica: ReplicaId,
     side: Side,
     byte_ranges: Vec<Range<u64>>,
     is_hole: bool,
+    cursor_after_failure: PunchCursor,
 }
 
 #[derive(Default)]
@@ -46,8 +59,11 @@ pub struct Reclaimer {
     last_replica: ReplicaId,
     is_removal_next: bool,
     retry_time: Duration,
-    /// A replica whose failures count as permanent is left out of `replicas` until the next checkpoint.
+    /// A replica whose failures count as permanent is left out of `replicas` until the next checkpoint,
+    /// or until `resume_time`.
     punch_failures: BTreeMap<ReplicaId, FailureStreak>,
+    resume_time: Duration,
+    punch_cursors: BTreeMap<ReplicaId, PunchCursor>,
     /// A failed punch has made the write-back start over, and another must not do that again.
     is_waiting_for_checkpoint: bool,
     /// Punches may be deferred until this time.
@@ -82,6 +98,11 @@ impl Reclaimer {
         })
     }
 
+    fn resume_paused_replicas(&mut self, now: Duration) {
+        self.replicas.extend(self.punch_failures.keys());
+        self.resume_time = now + RESUME_INTERVAL;
+    }
+
     fn choose_replica(&mut self) -> Option<ReplicaId> {
         let mut later = self.replicas.range(self.last_replica..);
         self.last_replica =
@@ -95,7 +116,7 @@ impl<D: Disk> Engine<D> {
     pub(super) fn resume_reclaim(&mut self) {
         self.reclaimer.is_waiting_for_checkpoint = false;
         self.space.is_exhausted = false;
-        self.reclaimer.replicas.extend(self.reclaimer.punch_failures.keys());
+        self.reclaimer.resume_paused_replicas(self.now);
         let replicas = self.reclaimer.replicas.iter().filter_map(|&id| self.state.get_replica(id));
         let ranges = replicas
             .flat_map(|replica| replica.unused_blocks.iter().chain([&replica.unexamined_blocks]))
@@ -122,6 +143,9 @@ impl<D: Disk> Engine<D> {
     }
 
     pub(super) fn advance_reclaim(&mut self) {
+        if self.now >= self.reclaimer.resume_time {
+            self.reclaimer.resume_paused_replicas(self.now);
+        }
         let pacing = self.choose_pacing();
         let reclaimer = &self.reclaimer;
         // Punches slow a stream of large writes, which may also reuse the blocks. And the write-back's
@@ -172,15 +196,17 @@ impl<D: Disk> Engine<D> {
     fn start_punch(&mut self, step: FreeStep) -> bool {
         while let Some(id) = self.reclaimer.choose_replica() {
             let replica = self.state.get_replica(id);
-            let find_side = |sets: &[RangeSet<u64>; 2]| {
-                Side::BOTH.into_iter().find(|side| !sets[*side as usize].is_empty())
-            };
-            let next = replica.and_then(|replica| {
-                let is_hole = find_side(&replica.unused_blocks).is_none();
-                let sets = if is_hole { &replica.discarded_holes } else { &replica.unused_blocks };
-                find_side(sets).map(|side| (side, &sets[side as usize], is_hole))
+            let mut cursor = self.reclaimer.punch_cursors.get(&id).copied().unwrap_or_default();
+            let next = (0..RANGE_LISTS.len()).find_map(|offset| {
+                let list_index = (cursor.list_index + offset) % RANGE_LISTS.len();
+                let (side, is_hole) = RANGE_LISTS[list_index];
+                let sets =
+                    if is_hole { &replica?.discarded_holes } else { &replica?.unused_blocks };
+                let unused = &sets[side as usize];
+                Some((list_index, unused, unused.last()?.end))
             });
-            let Some((side, unused, is_hole)) = next else {
+            let Some((list_index, unused, end_block)) = next else {
+                self.reclaimer.punch_cursors.remove(&id);
                 self.reclaimer.replicas.remove(&id);
                 self.reclaimer.punch_failures.remove(&id);
                 if replica.is_some_and(|replica| replica.has_blocks_to_examine()) {
@@ -188,13 +214,25 @@ impl<D: Disk> Engine<D> {
                 }
                 continue;
             };
-            let ranges = unused.iter().map(|it| it.start * BLOCK_BYTES..it.end * BLOCK_BYTES);
+            let (side, is_hole) = RANGE_LISTS[list_index];
+            let first_block =
+                Some(cursor.first_blocks[list_index]).filter(|it| *it < end_block).unwrap_or(0);
+            let ranges = unused
+                .overlapping(first_block..end_block)
+                .map(|it| it.start.max(first_block) * BLOCK_BYTES..it.end * BLOCK_BYTES);
             let ranges = match is_hole {
                 true => ranges.take(MAX_HOLE_COUNT).collect(),
                 false => step.take_ranges(ranges),
             };
-            self.reclaimer.running_punch =
-                Some(RunningPunch { replica: id, side, byte_ranges: ranges.clone(), is_hole });
+            cursor.list_index = list_index + 1;
+            cursor.first_blocks[list_index] = ranges.first().map_or(0, |it| it.end / BLOCK_BYTES);
+            self.reclaimer.running_punch = Some(RunningPunch {
+                replica: id,
+                side,
+                byte_ranges: ranges.clone(),
+                is_hole,
+                cursor_after_failure: cursor,
+            });
             self.reclaimer.is_removal_next = true;
             self.io
                 .start(Purpose::Punch, Request::Punch { file: FileId::Blocks(id, side), ranges });
@@ -211,12 +249,11 @@ impl<D: Disk> Engine<D> {
                 false
             }
             Err(DiskError::NoSpace | DiskError::Exhausted(_)) => false,
-            Err(_) => self
-                .reclaimer
-                .punch_failures
-                .entry(punch.replica)
-                .or_default()
-                .record_failure(self.now),
+            Err(_) => {
+                self.reclaimer.punch_cursors.insert(punch.replica, punch.cursor_after_failure);
+                let streak = self.reclaimer.punch_failures.entry(punch.replica).or_default();
+                streak.record_failure(self.now)
+            }
         };
         if is_paused {
             // The blocks stay listed, or a salvage could take their data for current.

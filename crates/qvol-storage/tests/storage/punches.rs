@@ -1,6 +1,6 @@
 //! Punches that fail or fall behind must neither hold the checkpoint nor use up space.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, ops::Range, time::Duration};
 
 use qvol_core::{BLOCK_BYTES, Storage};
 use qvol_storage::{DiskError, EngineOptions, FileId, Request, SimulatedDisk};
@@ -73,6 +73,38 @@ fn punches_that_keep_failing_pause_until_the_next_checkpoint() {
     harness.checkpoint();
     drop(harness);
     assert_eq!(count_pages(&disk, |file| matches!(file, FileId::Blocks(FIRST, _))), 0);
+}
+
+/// Discards 8 separate ranges, and runs for 30 s while the punches of `failing_bytes` fail, and
+/// then for `recovery_time` without failures. Returns the pages of data that are left.
+fn count_pages_after_failed_punches(failing_bytes: Range<u64>, recovery_time: Duration) -> usize {
+    let list_blocks = || (0..8).map(|index| index * PAGE_BLOCKS..index * PAGE_BLOCKS + 1);
+    let mut harness = Harness::create(EngineOptions::for_simulation());
+    list_blocks().for_each(|blocks| harness.write(FIRST, blocks, 1));
+    harness.checkpoint();
+    let (mut disk, is_failing) = (harness.engine.into_disk(), Cell::new(true));
+    let filter = |request: &Request| {
+        let is_affected = matches!(request, Request::Punch { ranges, .. }
+            if ranges.iter().any(|bytes| failing_bytes.contains(&bytes.start)));
+        fail_if(is_affected && is_failing.get())
+    };
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), harness.options);
+    list_blocks().for_each(|blocks| harness.apply(FIRST, build_zero(blocks)).unwrap());
+    harness.run_for(Duration::from_secs(30));
+    is_failing.set(false);
+    harness.run_for(recovery_time);
+    drop(harness);
+    count_pages(&disk, |file| matches!(file, FileId::Blocks(..)))
+}
+
+#[test]
+fn paused_punches_resume_without_a_checkpoint() {
+    assert_eq!(count_pages_after_failed_punches(0..u64::MAX, Duration::from_secs(10)), 0);
+}
+
+#[test]
+fn range_whose_punch_keeps_failing_blocks_no_other() {
+    assert_eq!(count_pages_after_failed_punches(0..BLOCK_BYTES, Duration::ZERO), 1);
 }
 
 /// Writes 64 blocks at each end of 64 extents, and discards every other one in `round_count`

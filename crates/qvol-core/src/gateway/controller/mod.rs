@@ -238,7 +238,11 @@ impl Controller {
             ReplicaReply::CanReleaseSpace => {
                 membership::verify_complete_voters(context, self.replication.get_group())
             }
-            ReplicaReply::NoCopy => self.membership.record_missing_copy(member.replica),
+            ReplicaReply::NoCopy => {
+                self.membership.record_missing_copy(member.replica);
+                self.reads.skip_repair_source(context, &self.replication, member);
+                self.finish_patches(context);
+            }
             ReplicaReply::QueryResult { token, result: QueryResult::Blocks(runs), .. } => {
                 self.reads.handle_retained_result(context, &self.replication, member, token, runs);
                 self.finish_patches(context);

@@ -62,6 +62,9 @@ pub(super) struct Reads {
     /// Those that have asked several members, each with its deadline.
     hedged: BTreeMap<u64, (Read, Duration)>,
     hedging: Hedging,
+    /// Repair sources that have timed out or have no copy. Reads of unconfirmed blocks still ask
+    /// them, but do not wait for one until it has answered again.
+    skipped_sources: Vec<Member>,
     /// These wait until a quorum has confirmed their round.
     held: Vec<HeldReply>,
     finished_patches: Vec<FinishedPatch>,
@@ -249,8 +252,26 @@ impl Reads {
         token: u64,
         runs: Vec<BlockRun>,
     ) {
+        self.skipped_sources.retain(|source| *source != member);
         if let Some(mut read) = self.take_read(token) {
             read.add_retained_reply(member, runs);
+            self.advance_read(context, replication, read, None);
+        }
+    }
+
+    /// Ends the waits of unconfirmed blocks for the repair source `member`, which has no copy.
+    pub fn skip_repair_source(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        member: Member,
+    ) {
+        if self.skipped_sources.contains(&member) {
+            return;
+        }
+        self.skipped_sources.push(member);
+        let waiting = self.hedged.extract_if(.., |_, (read, _)| read.has_asked_retained());
+        for (_, (read, _)) in Vec::from_iter(waiting) {
             self.advance_read(context, replication, read, None);
         }
     }
@@ -263,7 +284,8 @@ impl Reads {
         mut read: Read,
         outcome: Option<Outcome>,
     ) {
-        match outcome.or_else(|| read.merge_replies(context, replication.get_group())) {
+        let group = replication.get_group();
+        match outcome.or_else(|| read.merge_replies(context, group, &mut self.skipped_sources)) {
             Some(Outcome::Intact(runs)) => {
                 self.record_readable_blocks(read.get_blocks());
                 self.finish_read(read.purpose, Ok(runs))

@@ -15,6 +15,8 @@ const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a read of an unconfirmed block waits for a reachable member's copy.
 const SECOND_COPY_TIMEOUT: Duration = Duration::from_secs(3);
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a read of a sole unconfirmed copy waits for the end of another copy's read error.
+const CORRUPT_COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
@@ -150,14 +152,26 @@ impl Read {
         None
     }
 
-    pub fn add_retained_reply(&mut self, member: Member, runs: Vec<BlockRun>) {
-        if self.retained_asked_at.is_some() {
+    pub fn has_asked_retained(&self) -> bool {
+        self.retained_asked_at.is_some()
+    }
+
+    pub fn add_retained_reply(&mut self, member: Member, mut runs: Vec<BlockRun>) {
+        if self.has_asked_retained() {
+            // A defect of a replica without a vote must not fail a block that the members can serve.
+            runs.iter_mut().filter(|run| run.is_corrupt()).for_each(|run| run.version = 0);
             self.add_reply(member, false, runs);
         }
     }
 
     /// Returns the outcome if the replies suffice, and then repairs the members that need it.
-    pub fn merge_replies(&mut self, context: &mut Context, group: &Group) -> Option<Outcome> {
+    /// Adds the repair sources that time out to `skipped_sources`.
+    pub fn merge_replies(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        skipped_sources: &mut Vec<Member>,
+    ) -> Option<Outcome> {
         let has_all_writes = self.replies.iter().any(|reply| reply.is_complete)
             || self.config.has_quorum(|member| self.has_reply(member));
         let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects }
@@ -165,14 +179,15 @@ impl Read {
         if !has_all_writes || lacks_suspect {
             return None;
         }
-        let MergedRuns { runs: mut merged, lacks_second_copy } =
+        let MergedRuns { runs: mut merged, lacks_second_copy, blocks_with_corrupt_copy } =
             merge_runs(self.replies.iter().map(|reply| &reply.runs[..]), self.get_blocks());
         let has_answered = |it: &Follower| it.is_lost() || self.has_reply(it.get_member());
         let has_all_replies = group.get_followers().iter().all(has_answered);
         // Equal copies may stem from one resync, so they are no reason not to wait at all.
         let is_urgent = !lacks_second_copy && !matches!(self.purpose, Purpose::Repair { .. });
         let timeout = if is_urgent { THIRD_COPY_TIMEOUT } else { SECOND_COPY_TIMEOUT };
-        if merged.iter().any(BlockRun::is_unconfirmed)
+        let has_unconfirmed_block = merged.iter().any(BlockRun::is_unconfirmed);
+        if has_unconfirmed_block
             && context.get_elapsed(self.started_at) < timeout
             && group.get_followers().iter().any(|it| !has_answered(it) && it.is_reachable(context))
         {
@@ -183,10 +198,24 @@ impl Read {
         if newest_corrupt.is_some() && (!has_all_replies || self.ask_retained(context, group)) {
             return None;
         }
-        for run in merged.iter_mut().filter(|run| has_all_replies && run.is_unconfirmed()) {
-            *run = run.renew_checksums();
+        if has_unconfirmed_block
+            && self.await_repair_sources(context, group, skipped_sources, timeout)
+        {
+            return None;
         }
-        self.send_repairs(context, group, &merged);
+        if !blocks_with_corrupt_copy.is_empty()
+            && self.may_have_outdated_replies()
+            && context.get_elapsed(self.started_at) < CORRUPT_COPY_TIMEOUT
+        {
+            return None;
+        }
+        let is_decided = |run: &BlockRun| !blocks_with_corrupt_copy.contains(&run.first_block);
+        if has_all_replies && list_repair_sources(group).all(|member| self.has_reply(member)) {
+            for run in merged.iter_mut().filter(|run| run.is_unconfirmed() && is_decided(run)) {
+                *run = run.renew_checksums();
+            }
+        }
+        self.send_repairs(context, group, merged.iter().filter(|run| is_decided(run)));
         Some(match newest_corrupt {
             None => Outcome::Intact(merged),
             Some(version) if version > self.commit_index => Outcome::Outdated,
@@ -196,7 +225,28 @@ impl Read {
         })
     }
 
-    /// Asks the repair sources for blocks that no member has intact. Returns whether the read waits.
+    /// Asks all repair sources for their copies of unconfirmed blocks. Returns whether the read waits,
+    /// which it does for up to `timeout`, and not for `skipped_sources`.
+    fn await_repair_sources(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        skipped_sources: &mut Vec<Member>,
+        timeout: Duration,
+    ) -> bool {
+        self.ask_retained(context, group);
+        skipped_sources.retain(|member| list_repair_sources(group).any(|it| it == *member));
+        let is_pending =
+            |member: &Member| !self.has_reply(*member) && !skipped_sources.contains(member);
+        let pending_sources = Vec::from_iter(list_repair_sources(group).filter(is_pending));
+        if self.retained_asked_at.is_some_and(|at| context.get_elapsed(at) < timeout) {
+            return !pending_sources.is_empty();
+        }
+        skipped_sources.extend(pending_sources);
+        false
+    }
+
+    /// Asks the repair sources that have not answered, until `RETAINED_TIMEOUT`. Returns whether it asked any.
     fn ask_retained(&mut self, context: &mut Context, group: &Group) -> bool {
         let asked_at = *self.retained_asked_at.get_or_insert(context.now);
         let mut is_waiting = false;
@@ -215,11 +265,16 @@ impl Read {
         is_waiting
     }
 
-    fn send_repairs(&self, context: &mut Context, group: &Group, merged: &[BlockRun]) {
+    fn send_repairs<'a>(
+        &self,
+        context: &mut Context,
+        group: &Group,
+        merged: impl Iterator<Item = &'a BlockRun> + Clone,
+    ) {
         for reply in &self.replies {
             let (mut repairs, mut has_defect) = (Vec::new(), false);
             // Each run of `merged` is one block.
-            for run in merged.iter().filter(|run| !run.is_corrupt()) {
+            for run in merged.clone().filter(|run| !run.is_corrupt()) {
                 let Some(stored) = find_run(&reply.runs, run.first_block) else { continue };
                 let stored = stored.slice(run.get_blocks());
                 let is_claimed = reply.is_complete && run.version <= self.commit_index;

@@ -1,0 +1,13 @@
+# A fenced guest escaped through a reset destination without a partition
+
+**Found by** an independent model-run test of 7ca41ba.
+
+**Symptom.** After the reset, a second guest with the same ID displaces the connected source, or a client with another ID writes
+after a `handover`. The migration completes, and the destination overwrites that write. 2 of 2 runs each, also on ba1a997.
+
+**Cause.** Earlier lost targets were ignored when a connected writer yielded. After a handover their fence stayed conditional,
+which has no effect while no writer has their ID.
+
+**Open.** The tests are expected failures.
+
+**Tests.** `reset_destinations.connected_source_is_displaced_beside_reset_destination`, `reset_destinations.handover_to_other_id_beside_reset_destination`.

@@ -1,4 +1,4 @@
-# Another client's handshake drops a paused Unix reader's replies
+# Another client's handshake drops a paused Unix reader's replies (open)
 
 Found by an independent model-run test of the NBD clients.
 
@@ -10,6 +10,7 @@ probe.
 
 **Cause,** from reading the code. The second term of `may_discard` also holds for a connection without writes.
 
-**Fix.** That term requires `has_unfinished_writes()`.
+**Tried and undone.** 2a41021 required `has_unfinished_writes()` in that term, and
+[the next writer got EPERM](bug-paused-unix-client-keeps-role.md), which is worse.
 
-**Test.** `pending_disconnects.replies_of_paused_unix_reader` fails without the fix.
+**Test.** `pending_disconnects.replies_of_paused_unix_reader`, an expected failure.

@@ -610,9 +610,8 @@ impl Connection {
         // Discarding the output lets the writes behind it start, but leaves no probe bytes.
         let may_discard = match self.client.is_remote() {
             true => self.is_draining && !self.is_probing(),
-            false => {
-                self.is_draining || (self.has_queued_disconnect && self.has_unfinished_writes())
-            }
+            // Also without writes, because only a decoded NBD_CMD_DISC releases the writer role.
+            false => self.is_draining || self.has_queued_disconnect,
         };
         let is_waiting_for_client = match self.phase {
             Phase::Negotiating | Phase::StartingTls | Phase::Closing(_) => true,

@@ -24,9 +24,15 @@ impl Reservations {
     /// See [`crate::Gateway::reserve_range`].
     pub fn reserve_range(&mut self, owner: ConnectionId, bytes: Range<u64>) {
         let blocks = bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES);
-        match self.0.iter_mut().find(|it| it.owner == owner) {
+        match self.0.iter().position(|it| it.owner == owner) {
             _ if bytes.is_empty() => self.0.retain(|it| it.owner != owner),
-            Some(reservation) => reservation.blocks = blocks,
+            Some(index) if self.0[index].blocks == blocks => {}
+            // A part has finished, and each older write that resumed now would cost `owner` a probe.
+            // So the reservation precedes all writes, except those that precede an older reservation.
+            Some(index) => {
+                let previous = self.0[..index].last().map_or(0, |it| it.last_older_request);
+                self.0[index] = Reservation { owner, blocks, last_older_request: previous };
+            }
             None => self.0.push(Reservation { owner, blocks, last_older_request: u64::MAX }),
         }
     }
@@ -139,6 +145,17 @@ mod tests {
     }
 
     #[test]
+    fn an_older_write_that_resumes_waits_for_a_started_reservation() {
+        let [owner, other] = [1, 2].map(ConnectionId);
+        let (mut reservations, blocks) = (Reservations::default(), 10..30);
+        reservations.reserve_range(owner, 0..20 * BLOCK_BYTES);
+        reservations.start_pass(2, once((other, 1, &blocks)), |id| id == owner);
+        reservations.reserve_range(owner, BLOCK_BYTES..20 * BLOCK_BYTES);
+        let mut pass = reservations.start_pass(3, once((other, 1, &blocks)), |_| true);
+        assert!(pass.hold_write(other, 1, &blocks) && !pass.hold_write(owner, 3, &(1..2)));
+    }
+
+    #[test]
     fn reservations_and_writes_never_deadlock() {
         for seed in 0..500 {
             let mut random = fastrand::Rng::with_seed(seed);
@@ -154,6 +171,16 @@ mod tests {
                     blocks.end = start + 1;
                 }
                 writes.push((connection, request, blocks, is_part));
+                if let Some(it) = reservations.0.get(random.usize(..8)).cloned()
+                    && it.blocks.end - it.blocks.start > 1
+                {
+                    let start = it.blocks.start + 1;
+                    reservations
+                        .reserve_range(it.owner, start * BLOCK_BYTES..it.blocks.end * BLOCK_BYTES);
+                    let part =
+                        writes.iter_mut().find(|(id, .., is_part)| *id == it.owner && *is_part);
+                    part.unwrap().2 = start..start + 1;
+                }
                 let denied = ConnectionId(random.u64(..12));
                 let queued = writes.iter().map(|(id, request, blocks, _)| (*id, *request, blocks));
                 let mut pass = reservations.start_pass(request, queued.clone(), |id| id != denied);

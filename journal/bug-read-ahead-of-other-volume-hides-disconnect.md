@@ -1,4 +1,4 @@
-# Another volume's read-ahead hides NBD_CMD_DISC (open)
+# Another volume's read-ahead hides NBD_CMD_DISC
 
 **Found by** an independent model-run test of 2a41021 and 5bb7e64.
 
@@ -6,6 +6,12 @@
 
 **Cause, by reading.** `find_disconnects` sums the read-ahead of all volumes, and one busy writer can take all 8 MiB.
 
-**Fix.** None was tried, for lack of time. Each connection could get a minimum, and a cap. The usual input buffer is too small for that minimum while it is throttled to 5 KiB, and a larger one needs a bound for thousands of connections.
+**Fix.** Each volume has its own limit: a quarter of what the others leave of 64 MiB, so 16 MiB as before if it is alone. A connection's first 128 KiB
+may also use the third quarter of that limit, which a busy writer of the same volume cannot take.
 
-**Test.** The expected failure `queued_disconnects.disconnect_beside_other_volume.busy`.
+**Cost.** A node's read-ahead can take about 64 MiB instead of 16 MiB.
+
+**Left.** The search is still bounded. A client with an open socket counts as connected while its `NBD_CMD_DISC` is beyond that bound, as docs/nbd.md says.
+A paused writer of the same volume can use the whole limit: the expected failure `queued_disconnects.disconnect_beyond_read_ahead`. By calculation, so can blocked writers of about 20 or more other volumes.
+
+**Test.** `queued_disconnects.disconnect_beside_other_volume.busy` fails without the fix. The unit tests of `read_ahead.rs` check the limits.

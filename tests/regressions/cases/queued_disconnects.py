@@ -53,6 +53,30 @@ def disconnect_beside_other_volume(variant):
 
     if variant == "busy":
         start_thread(send_writes)
+    check_queued_disconnect(cluster, "other")
+
+
+@register_case()
+def disconnect_beyond_read_ahead():
+    """A paused client of the same volume has a write of 32 MiB behind an unread reply."""
+    cluster = start_filled_cluster()
+    cluster.run_cli("volume set disk --iops 30")
+    writer = NbdClient(cluster.get_tcp_address("node1"), "disk", 120)
+    writer.send_request(READ, 0, 12 * MIB)
+
+    def send_write():
+        with contextlib.suppress(OSError):
+            writer.send_request(WRITE, 0, b"w" * 32 * MIB)
+
+    start_thread(send_write)
+    for _ in range(40):
+        time.sleep(0.05)
+        cluster.connect_client().disconnect()
+    check_queued_disconnect(cluster, "disk")
+
+
+def check_queued_disconnect(cluster, handshake_volume):
+    """Checks that a new connection waits for the write before a queued NBD_CMD_DISC."""
     client = cluster.connect_client()
     client.write_block(0)
     for index in range(450):
@@ -62,7 +86,7 @@ def disconnect_beside_other_volume(variant):
     client.send_request(DISCONNECT)
     for _ in range(4):
         time.sleep(0.05)
-        cluster.connect_client("node1", "other").disconnect()
+        cluster.connect_client("node1", handshake_volume).disconnect()
     other = cluster.connect_client()
     other.write(40 * MIB, NEW_DATA)
     while client.reply_lengths:

@@ -9,6 +9,7 @@ mod identity;
 mod listener;
 mod origin;
 mod probe;
+mod read_ahead;
 mod requests;
 mod resets;
 mod silence;
@@ -64,9 +65,6 @@ const MAX_ACCEPTS_PER_ITERATION: usize = 32;
 
 /// Longer than a failover, and than the largest request takes on a link of 100 Mb/s.
 const MIN_EVICTION_SECONDS: u32 = 4;
-
-/// The input that all connections together may receive early, in search of NBD_CMD_DISC.
-const MAX_READ_AHEAD_BYTES: usize = 16 << 20;
 
 pub struct ExportPolicy {
     allowed_volumes: Option<BTreeSet<String>>,
@@ -443,20 +441,22 @@ impl Clients {
             it.get_requests().is_some_and(|requests| matches!(requests.wait, Wait::Budget(_)))
                 && names.contains(&it.volume.name)
         });
-        let mut total_bytes =
-            self.connections.iter().map(|(_, it)| it.get_read_ahead_bytes()).sum();
+        let mut usage = read_ahead::Usage::default();
+        for (_, connection) in &self.connections {
+            usage.add_bytes(&connection.volume.name, connection.get_read_ahead_bytes());
+        }
         let indexes = Vec::from_iter(blocked.map(|(index, _)| index));
         for &index in &indexes {
             self.schedule(index);
             let connection = &mut self.connections[index];
-            // A busy writer always has more input, and must not exhaust the limit for the others.
+            let (name, held_bytes) = (&connection.volume.name, connection.get_read_ahead_bytes());
             let max_bytes = match connection.may_wait_for_client() {
-                true => MAX_READ_AHEAD_BYTES.saturating_sub(total_bytes),
-                false => (MAX_READ_AHEAD_BYTES / 2).saturating_sub(total_bytes) / indexes.len(),
+                true => usage.get_free_bytes(name),
+                false => usage.get_share_bytes(name, held_bytes, indexes.len()),
             };
             match connection.find_disconnect(max_bytes) {
                 Ok(received_bytes) => {
-                    total_bytes += received_bytes;
+                    usage.add_bytes(&connection.volume.name, received_bytes);
                     connection.report_finishing_writes(node);
                 }
                 Err(error) => self.close_connection(index, &error.into(), node),

@@ -1,4 +1,4 @@
-# A client that reads its truncated reply loses its write (open)
+# A client that reads its truncated reply loses its write
 
 **Found by** an independent model-run test of 2a41021 and 5bb7e64.
 
@@ -6,6 +6,9 @@
 
 **Cause, by reading.** [The earlier fix](bug-paused-half-closed-client-loses-write.md) needs an unsent byte, and no probe byte can follow a truncated reply.
 
-**Fix.** None was tried, for lack of time. A few bytes of the truncated reply could be kept as probe bytes.
+**Fix.** The connection keeps the first 4,096 bytes of the output that it discards. A probe that would have failed sends the next of them, so the client
+still receives a prefix of its replies. A closed socket answers that byte with a reset, and its write is dropped as before.
 
-**Test.** The expected failure `queued_disconnects.write_behind_truncated_reply.read`.
+**Left, by reading.** The probes fail once those bytes are used, which is sooner if less output was discarded.
+
+**Test.** `queued_disconnects.write_behind_truncated_reply.read` fails without the fix. `.closed` checks that a closed socket fails the probe.

@@ -135,6 +135,14 @@ impl Output {
         Ok(written_bytes == offered_bytes)
     }
 
+    /// Removes and returns the first bytes, at most `max_bytes`.
+    pub fn take_prefix(&mut self, max_bytes: usize) -> Self {
+        let parts = self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]);
+        let tail: BytesMut = parts.flatten().take(max_bytes).collect();
+        self.advance(tail.len());
+        Self { tail, ..Self::default() }
+    }
+
     fn advance(&mut self, mut length: usize) {
         while let Some(chunk) = self.chunks.front_mut() {
             let part_length = length.min(chunk.len());

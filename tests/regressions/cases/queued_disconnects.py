@@ -123,7 +123,7 @@ def write_zeroes_beside_resuming_writers(writer_count):
     check_promise(outcome == 0, f"WRITE_ZEROES gave {outcome=}")
 
 
-@register_case("read", "unread")
+@register_case("read", "unread", "closed")
 def write_behind_truncated_reply(variant):
     """The client reads its truncated reply. Another then writes before the rate-limited write starts."""
     cluster = start_filled_cluster()
@@ -139,10 +139,16 @@ def write_behind_truncated_reply(variant):
     time.sleep(13)
     client.socket.settimeout(0.5)
     with contextlib.suppress(TimeoutError):
-        while variant == "read" and client.socket.recv(MIB):
+        while variant != "unread" and client.socket.recv(MIB):
             pass
+    if variant == "closed":
+        client.socket.close()
     other.write(40 * MIB, OLD_DATA)
     time.sleep(2)
+    if variant == "closed":
+        data = cluster.connect_client().read(40 * MIB, BLOCK_SIZE)
+        check_promise(data == OLD_DATA, "a closed socket's write replaced a newer one")
+        return
     client.socket.settimeout(30)
     with contextlib.suppress(ConnectionError):
         while client.socket.recv(MIB):

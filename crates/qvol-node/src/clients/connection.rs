@@ -28,6 +28,8 @@ use super::{
 
 /// The seconds that a client may keep a handshake waiting in total, or a close without reading.
 const CLIENT_TIMEOUT_SECONDS: u32 = 10;
+/// How much of the discarded output is kept for probes, which take one byte each.
+const RETAINED_OUTPUT_BYTES: usize = 4096;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -108,6 +110,10 @@ pub struct Connection {
     /// As last reported to the node.
     is_finishing_writes: bool,
     is_output_discarded: bool,
+    /// The start of the discarded output. No other probe byte can follow a truncated reply.
+    retained_output: Output,
+    /// The byte of `retained_output` that the running probe has yet to send.
+    probe_output: Output,
     is_flush_deferred: bool,
     waited_seconds: u32,
     silence: SilenceMonitor,
@@ -139,6 +145,8 @@ impl Connection {
             read_ahead_bytes: 0,
             is_finishing_writes: false,
             is_output_discarded: false,
+            retained_output: Output::default(),
+            probe_output: Output::default(),
             is_flush_deferred: false,
             waited_seconds: 0,
             silence: SilenceMonitor::default(),
@@ -348,9 +356,14 @@ impl Connection {
         let has_passed = match is_acknowledged {
             // The writes before an NBD_CMD_DISC take effect, unless they could replace newer ones.
             _ if has_disconnected && !requests.probe.is_awaited() => Some(true),
-            // No probe byte can follow a truncated reply.
+            Some(true) if self.is_output_discarded && requests.probe.has_later_output() => {
+                Some(true)
+            }
             Some(true) if self.is_output_discarded => {
-                requests.probe.has_later_output().then_some(true)
+                if self.probe_output.is_empty() {
+                    self.probe_output = self.retained_output.take_prefix(1);
+                }
+                (!self.probe_output.is_empty()).then_some(false)
             }
             Some(true) if self.output.is_empty() => {
                 requests.probe.advance(&requests.session, &mut self.output)
@@ -559,10 +572,15 @@ impl Connection {
         }
         if self.is_output_discarded {
             self.output = Output::default();
+            let has_probe_byte = !self.probe_output.is_empty();
+            if has_probe_byte && self.stream.send(&mut self.probe_output, registry).is_err() {
+                return Err(CloseReason::Replaced);
+            }
+            let is_probe_sent = has_probe_byte && self.probe_output.is_empty();
             // The bytes that the kernel has yet to send can still pass a probe.
             if let Phase::Serving(requests) = &mut self.phase
                 && self.client.is_remote()
-                && self.stream.has_unsent_bytes()
+                && (is_probe_sent || self.stream.has_unsent_bytes())
             {
                 requests.probe.record_output(now);
             }
@@ -607,7 +625,7 @@ impl Connection {
                 return Err(CloseReason::Disconnected);
             }
         }
-        // Discarding the output lets the writes behind it start, but leaves no probe bytes.
+        // Discarding the output lets the writes behind it start, but no later reply renews the probe bytes.
         let may_discard = match self.client.is_remote() {
             true => self.is_draining && !self.is_probing(),
             // Also without writes, because only a decoded NBD_CMD_DISC releases the writer role.
@@ -621,6 +639,10 @@ impl Connection {
         self.waited_seconds += u32::from(is_waiting_for_client && !self.is_awaiting_turn);
         if self.waited_seconds > CLIENT_TIMEOUT_SECONDS {
             match self.phase {
+                Phase::Serving(_) if !self.is_output_discarded => {
+                    self.retained_output = self.output.take_prefix(RETAINED_OUTPUT_BYTES);
+                    self.is_output_discarded = true;
+                }
                 Phase::Serving(_) | Phase::Closing(_) => self.is_output_discarded = true,
                 _ => return Err(CloseReason::Timeout),
             }

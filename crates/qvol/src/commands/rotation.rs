@@ -184,18 +184,27 @@ fn prepare_rotation(config: &Config, authority: &Authority) -> anyhow::Result<&'
 /// Returns the CA that signs clients' certificates. After `prepare` that is the new one, so that a
 /// guest, whose QEMU loads its certificates once, restarts once for the whole rotation.
 pub fn open_client_authority(config: &Config) -> anyhow::Result<Authority> {
-    let Some(successor) = open_successor(config)? else { return open_authority(config) };
+    while let Some(successor) = open_successor(config)? {
+        wait_until_trusted(config, &successor)?;
+        // Another `prepare` may have replaced `successor` during the wait.
+        if open_successor(config)?.is_some_and(|it| it.get_name() == successor.get_name()) {
+            return Ok(successor);
+        }
+    }
+    open_authority(config)
+}
+
+fn wait_until_trusted(config: &Config, successor: &Authority) -> anyhow::Result<()> {
     wait_until_unblocked("they would refuse the certificate", || {
         // A host that is down refuses nobody, and `activate` waits for it.
         let reports = collect_reports(config).unwrap_or_default().into_iter();
         let outdated = reports.filter(|(_, report)| {
             report
                 .as_ref()
-                .is_some_and(|report| !is_trusted(&report.trusted_authorities, &successor))
+                .is_some_and(|report| !is_trusted(&report.trusted_authorities, successor))
         });
         Ok(outdated.map(|(host, _)| describe_outdated_host(&host)).collect())
-    })?;
-    Ok(successor)
+    })
 }
 
 fn get_next_directory(config: &Config) -> PathBuf {

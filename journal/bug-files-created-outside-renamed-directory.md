@@ -10,6 +10,3 @@ that was written meanwhile did not answer.
 **Fix.** `openat` and `unlinkat` on the descriptor that holds the directory's lock.
 
 **Test.** `moved_directories.path_names_empty_directory` fails without the fix.
-
-**Limit.** With `capacity` set, the used space is still measured by path, so that limit is not enforced until the restart.
-That is open: the expected failure `moved_directories.capacity_of_renamed_directory`. It writes 192 MiB under a `capacity` of 64 MiB.

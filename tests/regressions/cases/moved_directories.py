@@ -5,7 +5,7 @@ import time
 
 from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
-from harness.nbd_client import WRITE
+from harness.nbd_client import WRITE, NbdError
 from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, wait_until
 
@@ -113,3 +113,25 @@ def capacity_of_renamed_directory():
             break
         time.sleep(0.02)
     check_promise(outcome == "ENOSPC", f"the write at {index} MiB has {outcome=}")
+
+
+@register_case()
+def overwrites_with_capacity_limit():
+    """The client overwrites the same 16 MiB, in total with twice the bytes of `capacity`."""
+    cluster = DevCluster(3, {"capacity": "512MiB"})
+    cluster.create_volume(size="64MiB")
+    client = cluster.connect_client()
+    for node in cluster.nodes.values():
+        node.data_directory.rename(node.data_directory.with_suffix(".new"))
+    for mib_count in range(1024):
+        client.write((mib_count % 16) << 20, b"x" * (1 << 20))
+        # The nodes must have time to measure their space.
+        time.sleep(0.01)
+    time.sleep(5)
+    cluster.try_cli("status")
+    error = None
+    try:
+        client.write_block(10_000)
+    except NbdError as exception:
+        error = exception
+    check_promise(error is None, f"with 16 MiB of data, a new block has {error=}")

@@ -11,7 +11,7 @@ use std::{
 
 use qvol_core::BLOCK_SIZE;
 use rustix::{
-    fs::{AtFlags, FallocateFlags, Mode, OFlags, fallocate, openat, unlinkat},
+    fs::{AtFlags, Dir, FallocateFlags, Mode, OFlags, fallocate, openat, unlinkat},
     process::{Resource, getrlimit},
 };
 
@@ -81,8 +81,10 @@ impl Directory {
     }
 
     pub fn list_names(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(&self.path)?;
-        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        let entries = Dir::read_from(&self.handle)?;
+        (entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())))
+            .filter(|name| !matches!(name.as_deref(), Ok("." | "..")))
+            .collect()
     }
 
     fn acquire_lock(&self) -> Result<(), OpenError> {

@@ -2,10 +2,9 @@
 
 use std::{
     collections::HashMap,
-    fs::{self, File, Metadata},
+    fs::File,
     io::{self, ErrorKind, IoSlice},
     ops::Range,
-    os::unix::fs::MetadataExt,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
@@ -17,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use qvol_core::BLOCK_SIZE;
 use rustix::{
-    fs::{FallocateFlags, StatVfs, fallocate, fstatfs, fstatvfs},
+    fs::{AtFlags, FallocateFlags, Stat, StatVfs, fallocate, fstatfs, fstatvfs, statat},
     io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
     process::{Resource, getrlimit},
 };
@@ -164,12 +163,13 @@ impl Files {
         self.directory.record_format(version)
     }
 
-    pub fn list_files(&self) -> io::Result<Vec<(FileId, Metadata)>> {
+    pub fn list_files(&self) -> io::Result<Vec<(FileId, Stat)>> {
         let mut files = Vec::new();
         for name in self.directory.list_names()? {
             if let Ok(file) = name.parse() {
-                let metadata = ignore_missing(fs::metadata(self.directory.path.join(name)))?;
-                files.extend(metadata.map(|metadata| (file, metadata)));
+                let result = statat(&self.directory.handle, name, AtFlags::empty());
+                let status = ignore_missing(result.map_err(Into::into))?;
+                files.extend(status.map(|status| (file, status)));
             }
         }
         Ok(files)
@@ -339,7 +339,7 @@ impl Files {
         let mut free_bytes = compute_free_bytes(&statistics);
         if let Some(limit) = self.capacity_limit {
             let files = self.list_files()?;
-            let block_count: u64 = files.iter().map(|(_, metadata)| metadata.blocks()).sum();
+            let block_count: u64 = files.iter().map(|(_, status)| status.st_blocks as u64).sum();
             capacity_bytes = capacity_bytes.min(limit);
             free_bytes = free_bytes.min(limit.saturating_sub(block_count * STAT_BLOCK_BYTES));
         }

@@ -137,7 +137,7 @@ impl Disk for FileDisk {
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
         let files =
             self.files.list_files().map_err(|error| convert_error("the directory", error))?;
-        Ok(files.into_iter().map(|(file, metadata)| (file, metadata.len())).collect())
+        Ok(files.into_iter().map(|(file, status)| (file, status.st_size as u64)).collect())
     }
 
     fn generate_salt(&mut self) -> Result<u64, DiskError> {

@@ -24,4 +24,4 @@ pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog};
 pub use handle::{CatalogHandle, Handle};
 pub use host::Host;
 pub use options::{MarkerOptions, NbdOptions, Options};
-pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards};
+pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards, UnlinkCheck};

@@ -17,6 +17,7 @@ use crate::{
     disk_probe::DiskProbe,
     event_loop::{Actor, Iteration, METRICS_INTERVAL},
     marker_files::MarkerWriter,
+    shards::UnlinkCheck,
     wal_watch::WalWatch,
 };
 
@@ -65,6 +66,7 @@ pub(crate) struct ShardActor<S> {
     /// Of the data directory, and of the state directory.
     disk_probes: Option<[DiskProbe; 2]>,
     wal_watch: Option<WalWatch>,
+    unlink_check: UnlinkCheck,
     monitor: Arc<ShardMonitor>,
     /// Called once the gateway has been sent the shard's state.
     on_serving: Option<Box<dyn FnOnce()>>,
@@ -77,6 +79,7 @@ impl<S: Storage> ShardActor<S> {
         marker_writer: Option<MarkerWriter>,
         disk_probes: Option<[DiskProbe; 2]>,
         wal_watch: Option<WalWatch>,
+        unlink_check: UnlinkCheck,
         monitor: Arc<ShardMonitor>,
         on_serving: Box<dyn FnOnce()>,
     ) -> Self {
@@ -87,6 +90,7 @@ impl<S: Storage> ShardActor<S> {
             marker_probe: None,
             disk_probes,
             wal_watch,
+            unlink_check,
             monitor,
             on_serving,
             next_metrics_time,
@@ -168,7 +172,7 @@ impl<S: Storage> ShardActor<S> {
             .disk_probes
             .as_mut()
             .map_or([false; 2], |probes| probes.each_mut().map(poll_failure));
-        self.shard.set_probe_failure(has_data_disk_failed);
+        self.shard.set_probe_failure(has_data_disk_failed || (self.unlink_check)(false));
         if let Some(writer) = &mut self.marker_writer {
             if let Some(position) = self.shard.get_disk_position() {
                 let probes = self.disk_probes.as_ref();
@@ -206,7 +210,9 @@ impl<S: Storage> Actor for ShardActor<S> {
         {
             // `ok-to-stop` can follow a move before the periodic check does.
             self.wait_for_wal()?;
-            self.shard.handle_message(from, message);
+            if !(self.unlink_check)(true) {
+                self.shard.handle_message(from, message);
+            }
         }
         links.receive(iteration.instant, |event| match event {
             LinkEvent::Message { from, message } => self.handle_message(from, message),

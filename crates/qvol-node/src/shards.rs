@@ -31,12 +31,21 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 
 pub type ShardError = Box<dyn Error + Send + Sync>;
 
+/// Returns whether another process has unlinked an open file of the storage. With the argument
+/// `true`, it examines every file, even if the directory seems unchanged.
+pub type UnlinkCheck = Box<dyn FnMut(bool) -> bool>;
+
 /// Opens one shard's disk, on that shard's thread.
 pub trait DiskOpener: Send + 'static {
     type Storage: Storage;
 
     /// Also returns the storage's descriptor, which is readable when disk completions wait.
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError>;
+
+    /// The default is for a storage without files.
+    fn create_unlink_check(_storage: &Self::Storage) -> UnlinkCheck {
+        Box::new(|_| false)
+    }
 }
 
 pub enum DiskOpenError {
@@ -157,10 +166,10 @@ struct ShardLaunch {
 }
 
 impl ShardLaunch {
-    fn run(
+    fn run<O: DiskOpener>(
         mut self,
         event_loop: EventLoop,
-        mut opener: impl DiskOpener,
+        mut opener: O,
         on_start: impl FnOnce(Result<(), ShardError>) + 'static,
     ) {
         let slot = self.slot;
@@ -169,8 +178,9 @@ impl ShardLaunch {
             let opened = opener.open_storage();
             match opened.and_then(|it| Ok((it, self.open_wal_watch()?, self.read_evidence()?))) {
                 Ok(((storage, descriptor), wal_watch, evidence)) => {
+                    let unlink_check = O::create_unlink_check(&storage);
                     let built = self.build_shard(&event_loop, storage, descriptor, evidence);
-                    break built.map(|built| (built, wal_watch));
+                    break built.map(|built| (built, wal_watch, unlink_check));
                 }
                 Err(DiskOpenError::Refused(error)) => break Err(error),
                 Err(DiskOpenError::Unavailable(error)) => {
@@ -182,7 +192,7 @@ impl ShardLaunch {
                 return;
             }
         };
-        let ((shard, marker_writer), wal_watch) = match result {
+        let ((shard, marker_writer), wal_watch, unlink_check) = match result {
             Ok(opened) => opened,
             Err(error) => return on_start(Err(error)),
         };
@@ -191,8 +201,15 @@ impl ShardLaunch {
             Err(error) => return on_start(Err(error.into())),
         };
         let on_serving = Box::new(|| on_start(Ok(())));
-        let mut actor =
-            ShardActor::new(shard, marker_writer, disk_probes, wal_watch, self.monitor, on_serving);
+        let mut actor = ShardActor::new(
+            shard,
+            marker_writer,
+            disk_probes,
+            wal_watch,
+            unlink_check,
+            self.monitor,
+            on_serving,
+        );
         event_loop.run(&mut actor).expect("epoll_wait fails only on invalid arguments");
         actor.finish();
     }

@@ -37,7 +37,7 @@ pub use any_engine::AnyEngine;
 pub use buffer::Buffer;
 pub use disk::*;
 pub use engine::{Engine, EngineOptions, Layout, MIN_WAL_BYTES};
-pub use file_disk::{Backend, FileDisk, FileDiskOptions};
+pub use file_disk::{Backend, FileDisk, FileDiskOptions, UnlinkWatch};
 #[cfg(feature = "simulation")]
 pub use mapped::BlockLocations;
 pub use mapped::{MappedEngine, SpaceReport};

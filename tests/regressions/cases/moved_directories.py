@@ -76,6 +76,45 @@ def path_names_empty_directory(variant):
 
 
 @register_case()
+def interrupted_move():
+    """`mv DIRECTORY/* TARGET` moves the WAL last. It ends early, and the files are moved back."""
+    cluster = DevCluster()
+    cluster.create_volume()
+    index = 100_000
+
+    def write_and_checkpoint(label):
+        cluster.write_block("node1", label, index=index)
+        cluster.fill_volume("node1", 64)
+
+    write_and_checkpoint("first")
+    write_and_checkpoint("old")
+    target = cluster.directory / "target"
+    target.mkdir()
+    run_command("mount", "-t", "tmpfs", "tmpfs", target)
+    for name, node in cluster.nodes.items():
+        cluster.retry_cli(f"host ok-to-stop {name}")
+        run_command("mv", *node.data_directory.glob("*.*"), target)
+        run_command("mv", *target.iterdir(), node.data_directory)
+        time.sleep(3)
+        if cluster.list_problem_kinds():
+            cluster.restart_nodes(name)
+        cluster.wait_until_healthy()
+    run_command("umount", target)
+    write_and_checkpoint("new")
+    cluster.restart_nodes(*cluster.nodes)
+    label = cluster.try_read_label("node1", timeout=10, index=index)
+    recovered_label = None
+    if label == "timeout":
+        cluster.try_cli("status")
+        cluster.try_cli("volume recover disk --from node1 --yes")
+        recovered_label = cluster.try_read_label("node1", timeout=5, index=index)
+    check_promise(
+        label == "new",
+        f"the block that was acknowledged as 'new' has {label=}, and {recovered_label=}",
+    )
+
+
+@register_case()
 def majority_moves_under_running_nodes():
     """As in `mv` to another file system, a write is acknowledged between the copy and the deletion."""
     cluster = DevCluster()

@@ -5,9 +5,10 @@ use std::{
     fs::File,
     io::{self, ErrorKind, IoSlice},
     ops::Range,
+    os::unix::fs::MetadataExt,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread,
     time::Duration,
@@ -47,9 +48,15 @@ pub struct OpenFile {
     growth_lock: Mutex<()>,
     /// The value of [`Files::use_count`] at its last use.
     last_use: AtomicU64,
+    /// Whether it still had a link after its insertion into [`Files::open_files`].
+    was_linked: AtomicBool,
 }
 
 impl OpenFile {
+    pub fn is_unlinked(&self) -> bool {
+        self.handle.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+    }
+
     pub fn get_length(&self) -> u64 {
         self.length.load(Ordering::Acquire)
     }
@@ -124,6 +131,8 @@ pub struct Files {
     capacity_limit: Option<u64>,
     /// The event loop takes this lock too, so it is never held during a system call.
     open_files: Mutex<HashMap<FileId, Arc<OpenFile>>>,
+    /// One entry for each running [`Self::remove`].
+    running_removals: Mutex<Vec<FileId>>,
     max_open_count: usize,
     use_count: AtomicU64,
 }
@@ -133,12 +142,39 @@ impl Files {
         // The rest is left to connections.
         let max_open_count =
             getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 4);
-        let (open_files, use_count) = Default::default();
-        Self { directory, capacity_limit, open_files, max_open_count, use_count }
+        let (open_files, running_removals, use_count) = Default::default();
+        Self { directory, capacity_limit, open_files, running_removals, max_open_count, use_count }
     }
 
     pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
         lock(&self.open_files).get(&file).cloned().inspect(|open| self.record_use(open))
+    }
+
+    /// Returns an open file that another process has unlinked. The reserve file holds no data.
+    pub fn find_unlinked_file(&self) -> Option<FileId> {
+        let open_files = lock(&self.open_files).clone();
+        (open_files.into_iter())
+            .find(|(file, open)| {
+                *file != FileId::Reserve && self.is_unlinked_externally(*file, open)
+            })
+            .map(|(file, _)| file)
+    }
+
+    /// The order of the checks matters: after its unlink, [`Self::remove`] is either still running,
+    /// or has taken the file out of `open_files`.
+    fn is_unlinked_externally(&self, file: FileId, open_file: &Arc<OpenFile>) -> bool {
+        open_file.was_linked.load(Ordering::Acquire)
+            && open_file.is_unlinked()
+            && !lock(&self.running_removals).contains(&file)
+            && lock(&self.open_files).get(&file).is_some_and(|it| Arc::ptr_eq(it, open_file))
+    }
+
+    /// Follows a sync. No checkpoint may drop WAL entries whose data is only in an unlinked file.
+    fn check_linked(&self, file: FileId, open_file: &Arc<OpenFile>) -> io::Result<()> {
+        if file.get_replica().is_some() && self.is_unlinked_externally(file, open_file) {
+            return Err(io::Error::other("the open file was deleted, replaced or moved"));
+        }
+        Ok(())
     }
 
     fn record_use(&self, open_file: &OpenFile) {
@@ -190,13 +226,21 @@ impl Files {
                 let write = || self.write(file, offset, &buffers, is_durable);
                 (file, retry_allocation(write, || self.get_free_bytes()))
             }
-            Request::Sync { file } => (file, self.run_if_present(file, File::sync_data)),
+            Request::Sync { file } => {
+                let sync = |open: &Arc<OpenFile>| {
+                    open.handle.sync_data().and_then(|()| self.check_linked(file, open))
+                };
+                (file, self.run_if_present(file, sync))
+            }
             Request::GrowAndSync { file } => {
-                let result = self.open(file, true).and_then(|open| open.grow_and_sync());
+                let result = self.open(file, true).and_then(|open| {
+                    let length = open.grow_and_sync()?;
+                    self.check_linked(file, &open).map(|()| length)
+                });
                 return result.map(Response::Length).map_err(|error| convert_error(file, error));
             }
             Request::Punch { file, ranges } => {
-                (file, self.run_if_present(file, |handle| punch_durably(handle, &ranges)))
+                (file, self.run_if_present(file, |open| punch_durably(&open.handle, &ranges)))
             }
             Request::Allocate { file, length } => (file, self.allocate(file, length)),
             Request::Preallocate { file, bytes, keeps_length } => {
@@ -256,10 +300,13 @@ impl Files {
             // This or a concurrent call created the file. No write may precede its durable name.
             self.directory.handle.sync_all()?;
         }
-        let (growth_lock, last_use) = Default::default();
-        let new_file = Arc::new(OpenFile { handle, length: length.into(), growth_lock, last_use });
+        let (growth_lock, last_use, was_linked) = Default::default();
+        let new_file =
+            Arc::new(OpenFile { handle, length: length.into(), growth_lock, last_use, was_linked });
         let open_file =
             lock(&self.open_files).entry(file).or_insert_with(|| new_file.clone()).clone();
+        // A concurrent removal may have ended before the insertion.
+        new_file.was_linked.store(!new_file.is_unlinked(), Ordering::Release);
         self.record_use(&open_file);
         while self.take_surplus_file().is_some() {}
         Ok(open_file)
@@ -268,9 +315,9 @@ impl Files {
     fn run_if_present(
         &self,
         file: FileId,
-        operation: impl FnOnce(&File) -> io::Result<()>,
+        operation: impl FnOnce(&Arc<OpenFile>) -> io::Result<()>,
     ) -> io::Result<()> {
-        ignore_missing(self.open(file, false))?.map_or(Ok(()), |open| operation(&open.handle))
+        ignore_missing(self.open(file, false))?.map_or(Ok(()), |open| operation(&open))
     }
 
     fn write(
@@ -325,10 +372,15 @@ impl Files {
     }
 
     fn remove(&self, file: FileId) -> io::Result<()> {
+        lock(&self.running_removals).push(file);
         let open_file = lock(&self.open_files).remove(&file);
-        ignore_missing(self.directory.remove_file(&file.to_string()))?;
+        let result = self.directory.remove_file(&file.to_string());
+        // A concurrent request may have opened the file again before the unlink.
+        let reopened_file = lock(&self.open_files).remove(&file);
+        lock(&self.running_removals).extract_if(.., |it| *it == file).next();
+        ignore_missing(result)?;
         // Free the blocks here: the last reference to the file may be dropped by the event loop.
-        open_file.map_or(Ok(()), |open_file| open_file.handle.set_len(0))
+        open_file.or(reopened_file).map_or(Ok(()), |open_file| open_file.handle.set_len(0))
     }
 
     fn measure_space(&self) -> io::Result<Response> {

@@ -4,6 +4,7 @@ mod directory;
 mod files;
 mod removal;
 mod ring;
+mod unlink_watch;
 mod workers;
 
 use std::{
@@ -16,6 +17,7 @@ use std::{
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
+pub use self::unlink_watch::UnlinkWatch;
 use self::{directory::Directory, files::Files, ring::Ring, workers::Workers};
 use crate::{Disk, DiskError, DiskResult, FileId, OpenError, Request};
 
@@ -69,6 +71,10 @@ impl FileDisk {
         let event_fd = Arc::new(event_fd);
         let workers = Workers::new(files.clone(), event_fd.clone());
         Ok(Self { ring, workers, files, event_fd, completions: VecDeque::new() })
+    }
+
+    pub fn create_unlink_watch(&self) -> UnlinkWatch {
+        UnlinkWatch::new(&self.files)
     }
 }
 

@@ -32,7 +32,7 @@ struct Operation {
     tag: usize,
     request: Request,
     expected_length: usize,
-    _file: Option<Arc<OpenFile>>,
+    open_file: Option<Arc<OpenFile>>,
     iovecs: Vec<libc::iovec>,
     timeout: Option<Box<types::Timespec>>,
 }
@@ -72,8 +72,14 @@ impl Ring {
             _ => None,
         };
         let (iovecs, timeout) = (Vec::new(), None);
-        let mut operation =
-            Operation { tag, request, expected_length: 0, _file: file.clone(), iovecs, timeout };
+        let mut operation = Operation {
+            tag,
+            request,
+            expected_length: 0,
+            open_file: file.clone(),
+            iovecs,
+            timeout,
+        };
         if self.operations.len() < COMPLETION_QUEUE_LENGTH as usize
             && let Some(entry) = operation.prepare_entry(file.as_deref())
         {
@@ -128,13 +134,20 @@ impl Ring {
     ) {
         self.post_completions();
         for entry in self.ring.completion() {
-            let Operation { tag, request, expected_length, .. } =
+            let Operation { tag, request, expected_length, open_file, .. } =
                 self.operations.remove(entry.user_data() as usize);
             let length = usize::try_from(entry.result())
                 .map_err(|_| Errno::from_raw_os_error(-entry.result()));
             let result = match (length, request) {
                 (Ok(length), Request::Read { buffer, .. }) if length == expected_length => {
                     Ok(Response::Data(buffer))
+                }
+                // A worker decides whether that is an error.
+                (Ok(_), request @ Request::Sync { .. })
+                    if open_file.as_deref().is_some_and(OpenFile::is_unlinked) =>
+                {
+                    workers.start(tag, request);
+                    continue;
                 }
                 (Ok(length), _) if length == expected_length => Ok(Response::Done),
                 (Err(Errno::NOSPC), request @ Request::Write { .. }) => {

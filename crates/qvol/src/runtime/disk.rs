@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use qvol_core::ClusterId;
-use qvol_node::{DiskOpenError, DiskOpener};
+use qvol_node::{DiskOpenError, DiskOpener, UnlinkCheck};
 use qvol_storage::{AnyEngine, DiskError, FileDisk, OpenError};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
@@ -47,6 +47,13 @@ impl DiskOpener for DataDirectory {
             })?;
         let descriptor = engine.get_disk().as_raw_fd();
         Ok((engine, Some(descriptor)))
+    }
+
+    fn create_unlink_check(engine: &Self::Storage) -> UnlinkCheck {
+        let mut watch = engine.get_disk().create_unlink_watch();
+        Box::new(
+            move |must_scan| if must_scan { watch.scan_files() } else { watch.poll_unlinked() },
+        )
     }
 }
 

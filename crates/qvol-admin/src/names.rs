@@ -89,12 +89,12 @@ impl NameGroup<'_> {
                 let has_other_owner = self.volumes.iter().any(|it| {
                     !it.is_serving() && !has_lost_name(it) && (it.is_silent() || may_be_owner(it))
                 });
-                // After several recoveries without the store, the store may list an intermediate volume.
+                // After several recoveries without the store, the store may list an earlier volume.
                 let mut configs = self.volumes.iter().filter_map(|it| it.config.as_ref());
-                let has_descendant = sole
-                    .config
-                    .as_ref()
-                    .is_some_and(|own| configs.any(|it| it.may_descend_from(own)));
+                let abandoned = &self.survey.catalog.abandoned_volumes;
+                let has_descendant = sole.config.as_ref().is_some_and(|own| {
+                    configs.any(|it| it.may_descend_from(own, abandoned.contains_key(&it.volume)))
+                });
                 self.volumes.len() > 1 && (has_other_owner || has_descendant || has_lost_name(sole))
             }
             _ => true,

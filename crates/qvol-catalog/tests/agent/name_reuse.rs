@@ -417,7 +417,7 @@ fn one_replica_of_an_unrecorded_recovered_volume_protects_the_name() {
 
 #[test]
 fn one_replica_of_the_last_recovery_protects_the_name_from_each_earlier_one() {
-    for returning_index in [1, 2] {
+    for returning_index in [0, 1, 2] {
         let mut cluster = Cluster::new(12);
         cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
         cluster.run_call(0, Call::Host(get_node_id(0), HostCall::SetDraining(true))).unwrap();
@@ -572,4 +572,52 @@ fn one_replica_protects_the_name_after_two_unrecorded_recoveries() {
         cluster.run_for(CONVERGENCE_TIME);
     }
     assert_witness_protects_name(&mut cluster, 6);
+}
+
+#[test]
+fn leftover_of_a_deleted_second_recovery_does_not_block_a_reused_name() {
+    for is_abandoned in [false, true] {
+        let mut cluster = Cluster::new(12);
+        cluster.create_volume(0, "disk", &OLD_HOSTS).unwrap();
+        cluster.run_call(0, Call::Host(get_node_id(0), HostCall::SetDraining(true))).unwrap();
+        cluster.run_for(from_secs(15));
+        let list_other_members = |cluster: &mut Cluster| {
+            let nodes = cluster.list_volumes()["disk"].nodes.clone();
+            Vec::from_iter((2..12).filter(|index| nodes.contains(&get_node_id(*index))))
+        };
+        for volume in [7, 8] {
+            let hosts = list_other_members(&mut cluster);
+            cluster.kill_hosts(hosts);
+            cluster.run_for(from_secs(10));
+            cluster.recover_volume(1, VolumeId(volume));
+            cluster.run_for(CONVERGENCE_TIME);
+        }
+        let mut absent_hosts = list_other_members(&mut cluster);
+        assert_eq!(absent_hosts.len(), 2);
+        absent_hosts.push(1);
+        absent_hosts.truncate(if is_abandoned { 3 } else { 1 });
+        cluster.kill_hosts(absent_hosts.clone());
+        cluster.run_for(from_secs(10));
+        if is_abandoned {
+            let operation = Operation::AbandonVolume { name: "disk".into(), volume: VolumeId(8) };
+            cluster.run_operation(0, operation).unwrap();
+        } else {
+            cluster.delete_volume(0, "disk", false).unwrap();
+        }
+        cluster.run_for(CONVERGENCE_TIME);
+        // The free name can pass to the leftover of the first recovery.
+        if cluster.list_volumes().get("disk").is_some_and(|it| it.volume == VolumeId(7)) {
+            let operation = Operation::AbandonVolume { name: "disk".into(), volume: VolumeId(7) };
+            cluster.run_operation(0, operation).unwrap();
+        }
+        let hosts = cluster.list_running_hosts();
+        let new_hosts = [hosts[1], hosts[2], hosts[3]];
+        let volume = cluster.create_volume(0, "disk", &new_hosts).unwrap().volume;
+        cluster.run_for(from_secs(15));
+        cluster.start_hosts([absent_hosts[0]]);
+        for _ in 0..5 {
+            assert_eq!(resolve_name(&mut cluster, 0), Ok(volume));
+            cluster.run_for(from_secs(1));
+        }
+    }
 }

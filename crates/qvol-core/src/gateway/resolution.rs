@@ -313,9 +313,9 @@ impl Resolution {
         let catalog = context.directory.get_catalog();
         let is_successor = |rival: &&VolumeConfig| {
             // No host reports the deletion of a volume that was deleted without a majority.
-            let has_returned_name = catalog.abandoned_volumes.contains_key(&rival.volume)
-                && catalog.is_listed(&config.name, config.volume);
-            rival.may_descend_from(config) && !has_returned_name
+            let is_abandoned = catalog.abandoned_volumes.contains_key(&rival.volume);
+            let has_returned_name = is_abandoned && catalog.is_listed(&config.name, config.volume);
+            rival.may_descend_from(config, is_abandoned) && !has_returned_name
         };
         let is_ambiguous = serving.len() > 1
             || rivals.iter().any(is_successor)

@@ -61,10 +61,11 @@ impl VolumeConfig {
     }
 
     /// Whether this volume was recovered from `other`, or may have been in several steps. A config names
-    /// only the last step. An `other` that is no recovery itself may instead be a reuse of the name.
-    pub fn may_descend_from(&self, other: &Self) -> bool {
+    /// only the last step. An `other` that is no recovery itself counts as a reuse of the name
+    /// if this volume `is_abandoned`, which frees its name.
+    pub fn may_descend_from(&self, other: &Self, is_abandoned: bool) -> bool {
         self.recovered_from == Some(other.volume)
-            || (other.recovered_from.is_some()
+            || ((other.recovered_from.is_some() || !is_abandoned)
                 && self.count_recoveries() > other.count_recoveries() + 1)
     }
 

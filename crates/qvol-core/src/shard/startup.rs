@@ -84,6 +84,10 @@ fn record_start(
             }
         }
     }
+    // Substitutes for a lost marker. The source of a copy has certainly reached the start of that boot.
+    let is_marker_lost = is_incomplete && disk.record.wal_identity.is_some();
+    let unmarked_position =
+        disk.record.history.get_position(Default::default()).filter(|_| is_marker_lost);
     // With a correct clock, a boot after a rollback has a higher number than every lost boot.
     // A wrong clock only makes late evidence disqualify replicas that it could have spared.
     let previous_boot_number = disk.record.history.get_boot_number();
@@ -114,7 +118,7 @@ fn record_start(
         disk.record.history.start_alias(DiskId(context.rng.u64(..)));
     }
     let history = &disk.record.history;
-    let positions = evidence.list_positions(history);
+    let positions = evidence.list_positions(history).chain(unmarked_position);
     disk.former_positions =
         positions.filter(|position| position.disk != history.get_published_disk()).collect();
     // The new identity and the next marker erase the evidence, so they follow the doubt.

@@ -22,8 +22,6 @@ pub(super) struct MergedRuns {
     pub runs: Vec<BlockRun>,
     /// Whether a block is [unconfirmed](BlockRun::is_unconfirmed), and has no second copy.
     pub lacks_second_copy: bool,
-    /// Those of such blocks that have a corrupt copy of the same version, which may become readable.
-    pub blocks_with_corrupt_copy: Vec<u64>,
 }
 
 /// Merges `replies`, each of which covers `blocks`. Among unconfirmed copies a majority decides, and
@@ -35,12 +33,11 @@ pub(super) fn merge_runs<'a>(
     let list_runs = |block| replies.clone().filter_map(move |runs| find_run(runs, block));
     let mut runs =
         Vec::from_iter(blocks.filter_map(|block| BlockRun::find_newest(list_runs(block), block)));
-    let (mut lacks_second_copy, mut blocks_with_corrupt_copy) = (false, Vec::new());
+    let mut lacks_second_copy = false;
     for run in runs.iter_mut().filter(|run| run.is_unconfirmed()) {
-        let (corrupt_copies, copies): (Vec<_>, Vec<_>) = list_runs(run.first_block)
-            .filter(|copy| copy.version == run.version)
-            .map(|copy| copy.slice(run.get_blocks()))
-            .partition(BlockRun::is_corrupt);
+        let copies = list_runs(run.first_block)
+            .filter(|copy| copy.version == run.version && !copy.is_corrupt());
+        let copies = Vec::from_iter(copies.map(|copy| copy.slice(run.get_blocks())));
         let has_majority = |copy: &&BlockRun| {
             2 * copies.iter().filter(|other| has_equal_data(copy, other)).count() > copies.len()
         };
@@ -49,11 +46,8 @@ pub(super) fn merge_runs<'a>(
             .find(has_majority)
             .map_or(BlockContent::Corrupt, |copy| copy.content.clone());
         lacks_second_copy |= copies.len() == 1;
-        if copies.len() == 1 && !corrupt_copies.is_empty() {
-            blocks_with_corrupt_copy.push(run.first_block);
-        }
     }
-    MergedRuns { runs, lacks_second_copy, blocks_with_corrupt_copy }
+    MergedRuns { runs, lacks_second_copy }
 }
 
 pub(super) fn has_equal_data(left: &BlockRun, right: &BlockRun) -> bool {

@@ -15,8 +15,6 @@ const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a read of an unconfirmed block waits for a reachable member's copy.
 const SECOND_COPY_TIMEOUT: Duration = Duration::from_secs(3);
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a read of a sole unconfirmed copy waits for the end of another copy's read error.
-const CORRUPT_COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
@@ -179,7 +177,7 @@ impl Read {
         if !has_all_writes || lacks_suspect {
             return None;
         }
-        let MergedRuns { runs: mut merged, lacks_second_copy, blocks_with_corrupt_copy } =
+        let MergedRuns { runs: mut merged, lacks_second_copy } =
             merge_runs(self.replies.iter().map(|reply| &reply.runs[..]), self.get_blocks());
         let has_answered = |it: &Follower| it.is_lost() || self.has_reply(it.get_member());
         let has_all_replies = group.get_followers().iter().all(has_answered);
@@ -203,19 +201,12 @@ impl Read {
         {
             return None;
         }
-        if !blocks_with_corrupt_copy.is_empty()
-            && self.may_have_outdated_replies()
-            && context.get_elapsed(self.started_at) < CORRUPT_COPY_TIMEOUT
-        {
-            return None;
-        }
-        let is_decided = |run: &BlockRun| !blocks_with_corrupt_copy.contains(&run.first_block);
         if has_all_replies && list_repair_sources(group).all(|member| self.has_reply(member)) {
-            for run in merged.iter_mut().filter(|run| run.is_unconfirmed() && is_decided(run)) {
+            for run in merged.iter_mut().filter(|run| run.is_unconfirmed()) {
                 *run = run.renew_checksums();
             }
         }
-        self.send_repairs(context, group, merged.iter().filter(|run| is_decided(run)));
+        self.send_repairs(context, group, &merged);
         Some(match newest_corrupt {
             None => Outcome::Intact(merged),
             Some(version) if version > self.commit_index => Outcome::Outdated,
@@ -265,16 +256,11 @@ impl Read {
         is_waiting
     }
 
-    fn send_repairs<'a>(
-        &self,
-        context: &mut Context,
-        group: &Group,
-        merged: impl Iterator<Item = &'a BlockRun> + Clone,
-    ) {
+    fn send_repairs(&self, context: &mut Context, group: &Group, merged: &[BlockRun]) {
         for reply in &self.replies {
             let (mut repairs, mut has_defect) = (Vec::new(), false);
             // Each run of `merged` is one block.
-            for run in merged.clone().filter(|run| !run.is_corrupt()) {
+            for run in merged.iter().filter(|run| !run.is_corrupt()) {
                 let Some(stored) = find_run(&reply.runs, run.first_block) else { continue };
                 let stored = stored.slice(run.get_blocks());
                 let is_claimed = reply.is_complete && run.version <= self.commit_index;

@@ -24,6 +24,8 @@ pub enum CloseKind {
     Disconnected,
     /// The client's side closed the socket. A client without an ID thereby releases the writer role.
     ProvenClosed,
+    /// As `ProvenClosed`, by a reset without a preceding FIN. A firewall can send that for a running client.
+    Reset,
     /// The connection timed out, or the server closed it. The client keeps the writer role.
     Lost,
 }
@@ -49,12 +51,13 @@ pub enum ClientState {
     Exited,
     /// Its process runs or, over TCP, it holds the socket of a connection to an earlier start.
     Running,
-    /// It has closed such a socket, and has not reconnected.
+    /// It has closed such a socket, or its last TCP connection to this start, and has not reconnected.
     Disconnected,
     /// It used a Unix socket of another machine, or of an earlier boot.
     OtherBoot,
     Unknown,
-    /// It held the socket of a connection to an earlier start, until this frontend reset that.
+    /// It held the socket of a connection to an earlier start, until this frontend reset that. Or its
+    /// last TCP connection to this start has ended without its FIN.
     Reset,
 }
 

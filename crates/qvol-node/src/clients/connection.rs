@@ -177,10 +177,8 @@ impl Connection {
     pub fn classify_close(&mut self) -> CloseKind {
         if self.get_requests().is_some_and(|it| it.session.has_queued_disconnect(&self.input)) {
             CloseKind::Disconnected
-        } else if self.stream.is_closed_by_client() {
-            CloseKind::ProvenClosed
         } else {
-            CloseKind::Lost
+            self.stream.classify_close()
         }
     }
 

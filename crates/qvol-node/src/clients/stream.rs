@@ -8,6 +8,7 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
+use qvol_core::CloseKind;
 use qvol_nbd::Output;
 use rustix::{
     buffer::spare_capacity,
@@ -64,6 +65,7 @@ pub struct Stream {
     has_hung_up: bool,
     /// The kernel gave the connection up, so the hangup is not the client's.
     has_timed_out: bool,
+    was_reset: bool,
 }
 
 impl Stream {
@@ -78,6 +80,7 @@ impl Stream {
             is_watching_send: false,
             has_hung_up: false,
             has_timed_out: false,
+            was_reset: false,
         })
     }
 
@@ -127,12 +130,16 @@ impl Stream {
         self.has_hung_up
     }
 
-    /// Whether the client's side has closed or reset the connection.
-    pub fn is_closed_by_client(&mut self) -> bool {
+    /// Returns how the connection has ended, if the client sent no NBD_CMD_DISC.
+    pub fn classify_close(&mut self) -> CloseKind {
         if let Ok(Err(error)) = rustix::net::sockopt::socket_error(self.get_socket()) {
             self.record_failure(&error.into());
         }
-        self.has_hung_up && !self.has_timed_out
+        match self.has_hung_up && !self.has_timed_out {
+            true if self.was_reset => CloseKind::Reset,
+            true => CloseKind::ProvenClosed,
+            false => CloseKind::Lost,
+        }
     }
 
     /// The kernel reports a socket's error only once.
@@ -140,6 +147,8 @@ impl Stream {
         use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
         self.has_hung_up = true;
         self.has_timed_out |= !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
+        // Linux reports a reset that follows a FIN as EPIPE.
+        self.was_reset |= error.kind() == ConnectionReset;
     }
 
     pub fn get_socket(&self) -> &OwnedFd {

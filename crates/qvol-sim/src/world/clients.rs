@@ -132,9 +132,9 @@ impl World {
         self.machines[self.clients[client].node].clients.retain(|other| *other != client);
     }
 
-    /// Closes the client's connection without waiting for its requests, and resends them via `node`.
+    /// Resets the client's connection without waiting for its requests, and resends them via `node`.
     pub fn reconnect_client(&mut self, client: ClientIndex, node: NodeIndex) {
-        self.hang_up(client, CloseKind::ProvenClosed);
+        self.hang_up(client, CloseKind::Reset);
         self.history.record_hang_up(client);
         let old_node = std::mem::replace(&mut self.clients[client].node, node);
         self.machines[old_node].clients.retain(|other| *other != client);

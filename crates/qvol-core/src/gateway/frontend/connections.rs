@@ -234,6 +234,11 @@ impl Connections {
         self.connections.get(&id).is_some_and(|connection| connection.opening_since.is_some())
     }
 
+    /// Returns the client of connection `id`, if its handshake has ended.
+    pub fn find_open_client(&self, id: ConnectionId) -> Option<&ClientId> {
+        self.connections.get(&id).filter(|it| it.opening_since.is_none()).map(|it| &it.client)
+    }
+
     pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind, has_writes: bool) {
         self.is_changed = true;
         self.recent_writes.remove_connection(id);

@@ -1,6 +1,7 @@
 //! The frontend role: it holds each client request until it is answered. It has no durable state.
 
 mod attachment;
+mod closed_clients;
 mod connections;
 mod evicted_writes;
 mod foreign_blocks;
@@ -30,6 +31,7 @@ pub(crate) struct Frontend {
     attachments: BTreeMap<VolumeId, Attachment>,
     connections: BTreeMap<ConnectionId, VolumeId>,
     dirty: BTreeSet<VolumeId>,
+    closed_clients: closed_clients::ClosedClients,
 }
 
 impl Frontend {
@@ -56,10 +58,14 @@ impl Frontend {
     }
 
     pub fn remove_connection(&mut self, context: &Context, id: ConnectionId, kind: CloseKind) {
-        if let Some(attachment) =
-            self.connections.remove(&id).and_then(|volume| self.mark_dirty(volume))
+        if let Some(volume) = self.connections.remove(&id)
+            && let Some(attachment) = self.mark_dirty(volume)
         {
+            let client = attachment.connections.find_open_client(id).cloned();
             attachment.remove_connection(context, id, kind);
+            if let Some(client) = client {
+                self.closed_clients.record_close(volume, client, kind);
+            }
         }
     }
 
@@ -182,6 +188,10 @@ impl Frontend {
                 it.connections.has_client(client)
                     || (client.has_id() && it.is_client_leaving(client))
             })
+        };
+        let mut get_state = |client| match get_state(client) {
+            ClientState::Running => ClientState::Running,
+            state => self.closed_clients.find_state(address.volume, client).unwrap_or(state),
         };
         let unconnected = clients.iter().filter(|client| !is_connected(client));
         let mut states = Vec::from_iter(unconnected.map(|it| (it.clone(), get_state(it))));

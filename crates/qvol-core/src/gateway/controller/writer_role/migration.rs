@@ -4,7 +4,7 @@
 //! connected. Where the writer's own migration gives the same evidence without a further fault, the
 //! inherited fence has an [`Exemption`].
 
-use super::{DepartedClients, RoleChange, Successor, is_observable};
+use super::{DepartedClients, LostTargets, RoleChange, Successor, is_observable};
 use crate::{
     AttachmentId, Claim, ClientId, ConnectionNumber, Epoch, Exemption, Fence, FenceKind,
     MAX_COUNTER, MAX_FENCE_COUNT, MachineId, Origin, Reader, VolumeConfig, context::Context,
@@ -12,11 +12,13 @@ use crate::{
 };
 
 /// Returns the client that gets the role when the writer of `config` leaves `draft`.
+/// `reset_targets`, oldest first, are the last candidates.
 pub(super) fn find_migration_target<'a>(
     config: &'a VolumeConfig,
     draft: &VolumeConfig,
     sessions: &'a Sessions,
     departed_clients: &DepartedClients,
+    reset_targets: &'a [Reader],
     has_disconnected: bool,
 ) -> Option<Successor<'a>> {
     let is_lifted = |fence: &Fence| has_disconnected && fence.exemption != Exemption::None;
@@ -40,7 +42,9 @@ pub(super) fn find_migration_target<'a>(
     let recorded = config.readers.iter().filter(|Reader { client, attachment, is_unseen }| {
         !is_unseen && !sessions.contains(*attachment) && is_target(client)
     });
-    let recorded = recorded.map(|it| (&it.client, it.attachment, MachineId::default(), None));
+    let recorded = (reset_targets.iter().filter(|it| is_target(&it.client)))
+        .chain(recorded)
+        .map(|it| (&it.client, it.attachment, MachineId::default(), None));
     let (client, attachment, machine, connection) = connected
         .chain(recorded)
         .max_by_key(|(client, .., number)| (is_incoming(client), *number))?;
@@ -167,16 +171,16 @@ fn list_recorded_targets(config: &VolumeConfig) -> impl Iterator<Item = Target<'
     config.readers.iter().filter(|it| !it.is_unseen).map(Target::from_reader)
 }
 
-/// Returns the TCP clients that got a conditional fence while they were connected. Those of
-/// [`fence_lost_targets`] are left out, because the writer's fault alone can abort their migration.
+/// Returns the TCP clients with a conditional fence, which is their only record after a reset.
 fn list_conditional_targets(config: &VolumeConfig) -> impl Iterator<Item = Target<'_>> {
     config.fenced_clients.iter().filter_map(|fence| {
         let (client, attachment, connection) =
             (&fence.client, fence.attachment?, *fence.connections.start());
-        (client.is_remote()
-            && fence.exemption != Exemption::None
-            && connection != ConnectionNumber::default())
-        .then_some(Target { client, attachment, connection })
+        (client.is_remote() && fence.exemption != Exemption::None).then_some(Target {
+            client,
+            attachment,
+            connection,
+        })
     })
 }
 
@@ -266,6 +270,7 @@ pub(super) fn pass_on_fences(
     config: &VolumeConfig,
     draft: &mut VolumeConfig,
     sessions: &Sessions,
+    lost_targets: &LostTargets,
     select_ended: impl Fn(&Fence, &ClientId) -> Option<Exemption>,
 ) {
     if draft.fenced_clients == config.fenced_clients {
@@ -294,12 +299,18 @@ pub(super) fn pass_on_fences(
             add_fence(draft, fence);
         }
     }
-    // After a reset, the fence of `store_conditional_fence` is the only record of a target.
-    let has_ended = |old: &&Fence| old.has_target && draft.find_fence(&old.client).is_none();
+    let has_ended = |old: &&Fence| draft.find_fence(&old.client).is_none();
     let ended = Vec::from_iter(config.fenced_clients.iter().filter(has_ended));
     for target in list_conditional_targets(config).filter(|_| !ended.is_empty()) {
-        let select_source =
-            |old: &Fence| select_ended(old, target.client).filter(|_| ended.contains(&old));
+        // Without an answer, those of `fence_lost_targets` are left out, because the writer's fault
+        // alone can abort their migration.
+        let may_be_reset =
+            target.connection != unnumbered && !lost_targets.has_closed(target.client);
+        let select_source = |old: &Fence| {
+            let is_reset =
+                lost_targets.was_reset(target.client) || (old.has_target && may_be_reset);
+            select_ended(old, target.client).filter(|_| is_reset && ended.contains(&old))
+        };
         let writers = config.list_writing_clients();
         if draft.find_fence(target.client).is_some()
             && let Some(fence) = build_inherited_fence(config, writers, &target, select_source)
@@ -309,18 +320,20 @@ pub(super) fn pass_on_fences(
     }
 }
 
-/// Fences the connected clients that have the ID of one of `live_sources`, which are fenced.
+/// Fences the connected and the reset clients that have the ID of one of `live_sources`, which are fenced.
 /// Handshakes must wait for the change. `last_number` is the last that was issued.
 pub(super) fn plan_inherited_fences(
     context: &Context,
     config: &VolumeConfig,
     sessions: &Sessions,
+    lost_targets: &LostTargets,
     live_sources: &[&ClientId],
     live_writers: &[ClientId],
     last_number: ConnectionNumber,
 ) -> Option<RoleChange> {
     let is_alive = |fence: &Fence| live_sources.contains(&&fence.client).then_some(Exemption::None);
     let mut fences = list_connected_targets(context, sessions, last_number)
+        .chain(list_conditional_targets(config).filter(|it| lost_targets.was_reset(it.client)))
         .filter_map(|target| build_inherited_fence(config, live_writers, &target, is_alive))
         .peekable();
     fences.peek()?;

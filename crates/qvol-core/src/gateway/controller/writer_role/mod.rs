@@ -151,7 +151,15 @@ impl WriterRole {
         let is_silent = self.presence.is_silent(context);
         let live_writers = if is_silent { &[] } else { config.list_writing_clients() };
         let last_number = self.numbering.get_last_number();
-        plan_inherited_fences(context, config, sessions, &alive, live_writers, last_number)
+        plan_inherited_fences(
+            context,
+            config,
+            sessions,
+            &self.lost_targets,
+            &alive,
+            live_writers,
+            last_number,
+        )
     }
 
     /// Applies the departures and claims of a `report` that was made under `config`. Nothing is
@@ -181,10 +189,11 @@ impl WriterRole {
             sessions.get_age(context, attachment) > context.settings.writer_timeout
                 && report.clients.iter().all(|it| it.is_silent || !it.client.may_be(client))
         };
+        let retention_start = self.get_retention_start();
         // A connected writer may be yielding to the target of a migration that follows an aborted one.
         let lost_since = match self.presence.find_frontend(context) {
             Some(_) => self.presence.get_alive_at(),
-            None => self.get_retention_start(),
+            None => retention_start,
         };
         for claim in &report.claims {
             let claimant = Claimant { client: &claim.client, attachment, machine: report.machine };
@@ -199,7 +208,9 @@ impl WriterRole {
         }
         let last_number = self.numbering.get_last_number();
         fence_early_targets(context, config, &mut change.draft, sessions, last_number);
-        fence_lost_targets(config, &mut change.draft, self.lost_targets.list_since(lost_since));
+        let reset_targets = self.lost_targets.list_reset_since(retention_start);
+        let lost_targets = self.lost_targets.list_since(lost_since).chain(reset_targets);
+        fence_lost_targets(config, &mut change.draft, lost_targets);
         is_changed.then_some(change)
     }
 
@@ -386,7 +397,7 @@ impl WriterRole {
     /// Returns the recorded clients that may have left, if it is time to ask, each with its last
     /// attachment. `has_session` tells which attachments the controller hears.
     pub fn list_due_checks<'a>(
-        &mut self,
+        &'a mut self,
         context: &Context,
         config: &'a VolumeConfig,
         has_session: impl Fn(AttachmentId) -> bool,
@@ -395,7 +406,9 @@ impl WriterRole {
             self.presence.find_frontend(context).is_none()
                 || writer.clients.len() >= MAX_CLIENT_COUNT
         });
-        let mut readers = config.readers.iter().filter(|it| !has_session(it.attachment)).peekable();
+        let mut readers = (config.readers.iter().filter(|it| !has_session(it.attachment)))
+            .chain(self.lost_targets.list_unchecked_since(self.get_retention_start()))
+            .peekable();
         let is_urgent = writer.is_some() || readers.peek().is_some();
         // Each answer renews the role of a writer that has yet to reconnect.
         let urgent_interval = WRITER_CHECK_INTERVAL.min(context.settings.writer_timeout / 3);
@@ -428,6 +441,7 @@ impl WriterRole {
         absent: &AbsentClients,
     ) -> Option<RoleChange> {
         let (frontend, has_claim) = (attachment.frontend, sessions.has_claim(attachment));
+        self.lost_targets.record_answer(config, frontend, absent);
         if config.writer.as_ref().is_some_and(|writer| may_writer_return(writer, frontend, absent))
         {
             self.presence.record_expected_return(context.now);
@@ -501,7 +515,14 @@ impl WriterRole {
         self.remove_fences(&mut change.draft, &dead_clients);
         let select_ended =
             |fence: &Fence, _: &_| (!fence.is_unseen).then_some(Exemption::WriterDisconnects);
-        pass_on_fences(context, config, &mut change.draft, sessions, select_ended);
+        pass_on_fences(
+            context,
+            config,
+            &mut change.draft,
+            sessions,
+            &self.lost_targets,
+            select_ended,
+        );
         change.description = Some(format!("unfenced clients: {}", dead_clients.len()));
         Ok(change)
     }
@@ -567,11 +588,13 @@ impl WriterRole {
         sessions: &Sessions,
         departures: &[Departure],
     ) {
-        pass_on_fences(context, config, draft, sessions, |source, target| {
+        pass_on_fences(context, config, draft, sessions, &self.lost_targets, |source, target| {
             let own = departures.iter().filter(|it| it.client.may_be(&source.client));
             let age = own.map(|it| it.age).min().unwrap_or_default();
             self.arrivals.select_exemption(context, source, target, age)
         });
+        let reset_targets =
+            Vec::from_iter(self.lost_targets.list_reset_since(self.get_retention_start()).cloned());
         if config.has_writer()
             && !draft.has_writer()
             && let Some(target) = find_migration_target(
@@ -579,6 +602,7 @@ impl WriterRole {
                 draft,
                 sessions,
                 &self.departed_clients,
+                &reset_targets,
                 !departures.is_empty(),
             )
         {

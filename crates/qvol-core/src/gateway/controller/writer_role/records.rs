@@ -87,7 +87,7 @@ pub(in crate::gateway::controller) fn plan_missed_fences(
 }
 
 /// Returns the state of `client`, if `frontend` is that of its `attachment` and has no connection of it.
-fn find_state(
+pub(super) fn find_state(
     absent: &AbsentClients,
     frontend: NodeId,
     client: &ClientId,

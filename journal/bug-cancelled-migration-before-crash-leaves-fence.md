@@ -7,6 +7,6 @@ connected. 2 of 2 runs. A regression of 7ca41ba.
 
 **Cause.** `fence_lost_targets` could not tell an exit from a reset.
 
-**Open.** The tests are expected failures.
+**Fix.** The frontend [tells a FIN from a reset](bug-role-skips-reset-destination.md), and a target that sent a FIN gets no fence.
 
 **Tests.** `reset_destinations.migration_is_retried_after_guest_crash`.

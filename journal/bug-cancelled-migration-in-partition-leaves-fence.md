@@ -7,6 +7,6 @@ the same address gets EPERM. 4 of 4 runs. A regression of 7ca41ba.
 
 **Cause.** `pass_on_fences` removed the exemption of a destination that had exited.
 
-**Open.** The tests are expected failures.
+**Fix.** The frontend [tells a FIN from a reset](bug-role-skips-reset-destination.md), and a target that sent a FIN keeps its exemption.
 
 **Tests.** `reset_destinations.migration_is_retried_after_partition`.

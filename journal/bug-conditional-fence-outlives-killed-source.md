@@ -7,6 +7,6 @@ after its node's restart. The destination gets the role during the successor's m
 
 **Cause.** `plan_inherited_fences` saw the live source, but considered only connected targets.
 
-**Open.** The tests are expected failures.
+**Fix.** The frontend [tells a FIN from a reset](bug-role-skips-reset-destination.md), and `plan_inherited_fences` also considers the targets that were reset.
 
 **Tests.** `reset_destinations.source_ends_without_disconnect`.

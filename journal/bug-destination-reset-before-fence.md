@@ -18,13 +18,11 @@ fault can leave a conditional fence. That refuses a post-copy migration to its a
 **Tests.** `unrecorded_targets.destination_is_reset_before_fence`, and the simulator's
 `a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_that_disconnects`.
 
-**Open.** The destination also writes while its successor's node is stopped for 5 s: the expected failure `missing_fences.reset_destination_writes_beside_stopped_node.before_fence`.
-With the reset after the fence (`.after_fence`), it escaped on 2a41021, and does not on 5bb7e64.
+**Second fix.** That fence stayed conditional, so the destination still wrote after its successor's exit, or while the successor's node was stopped. The frontend now
+[tells a FIN from a reset](bug-role-skips-reset-destination.md), which removes both escapes, and the cost above for a client that exits. The tests are
+`unrecorded_targets.successor_exits_beside_reset_destination` and `missing_fences.reset_destination_writes_beside_stopped_node`.
 
-**Also open,** each an expected failure in `unrecorded_targets`.
+**Open,** as an expected failure in `unrecorded_targets`:
 
-- `successor_exits_beside_reset_destination`: the fence is conditional. The controller sees the same as in
-  `guest_restarts_at_address_of_killed_destination`, where the partition aborts the migration and the write must succeed.
-  A frontend could tell a FIN from a reset, unless a proxy hides it, but its report has no field for that.
 - `destination_is_reset_before_takeover`: the list is in memory, and the controller usually runs on the writer's node. Keeping
   the record in the config was not tried: after each cancelled migration it would refuse deletes, and delay an older frontend's stop.

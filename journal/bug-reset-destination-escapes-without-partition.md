@@ -8,6 +8,7 @@ after a `handover`. The migration completes, and the destination overwrites that
 **Cause.** Earlier lost targets were ignored when a connected writer yielded. After a handover their fence stayed conditional,
 which has no effect while no writer has their ID.
 
-**Open.** The tests are expected failures.
+**Fix.** The frontend [tells a FIN from a reset](bug-role-skips-reset-destination.md). A reset target is fenced also when a connected writer yields, and its fence
+becomes unconditional once its source is seen to run or to end.
 
 **Tests.** `reset_destinations.connected_source_is_displaced_beside_reset_destination`, `reset_destinations.handover_to_other_id_beside_reset_destination`.

@@ -7,6 +7,7 @@ no writer. A client with another ID writes, and the unfenced guest overwrites th
 
 **Cause.** `find_migration_target` ignored the lost targets.
 
-**Open.** The tests are expected failures.
+**Fix.** A frontend remembers how the last TCP connection of a client with an ID ended (`closed_clients.rs`), and answers the controller's existing
+question with that. A target that was reset or timed out in the last 60 s is the last candidate for the role. One that sent a FIN has exited.
 
 **Tests.** `reset_destinations.role_follows_migration_to_reset_destination`.

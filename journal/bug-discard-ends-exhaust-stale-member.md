@@ -10,6 +10,6 @@
 Requiring entries in the page of each end would also have refused discards that free much data. The fix only adds a refusal, on the existing paths.
 
 **Cost.** Those discards get ENOSPC while the other host is down: 3,668 to 4,404 of 4,500 in four runs, which left 206 to 243 free blocks. In the one run that restarted the host, all then succeeded. That is the known issue of `full_disks.discards_on_full_member.peer_down`.
-The lower bound is 0 if an extent is sparse and has stored pages outside the discard. In the last quarter, the member can therefore refuse a discard that would free more than it takes. So the rule applies only to entries, and [not to a resync](bug-full-member-refuses-resync-of-discards.md).
+The lower bound is 0 if an extent is sparse and has stored pages outside the discard. In the last quarter, the member can therefore refuse a discard, or its resync, that would free more than it takes.
 
 **Tests.** `discard_ends.discards_on_stale_member` and `discard_without_a_reserve_frees_as_many_blocks_as_it_takes_table_pages` fail without the fix.

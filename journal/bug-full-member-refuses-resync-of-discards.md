@@ -6,9 +6,7 @@
 
 **Cause.** The [rule for the last quarter of the reserve](bug-discard-ends-exhaust-stale-member.md) uses a lower bound of the freed blocks, which is 0 in a sparse extent.
 
-**Fix.** The rule is undone for repairs. It remains for entries, because the hang that it prevents there is worse than ENOSPC.
-Undoing it for appends too, and keeping it only in `accepts_discard`, failed `discard_ends.discards_on_stale_member`.
+**Open.** ca0ad67 exempted repairs from the rule. That let [a resync use the whole reserve](bug-resync-of-discards-exhausts-reserve.md), which stalls guests, so it was undone.
+Keeping the rule only in `accepts_discard` failed `discard_ends.discards_on_stale_member`. An exact count needs reads of the table pages, and was not tried.
 
-**Left, by reading.** As on ba1a997, a resync of discards that each take more table pages than they free can use the reserve. An exact count needs reads of the table pages.
-
-**Test.** `sparse_discards.resync_of_discards.unaligned` fails without the fix.
+**Test.** `sparse_discards.resync_of_discards.unaligned`, an expected failure.

@@ -429,7 +429,7 @@ impl<D: Disk> Storage for Engine<D> {
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError> {
         let payload_bytes = entry.operation.get_payload_bytes() as u64;
         if payload_bytes == 0 {
-            self.check_discard(replica, entry.operation.get_blocks(), space::DiscardKind::Entry)?;
+            self.check_discard(replica, entry.operation.get_blocks(), false)?;
         } else if !self.has_space_for(payload_bytes) {
             self.check_overwrite(replica, entry.operation.get_blocks())?;
         }
@@ -472,9 +472,7 @@ impl<D: Disk> Storage for Engine<D> {
         if self.estimate_space().is_full {
             for run in &runs {
                 match run.get_payload_bytes() {
-                    0 => {
-                        self.check_discard(replica, run.get_blocks(), space::DiscardKind::Repair)?
-                    }
+                    0 => self.check_discard(replica, run.get_blocks(), false)?,
                     _ => self.check_overwrite(replica, run.get_blocks())?,
                 }
             }
@@ -525,8 +523,7 @@ impl<D: Disk> Storage for Engine<D> {
     }
 
     fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> bool {
-        self.check_discard(replica, blocks, space::DiscardKind::NeededEntry)
-            != Err(StorageError::NoSpace)
+        self.check_discard(replica, blocks, true) != Err(StorageError::NoSpace)
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

@@ -57,14 +57,6 @@ impl Space {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum DiscardKind {
-    Entry,
-    /// An entry whose commit needs this replica.
-    NeededEntry,
-    Repair,
-}
-
 /// Returns a lower bound of the data blocks in `blocks` for each stored extent. It reads no table page.
 fn list_min_data_block_counts(replica: &Replica, blocks: &Range<u64>) -> impl Iterator<Item = u64> {
     let indexes = blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS);
@@ -116,17 +108,16 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Once half of the reserve is used, refuses a discard that takes a new table page and frees no data.
-    /// One that a commit needs may use another quarter. In the last quarter, an entry must
+    /// One that `is_needed` for a commit may use another quarter. In the last quarter, a discard must
     /// free at least a data block for each table page that its ends take.
     pub(super) fn check_discard(
         &self,
         id: ReplicaId,
         blocks: Range<u64>,
-        kind: DiscardKind,
+        is_needed: bool,
     ) -> Result<(), StorageError> {
         let replica = self.state.get_healthy_replica(id).ok_or(StorageError::Unavailable)?;
-        let min_free_bytes =
-            self.get_reserve_bytes() / if kind == DiscardKind::NeededEntry { 4 } else { 2 };
+        let min_free_bytes = self.get_reserve_bytes() / if is_needed { 4 } else { 2 };
         let free_bytes = self.estimate_space().free_bytes;
         if free_bytes >= min_free_bytes {
             return Ok(());
@@ -147,9 +138,7 @@ impl<D: Disk> Engine<D> {
             .filter(|end| !end.is_multiple_of(PAGE_BLOCKS))
             .filter(|end| !has_entries(end / PAGE_BLOCKS..end / PAGE_BLOCKS + 1))
             .count() as u64;
-        // The lower bound can be 0 in a sparse extent, which must not block a resync that frees space.
-        let has_space_for_ends = kind == DiscardKind::Repair
-            || new_page_count == 0
+        let has_space_for_ends = new_page_count == 0
             || free_bytes >= self.get_reserve_bytes() / 4
             || list_min_data_block_counts(replica, &blocks).any(|count| count >= new_page_count);
         if is_aligned || (has_entries(get_pages(&blocks)) && has_space_for_ends) {

@@ -256,8 +256,12 @@ def mapped_trim_without_data():
         3, {"wal_size": "4MiB", "storage_layout": "mapped"}, disk={"size": 1560 * MIB}
     )
     cluster.create_volume(size="10GiB")
-    cluster.fill_volume("node1", 1400)
+    cluster.fill_volume("node1", 1350)
     client = cluster.connect_client(timeout=40)
+    # Throttled writes use up the regions that a backlog added, which would hide the bug.
+    for offset in range(1350 * MIB, 1400 * MIB, MIB):
+        client.write(offset, b"f" * MIB)
+        time.sleep(0.1)
     time.sleep(4)
     for disk in cluster.disks.values():
         disk.fill_free_space()
@@ -271,8 +275,12 @@ def mapped_trim_without_data():
     # A data file can have more free space than the reserve. Writes use it until two disks are full.
     fill_disks(client, 1400 * MIB)
     require_condition(lambda: count_full_disks() >= 2, 15, "two full disks")
-    for name in cluster.nodes:
-        assert cluster.get_metrics(name)["qvol_disk_free_bytes"] < 32 * MIB, name
+    for name, node in cluster.nodes.items():
+        # Only the data file has free space, less 1/64 of the data for the map. Its size varies.
+        file_bytes = (node.data_directory / "data-0").stat().st_blocks * 512
+        max_free_bytes = max(0, file_bytes - 1400 * MIB * 65 // 64)
+        free_bytes = cluster.get_metrics(name)["qvol_disk_free_bytes"]
+        assert free_bytes <= max_free_bytes, f"{name}: {free_bytes=}, {file_bytes=}"
     for request in [
         (TRIM, 0, MIB),
         (TRIM, 5 * GIB, MIB),

@@ -88,7 +88,7 @@ Still too loose: any rival excuses EPERM in the simulator, and any planned full 
 | D5 | Fresh seeds | 5 of about 12,000 stall [after a recovery](bug-recovery-copies-corrupt-range.md); three were traced, and all are mapped. In 26002757 a handover had named the node of a reader, which then rightly kept the role, so the swarm now stops such a reader as it stops the writers. After that, 14,000 seeds on the model and 2,000 on the sparse engine passed |
 | D6 | `Locked` after a disk was dropped | It showed again, in `second_node_on_a_directory_is_refused`, with no request in flight. The lock ended only with the last duplicate of its descriptor, which probably a child of another test held before its exec. A dropped directory now unlocks explicitly, and a unit test holds such a duplicate. The other three are B18 |
 | D7 | The stalls bench near 100 ms | Not traced |
-| | `full_disks.mapped_trim_without_data` finds over 32 MiB free | The bound was wrong. In about 1 run of 10, also on 63c5d30, a follower's data file grows to 1472 MiB instead of 1432, so 44 MiB are free in it. They were not punched in 150 s, probably because they lie in partly used regions; that was not traced. The bound now follows the file's size, and is 10 MiB for 1432. The last 50 writes of the set-up are throttled: on 63c5d30 the bug then showed in 6 runs of 6, and without that in 0 of 4 |
+| | `full_disks.mapped_trim_without_data` finds over 32 MiB free | The bound was wrong. In 3 runs of 76, and once on 63c5d30, a follower's data file grew to 1460 or 1472 MiB instead of 1432, so up to 44 MiB were free in it. They were not punched in 150 s, probably because they lie in partly used regions; that was not traced. The bound now follows the file's size, and is 10 MiB for 1432. The last 50 writes of the set-up are throttled: on 63c5d30 the bug then showed in 6 runs of 6, and without that in 0 of 4 |
 | D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |
 | D9 | `recreate_volume` hangs | Its NBD calls have no timeout, so a blocked volume hangs the audit where it should fail it. Not changed |
 | | `space.wal_pinned_by_failing_replica` found no damaged replica | Its writes ended within 0.5 s of the first failed write-back, and the damage follows after 1.5 s. They now start after that failure on both hosts |

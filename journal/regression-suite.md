@@ -16,6 +16,7 @@ On the program that the scripts were written for, the first run of 157 cases too
 | `damage.short_read_error` | The port had dropped the reads after the error, which are the ones that hit the cache. Restored; it shows |
 | `read_errors.table_error_on_last_copy.write` | All labelled blocks have one CRC32C, which hid the stale table entry. The old block now has another; it shows |
 | `paths.dual_stack_names`, `paths.renumbered_hosts`, `rebuilds.short_resync_beside_rebuild` | Races, which showed in the second run |
+| `full_disks.mapped_trim_without_data` | Not shown in 2 runs; its script showed in 1 of 2. It probably depends on the free space inside the data file |
 | `rebuilds.target_with_short_pauses`, `rebuilds.target_with_packet_loss`, `stalls.slow_disk_in_only_majority.light_writers`, `atomic_blocks.unaligned_write_zeroes.killed_node` | Not shown in one run. Under the same load, the script of the first did not show either, and that of the second did |
 
 An independent model-run rerun of the scripts found four ports weaker than their scripts. `rollbacks.rollback_while_holder_crashes` and `names.plain_name_without_store` rejected only the old label,
